@@ -29,6 +29,7 @@ The ledger's `lost_` stays. It names entries that a crash took from the pool bef
 - **Making the new branch wait until both logs had erased their settlements.** It needs no note of the fork. But a stalled disk of events would then hold up the chain's blocks, so only the outbox's log is waited for.
 - **A synced mark after each batch, in place of a second copy.** It tells damage from a torn write, but a wallet would wait for two syncs in a row. Two copies are synced at once, and damage to one costs nothing.
 - **Sending a reopened payment again until it has a witness.** That names its sender to all its peers. The pool offers it anyway, so only a lookup asks who holds it, from the tallies. Nothing polls, which is what sank [the first cure](bugs/seen-with-no-peer.md).
+- **Clearing the witness for good when a payment is set aside.** Peers may drop it then. But they now take it again when its funds return, and a node with no peer at that moment never said `seen` again. So the witness only does not count meanwhile.
 - **Keeping old confirmations through a reset of the ledger.** The lookup then said `confirmed`, and the example shop shipped. The events still say nothing more of them, and the lookup says `404`.
   [The store's model](../tests/model/README.md) then showed that "old" rested on one clock. A payment that has not expired is now always taken back.
 - **Deleting a record by the wall clock and the running time alone.** The pool may still hide the entry, and bring it back with no record. So a record stays for as long as that can happen.

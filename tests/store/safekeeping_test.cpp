@@ -1,6 +1,5 @@
 // Whatever the pool loses, the node keeps a payment that a wallet was told of.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "store/records/outbox.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -29,6 +28,44 @@ TEST(Safekeeping, AnEntryThatAPeerBroughtBeforeTheWalletIsNeverDropped) {
     EXPECT_TRUE(node.pool.find(kOwn.id()));
     EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kDurable);
   }
+}
+
+TEST(Safekeeping, AWitnessCountsOnlyWhileThePoolHoldsThePaymentAsOpen) {
+  for (const bool witnessed : {false, true}) {
+    FragileFolder folder;
+    KeepingNode node(folder, false, true, /*started_at=*/50);
+    node.store.save(kOwn);
+    ASSERT_TRUE(node.await(kOwn));
+    node.pool.append(kOwn, false);
+    ASSERT_TRUE(node.settle());
+    node.store.retire({kOwn.id(), witnessed});
+    for (const Fate fate : {Fate::kOpen, Fate::kDeferred, Fate::kOpen}) {
+      node.pool.settle(0, fate);
+      node.poll_all();
+      EXPECT_EQ(node.state(kOwn.id()), witnessed && fate == Fate::kOpen ? "seen" : "relaying");
+    }
+    node.take({2, {kOwn.id()}});
+    EXPECT_EQ(node.store.history(kOwn.id()).height, 2U);
+    node.take({2}, 1);
+    EXPECT_EQ(node.state(kOwn.id()), witnessed ? "seen" : "relaying");
+    EXPECT_TRUE(node.returned.empty()) << "sending it again would name its sender";
+    for (const Minute minute : {1000, 50}) node.set_clock(minute);
+    EXPECT_EQ(node.state(kOwn.id()), "relaying");
+  }
+}
+
+TEST(Safekeeping, ARepeatIsAnsweredFromTheRecordUntilThatGoesWhole) {
+  FragileFolder folder;
+  KeepingNode(folder).send(kOwn);
+  KeepingNode node(folder);
+  node.set_clock(kOwn.expiry());
+  EXPECT_TRUE(node.store.has_acknowledged(kOwn.raw()));
+  EXPECT_FALSE(node.store.has_acknowledged(make({2}).raw()));
+  EXPECT_EQ(node.state(kOwn.id()), "expired");
+  node.time += 72min;
+  node.set_clock(kOwn.expiry() + 72);
+  EXPECT_FALSE(node.store.has_acknowledged(kOwn.raw()));
+  EXPECT_EQ(node.state(kOwn.id()), "unknown");
 }
 
 TEST(Safekeeping, ARepeatWaitsForTheSyncOfItsClaim) {
@@ -307,31 +344,7 @@ TEST(Safekeeping, ADiskThatIsFullOfCopiesEmptiesByItself) {
   EXPECT_EQ(node.failure, std::nullopt);
 }
 
-TEST(KnownIssue, AStartReadsNoCopiesOfWhatThePoolHasExpiredYetTheyReturnWithTheClock) {
-  constexpr std::size_t kFiles = 10;
-  constexpr std::size_t kInEach = 100;
-  FragileFolder folder;
-  {
-    KeepingNode node(folder);
-    for (std::size_t file = 0; file < kFiles; ++file, node.time += kFilePeriod) {
-      while (node.pool.end() < (file + 1) * kInEach) {
-        const Transaction payment = make({node.pool.end()});
-        node.pool.append(payment, false);
-        ASSERT_TRUE(node.store.claim(payment.id()));
-      }
-    }
-    node.set_clock(110);
-  }
-  const std::size_t before = folder.bytes_read();
-  KeepingNode node(folder, false, true, /*started_at=*/110);
-  const std::size_t read = folder.bytes_read() - before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read, 2 * kInEach * kOwn.size()), "read");
-  node.set_clock(90);
-  EXPECT_TRUE(node.holds(make({0})));
-  EXPECT_EQ(node.returned.size(), kFiles * kInEach);
-}
-
-TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryYetReturnsWithTheClock) {
+TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsWithTheClock) {
   const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
   constexpr std::size_t kCount = PaymentRecords::kMostExpired + 1;
   FragileFolder folder;
@@ -343,13 +356,15 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryYetReturnsWithTheClock) {
     }
     node.set_clock(110);
     EXPECT_EQ(node.state(payment(0).id()), "unknown");
-    node.time += kFilePeriod;
+    node.time += 2 * kFilePeriod;
     node.store.remember_routes({.secret = {1}});
     node.store.save(make({.expiry = 150}));
     ASSERT_TRUE(node.await(make({.expiry = 150})));
     node.set_clock(111);
   }
+  const std::size_t before = folder.bytes_read();
   KeepingNode node(folder, false, true, /*started_at=*/111);
+  EXPECT_LT(folder.bytes_read() - before, kCount * payment(0).size() / 2) << "only the files' indexes";
   EXPECT_EQ(node.state(payment(0).id()), "unknown");
   node.set_clock(90);
   EXPECT_EQ(node.returned.size(), Outbox::kMostReturned - 1);

@@ -1000,6 +1000,17 @@ TEST_F(OneSale, AnOldReplacementThatOutlastsAResetIsTakenBackByALaterFork) {
   EXPECT_THAT(news(), ::testing::IsSupersetOf({kUnsettled, kExpired}));
 }
 
+TEST_F(OneSale, AnotherThatWasFirstHeardOfWithItsNonceSpentIsJudgedAfreshAfterAFork) {
+  const Transaction late = make({.serial = 7, .expiry = 10, .nonce = 0, .payer = 5, .payee = 1});
+  const AccountUpdate spent{late.sender(), {0, 1}};
+  life->take({.height = 2, .accounts = {spent}});
+  life->store.save(late);
+  ASSERT_TRUE(life->await(late));
+  EXPECT_EQ(life->state(late.id()), "relaying") << "it may have been confirmed before it had a record";
+  life->take({.height = 2, .accounts = {spent}, .hash = BlockHash{1}}, 1);
+  EXPECT_EQ(life->state(late.id()), "replaced");
+}
+
 TEST_F(OneSale, ItFollowsItsAccountThoughThePoolHasLostIt) {
   life.reset();
   for (const std::string& name : folder.list()) {

@@ -2,7 +2,6 @@
 
 #include <sodium.h>
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <ranges>
 
 namespace larkspur::store {
@@ -11,7 +10,7 @@ namespace {
 constexpr int kDigitsOfLogFile = 10;
 constexpr std::size_t kMostLogReaders = 8;
 
-// An index is an `ItemHead`, this, the `Entry`s, and the keys of the pinned items.
+// An index is an `ItemHead`, this, the `Entry`s, and the `Pin`s.
 struct IndexHead {
   KeyedLog::Summary summary;
   std::uint64_t entries = 0;
@@ -51,7 +50,8 @@ KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
       alarm_(alarm),
       options_(std::move(options)),
       names_(names_of(options_)),
-      open_index_(0, fresh_hasher()),
+      pinned_(0, fresh_hasher()),
+      open_index_(0, pinned_.hash_function()),
       writer_(folder, alarm, names_, options_.wake) {
   for (const std::string& found : folder.list()) {
     for (const NumberedName& name : names_) {
@@ -95,7 +95,10 @@ bool KeyedLog::take_index(std::uint32_t number, ByteView index) {
   file.index.clear();
   file.index.reserve(head.entries);
   load_array(index.first(head.entries * sizeof(Entry)), file.index);
-  load_array(index.subspan(head.entries * sizeof(Entry)), pinned_);
+  std::vector<Pin> pins;
+  load_array(index.subspan(head.entries * sizeof(Entry)), pins);
+  for (const auto& [id, kind, offset] : pins)
+    offset != 0 ? void(pinned_[{id, kind}] = {number, offset}) : void(pinned_.erase({id, kind}));
   return true;
 }
 
@@ -137,7 +140,7 @@ bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
   const auto head = load<ItemHead>(item, 0);
   Latest& latest = open_index_[{head.id, static_cast<std::uint64_t>(head.kind)}];
   if (offset <= latest.offset) return false;
-  latest = {static_cast<std::uint32_t>(offset), head.pinned};
+  latest = {static_cast<std::uint32_t>(offset), head.pinned, head.expiry != 0};
   LogFile& file = files_[number];
   file.height = std::max(file.height, head.height);
   file.expiry = std::max(file.expiry, head.expiry);
@@ -150,32 +153,36 @@ bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
 // Returns its index, as the disk has it.
 Bytes KeyedLog::close(std::uint32_t number) {
   LogFile& file = files_[number];
-  std::vector<Key> pinned;
+  std::vector<Pin> pins;
   file.index.reserve(open_index_.size());
   for (const auto& [key, latest] : open_index_) {
     file.index.push_back({hash_of(key), latest.offset});
-    if (latest.pinned) pinned.push_back(key);
+    if (latest.pinned || latest.may_unpin)
+      pins.push_back({key.id, static_cast<std::uint32_t>(key.kind), latest.pinned ? latest.offset : 0});
   }
   open_index_.clear();
   std::ranges::sort(file.index);
   Bytes index;
   append_array(std::vector{ItemHead{.kind = ItemKind::kIndex}}, index);
-  append_array(std::vector{IndexHead{file, file.index.size()}}, index);
+  append_array(std::vector{IndexHead{file.summary(), file.index.size()}}, index);
   append_array(file.index, index);
-  append_array(pinned, index);
+  append_array(pins, index);
   return index;
 }
 
 std::vector<Item> KeyedLog::take_pinned(ItemKind kind) {
-  const auto is_wanted = [&](const Key& key) { return key.kind == static_cast<std::uint64_t>(kind); };
-  boost::unordered_flat_set<Fingerprint, SaltedHasher> known(0, open_index_.hash_function());
+  std::vector<Place> places;
+  boost::unordered::erase_if(pinned_, [&](const auto& each) {
+    const bool wanted = each.first.kind == static_cast<std::uint64_t>(kind);
+    if (wanted) places.push_back(each.second);
+    return wanted;
+  });
+  pinned_.rehash(0);
+  std::ranges::sort(places);
   std::vector<Item> items;
-  for (const Key& key : pinned_ | std::views::reverse) {
-    auto item = is_wanted(key) && known.insert(key.id).second ? get(kind, key.id) : std::nullopt;
-    if (item && item->pinned) items.push_back(std::move(*item));
+  for (const Place place : places) {
+    if (auto item = read(place)) items.push_back(std::move(*item));
   }
-  std::erase_if(pinned_, is_wanted);
-  pinned_.shrink_to_fit();
   if (const auto failure = alarm_.take()) throw DiskError(*failure);
   return items;
 }
@@ -287,6 +294,10 @@ bool KeyedLog::seal() {
 }
 
 void KeyedLog::write(bool urgent) {
+  if (urgent && sealed_.empty() && !is_synced_up_to(end_) && batch_.items.empty()) {
+    afterwards([] {});  // so that those before it stop waiting
+    seal();
+  }
   for (auto& batch : std::exchange(sealed_, {})) writer_.write(std::move(batch), urgent);
 }
 

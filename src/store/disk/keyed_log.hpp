@@ -31,7 +31,7 @@ struct ItemHead {
   std::uint64_t height = 0;  // these two are summed up for each file
   Minute expiry = 0;
   ItemKind kind = ItemKind::kNotes;
-  bool pinned = true;
+  bool pinned = true;  // an item with no expiry must not differ in this from the last under its key
   std::uint16_t ends_batch = 0;
 };
 
@@ -70,6 +70,8 @@ class KeyedLog {
     auto operator<=>(const Entry&) const = default;
   };
   struct LogFile : Summary {
+    const Summary& summary() const { return *this; }
+
     std::vector<Entry> index;  // sorted; empty while the file is open
     bool has_copy = false;
     bool needs_copy = false;  // which has what the file itself lacks
@@ -79,7 +81,7 @@ class KeyedLog {
   // Recovers what the folder holds. On return that is all synced.
   KeyedLog(Folder& folder, Alarm& alarm, Options options);
 
-  // The keys whose last item at the start was pinned. It hands them over once, the newest first.
+  // The keys whose last item at the start was pinned. It hands them over once.
   std::vector<Item> take_pinned(ItemKind kind);
   // What a mirrored log has found unreadable, as a sentence for the operator.
   const std::optional<std::string>& loss() const { return loss_; }
@@ -125,6 +127,13 @@ class KeyedLog {
   struct Latest {
     std::uint32_t offset = 0;
     bool pinned = false;
+    bool may_unpin = false;  // an older item under its key
+  };
+  // What a file's index says of a key. It goes to disk as it is.
+  struct Pin {
+    Fingerprint id;
+    std::uint32_t kind = 0;
+    std::uint32_t offset = 0;  // 0 if it is not pinned
   };
 
   static std::uint32_t hash_of(const Key& key);
@@ -142,7 +151,7 @@ class KeyedLog {
   Options options_;
   std::vector<NumberedName> names_;
   std::map<std::uint32_t, LogFile> files_;
-  std::vector<Key> pinned_;  // the oldest first
+  boost::unordered_flat_map<Key, Place, SaltedHasher> pinned_;  // at the start
   mutable std::optional<std::string> loss_;
   std::optional<std::uint32_t> open_;
   std::optional<std::uint32_t> next_file_ = 0;

@@ -81,14 +81,14 @@ void ShopEvents::start() {
   // A pool that has been removed starts again from position 0.
   notes.looked_through = std::min(notes.looked_through, pool_.end());
   if (notes != log_.notes()) log_.set_notes(notes, /*at_once=*/true);
+  const bool must_flush = log_.notes() != found;
+  report_snapshot();
   if (notes.unscanned_through > pool_.gone_through()) add_scan(std::nullopt);
   for (const Fingerprint id :
        records_.select([](const PaymentRecord& record) { return record.sale.has_value(); }))
     changed(id);
   // Once the ledger has a block again, or the pool has grown, nothing else shows what happened to them.
-  if (!settlements_.erased_at_start() && log_.notes() == found &&
-      records_.notes().fork == PaymentRecords::kNoFork)
-    return;
+  if (!settlements_.has_erased() && !must_flush && records_.notes().fork == PaymentRecords::kNoFork) return;
   log_.seal();
   records_.shop_log().flush();
 }
@@ -158,6 +158,16 @@ void ShopEvents::rolled_back(std::uint64_t height) {
   log_.set_notes(notes, /*at_once=*/true);  // so the note of the fork outlasts the old ones
 }
 
+void ShopEvents::report_snapshot() {
+  const BlockMark snapshot = ledger_.last_incomplete();
+  EventLog::Notes notes = log_.notes();
+  if (snapshot.height <= notes.snapshot) return;
+  add({.type = EventType::kGap, .payee = kEveryPayee, .height = snapshot.height});
+  notes.snapshot = snapshot.height;
+  notes.snapshot_mark = snapshot.mark;
+  log_.set_notes(notes);
+}
+
 void ShopEvents::missed(std::uint64_t height, const TxId& id) {
   if (follows_any()) missed_.push_back({height, id});
 }
@@ -172,7 +182,9 @@ bool ShopEvents::is_news(const MissedPayment& missed) const {
   if (!long_gaps_.contains(missed.height) &&
       log.get(ItemKind::kMissed, {missed.height, ledger_.mark_at(missed.height)}))
     return false;
-  return !records_.find(id).value_or(PaymentRecord{}).sale;
+  const auto record = records_.find(id);
+  const auto body = record && !record->sale ? records_.body(*record) : std::nullopt;
+  return !record || (!record->sale && (!body || follows(*body)));
 }
 
 void ShopEvents::report_gaps() {
@@ -199,13 +211,7 @@ void ShopEvents::report_gaps() {
 void ShopEvents::update(const IsCovered& covered) {
   if (!follows_any()) return;
   follow_clock();
-  if (const BlockMark snapshot = ledger_.last_incomplete(); snapshot.height > log_.notes().snapshot) {
-    add({.type = EventType::kGap, .payee = kEveryPayee, .height = snapshot.height});
-    EventLog::Notes notes = log_.notes();
-    notes.snapshot = snapshot.height;
-    notes.snapshot_mark = snapshot.mark;
-    log_.set_notes(notes);
-  }
+  report_snapshot();
   bool more = !scans_.empty() && scan();
   for (std::size_t done = 0; done < kPaymentsPerUpdate && !queue_.empty(); ++done, queue_.pop_front()) {
     compare(queue_.front(), covered);

@@ -93,6 +93,7 @@ class ShopEvents {
   void forget_unpaid(Minute final_minute);
   bool is_news(const MissedPayment& missed) const;
   void report_gaps();
+  void report_snapshot();
   void compare(Fingerprint id, const IsCovered& covered);
 
   const Chain& chain_;

@@ -133,7 +133,8 @@ tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
   const Place place =
       kept ? known->own->body
            : add(known ? *known : settlements_.new_record(raw->header()), Transaction::checked_earlier(*raw),
-                 /*in_outbox=*/false, /*witnessed=*/entry.fate != Fate::kDeferred);
+                 /*in_outbox=*/false, /*witnessed=*/true);
+  look_again(entry.id);
   claiming_[entry.id] = {id, place, *position};
   return Accepted::kAfterSync;
 }
@@ -153,14 +154,15 @@ void Outbox::look_again(Fingerprint id) {
 void Outbox::look_at(Fingerprint id, News& news) {
   const PaymentRecord* found = records_.active(id);
   if (found == nullptr || !found->own || found->settlement.kind >= Settlement::Kind::kUnknown) return;
-  const PaymentRecord record = *found;
+  PaymentRecord record = *found;
   PaymentRecord::Own own = record.own.value();
   const auto position = pool_.find(id);
   const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
   const Minute now = pool_.minute();
   if (record.expiry <= now) return;
   if (position && !own.proxied) pool_.mark_own(*position);
-  if (!position || fate == Fate::kDeferred) own.witnessed = false;
+  own.witnessed &= position.has_value();
+  record.set_aside = fate == Fate::kDeferred;
   const bool wanted = !own.in_outbox && !position;
   // A clock that is far behind would have the node show its peers which old payments were its own.
   const bool may_return = record.expiry <= ExpiryRange::from_peer(now).latest && size_ < kMostReturned &&
@@ -171,7 +173,7 @@ void Outbox::look_at(Fingerprint id, News& news) {
     own.proxied |= proxied_;
     if (own.proxied == proxied_) news.returned.push_back(std::move(*body));
   }
-  if (own != record.own) change(record, own);
+  change(record, own);
 }
 
 void Outbox::look_for_missing() {

@@ -38,7 +38,7 @@ struct PaymentRecord {
     Place body;              // in the outbox's log
     bool proxied = false;    // it may leave only through a send proxy
     bool in_outbox = false;  // the node is still sending it
-    bool witnessed = false;  // peers have shown that they hold it, since it was last set aside or lost
+    bool witnessed = false;  // peers have shown that they hold it, since the pool last lost it
 
     bool operator==(const Own&) const = default;
   };
@@ -79,6 +79,7 @@ struct PaymentRecord {
   Settlement settlement;
   std::optional<Own> own;  // it has at least one of these two
   std::optional<Sale> sale;
+  bool set_aside = false;  // an own payment that peers may drop meanwhile; no disk keeps this
 };
 
 enum class PaymentState : std::uint8_t {
@@ -95,7 +96,8 @@ inline PaymentState state_of(const PaymentRecord& record, Minute now) {
     return record.settlement.height != 0 ? PaymentState::kConfirmed : PaymentState::kUnvouched;
   if (record.settlement.kind == Settlement::Kind::kReplaced) return PaymentState::kReplaced;
   if (record.expiry <= now) return PaymentState::kExpired;
-  const bool witnessed = record.own ? record.own->witnessed : !record.sale || !record.sale->unwitnessed;
+  const bool witnessed =
+      record.own ? record.own->witnessed && !record.set_aside : !record.sale || !record.sale->unwitnessed;
   return witnessed ? PaymentState::kSeen : PaymentState::kRelaying;
 }
 

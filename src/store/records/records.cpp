@@ -128,10 +128,7 @@ std::optional<PaymentRecord> PaymentRecords::merge(const std::optional<Item>& ow
                                                    const std::optional<Item>& sale) const {
   auto as_own = own ? decode(*own) : std::nullopt;
   auto as_sale = sale ? decode(*sale) : std::nullopt;
-  if (as_own && (!stands(*own, *as_own) || is_over(*as_own))) {
-    if (as_sale) as_sale->sale->unwitnessed = !as_own->own->witnessed;
-    as_own.reset();
-  }
+  if (as_own && (!stands(*own, *as_own) || is_over(*as_own))) as_own.reset();
   if (!as_sale || !stands(*sale, *as_sale)) return as_own;
   if (!as_own) return as_sale;
   as_own->sale = as_sale->sale;
@@ -278,9 +275,15 @@ void PaymentRecords::recover_notes(const Item& item) {
 
 void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
   const PaymentRecord::Sale& sale = record.sale.value();
-  const SaleValue value{
-      record.id,  record.sender,          record.conflict_key, sale.rival,      record.settlement.noted_at,
-      sale.payee, record.settlement.kind, sale.told,           sale.unwitnessed};
+  const SaleValue value{record.id,
+                        record.sender,
+                        record.conflict_key,
+                        sale.rival,
+                        record.settlement.noted_at,
+                        sale.payee,
+                        record.settlement.kind,
+                        sale.told,
+                        record.own ? !record.own->witnessed : sale.unwitnessed};
   shop_log_.put({record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kSale, pinned},
                 bytes_of(value));
 }

@@ -21,11 +21,10 @@ Settlements::Settlements(const Chain& chain, PaymentRecords& records, const Dura
 
 void Settlements::start() {
   height_ = ledger_.height();
-  queue_.clear();
   begin_erasing(height_, /*is_reset=*/!ledger_.oldest_kept());
   while (!walks_.empty()) erase_next();
   undoing_ = false;
-  erased_at_start_ = !std::exchange(queue_, {}).empty();
+  queue_.clear();
   for (const Fingerprint id :
        records_.select([](const PaymentRecord& record) { return !record.is_confirmed(); }))
     review(id);
@@ -140,10 +139,15 @@ void Settlements::begin_erasing(std::uint64_t above, bool is_reset) {
   for (const Fingerprint id :
        records_.select([&](const PaymentRecord& record) { return record.settlement.height > above; }))
     erase(*records_.active(id));
+  // Their nonces may be unspent now.
+  for (const Fingerprint id : records_.select(
+           [](const PaymentRecord& record) { return record.settlement.kind == SettlementKind::kUnjudged; }))
+    review_soon(id);
 }
 
 void Settlements::erase(const PaymentRecord& record) {
   if (record.settlement.height <= fork_) return;
+  has_erased_ = true;
   review_soon(record.id.fingerprint());
   const bool shop_knows = !record.sale || record.sale->told == Told::kConfirmed;
   if (record.is_confirmed() && is_reset_ && is_long_ago(record) && shop_knows) {
@@ -168,6 +172,7 @@ bool Settlements::work(bool reviewing) {
   if (undoing_ && (reviewing || height_ != ledger_.height())) return false;
   if (std::exchange(undoing_, false)) {
     unjudged_ = queue_.size();
+    records_.own_log().write(/*urgent=*/true);
     records_.put_sales();
     erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
   }
@@ -182,6 +187,7 @@ bool Settlements::work(bool reviewing) {
     PaymentRecords::Notes notes = records_.notes();
     notes.fork = PaymentRecords::kNoFork;
     records_.set_notes(notes);
+    records_.own_log().write(/*urgent=*/true);
   }
   if (const Minute before = std::exchange(minute_, wall_minute_()); before != minute_) {
     std::erase_if(rivals_, [&](const auto& each) { return records_.active(each.second) == nullptr; });

@@ -32,7 +32,7 @@ class Settlements {
               std::function<void(Fingerprint)> changed, std::function<void()> wake);
   // The pool and the ledger have recovered. Flush both logs before the ledger takes a block.
   void start();
-  bool erased_at_start() const { return erased_at_start_; }
+  bool has_erased() const { return has_erased_; }
 
   // The block at this height lists it.
   void confirmed(Fingerprint id, std::uint64_t height);
@@ -76,7 +76,7 @@ class Settlements {
   bool undoing_ = true;       // the pool's fates can't be trusted, or settlements are yet to be erased
   std::uint64_t fork_ = 0;
   bool is_reset_ = false;
-  bool erased_at_start_ = false;
+  bool has_erased_ = false;
   std::vector<LogWalk> walks_;  // over the records that are on disk only, and may lie above the fork
   Place fork_noted_by_;
   std::optional<std::pair<Place, Place>> erased_by_;  // the ends of the two logs
