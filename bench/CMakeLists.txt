@@ -1,12 +1,13 @@
-# Each *_bench.cpp is a program, named after the module that it measures. `make bench` builds and runs them.
+# Each *_bench.cpp is a program, whose name begins with the module that it measures. `make bench` builds and runs them.
 add_custom_target(benchmarks)
 file(GLOB sources CONFIGURE_DEPENDS *_bench.cpp)
 foreach(source ${sources})
   get_filename_component(name ${source} NAME_WE)
-  string(REGEX REPLACE "_bench$" "" module ${name})
+  string(REGEX REPLACE "_.*$" "" module ${name})
   add_executable(${name} EXCLUDE_FROM_ALL ${source})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${name} PRIVATE ${module} chain benchmark::benchmark_main)
   add_dependencies(benchmarks ${name})
 endforeach()
+target_link_libraries(store_records_bench PRIVATE sqlite3)
