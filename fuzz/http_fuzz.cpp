@@ -66,12 +66,13 @@ struct Node {
   PeerLinks links{io, unheard, {.chain = &larkspur_chain()}};
   SignatureWorkers workers{io, signatures, 0};
   PaymentKeeper keeper{relay, nullptr};
-  Submissions submissions{io, larkspur_node(), keeper, *store, workers, [this] { acknowledge(); }};
+  Watch watch{relay, settings};
+  Submissions submissions{io,      larkspur_node(),          keeper, *store, watch.ledger_age(),
+                          workers, [this] { acknowledge(); }};
   NodeConfig config;
   LinkLog link_log;
   AddressBook book{{}, 1};
   Batches batches{io, store->chain(), submissions, workers};
-  Watch watch{relay, settings};
   BlockIntake blocks{io, larkspur_node(), *store, watch};
   PoolChanges changes{io, relay, store->pool(), store->chain(), [this] { server.resume_bodies(); }};
   Api api{larkspur_node(),

@@ -30,10 +30,12 @@ enum class Verdict : std::uint8_t {
 };
 
 // Why a wallet's transaction was refused.
-enum class Busy : std::uint8_t { kConflict, kPoolFull, kQueueFull, kDiskFailed, kProxyDown };
+enum class Busy : std::uint8_t { kConflict, kPoolFull, kQueueFull, kDiskFailed, kProxyDown, kLedgerBehind };
 struct PolicyRefusal {
   std::string_view code;         // for programs, such as "unfunded"; both must be string literals
   std::string_view explanation;  // for people
+  // A newer block may lift it. A node whose ledger may be old then says `ledger-behind` in its place.
+  bool rests_on_ledger = false;
   bool operator==(const PolicyRefusal&) const = default;
 };
 using Refusal = std::variant<Invalid, Busy, PolicyRefusal>;

@@ -99,8 +99,8 @@ Verdict AccountPolicy::judge(const Header& header) const {
   return any_settled(pool().conflicts(header)) ? Verdict::kReject : Verdict::kAccept;
 }
 
-SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight,
-                                     const PendingSpends& pending) {
+SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_flight,
+                                         const PendingSpends& pending) {
   if (const SpendVerdict alone = pending.verdict(terms); alone != SpendVerdict::kTake) return alone;
   Exposure more{terms.cost, terms.size};
   // The balance is already without what the lower nonces spent.
@@ -116,6 +116,22 @@ SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flig
   // A conflict with a stem may not be refused, and the chain will take only one of the two.
   if (in_flight.contains(terms.nonce)) more.cost = terms.cost;
   return pending.room_for(more);
+}
+
+SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight,
+                                     const PendingSpends& pending) {
+  const SpendVerdict found = room_for_all(terms, in_flight, pending);
+  if (found != SpendVerdict::kUnfunded) return found;
+  std::map<std::uint64_t, Coins> dearest;  // of each lower nonce
+  const auto count = [&](const Spend& spend) {
+    if (spend.nonce >= pending.next_nonce() && spend.nonce < terms.nonce)
+      dearest[spend.nonce] = std::max<Coins>(dearest[spend.nonce], spend.cost);
+  };
+  for (const auto& [nonce, entry] : pending.spends().entries()) count(entry.spend);
+  for (const auto& [nonce, header] : in_flight) count(Terms::of(header));
+  Coins cost = terms.cost;
+  for (const auto& [nonce, each] : dearest) cost += each;
+  return cost > pending.balance() ? found : SpendVerdict::kOverCap;
 }
 
 SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_flight) const {

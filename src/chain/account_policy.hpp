@@ -54,8 +54,8 @@
 
 namespace larkspur {
 
-inline constexpr PolicyRefusal kUnfunded{"unfunded",
-                                         "The payer can't cover this and its other unsettled payments."};
+inline constexpr PolicyRefusal kUnfunded{
+    "unfunded", "The payer can't cover this and its other unsettled payments.", true};
 inline constexpr PolicyRefusal kFeeTooLow{"fee-too-low", "The fee for each byte is below this node's least."};
 
 class AccountPolicy final : public Policy {
@@ -79,12 +79,14 @@ class AccountPolicy final : public Policy {
   std::vector<Prerequisite> rests_on(const Header& header) const override;
   std::optional<Doubt> poll_doubt() override { return doubts_.pop(); }
   std::vector<KeyedEntry> entries_of(const wire::SenderTag& sender) const override;
+  Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 
   Verdict judge(const Header& header) const override;
   // It must fit its payer's limits together with the pool's spends and those in flight. A nonce that the
-  // chain has spent is a conflict, and a payer at its cap finds the queue full.
+  // chain has spent is a conflict, and a payer at its cap finds the queue full. So does one that lacks
+  // money only for its higher nonces: it may have signed those on a block that the ledger has yet to get.
   std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const override;
   std::vector<bool> fit_together(std::span<const Header> headers) const override;
   std::size_t most_in_stems(const PublicKey& key) const override;
@@ -139,11 +141,12 @@ class AccountPolicy final : public Policy {
   const Payer* find(const PublicKey& key) const { return payers_.find(key); }
   Payer& enrol(const PublicKey& key);
   void doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const;
-  Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   SpendVerdict affords(const Terms& terms) const;
   // Whether it is the lowest rival to a covered run. The pool takes that even if the payer can't afford it,
   // so that it reaches shops whose own peers never had it.
   bool would_be_shown(const Terms& terms) const;
+  static SpendVerdict room_for_all(const Terms& terms, const InFlight& in_flight,
+                                   const PendingSpends& pending);
   static SpendVerdict room_for(const Terms& terms, const InFlight& in_flight, const PendingSpends& pending);
   const PendingSpends& preview(const PublicKey& key, const Payer& payer) const;
   SpendVerdict affords_own(const Terms& terms, const InFlight& in_flight) const;

@@ -50,6 +50,19 @@ std::pair<const char*, std::string> why_malformed(ByteView bytes) {
   return {"fee", "The amount plus the fee must fit in 64 bits."};
 }
 
+// The ledger forgets ids, and keeps accounts. So it may no longer know that this very payment spent the
+// nonce.
+void explain_conflict(ByteView submitted, const Policy& policy, NodeProgram::Answer& answer) {
+  const Account payer = AccountPolicy::of(policy).account(load<PublicKey>(submitted, layout::kPayer));
+  const bool spent = load<std::uint64_t>(submitted, layout::kNonce) < payer.next_nonce;
+  answer.field = "nonce";
+  answer.detail = spent
+                      ? "The chain has spent this nonce. If this payment was sent before, it may be the one "
+                        "that did."
+                      : "The pool holds another transaction with this payer and nonce.";
+  if (spent) answer.numbers["next_nonce"] = payer.next_nonce;
+}
+
 void explain(const Refusal& refusal, ByteView submitted, const Policy& policy, NodeProgram::Answer& answer) {
   if (refusal == Refusal(Invalid::kMalformed)) {
     std::tie(answer.field, answer.detail) = why_malformed(submitted);
@@ -64,9 +77,7 @@ void explain(const Refusal& refusal, ByteView submitted, const Policy& policy, N
   } else if (refusal == Refusal(Invalid::kBadSignature)) {
     answer.detail = "The signature is not the payer's.";
   } else if (refusal == Refusal(Busy::kConflict)) {
-    answer.field = "nonce";
-    answer.detail =
-        "The pool holds another transaction with this payer and nonce, or the chain has spent it.";
+    explain_conflict(submitted, policy, answer);
   } else if (refusal == Refusal(Busy::kQueueFull)) {
     answer.detail =
         "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, so "

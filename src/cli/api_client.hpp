@@ -21,9 +21,10 @@ struct ApiError {
   std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
   std::string code;                      // empty unless the node itself answered, and not a proxy before it
 
-  // Whether the node surely did not take what this request carried. Only one 503 says so.
+  // Whether the node surely did not take what this request carried. Only two 503s say so.
   bool is_final() const {
-    return code == "proxy-down" || (!code.empty() && status / 100 == 4 && status != 408 && status != 429);
+    return code == "proxy-down" || code == "ledger-behind" ||
+           (!code.empty() && status / 100 == 4 && status != 408 && status != 429);
   }
 };
 

@@ -59,7 +59,7 @@ class Node {
         watch_(relay_, config.settings),
         workers_(io, *config.chain, config.signature_threads.value_or(SignatureWorkers::usual_threads())),
         links_(io, discovery_, link_options()),
-        submissions_(io, program, keeper_, store, workers_, [this] { relay_changed(); }),
+        submissions_(io, program, keeper_, store, watch_.ledger_age(), workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
         blocks_(io, program, store, watch_,
                 [this](std::optional<std::chrono::sys_seconds> time, bool fresh) {

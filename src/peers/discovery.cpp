@@ -23,11 +23,11 @@ Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::opti
       selector_(now, {options.outbound, options.seeds, options.listens}, saved, random_),
       slots_(options.max_inbound, random_),
       server_(selector_.book(), random_, options.listens) {
-  tell_of_known_nodes(saved ? 1 : 0);  // it may have reached a seed before it stopped
+  tell_of_known_nodes();
 }
 
-void Discovery::tell_of_known_nodes(std::size_t at_least) {
-  if (options_.discovers) relay_.expect_peers(std::max(at_least, book().groups_known(options_.outbound)));
+void Discovery::tell_of_known_nodes() {
+  if (options_.discovers) relay_.expect_peers(book().groups_known(options_.outbound));
 }
 
 Discovery::Stage Discovery::stage_of(PeerId peer) const {
@@ -70,8 +70,6 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   forget(now, peer, false);
   peers_.resize(std::max(peers_.size(), static_cast<std::size_t>(peer) + 1));
   at(peer) = {.since = now.time, .link = link};
-  // A seed that has been reached is known, even if it goes down before it answers.
-  if (link.ticket && book().groups_known(1) == 0) tell_of_known_nodes(1);
   if (!link.ticket && (link.direction == Direction::kOutbound || link.invited)) {
     return start_relaying(now, peer);
   }
@@ -169,7 +167,7 @@ void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer)
                                                  selector_.needs_a_slot(*at(peer).link.ticket))
     drop(now, dead.back(), Drop::Why::kSilent);
   const OutboundSelector::Outcome outcome = selector_.answered(now.time, *at(peer).link.ticket, answer);
-  tell_of_known_nodes(1);  // the one that has answered, which may be a seed and not in the book
+  tell_of_known_nodes();
   if (outcome.newly_tried) spread_news(at(peer).link.remote);
   const auto dismiss = [&](PeerId done) {
     at(done).link.ticket.reset();  // the selector knows already

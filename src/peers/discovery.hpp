@@ -102,7 +102,7 @@ class Discovery final : public Endpoint {
   std::vector<PeerId> found_and_replaceable() const;
   void send(PeerId peer, wire::Message message);
   void introduce(Time now, PeerId peer);
-  void tell_of_known_nodes(std::size_t at_least);
+  void tell_of_known_nodes();
   void answer(Now now, PeerId peer, const wire::Introduce& introduction);
   bool admit(Now now, PeerId peer, bool urgent);
   void start_relaying(Now now, PeerId peer);

@@ -7,11 +7,10 @@
 namespace larkspur {
 
 Watch::Watch(const Relay& relay, const Settings& settings)
-    : relay_(relay), needs_blocks_(settings.chain_ledger), block_timeout_(settings.block_timeout) {}
+    : relay_(relay), needs_blocks_(settings.chain_ledger), ledger_age_(settings) {}
 
 bool Watch::ledger_is_current(Time now) const {
-  return newest_block_came_at_ && *newest_block_came_at_ >= ready_since_ &&
-         now - *newest_block_came_at_ < block_timeout_ && block_waiting_since_ > now - kLongestBlockWait;
+  return ledger_age_.is_recent(now, ready_since_) && block_waiting_since_ > now - kLongestBlockWait;
 }
 
 void Watch::block_ended() { just_ended_ = std::min(just_ended_, std::exchange(half_applied_since_, kNever)); }
@@ -28,12 +27,12 @@ void Watch::update(Now now) {
 
 void Watch::block_taken(Now now, Time came_at) {
   update(now);  // the previous block may have timed out just now
-  newest_block_came_at_ = came_at;
+  ledger_age_.block_taken(came_at);
   update(now);
 }
 
 void Watch::ledger_behind() {
-  newest_block_came_at_.reset();
+  ledger_age_.behind();
   if (needs_blocks_) watching_since_ = kNever;
 }
 

@@ -22,6 +22,7 @@
 #include <map>
 
 #include "larkspur/relay.hpp"
+#include "watch/ledger_age.hpp"
 
 namespace larkspur {
 
@@ -40,6 +41,7 @@ class Watch {
   void block_taken(Now now, Time came_at);
   // The chain has blocks that the ledger lacks: it says that it is catching up, or its block did not fit.
   void ledger_behind();
+  const LedgerAge& ledger_age() const { return ledger_age_; }
   // When the oldest block came that the ledger has yet to take, or `kNever`.
   void block_waiting_since(Time came_at) { block_waiting_since_ = came_at; }
   // The relay has been given part of a block or of a reorganisation, at this time or earlier.
@@ -65,10 +67,9 @@ class Watch {
 
   const Relay& relay_;
   bool needs_blocks_;
-  Duration block_timeout_;
+  LedgerAge ledger_age_;
   Time ready_since_ = kNever;
   Time watching_since_ = kNever;
-  std::optional<Time> newest_block_came_at_;
   Time block_waiting_since_ = kNever;
   Time half_applied_since_ = kNever;
   Time just_ended_ = kNever;       // when the block began that has ended since the last `update`

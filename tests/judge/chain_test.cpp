@@ -301,6 +301,38 @@ TEST(Settlement, ARepeatOfFreshFundsMayBeUnfundedOnlyAtANodeThatLackedABlock) {
   }
 }
 
+TEST(Settlement, LedgerBehindIsExcusedOnlyWhereUnfundedWouldBe) {
+  for (const auto& [sent, broken] : {std::pair(4.5, ""), {5.5, "refused_needlessly"}}) {
+    ChainedRun run;
+    run.block(4, {});
+    const TxIndex tx = run.acknowledge(2, sent);
+    run.plan.submissions[tx].fresh_funds = true;
+    run.deliver_to_all_but(tx, 8);
+    run.repeat(tx, 3, 6, "ledger-behind");
+    EXPECT_EQ(run.broken(), broken) << sent;
+  }
+}
+
+TEST(Settlement, ARepeatMayFindTheQueueFullOnlyAtANodeThatLacksABlockAndHoldsAHigherNonce) {
+  struct Case {
+    double higher_comes, repeated;
+    std::size_t needless;
+  };
+  for (const auto& [higher_comes, repeated, needless] : {Case{4.2, 4.5, 0}, {4.8, 4.5, 1}, {4.2, 5.5, 1}}) {
+    ChainedRun run;
+    run.block(4, {});
+    const TxIndex tx = run.acknowledge(2, 3);
+    const TxIndex higher = run.acknowledge(2, 4.1);
+    for (const TxIndex each : {tx, higher}) run.plan.submissions[each].fresh_funds = true;
+    run.plan.submissions[tx].nonce = 1;
+    run.plan.submissions[higher].nonce = 2;
+    run.deliver_to_all_but(tx, 8);
+    run.deliver_to_all_but(higher, higher_comes);
+    run.repeat(tx, 3, repeated, "queue-full");
+    EXPECT_EQ(run.result().violations.count(Broken::kRefusedNeedlessly), needless) << repeated;
+  }
+}
+
 TEST(Settlement, ACrashExcusesNoConflictWithARivalThatWasYetToBeSent) {
   for (const auto& [rival_sent, needless] : {std::pair(1.5, 0), {2.5, 1}}) {
     ChainedRun run;

@@ -82,10 +82,6 @@ def test_a_stem_leaves_in_time_after_the_only_seed_of_a_wiped_network_returns():
     swarm("--shops --seed 14116222")
 
 
-def test_a_repeat_is_not_called_unfunded_at_a_node_that_is_a_block_behind():
-    swarm("--shops --seed 14113631")
-
-
 @pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")

@@ -84,7 +84,7 @@ class LaterAnswers : public testing::Test {
   PaymentKeeper keeper{relay, nullptr};
   Watch watch{relay, settings};
   SignatureWorkers workers{io, chain, 2};
-  Submissions submissions{io, program, keeper, *store, workers, [] {}};
+  Submissions submissions{io, program, keeper, *store, watch.ledger_age(), workers, [] {}};
   Batches batches{io, chain, submissions, workers};
   BlockIntake blocks{io, program, *store, watch};
   std::vector<HttpResponse> answers;

@@ -152,20 +152,6 @@ TEST(Discovery, TheRelayIsToldHowManyPeersToExpectBeforeItIsShownTheFirst) {
   EXPECT_EQ(node.relay.expected, 4);
 }
 
-// A relay that expects no peer counts as away, and reports no gap.
-TEST(Discovery, ASeedCountsAsKnownOnceItIsReachedAndAfterARestart) {
-  const Now now;
-  FakeRelay relay;
-  Discovery discovery(now.time, relay, {.seeds = 1}, std::nullopt, {1});
-  const Dial dial = discovery.poll_dial(now.time).value();
-  EXPECT_EQ(relay.expected, 0);
-  discovery.connected(now, PeerId{0}, {.remote = in_group(1), .ticket = dial.ticket});
-  EXPECT_EQ(relay.expected, 1);
-  discovery.receive(now, PeerId{0}, wire::Addresses{Kind::kGoodbye});
-  EXPECT_EQ(relay.expected, 1);
-  EXPECT_EQ(Node({.seeds = 1}, 0).relay.expected, 1);
-}
-
 TEST(Discovery, AVisitorGetsAddressesNeverReachesTheRelayAndCannotStay) {
   Node node;
   const PeerId visitor = node.accept(in_group(1));

@@ -108,7 +108,7 @@ def test_the_wallet_starts_at_the_chains_nonce_and_leaves_no_gap_after_a_refusal
     def pay(amount, *more):
         return command(node, "pay", SHOP.hex(), amount, "--json", *more)
 
-    assert "unfunded" in pay(1).stderr
+    assert "Nothing was paid" in (refused := pay(1).stderr) and "ledger-behind" in refused
     node.take_block(1, accounts=[{"key": command.key, "balance": 1000, "next_nonce": 7}])
     assert json.loads(pay(1).stdout)["nonce"] == 7
     assert "unfunded" in pay(5000).stderr

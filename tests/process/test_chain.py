@@ -185,7 +185,7 @@ def test_a_damaged_ledger_stops_the_node_and_says_what_to_do(lone, wallet):
 def test_with_the_chains_ledger_a_payer_must_be_funded_and_pay_for_each_byte(network, wallet):
     node = network.public(flags=CHAIN)
     assert (node.status()["min_fee"], node.status()["chain"]) == (1, {"ledger": "chain", "height": 0})
-    assert refusal(node.submit(wallet.pay(nonce=5))) == (422, "unfunded")
+    assert refusal(node.submit(wallet.pay(nonce=5))) == (503, "ledger-behind")
     node.take_block(1, accounts=[wallet.account(1000, 5)])
     cheap = node.submit(wallet.pay(nonce=5, fee=299))
     assert (*refusal(cheap), cheap.body["min_fee"]) == (402, "fee-too-low", 1)

@@ -150,6 +150,14 @@ def test_it_sends_the_same_payment_through_a_hung_disk_and_a_crash(client, netwo
     assert wait_for(hub.pool_ids, "the payment") == {tx_id(payment)}
 
 
+def test_it_waits_for_a_ledger_that_is_behind(client, network, wallet):
+    node, payment = network.public(flags=["--ledger", "chain"]), wallet.pay()
+    call = client.start(node.api, "submit", payment=payment.hex())
+    call.wait_retries("ledger-behind")
+    node.take_block(1, accounts=[wallet.account(1000)])
+    assert call.result() == tx_id(payment)
+
+
 def test_it_waits_for_the_nodes_send_proxy_and_names_it_if_it_gives_up(client, network, wallet, proxy):
     home, payment = network.home(network.public(), flags=["--send-proxy", proxy.address]), wallet.pay()
     assert client.ask(home.api, "submit", payment=payment.hex(), retry_for=0)["code"] == "proxy-down"

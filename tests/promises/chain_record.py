@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 CAP = 512 << 10
+BLOCK_TIMEOUT = 60
 OVERDUE = 5  # A block is overdue once it has taken this many seconds longer than the last.
 CHEATS = {"many-spends", "overspender", "flooder", "swamper", "syndicate", "trickster"}
 
@@ -195,6 +196,19 @@ class History:
         posts = [post for post in posts if post.sent <= refusal.answered]
         dropped = any(before.block not in (post.parent, post.block) for before, post in zip(posts, posts[1:]))
         return dropped and refusal.sent <= (posts[-1].answered or math.inf) + (5 if posts[-1].catching_up else 0.5)
+
+    def may_be_behind(self, refusal):
+        """Whether the node had had no block since its start or for a minute, or may have known of a newer one."""
+        node = refusal.node
+        taken = [post for post in self.blocks_posted(node, refusal.sent)
+                 if post.status == 204 and post.answered <= refusal.sent]
+        if not taken or refusal.answered - taken[-1].sent >= BLOCK_TIMEOUT:
+            return True
+        since = taken[-1].sent
+        restarted = any(fault.kind not in ("partition", "pause") and node in fault.nodes
+                        and fault.start <= refusal.answered and since <= fault.end for fault in self.record.faults)
+        return restarted or any(post.catching_up or post.status == 409
+                                for post in self.chain.posts[node] if since <= post.sent <= refusal.answered)
 
     def excuses(self, refusal):
         """Its payer cheats, the node had not heard of its funds, or the chain had given its nonce to another."""

@@ -13,7 +13,7 @@ from .wallet import JUNK, SPAM
 from .wire import short_id
 
 BUSY = {"pool-full", "queue-full", "disk-failed"}
-TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded"}
+TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded", "ledger-behind"}
 # The promise is "about 100 ms", which test_api.py holds a quiet node to. This bound is for a node under load.
 SLOWEST_SHOWING = 1
 # The documents give no time for a node to notice that its send proxy has died, or works again.
@@ -36,9 +36,19 @@ def deadlines(record):
         yield Violation(kind, ",".join(nodes), tx, start, detail)
 
 
+def _as_judged(record):
+    """The submissions. `ledger-behind` stands for `unfunded` where the ledger may be old, and for nothing elsewhere."""
+    history = record.chain and History(record)
+    for one in record.submissions:
+        stands_in = one.code == "ledger-behind" and one.status == 503 and one.retry_after
+        if stands_in and history and history.may_be_behind(one):
+            one = dataclasses.replace(one, status=422, code="unfunded")
+        yield one
+
+
 def answers(record):
     """Every submission to a running node gets the documented answer within a second."""
-    for one in record.submissions:
+    for one in _as_judged(record):
         waited_until = min(one.answered or math.inf, record.next_stop(one.node, one.sent))
         if waited_until - one.sent > 1 and record.watched_seconds(one.sent, waited_until) > 1:
             took = f"after {one.answered - one.sent:.2f} s" if one.answered else "never"
@@ -110,7 +120,7 @@ def refusals(record):
         overloaded = any(start <= one.answered and one.sent <= end for start, end in record.overloads)
         return one.answered >= half_full or overloaded or record.disturbed(one.node, one.sent, one.answered)
 
-    for one in record.submissions:
+    for one in _as_judged(record):
         if not one.junk and one.status not in (None, 202) and not excused(one):
             yield Violation("refused-needlessly", one.node, one.tx, one.sent, one.code)
 

@@ -79,6 +79,12 @@ def held_between_branches(record, funded):
     return amend(record, REFUSED, funded=funded)
 
 
+def behind(record, funded, announced=True):
+    for posts in record.chain.posts.values():
+        posts[-1].catching_up = announced
+    return amend(refuse(record, 503, "ledger-behind"), REFUSED, funded=funded)
+
+
 def hand_on(record, time, block):
     """The hub, which pools A at 102 s, also sent its body at that earlier time, and then took a block."""
     record.forwarded[0].sightings[0] = (time, "body", A)
@@ -233,6 +239,10 @@ CASES = {
     "refused and not told the fee": (lambda r: change(refuse_for_fee(r, None), pool_bytes=1800), {"wrong-answer"}),
     "funded, but refused": (lambda r: refuse(r, 422, "unfunded"), {"refused-needlessly"}),
     "funded by a block to come": (lambda r: amend(refuse(r, 422, "unfunded"), REFUSED, funded=3), set()),
+    "ledger-behind, with a block to come that has been announced": (lambda r: behind(r, funded=3), set()),
+    "ledger-behind, though the ledger funds it": (lambda r: behind(r, funded=1), {"refused-needlessly"}),
+    "ledger-behind, by a current ledger": (
+        lambda r: behind(r, funded=3, announced=False), {"wrong-answer", "refused-needlessly"}),
     "unfunded on both branches, and held between them": (lambda r: held_between_branches(r, funded=3), set()),
     "funded on both branches but not at the fork, and held between them": (
         lambda r: held_between_branches(r, funded=2), set()),

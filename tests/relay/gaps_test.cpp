@@ -33,18 +33,18 @@ TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreAskedOnl
   EXPECT_EQ(link.out.all<wire::Request>().size(), asked) << "it must have expired";
 }
 
-TEST(Gaps, ANewcomerWithNoPeerReportsOneInTimeAndFillsItFromItsFirstPeer) {
-  TestNetwork network;
-  TestNode& shop = network.add(home());
-  shop.relay->expect_peers(3);
-  confirm(network, {&shop}, {payment(1)});
-  network.run(kReturn - 2s);
-  EXPECT_THAT(shop.gaps, IsEmpty());
-  network.run(2s);
-  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
-  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
-  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kPromised));
-  EXPECT_EQ(shop.gaps.size(), 1U);
+TEST(Gaps, ANodeWithNoPeerReportsNoneUntilItHasOneHoweverLongThatTakes) {
+  for (const Duration alone : {Duration(1min), Duration(80min)}) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    shop.relay->expect_peers(3);
+    confirm(network, {&shop}, {payment(1)});
+    network.run(alone);
+    EXPECT_THAT(shop.gaps, IsEmpty());
+    network.dial(shop, *holders(network, 1, {})[0]);
+    network.run(kReturn);
+    EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()}) << alone / 1s;
+  }
 }
 
 TEST(Gaps, ANewcomerWhoseFirstPeerComesLateReportsInTimeWhatThatPeerLacksAndNothingElse) {
@@ -56,15 +56,13 @@ TEST(Gaps, ANewcomerWhoseFirstPeerComesLateReportsInTimeWhatThatPeerLacksAndNoth
     confirm(network, {&shop}, {payment(1), payment(2)});
     network.run(alone);
     network.dial(shop, peer);
-    network.run(kReturn - alone);
+    network.run(kReturn);
     EXPECT_EQ(gaps_of(shop), std::vector{payment(2).id()}) << alone / 1ms;
     EXPECT_TRUE(shop.has(payment(1))) << alone / 1ms;
   }
 }
 
-// The holder is in reach from the heal on. Until its next dial, the node can't tell this run from one in
-// which it has yet to be told of any peer, and owes its shop a gap.
-TEST(KnownIssue, ANewcomerReportsNoGapJustAfterAPartitionHasHealed) {
+TEST(Gaps, ANewcomerReportsNoGapJustAfterAPartitionHasHealed) {
   constexpr Duration kHeal = kReturn - 2s, kNextDial = 2s;
   TestNetwork network;
   TestNode& holder = *holders(network, 1, {payment(1)})[0];
@@ -76,20 +74,7 @@ TEST(KnownIssue, ANewcomerReportsNoGapJustAfterAPartitionHasHealed) {
   network.run(kNextDial);
   network.dial(shop, holder);
   ASSERT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kPromised));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(shop.gaps, IsEmpty()), "gaps");
-}
-
-TEST(Gaps, ANodeThatHasReachedNoSeedWaitsUntilItHas) {
-  TestNetwork network;
-  TestNode& shop = network.add(home());
-  shop.relay->expect_peers(0);
-  confirm(network, {&shop}, {payment(1)});
-  network.run(1min);
-  shop.relay->expect_peers(1);
-  network.run(kReturn - 2s);
   EXPECT_THAT(shop.gaps, IsEmpty());
-  network.run(2s);
-  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
 TEST(Gaps, ANodeThatKnowsManyOthersOrHasMetThemWaitsForItsReturn) {

@@ -94,6 +94,9 @@ TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promis
 TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime) {
   expect_promises_kept(without_searcher(random_scenario(52758)));
 }
+TEST(SwarmFinding, ARepeatIsNotCalledUnfundedAtANodeThatIsABlockBehind) {
+  expect_promises_kept(random_scenario(14113631, Cheats::kAlways));
+}
 TEST(SwarmFinding, AWipedNodeTellsItsShopInTimeThoughItsOnlySeedIsCutOff) {
   expect_promises_kept(random_scenario(12101897, Cheats::kAlways));
 }

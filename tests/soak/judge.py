@@ -112,7 +112,7 @@ class Judge:
                 if code is None:
                     self.acks.setdefault(id, (answered, n))
                     self.owned[n, life].add(id)
-                elif code == "unfunded" and self.drained(id, max([f.start for f in self.stops[n] if asked - 3 < f.end and f.start < asked] or [asked]) - r.plan.block_lag, answered):
+                elif code in ("unfunded", "ledger-behind") and self.drained(id, max([f.start for f in self.stops[n] if asked - 3 < f.end and f.start < asked] or [asked]) - r.plan.block_lag, answered):
                     if id in self.owned[n, life]:
                         self.flag("A1", "repeat-refused", n, asked, id)
                 elif code == "pool-full" and self.suffers(n, ["disk-low", "disk-full"], asked - 2, answered):
@@ -123,7 +123,7 @@ class Judge:
                     pass
                 elif code == "conflict" and id in r.rivals or code == "bad-expiry" and not 5 < r.txs[id].expiry - (answered + self.clock[n]) // 60 < 60:
                     pass
-                elif code == "unfunded" and not any(p[:2] == [n, life] and p[5] == 204 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
+                elif code == "ledger-behind" and not any(p[:2] == [n, life] and p[5] == 204 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
                     pass  # An empty ledger has been told of no account yet.
                 elif code != "no-answer" and not stopped:
                     self.flag("R19", f"refused-{code}", n, asked)

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 
 REMEMBERED = 65_536  # an older payment counts as a saved one
 NEVER_TAKEN = "malformed", "too-large", "wrong-network", "bad-signature"
+NOT_KEPT = "ledger-behind", "proxy-down"  # the node says "try again", and surely did not take that try
 
 
 @dataclass

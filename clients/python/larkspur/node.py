@@ -227,7 +227,7 @@ class Node:
         if len(answers) != len(payments):
             raise _Busy("the answer is not a node's")
         for payment, answer in zip(payments, answers):
-            if "id" not in answer and answer["status"] < 500:
+            if "id" not in answer and (answer["status"] < 500 or answer.get("code") in doubt.NOT_KEPT):
                 doubt.note_refusal(payment.id)
         return [answer.get("id") or Refused(answer) for answer in answers]
 

@@ -4,6 +4,8 @@
 // has refused for good. A saved payment may have been sent before. It is in doubt unless its bytes are ones that no node takes.
 
 const REMEMBERED = 65_536; // an older payment counts as a saved one
+/** The node says "try again", and surely did not take that try. */
+export const NOT_KEPT = ["ledger-behind", "proxy-down"];
 const NEVER_TAKEN = ["malformed", "too-large", "wrong-network", "bad-signature"];
 
 const histories = new Map<string, { signedHere: boolean; openTries: number }>();

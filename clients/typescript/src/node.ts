@@ -1,6 +1,6 @@
 // A node's HTTP API, for wallets and shops.
 import type { Account, PoolChange, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
-import { mayTravel, noteRefusal, noteTry } from "./doubt.js";
+import { mayTravel, NOT_KEPT, noteRefusal, noteTry } from "./doubt.js";
 import { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
 import type { Payment } from "./payment.js";
 import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } from "./transport.js";
@@ -200,7 +200,7 @@ export class LarkspurNode {
     if (answers?.length !== payments.length) throw new Busy("the answer is not a node's");
     return answers.map((answer, index) => {
       if ("id" in answer) return answer.id;
-      if (answer.status < 500) noteRefusal(payments[index]!.id);
+      if (answer.status < 500 || NOT_KEPT.includes(answer.code)) noteRefusal(payments[index]!.id);
       return new Refused(answer);
     });
   }

@@ -12,10 +12,14 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   const TxIndex tx = plan.submissions[submission].tx;
   if (answer.refusal == "conflict") return conflicts(tx, answer);
   if (!plan.settings.chain_ledger) return false;
-  // A node that is behind the payer's own may have let a later payment in on this one's money.
-  if (answer.refusal == "unfunded")
-    return tx != submission && plan.submissions[tx].fresh_funds && was_behind(tx, answer);
+  const bool repeats_fresh_funds = tx != submission && plan.submissions[tx].fresh_funds;
+  const Duration signed_at = std::min(evidence_.record.answers[tx].first_sent(), answer.sent);
+  if (answer.refusal == "unfunded" || answer.refusal == "ledger-behind")
+    return repeats_fresh_funds && lacked_block(answer, signed_at, evidence_.record.answers[tx].sent);
   if (answer.refusal != "queue-full") return false;
+  // A node that is behind the payer's own may have let a later payment in on this one's money.
+  if (repeats_fresh_funds && lacked_block(answer, answer.sent, answer.sent) && holds_higher_nonce(tx, answer))
+    return true;
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
   const std::size_t bytes =
       unsettled_bytes(spend_of(plan, tx).payer, disk).most(answer.sent, answer.answered);
@@ -29,13 +33,25 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
          plan.settings.sender_cap;
 }
 
-bool LedgerRefusals::was_behind(TxIndex tx, const Answer& answer) const {
+bool LedgerRefusals::lacked_block(const Answer& answer, Duration made_by, Duration at) const {
   const Settlements& settlements = evidence_.record.settlements;
-  const Duration signed_at = std::min(evidence_.record.answers[tx].first_sent(), answer.sent);
-  const auto blocks = static_cast<BlockNumber>(std::ranges::upper_bound(settlements.made, signed_at) -
+  const auto blocks = static_cast<BlockNumber>(std::ranges::upper_bound(settlements.made, made_by) -
                                                settlements.made.begin());
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
-  return settlements.heard_of(node_, disk, blocks).end >= evidence_.record.answers[tx].sent;
+  return settlements.heard_of(node_, disk, blocks).end >= at;
+}
+
+bool LedgerRefusals::holds_higher_nonce(TxIndex tx, const Answer& answer) {
+  const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
+  const auto spend = spend_of(evidence_.plan, tx);
+  for (TxIndex other = 0; other < evidence_.plan.submissions.size(); ++other) {
+    if (evidence_.catalogue[other].size == 0) continue;
+    const auto later = spend_of(evidence_.plan, other);
+    if (later.payer == spend.payer && later.nonce > spend.nonce &&
+        held(other, disk).touches(answer.sent, answer.answered))
+      return true;
+  }
+  return false;
 }
 
 bool LedgerRefusals::stops_soon(const Answer& answer) const {

@@ -18,8 +18,9 @@ class LedgerRefusals {
 
  private:
   bool conflicts(TxIndex tx, const Answer& answer) const;
-  // Whether this node lacked a block that had been made when the payment was first sent.
-  bool was_behind(TxIndex tx, const Answer& answer) const;
+  // Whether the node that gave this answer still lacked, `at` that time, a block that was `made_by` then.
+  bool lacked_block(const Answer& answer, Duration made_by, Duration at) const;
+  bool holds_higher_nonce(TxIndex tx, const Answer& answer);
   bool was_sent(TxIndex tx, Duration by) const;
   bool stops_soon(const Answer& answer) const;
   // What any node had taken from this payer by then, and this node did not know to be settled.

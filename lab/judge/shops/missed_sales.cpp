@@ -30,6 +30,18 @@ std::vector<Sale> find_sales(const Evidence& evidence) {
   return sales;
 }
 
+// Since it was given this disk. `kForever` if it has had none.
+Duration first_peer_at(const Evidence& evidence, const ShopLog& shop, std::size_t disk) {
+  Duration first = kForever;
+  for (NodeIndex node = 0; node < evidence.plan.nodes.size(); ++node) {
+    for (const OutboundLink& link : evidence.record.links_of(evidence.plan, node)) {
+      if ((node == shop.node || link.peer == shop.node) && link.span.end > shop.cohort.born(disk))
+        first = std::min(first, link.span.begin);
+    }
+  }
+  return first;
+}
+
 // The deadline by which the shop had been told nothing of this sale, if there is one.
 std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog& shop, const Sale& sale,
                                         Duration heard, const std::vector<Span>& hostile) {
@@ -64,6 +76,7 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
   const std::vector<Span> hostile = hostile_majorities(evidence, shop.node);
   for (std::size_t disk = 0; disk < shop.cohort.disks(); ++disk) {
     const Duration born = shop.cohort.born(disk);
+    const Duration first_peer = first_peer_at(evidence, shop, disk);
     for (const Sale& sale : sales) {
       const Duration heard = settlements.heard_of(shop.node, disk, sale.settling.in).end;
       if (heard == kForever || settlements.made_at(sale.settling.in) < born) continue;
@@ -77,7 +90,8 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
         ++figures.sales_after_block;
         figures.longest_after_block = std::max(figures.longest_after_block, later->span.begin - heard);
       }
-      if (const auto deadline = missed_deadline(evidence, shop, sale, heard, hostile)) {
+      if (first_peer == kForever || shop.cohort.disk_at(std::max(heard, first_peer)) != disk) continue;
+      if (const auto deadline = missed_deadline(evidence, shop, sale, std::max(heard, first_peer), hostile)) {
         violations.add(
             {Broken::kMissedSale, sale.tx, shop.node,
              fmt::format(

@@ -3,7 +3,8 @@
 // The clock starts when the node has taken the block, and again whenever a fault or a hostile majority of its
 // outbound peers ends. It binds a node that is running, on the chain's side and without such a majority for
 // 30 s, while the block stands. By then the payment must show as confirmed, or a gap must have been reported
-// for it. A wiped node is brand-new, and owes nothing for earlier blocks.
+// for it. A wiped node is brand-new, and owes nothing for earlier blocks. No clock starts before the first
+// peer of a new or wiped node.
 //
 // A gap is wrong if another honest node held the payment and was connected for the last 10 s, or for as long
 // as the node had had the block if that is less. If another honest node's clock called the payment too far

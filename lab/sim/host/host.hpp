@@ -101,8 +101,8 @@ class Host {
   RouteMemory routes_;
   std::optional<SavedBook> saved_book_;
   WireWitness::Testimony testimony_;
-  SimWallet wallet_{stage_, clock_, chores_, pool_};
   SimLedger ledger_{stage_, index_, clock_};
+  SimWallet wallet_{stage_, clock_, chores_, pool_, ledger_.age()};
   SelfAudit audit_{stage_, index_, clock_, testimony_};
   AdversaryHooks hooks_{stage_, index_, clock_, line_};
 };

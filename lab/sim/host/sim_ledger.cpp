@@ -26,10 +26,16 @@ bool SimLedger::finish_waiting() {
   return view_.taken() < stage_.timetable->due(index_, std::exchange(awaited_at_, kForever));
 }
 
+void SimLedger::process_started() {
+  awaited_at_ = kForever;
+  age_.behind();
+}
+
 void SimLedger::take_block(Relay& relay) {
   view_.take_next_block(clock_.now(), relay);
   relay.hear_time(clock_.now(), stage_.blocks[view_.taken()].block.time, !is_catching_up());
   heard_.back().push_back({clock_.time(), clock_.time()});
+  is_catching_up() ? age_.behind() : age_.block_taken(clock_.now().time);
 }
 
 std::vector<MissedPayment> SimLedger::missed_payments(const SimPool& pool) const {

@@ -4,15 +4,17 @@
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/sim_pool.hpp"
 #include "larkspur/relay.hpp"
+#include "watch/ledger_age.hpp"
 
 namespace larkspur::lab {
 
 class SimLedger {
  public:
   SimLedger(const Stage& stage, HostIndex index, const HostClock& clock)
-      : stage_(stage), clock_(clock), index_(index), view_(stage.blocks) {}
+      : stage_(stage), clock_(clock), index_(index), view_(stage.blocks), age_(stage.plan.settings) {}
 
   LedgerView& view() { return view_; }
+  const LedgerAge& age() const { return age_; }
   const Settlements::Hearings& heard() const { return heard_; }
   // Whether the wallet would hold this submission back, for want of a block.
   bool is_behind_for(TxIndex submission) const;
@@ -21,7 +23,8 @@ class SimLedger {
   std::optional<Duration> start_waiting();
   // Ends the wait, and says whether the block has come.
   bool finish_waiting();
-  void cancel_waiting() { awaited_at_ = kForever; }
+  // A new process awaits no block yet, and has had none.
+  void process_started();
   void take_block(Relay& relay);
   // Whether the chain's software has more blocks for it.
   bool is_catching_up() const { return view_.taken() < stage_.timetable->due(index_, clock_.time()); }
@@ -35,6 +38,7 @@ class SimLedger {
   const HostClock& clock_;
   HostIndex index_;
   LedgerView view_;
+  LedgerAge age_;
   Settlements::Hearings heard_{1};
   Duration awaited_at_ = kForever;
 };

@@ -45,8 +45,9 @@ void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) 
   // Rounded as deliveries are, or a refusal could seem to come before those that filled the pool.
   answer.answered = verdict ? at : std::chrono::ceil<std::chrono::milliseconds>(at);
   if (verdict) return;
-  answer.refusal = code(verdict.error());
-  if (!is_503(verdict.error()) || submission >= stage_.plan.submissions.size()) return;
+  const Refusal told = ledger_age_.as_told(clock_.now().time, verdict.error());
+  answer.refusal = code(told);
+  if (!is_503(told) || submission >= stage_.plan.submissions.size()) return;
   to_retry_.insert(submission);
   if (!again) plan_retries(submission);
 }

@@ -9,6 +9,7 @@
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/sim_pool.hpp"
 #include "proxied/proxied_payments.hpp"
+#include "watch/ledger_age.hpp"
 
 namespace larkspur::lab {
 
@@ -17,8 +18,9 @@ using OwnSide = std::variant<Relay*, ProxiedPayments*>;
 
 class SimWallet {
  public:
-  SimWallet(Stage& stage, const HostClock& clock, Chores& chores, const SimPool& pool)
-      : stage_(stage), clock_(clock), chores_(chores), pool_(pool) {}
+  SimWallet(Stage& stage, const HostClock& clock, Chores& chores, const SimPool& pool,
+            const LedgerAge& ledger_age)
+      : stage_(stage), clock_(clock), chores_(chores), pool_(pool), ledger_age_(ledger_age) {}
 
   // `process` tags the chores that say when something has reached the disk.
   void submit(TxIndex submission, OwnSide node, std::uint32_t process);
@@ -42,6 +44,7 @@ class SimWallet {
   const HostClock& clock_;
   Chores& chores_;
   const SimPool& pool_;
+  const LedgerAge& ledger_age_;
   std::map<TxIndex, Duration> outbox_;  // with the time that each is synced by
   Duration commit_starts_ = Duration::min();
   std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction

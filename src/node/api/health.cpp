@@ -89,13 +89,20 @@ HttpResponse Health::peers() const {
   return HttpResponse::json(200, json::object{{"peers", table}});
 }
 
-HttpResponse Health::readiness() const {
+HttpResponse Health::readiness(const HttpRequest& request) const {
+  const std::string_view must_watch = request.parameter("watching").value_or("false");
+  if (must_watch != "true" && must_watch != "false")
+    return HttpResponse::bad_field("watching", "must be true or false");
   const Now clocks = read_clocks();
   const RelayStatus now = relay.status(clocks);
   if (send_proxy != nullptr && send_proxy->status().proxy_down && !disk_failed)
     return HttpResponse::problem(503, code(Refusal(Busy::kProxyDown)), send_proxy->problem().value_or(""));
-  if (now.ready || disk_failed) return liveness();
   const auto not_ready = [](std::string_view why) { return HttpResponse::problem(503, "not-ready", why); };
+  if (disk_failed || (now.ready && (must_watch == "false" || watch.watching(clocks)))) return liveness();
+  if (now.ready && relay.keeps_up(clocks))
+    return not_ready("The node is not watching, since its ledger may lack the chain's newest block.");
+  if (now.ready)
+    return not_ready("The node is not watching, since it is behind its peers or has met too few.");
   if (now.peers.empty()) return not_ready("The node has no peers.");
   if (!pool.takes_more())
     return not_ready("The node's disk is almost full, or is far behind with its writes.");

@@ -28,8 +28,8 @@ struct Health {
   HttpResponse status() const;
   HttpResponse peers() const;
   HttpResponse metrics() const;
-  // Whether wallets should be sent here.
-  HttpResponse readiness() const;
+  // Whether wallets should be sent here. With `watching=true`, also whether shops should.
+  HttpResponse readiness(const HttpRequest& request) const;
   // Whether the process should be left running. A node with no peers should, since a restart finds it none.
   HttpResponse liveness() const;
 };

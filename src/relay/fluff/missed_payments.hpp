@@ -18,10 +18,8 @@
 // its own line is not congested. Slow peers can fake congestion, so one prompt peer is enough for the asking
 // to go on.
 //
-// A node that has lost its peers waits for them, since it is promised nothing until its return. But a
-// newcomer may have nodes in its reach that nobody has named to it. What it has sought for
-// `tuning::kLongestAloneBeforeGap` without a peer is a gap. If peers come sooner, they are asked for the
-// second time by then.
+// A node with no peer reports no gap, since it can't tell whether a node in its reach holds the payment. The
+// asking starts afresh with its next peer.
 //
 // A peer that keeps bringing newer payments is also asked, out of turn, for the oldest group that waits for
 // it. So what later blocks confirm can't put a gap off.
@@ -92,7 +90,6 @@ class MissedPayments {
     std::uint64_t height = 0;
     Minute expired_by = 0;
     Duration added_at{};
-    Duration alone_for{};  // as a newcomer with no peer
     std::vector<TxId> ids;
     Stage stage = Stage::kFirstRound;
     Duration round_began_at{};

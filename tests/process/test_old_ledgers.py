@@ -1,0 +1,80 @@
+"""A node gives no final refusal by a ledger that may be old, and says what its other refusals rest on."""
+
+import pytest
+
+from nodes import wait_for
+from payments import Wallet
+
+CHAIN = ["--ledger", "chain"]
+
+
+def outcome(answer):
+    return answer.status, answer.body["code"], answer.body.get("height")
+
+
+def test_a_node_that_has_had_no_block_since_its_start_says_try_again(network, wallet):
+    node = network.public(flags=CHAIN)
+    answer = node.submit(wallet.pay())
+    assert outcome(answer) == (503, "ledger-behind", 0) and "Retry-After" in answer.headers
+    node.take_block(1)
+    assert outcome(node.submit(wallet.pay())) == (422, "unfunded", 1)
+    node.stop()
+    assert outcome(node.start().submit(wallet.pay())) == (503, "ledger-behind", 1)
+    node.take_block(1)
+    assert outcome(node.submit(wallet.pay())) == (422, "unfunded", 1)
+
+
+def test_so_does_one_whose_blocks_have_stopped_but_it_still_takes_what_is_funded(network, wallet):
+    node = network.public(flags=[*CHAIN, "--block-timeout", 1])
+    node.take_block(1, accounts=[wallet.account(1000)])
+    wait_for(lambda: outcome(node.submit(Wallet().pay())) == (503, "ledger-behind", 1), "the timeout")
+    node.accept([wallet.pay()])
+
+
+@pytest.mark.parametrize("block", [
+    {"height": 2, "catching_up": True},
+    {"height": 9},
+    {"height": 9, "snapshot": True, "since": 1, "more": True},
+], ids=["catching-up", "height-gap", "part"])
+def test_so_does_one_that_knows_of_a_newer_block(network, wallet, block):
+    node = network.public(flags=CHAIN)
+    node.take_block(1)
+    node.post_block(block)
+    assert outcome(node.submit(wallet.pay()))[:2] == (503, "ledger-behind")
+
+
+def test_a_payment_that_only_higher_nonces_crowd_out_is_told_to_try_again(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, accounts=[wallet.account(1000)])
+    node.accept([wallet.pay(nonce=1, amount=400)])
+    lower = wallet.pay(nonce=0, amount=400)
+    assert outcome(node.submit(lower))[:2] == (503, "queue-full")
+    for hopeless in wallet.pay(nonce=2, amount=400), wallet.pay(nonce=0, amount=701):
+        assert outcome(node.submit(hopeless)) == (422, "unfunded", 1)
+    node.take_block(2, accounts=[wallet.account(1400)])
+    node.accept([lower])
+
+
+def test_a_conflict_says_whether_the_chain_has_spent_the_nonce(network, wallet):
+    hub, home = network.watching_pair(wallet.account(10**6, next_nonce=5))
+    hub.wait_holds(home.accept([wallet.pay(nonce=5)]))
+    spent, held = (hub.submit(wallet.pay(nonce=nonce, amount=7)) for nonce in (4, 5))
+    assert (spent.status, spent.body["code"], spent.body["next_nonce"]) == (409, "conflict", 5)
+    assert (held.status, held.body["code"]) == (409, "conflict") and "next_nonce" not in held.body
+
+
+def test_a_load_balancer_can_demand_a_node_that_is_watching(network):
+    hub = network.public(flags=CHAIN)
+    node = network.home(hub, flags=CHAIN).wait_ready()
+
+    def readiness(query):
+        return node.request("GET", "/readyz" + query)
+
+    assert [readiness(query).status for query in ("", "?watching=false", "?watching=yes")] == [200, 200, 400]
+    answer = readiness("?watching=true")
+    assert (answer.status, answer.body["code"]) == (503, "not-ready") and "watching" in answer.body["detail"]
+    hub.take_block(1)
+    node.wait_watching(1)
+    assert readiness("?watching=true").status == 200
+    node.take_block(2, catching_up=True)
+    assert (readiness("").status, readiness("?watching=true").status) == (200, 503)
