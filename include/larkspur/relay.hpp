@@ -85,6 +85,9 @@ class Relay final : public Endpoint {
   // Takes back payments that it had no memory for: see `action::ReportGap`. It has room once it `seeks_few`.
   void seek(std::span<const MissedPayment> missed);
   bool seeks_few() const;
+  // The lowest block with a payment that is neither fetched nor a gap yet, or `UINT64_MAX`. Keep the blocks
+  // from there on, or a restart would forget that payment.
+  std::uint64_t lowest_sought() const;
   // Whether the policy is still working through a block, a rollback or an expiry. `tick` takes the steps. Let
   // one block's work end before the next block comes.
   bool reviewing() const;

@@ -85,6 +85,7 @@ class Node {
         clock_log_(io, relay_, store.pool()),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
+    store.keep_blocks_from(relay_.lowest_sought());
     remove_address_files();
   }
   ~Node() { remove_address_files(); }
@@ -124,10 +125,13 @@ class Node {
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
-    if (store_.keeps_missed()) relay_.seek(store_.take_missed(relay_.seeks_few()));
+    const bool may_seek_more = store_.keeps_missed();
+    if (may_seek_more) relay_.seek(store_.take_missed(relay_.seeks_few()));
     if (!relay_.reviewing()) blocks_.store_changed();
     if (!watch_.half_applied()) submissions_.reorganisation_ended(blocks_.branch_goes_on_until());
     relay_changed();
+    if (may_seek_more || (news.taken && !news.taken->partial))
+      store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     if (!news.failure) return;
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");

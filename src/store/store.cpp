@@ -69,7 +69,7 @@ struct Store::Parts final : store::PoolListener {
         ledger(*folder, pool, alarm, options.wake,
                {.most_strays = options.most_strays,
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
-                .lowest_unread = [this] { return missed.lowest_unread(); }}) {
+                .lowest_unread = [this] { return missed.lowest_needed(); }}) {
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
@@ -179,8 +179,13 @@ bool Store::has_acknowledged(const RawTx& raw) const { return parts_->outbox->ha
 
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;
+  parts_->missed.gap_reported();
   gap.may_be_held_until ? parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until})
                         : parts_->events.missed(gap.height, gap.id);
+}
+
+void Store::keep_blocks_from(std::uint64_t height) {
+  parts_->missed.relay_seeks_from(height, parts_->events.up_to_date());
 }
 
 bool Store::keeps_missed() const { return !parts_->missed.empty(); }

@@ -98,6 +98,9 @@ class Store {
   // have expired become gaps, whether or not the relay has room.
   bool keeps_missed() const;
   std::vector<MissedPayment> take_missed(bool relay_has_room);
+  // Give it `Relay::lowest_sought` at the start, after each block and after `take_missed`, once it has the
+  // gaps.
+  void keep_blocks_from(std::uint64_t height);
   // Call before a wallet is acknowledged, so that the pool can't lose a payment that a peer brought first.
   // After `kAfterSync` the wallet must wait, for as long as `claiming`, whatever the relay says.
   tl::expected<Accepted, Refusal> claim(const TxId& id);

@@ -259,19 +259,21 @@ def test_the_wallet_signs_again_when_the_fee_rises_under_it(example, network, wa
 def test_the_wallet_waits_for_the_chain_and_a_shop_that_was_away_still_sees_the_payment(example, network, tmp_path):
     hub = network.public(flags=["--ledger", "chain"])
     home = network.home(hub, flags=["--ledger", "chain"]).wait_ready()
+    for node in hub, home:
+        node.take_block(1)
     unfunded = example("wallet", home, 25)
     assert unfunded.finish(status=1) == [] and "unfunded" in unfunded.err.read_text()
     payer = Wallet()
     payer.key = SigningKey(bytes.fromhex(json.loads((tmp_path / "wallet.json").read_text())["seed"]))
     for node in hub, home:
-        node.take_block(1, accounts=[payer.account(1000)])
+        node.take_block(2, accounts=[payer.account(1000)])
 
     paying = example("wallet", home, 25, "--memo", "tea", "--until", "confirmed")
     paying.wait_says("seen")
     payment = bytes.fromhex(wait_for(hub.pool, "the payment")[0]["hex"])
     assert paying.process.poll() is None
     for node in hub, home:
-        node.take_block(2, [payment], [payer.account(1000 - 25 - 166, next_nonce=1)])
+        node.take_block(3, [payment], [payer.account(1000 - 25 - 166, next_nonce=1)])
     assert paying.finish()[-1] == f"{tx_id(payment)} confirmed"
     assert example("shop", hub, "tea=25", "--wait", 0).finish()[-1] == f"tea: SHIPPED for {tx_id(payment)}"
 

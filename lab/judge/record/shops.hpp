@@ -35,8 +35,10 @@ struct Vigil {
 struct Shops {
   std::map<NodeIndex, std::vector<ShopEvent>> events;  // for each node that a shop watched, in order
   std::map<NodeIndex, Vigil> vigils;                   // for the same nodes, with the chain's ledger
-  Duration until = kForever;                           // if they stopped watching before the record's end
-  bool sales_only = false;  // they were told only of payments to them; otherwise of all but a pool filler's
+  // For each of a node's disks, when it first had a peer. One that is not listed had peers from the start.
+  std::map<NodeIndex, std::vector<Duration>> first_peers;
+  Duration until = kForever;  // if they stopped watching before the record's end
+  bool sales_only = false;    // they were told only of payments to them; otherwise of all but a pool filler's
 };
 
 }  // namespace larkspur::lab

@@ -30,16 +30,10 @@ std::vector<Sale> find_sales(const Evidence& evidence) {
   return sales;
 }
 
-// Since it was given this disk. `kForever` if it has had none.
-Duration first_peer_at(const Evidence& evidence, const ShopLog& shop, std::size_t disk) {
-  Duration first = kForever;
-  for (NodeIndex node = 0; node < evidence.plan.nodes.size(); ++node) {
-    for (const OutboundLink& link : evidence.record.links_of(evidence.plan, node)) {
-      if ((node == shop.node || link.peer == shop.node) && link.span.end > shop.cohort.born(disk))
-        first = std::min(first, link.span.begin);
-    }
-  }
-  return first;
+Duration first_peer_at(const Shops& shops, NodeIndex node, std::size_t disk) {
+  const auto known = shops.first_peers.find(node);
+  return known != shops.first_peers.end() && disk < known->second.size() ? known->second[disk]
+                                                                         : Duration::min();
 }
 
 // The deadline by which the shop had been told nothing of this sale, if there is one.
@@ -76,7 +70,7 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
   const std::vector<Span> hostile = hostile_majorities(evidence, shop.node);
   for (std::size_t disk = 0; disk < shop.cohort.disks(); ++disk) {
     const Duration born = shop.cohort.born(disk);
-    const Duration first_peer = first_peer_at(evidence, shop, disk);
+    const Duration first_peer = first_peer_at(evidence.record.shops, shop.node, disk);
     for (const Sale& sale : sales) {
       const Duration heard = settlements.heard_of(shop.node, disk, sale.settling.in).end;
       if (heard == kForever || settlements.made_at(sale.settling.in) < born) continue;

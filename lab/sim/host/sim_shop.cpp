@@ -8,7 +8,7 @@ namespace larkspur::lab {
 using enum ShopEvent::What;
 
 SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool, const HostClock& clock)
-    : plan_(plan), catalogue_(catalogue), pool_(pool), vigil_(plan, catalogue, clock) {
+    : plan_(plan), catalogue_(catalogue), pool_(pool), clock_(clock), vigil_(plan, catalogue, clock) {
   pool.note_fate_changes();
 }
 
@@ -24,6 +24,7 @@ void SimShop::restarted(Duration now, Relay& relay) {
 
 void SimShop::update(Duration now, Relay& relay) {
   vigil_.update();
+  if (first_peers_.back() == kForever && !relay.status(clock_.now()).peers.empty()) first_peers_.back() = now;
   for (; next_ < pool_.end(); ++next_) look_at(now, relay, next_);
   for (const Position position : pool_.take_fate_changes()) look_at(now, relay, position);
   while (const auto position = AccountPolicy::of(relay.policy()).poll_coverage_change())
@@ -39,10 +40,12 @@ void SimShop::gap(Duration now, const TxId& id) {
 void SimShop::wiped() {
   shown_.clear();
   ++disk_;
+  first_peers_.push_back(kForever);
 }
 
 void SimShop::add_to(Shops& shops, NodeIndex node) {
   shops.events[node] = std::move(events_);
+  shops.first_peers[node] = first_peers_;
   if (plan_.settings.chain_ledger) shops.vigils[node] = vigil_.take();
 }
 

@@ -31,7 +31,9 @@ class SimShop {
   const Plan& plan_;
   const Catalogue& catalogue_;
   SimPool& pool_;
+  const HostClock& clock_;
   SimVigil vigil_;
+  std::vector<Duration> first_peers_{kForever};  // by disk
   Position next_ = 0;
   std::uint16_t disk_ = 0;
   boost::unordered_flat_map<TxIndex, ShopEvent::What> shown_;

@@ -82,6 +82,8 @@ class MissedPayments {
   std::optional<action::ReportGap> poll_gap() { return gaps_.pop(); }
   // How many it still expects to get, which leaves out the gaps.
   std::size_t sought() const;
+  // The lowest height of a block with such a payment, or `UINT64_MAX`.
+  std::uint64_t lowest_sought() const;
 
  private:
   enum class Stage : std::uint8_t { kFirstRound, kLastRound, kRecheck, kReported };
