@@ -1,6 +1,6 @@
 # The second half of a snapshot can be a needless gap
 
-**Found by.** A tester of the fixes, on real nodes. It is open.
+**Found by.** A tester of the fixes, on real nodes. [Snapshots that say what they cover](../snapshots.md) have ended it, and the rest of this page is about the time before.
 
 **How it shows.** A snapshot's accounts don't fit, and follow in the next block. That block is a snapshot too: it skips heights, or it says `snapshot` against [the manual](../../docs/chains/blocks.md#snapshots).
 Shops get `skipped-blocks`. A replaced sale stays `seen`, and not covered, until its confirmed rival comes or it expires. Nobody ships unpaid goods.

@@ -1,5 +1,7 @@
 # A snapshot just after a sleep turned a paid sale into a replaced one
 
+[Snapshots that say what they cover](../snapshots.md) have since replaced the fixes below, and closed what they left open.
+
 **Found by.** A tester of the clients.
 
 **How it showed.** A machine slept for 75 minutes, while the chain confirmed a payment in its pool. A correct snapshot came just after it woke, and the payment became `replaced` for good. `wallet pay` then paid again.

@@ -1,5 +1,7 @@
 # A slow clock let a snapshot replace a paid sale
 
+[Snapshots that say what they cover](../snapshots.md) have since replaced the fixes below, and closed what they left open.
+
 **Found by.** A review of [an earlier fix](replaced-after-a-sleep.md).
 
 **How it showed.** The chain confirmed a sale too long ago for a snapshot to list it. The node's clock was far behind, so the sale looked young. It became `replaced`.

@@ -160,6 +160,17 @@ TEST(MissedSale, NothingIsOwedForABlockThatIsDroppedFirst) {
   }
 }
 
+TEST(MissedSale, ANewNodesThirtySecondsCountFromItsFirstPeer) {
+  for (const auto& [told, violations] : {std::pair(49.9, 0), {50.1, 1}}) {
+    ShopRun run;
+    run.block(4, {});
+    run.record.settlements.unrelayed[1] = 0;
+    run.record.shops.first_peers[5] = {20s};
+    run.tell(5, told, 1, kGap);
+    EXPECT_EQ(run.count(Broken::kMissedSale), violations) << told;
+  }
+}
+
 TEST(MissedSale, APaymentThatNobodyHoldsMustBeReportedAsAGap) {
   ShopRun run;
   run.block(4, {});

@@ -65,7 +65,8 @@ def pay_and_settle(witness, network):
     network.home(node, flags=["--ledger", "chain"]).wait_ready()
     block = {"height": 1, "confirmed": [], "accounts": [payer.account(10**6)]}
     validate(block, resolved(DOCUMENT["components"]["schemas"]["Block"]))
-    for posted in block, {"height": 9}, {"height": "one"}:
+    assert witness.ask(node, "POST", PAY, payer.pay(nonce=1)).body["code"] == "ledger-behind"
+    for posted in {"height": 9}, {"height": "one"}, block:
         witness.post_block(node, posted)
     witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(257 << 20)})
     witness.ask(node, "POST", BLOCKS, "{}")

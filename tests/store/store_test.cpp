@@ -373,6 +373,17 @@ TEST_F(CrowdedStore, KeepsABlockUntilItsMissedPaymentsAreGapsHoweverManyFollowIt
   EXPECT_FALSE(fs::exists(options.folder / "ledger-blocks-00000000000000000000"));
 }
 
+TEST_F(CrowdedStore, KeepsABlockOfAnyAgeWhileTheRelaySeeksItsPayments) {
+  take({1, {make({2}).id()}});
+  for (const std::uint64_t lowest_sought : {std::uint64_t{1}, UINT64_MAX}) {
+    store->keep_blocks_from(lowest_sought);
+    store->pool().expire(minute += 2 * DurableLedger::kKeptMinutes);
+    for (std::size_t block = 0; block <= DurableLedger::kLeastDepth; ++block)
+      take({store->ledger().height() + 1});
+    EXPECT_EQ(fs::exists(options.folder / "ledger-blocks-00000000000000000000"), lowest_sought == 1);
+  }
+}
+
 TEST_F(CrowdedStore, ForgetsNoMissedPaymentInARestartAndTakesOneThatComesAsConfirmedByItsBlock) {
   const auto sale = [](std::uint64_t serial) { return make({.serial = serial, .expiry = 160}); };
   for (std::uint64_t height = 1; height <= 5; ++height, minute += 5)

@@ -1,0 +1,194 @@
+"""What a shop is told when a snapshot meets a fork, a crash or a reset of the ledger."""
+
+import os
+import threading
+import time
+from contextlib import suppress
+
+import pytest
+
+from nodes import wait_for
+from payments import Wallet, ids, tx_id
+from raw_peer import plant
+from test_clock_jumps import WallClock
+from test_snapshots import CHAIN, SHOP, hash_of
+
+
+@pytest.fixture
+def clock(tmp_path):
+    return WallClock(tmp_path / "clock")
+
+
+def events(node):
+    return node.get(f"/v1/events?payee={SHOP.hex()}&limit=10000")["events"]
+
+
+def story(node, sale):
+    return [event["type"] for event in events(node) if event.get("id") == tx_id(sale)]
+
+
+def last_word(node, sale):
+    """Once the node has had the time to change its mind."""
+    time.sleep(2)
+    return story(node, sale)[-1]
+
+
+def let_pass(clock, first, last):
+    """Minute by minute from the true time, so that the node sees no leap."""
+    for minutes in range(first, last + 1):
+        clock.set(clock.true_minute + minutes)
+        time.sleep(0.6)
+
+
+def reset_ledger(node):
+    node.stop()
+    for file in node.data.glob("ledger-*"):
+        file.unlink()
+    return node.start()
+
+
+@pytest.mark.parametrize("is_off", [False, True])
+def test_a_dropped_snapshot_leaves_an_expired_sale_confirmed_by_the_block_below_it(network, clock, is_off):
+    node, one, other = network.public(flags=CHAIN, env=clock.env), Wallet(), Wallet()
+    events(node)
+    node.take_block(1, accounts=[one.account(10_000), other.account(10_000)], hash=hash_of(1))
+    sales = plant(node, [one.pay(SHOP, minutes=6), other.pay(SHOP, minutes=50)])
+    node.take_block(2, sales, [one.account(9_699, 1), other.account(9_699, 1)], hash=hash_of(2), parent=hash_of(1))
+    wait_for(lambda: story(node, sales[0])[-1:] == ["confirmed"], "the sale to be confirmed")
+    if is_off:
+        node.stop()
+        clock.set(clock.true_minute + 10)
+        node.start()
+    else:
+        let_pass(clock, 1, 8)
+    node.take_block(12, sales, hash=hash_of(12), parent=hash_of(11), snapshot=True, since=0)
+
+    def block(height):  # of the new branch, which differs in block 12 alone
+        return {"height": height, "hash": hash_of("12b" if height == 12 else height), "parent": hash_of(height - 1)}
+
+    assert [node.post_block(block(height)).status for height in range(12, 2, -1)] == [409] * 9 + [204]
+    assert {node.post_block(block(height)).status for height in range(4, 13)} == {204}
+    assert [(last_word(node, sale), node.state(sale)) for sale in sales] == [("confirmed", "confirmed")] * 2
+
+
+@pytest.mark.parametrize("height, since", [(12, 1), (102, 1), (102, 50)])
+def test_a_kill_during_a_snapshot_of_another_branch_still_unsettles_an_expired_sale(
+    network, wallet, clock, height, since
+):
+    node = network.public(flags=CHAIN, env=clock.env)
+    events(node)
+    node.take_block(1, accounts=[wallet.account(10_000)], hash=hash_of(1))
+    [sale] = plant(node, [wallet.pay(SHOP, minutes=5)])
+    node.take_block(2, [sale], [wallet.account(9_699, 1)], hash=hash_of(2), parent=hash_of(1))
+    let_pass(clock, 1, 8)
+    assert last_word(node, sale) == "confirmed"
+
+    others = [{"key": os.urandom(32).hex(), "balance": 5, "next_nonce": 0} for _ in range(300_000)]
+    snapshot = {"height": height, "snapshot": True, "since": since, "hash": hash_of("other"), "parent": hash_of(1),
+                "accounts": [wallet.account(10_000), *others]}
+
+    def post():
+        with suppress(OSError):
+            node.post_block(snapshot)
+
+    poster = threading.Thread(target=post)
+    poster.start()
+    while poster.is_alive() and (node.data / "ledger-accounts").stat().st_size < 48 * len(others):
+        time.sleep(0.001)
+    node.kill()
+    poster.join()
+    assert node.start().post_block(snapshot).status == 204
+    assert last_word(node, sale) != "confirmed" and "unsettled" in story(node, sale)
+
+
+def test_a_reset_leaves_a_sale_of_a_month_ago_confirmed_and_confirms_a_recent_one_again(network, wallet, clock):
+    month = 30 * 24 * 60
+    config = network.folder / "brief.toml"
+    config.write_text("[protocol]\nclock_probation = 0.01\n")
+    node = network.public(flags=[*CHAIN, "--config", config], env=clock.env)
+    events(node)
+    node.take_block(1, accounts=[wallet.account(10_000)])
+
+    def sell(height, minutes, next_nonce):
+        [sale] = plant(node, [wallet.pay(SHOP, minutes=minutes)])
+        node.take_block(height, [sale], [wallet.account(10_000 - 301 * next_nonce, next_nonce)])
+        wait_for(lambda: story(node, sale)[-1:] == ["confirmed"], "the sale to be confirmed")
+        return sale
+
+    old = sell(2, 20, 1)
+    node.stop()
+    clock.set(clock.true_minute + month)
+    node.start()
+    let_pass(clock, month + 1, month + 3)
+    for height in range(3, 200):
+        node.take_block(height)
+    recent = sell(200, month + 23, 2)
+    reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], snapshot=True, since=2)
+    assert (last_word(node, recent), last_word(node, old)) == ("confirmed", "confirmed")
+
+
+@pytest.mark.parametrize("first_payee", [SHOP, bytes(32)], ids=["had-a-sale", "had-none"])
+def test_a_reset_that_erases_the_record_of_a_missed_sale_is_a_gap(network, wallet, first_payee):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, accounts=[wallet.account(10_000)])
+    events(node)
+    [first] = plant(node, [wallet.pay(first_payee)])
+    node.take_block(2, [first, wallet.pay(SHOP)], [wallet.account(9_398, 2)])
+    time.sleep(1)
+    reset_ledger(node).take_block(1000, accounts=[wallet.account(9_398, 2)], snapshot=True, since=500)
+    reasons = wait_for(lambda: [event["reason"] for event in events(node) if event["type"] == "gap"], "a gap")
+    assert reasons[0] == "ledger-reset"
+
+
+def test_a_reset_beside_a_peer_drops_no_open_payment_and_misses_no_confirmed_one(network):
+    hub = network.public(flags=CHAIN)
+    node = network.home(hub, flags=[*CHAIN, "--pool-mb", 1])
+    payers, patient = [Wallet() for _ in range(8)], [Wallet() for _ in range(8)]
+    accounts = {each: each.account(600_000) for each in payers + patient}
+    confirmed, waiting = [], []
+    for each in hub, node:
+        each.wait_ready().take_block(1, accounts=list(accounts.values()))
+    for height, (payer, other) in enumerate(zip(payers, patient), start=2):
+        waiting.append(other.pay())
+        confirmed += (sent := payer.pay_many(450, size=1024))
+        plant(hub, [waiting[-1], *sent])
+        accounts[payer] = payer.account(600_000 - 450 * 1025, 450)
+        for each in hub, node:
+            each.wait_holds(sent + waiting)
+            each.take_block(height, sent, [accounts[payer]])
+
+    events(node)
+    reset_ledger(node).wait_ready()
+    time.sleep(1)
+    node.take_block(height, confirmed, list(accounts.values()), snapshot=True, since=0)
+    wait_for(lambda: ids(waiting) <= node.pool_ids() and not node.status()["missed_payments"], "all payments")
+    assert [event["reason"] for event in events(node) if event["type"] == "gap"] == ["ledger-reset"]
+
+
+def test_a_payment_that_a_peer_brought_before_the_wallet_reaches_a_new_node_after_a_flood(network, wallet):
+    flags = [*CHAIN, "--pool-mb", 0.25]
+    node = network.public(flags=flags)
+    source = network.home(node, flags=flags).wait_ready()
+    fillers = [Wallet() for _ in range(12)]
+
+    def block(height, *accounts):
+        for each in node, source:
+            each.take_block(height, accounts=accounts)
+
+    block(1, wallet.account(10**6))
+    payments = wallet.pay_many(2, amount=1000)
+    node.wait_holds(node.accept(payments[:1]))
+    node.wait_holds(source.accept(payments[1:]))
+    node.accept(payments[1:])
+    for height, (drained, filler) in enumerate(zip([wallet, *fillers], fillers), 2):
+        block(height, drained.account(500), filler.account(10**6))
+        spam = source.accept(filler.pay_many(100, size=1024))
+        for each in node, source:
+            each.wait_holds(spam)
+    source.stop()
+
+    node.take_block(height + 1, accounts=[wallet.account(10**6)])
+    later = network.home(node, flags=flags)
+    later.take_block(height + 1, accounts=[wallet.account(10**6)], snapshot=True, since=0)
+    later.wait_holds(payments)
+    assert node.state(payments[1]) == "seen" and node.submit(payments[1]).status == 202
