@@ -72,6 +72,31 @@ TEST_F(BusyChain, APaymentStaysConfirmedThroughARestartHoweverManyBlocksFollowIt
   EXPECT_LE(generations(), options.most_generations);
 }
 
+TEST_F(BusyChain, ABlockThatCameUnderASlowClockIsAsOldAsItsOwnTimeSays) {
+  const TxId unseen = make({1}).id();
+  const Minute true_minute = minute + 300;
+  ledger->save({.height = 1,
+                .confirmed = {unseen},
+                .time = std::chrono::sys_seconds(std::chrono::minutes(true_minute))});
+  ASSERT_TRUE(eventually([&] { return ledger->take_piece().has_value(); }));
+  pool->expire(minute = true_minute);
+  fill(DurableLedger::kLeastDepth + 1);
+  EXPECT_TRUE(ledger->confirmed(unseen));
+}
+
+TEST_F(BusyChain, ABlockIsKeptForAPaymentThatCameAfterItHoweverOldItSeems) {
+  const Transaction sale = make({.expiry = minute + 300});
+  confirm(sale.id());
+  fill(1);
+  pool->append(sale, true);
+  pool->settle(0, Fate::kConfirmed);
+  for (int life = 0; life < 2; ++life, restart()) {
+    pool->expire(minute += 100);
+    fill(DurableLedger::kLeastDepth + 1);
+    EXPECT_EQ(ledger->oldest_kept(), 1U);
+  }
+}
+
 TEST_F(BusyChain, AReplayOfOldBlocksTakesABoundedDisk) {
   fill(options.most_generations + 20);
   EXPECT_EQ(generations(), options.most_generations);

@@ -17,12 +17,12 @@ bool within(Duration most, Duration one, Duration other) { return std::chrono::a
 
 }  // namespace
 
-AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool pool_is_empty)
+AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool holds_nothing)
     : probation_(probation),
       dated_(memory.dated),
       followed_(offset_of(wall)),
       believed_(followed_),
-      reckoning_(pool_is_empty && !dated_ ? followed_
+      reckoning_(holds_nothing && !dated_ ? followed_
                                           : offset_of(wall.time, std::chrono::minutes(memory.minute))),
       believed_from_(wall.time),
       on_trust_until_(wall.time + probation) {

@@ -30,8 +30,9 @@ namespace larkspur {
 
 class AgreedClock {
  public:
-  // Without chain time, a node that starts with an empty pool has nothing to lose by its wall clock.
-  AgreedClock(Now wall, Duration probation, ClockMemory memory = {}, bool pool_is_empty = false);
+  // Without chain time, a node that starts with no pool entry and no block has nothing to lose by its wall
+  // clock.
+  AgreedClock(Now wall, Duration probation, ClockMemory memory = {}, bool holds_nothing = false);
 
   // The time to go by.
   Now read(Now wall) const {

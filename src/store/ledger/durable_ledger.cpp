@@ -109,6 +109,8 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     const Fingerprint id = one.id.fingerprint();
     if (!pool_.has_confirmed(id)) pool_.note_height(id, record.height);  // a snapshot may list it again
     if (pool_.is_unreported(id, one.expiry)) pool_.note_missed({record.height, one.id});
+    if (const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt)
+      keep_block_for(record.height, entry_at(pool_, *position).expiry);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
     strays_.add(id, record.height);
@@ -181,15 +183,19 @@ void DurableLedger::forget_latecomers() {
 void DurableLedger::keep_snapshot_for(const FateRecord& set_aside) {
   const auto raw = incomplete_.newest() != 0 ? pool_.body(pool_.find(set_aside.id).value()) : std::nullopt;
   const std::uint64_t height = raw ? incomplete_.spender_of(raw->header()) : 0;
-  if (height == 0) return;
+  if (height != 0) keep_block_for(height, set_aside.expiry);
+}
+
+void DurableLedger::keep_block_for(std::uint64_t height, Minute expiry) {
   Minute& kept_through = generations_[generation_of(height)].kept_through;
-  kept_through = std::max(kept_through, set_aside.expiry);
+  kept_through = std::max(kept_through, expiry);
 }
 
 void DurableLedger::record(const FateRecord& settled) {
   if (settled.fate == Fate::kDeferred) return keep_snapshot_for(settled);
   const std::uint64_t height = settled.fate == Fate::kConfirmed ? strays_.erase(settled.id) : 0;
   if (height != 0) pool_.note_height(settled.id, height);
+  if (height != 0) keep_block_for(height, settled.expiry);
   // A confirmation is on disk already, with its block. But if the payment came later, that record does not
   // show that the pool had it. Once it has expired, a restart would take it for missed.
   const bool latecomer = settled.fate == Fate::kConfirmed && pool_.find(settled.id) >= end_at_last_block_;
@@ -210,6 +216,10 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
   }
   record.height = head_.height;
   record.written_at = now;
+  if (block != nullptr && block->time) {
+    const auto dated = std::chrono::floor<std::chrono::minutes>(block->time->time_since_epoch());
+    record.written_at = std::max(now, static_cast<Minute>(dated.count()));
+  }
   count_in_last_generation(record);
   if (block != nullptr) generations_.back().size += block->accounts.size();
   writer_.enqueue({.head = head_, .record = std::move(record), .block = block});

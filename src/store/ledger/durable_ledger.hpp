@@ -17,6 +17,7 @@
 // `LedgerOptions::most_generations` in that time, and the oldest then go sooner. But none ever goes before
 // the pool's disk has all that it names as expired. After a restart, those entries would look replaced.
 //
+// A block is dated by the clock or by its own `time`, whichever is later, so a slow clock does not age it.
 // A record may be dated ahead of the clock, and either may be wrong. The age of its generation is then
 // counted in the later ones that the clock has filled. No single leap can make it seem old.
 //
@@ -161,6 +162,8 @@ class DurableLedger final : public Ledger {
   void count_in_last_generation(const BlockRecord& record);
   void crowd_out_below(std::uint64_t height);
   void recover(std::uint64_t generation, const BlockRecord& record);
+  // The block at this height matters to a pool entry until that has expired.
+  void keep_block_for(std::uint64_t height, Minute expiry);
   void keep_snapshot_for(const FateRecord& set_aside);
   void record(const FateRecord& settled);
   void prepare_record();
