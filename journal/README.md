@@ -35,6 +35,8 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock loses nothing. It closed five known issues. |
 | [A copy of the pool is a walk and a short log](pool-changes.md) | A maker of blocks keeps an exact copy through forks, and the node keeps nothing for it on disk. |
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |
+| [A snapshot says what it covers](snapshots.md) | No guess calls a paid sale `replaced`, and a restart at over 10,600 payments a second no longer does. |
+| [An old view says "try again"](old-ledgers.md) | In the store's model, runs with `unfunded` from a ledger that was behind fell from 27% to none. |
 | [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. |
 | [The store is held to a seeded model](store-model.md) | It found most of the known wrong answers by itself, and over a dozen in their cures. A seed takes 9 ms. |
 | [The store is plain append-only files](store.md) | A payment of 300 bytes writes 320, where RocksDB wrote 770 and SQLite 4,700. |

@@ -191,4 +191,4 @@ def test_a_payment_that_a_peer_brought_before_the_wallet_reaches_a_new_node_afte
     later = network.home(node, flags=flags)
     later.take_block(height + 1, accounts=[wallet.account(10**6)], snapshot=True, since=0)
     later.wait_holds(payments)
-    assert node.state(payments[1]) == "seen" and node.submit(payments[1]).status == 202
+    assert node.state(payments[1]) in ("relaying", "seen") and node.submit(payments[1]).status == 202

@@ -325,16 +325,17 @@ TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMenti
   EXPECT_THAT(shop.gaps, IsEmpty());
 }
 
-TEST(Gaps, ANodeWithoutPeersReportsNoneUntilThePaymentsMustHaveExpired) {
+TEST(Gaps, ANodeThatHasLostItsPeersReportsNoneUntilItHasOneThoughThePaymentsMustHaveExpired) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
   confirm(network, {&shop}, {payment(1)});
   network.run(12'500ms);  // into the last round
   network.hang_up(link);
-  network.run(69min);
+  network.run(70min);
   EXPECT_THAT(shop.gaps, IsEmpty());
-  network.run(1min);
+  network.script(shop, Direction::kOutbound);
+  network.run(1s);
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
