@@ -33,6 +33,8 @@ def doctored(r):
     yield "not-found-of-a-known-payment", saying("not-found")
     yield "wrong-height", with_(lookups=node.lookups + [(*paid[:4], 1, None)])
     yield "confirmed-where-open", with_(lookups=node.lookups + [(*last[:2], unpaid, "confirmed", None, None)])
+    yield "seen-with-no-witness", with_(lookups=[(*one[:3], one[3].replace("relaying", "seen"), *one[4:])
+                                                 for one in node.lookups])
     yield "copy-lacks", with_(changes=[change for change in node.changes if change[2] != unpaid])
     yield "copy-has-too-much", with_(changes=[change for change in node.changes if change[3] != "replaced"])
     yield "stream-rewritten", with_(streams={key: events[:1] + events[2:]})

@@ -93,9 +93,10 @@ class Judge:
     def witnesses(self):
         """`seen` needs another pool. One that has stopped since may have lost the entry before it was read."""
         others, held = [other for other in self.r.nodes if other is not self.node], {}
+        right = not self.r.sleeps and not self.r.plan.wrong_clocks  # Otherwise `at_ms` is of no use.
+        harmless = ("cut", "pause", "term", "reset") if right else ("cut",)
         for other in others:
             for read, _, id, at in other.entries:
-                right = not self.r.sleeps and not any(error for _, error in other.starts)
                 held[id] = min(held.get(id, NEVER), at if right else read - 2)
         first = {id: (n, asked) for n, asked, _, id, _ in sorted(self.r.answers, key=lambda a: -a[1])}
         for asked, answered, id, state, *_ in self.node.lookups:
@@ -103,7 +104,7 @@ class Judge:
                 n, sent = first[id]
                 alone = n == self.node.index and any(f.kind == "cut" and f.start < sent and answered < f.end
                                                      for f in self.node.faults)
-                if alone or not any(self.struck(sent, answered + 2, other) for other in others):
+                if alone or not any(self.struck(sent, answered + 2, other, harmless) for other in others):
                     self.flag("seen-with-no-witness", asked, id)
 
     def may_be_behind(self, a, b):

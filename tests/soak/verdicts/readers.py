@@ -44,7 +44,7 @@ class Readers:
     async def look_up(self, id=None):
         """Most often an own payment, or a new one."""
         if not id:
-            if not (txs := self.draw.choice([self.node.own, self.run.sent])):
+            if not (txs := self.draw.choice([self.node.own, self.node.own[-3:], self.run.sent])):
                 return
             id = txs[-1 - int(len(txs) * self.draw.random() ** 3)].id
         asked = now()
