@@ -75,6 +75,8 @@ class Judge:
             self.counts[f"by id: {state}"] += 1
             if (expired or self.clock_error(asked) > 0) and id not in known:
                 allowed |= {"expired", "not-found"}
+            if state == "relaying" and self.was_only_in_the_old_outbox(tx, listed, asked, answered):
+                allowed.add("open")
             if state in ("not-found", "queue-full"):
                 if state not in allowed and min(known.get(id, NEVER), listed.get(id, NEVER)) < asked:
                     self.flag(f"{state}-of-a-known-payment", asked, id)
@@ -85,6 +87,13 @@ class Judge:
             if height and not any(step.top.height == height and self.lists(view, step, tx)
                                   for view in self.held_views(asked, answered) for step in view.steps):
                 self.flag("wrong-height", asked, id)
+
+    def was_only_in_the_old_outbox(self, tx, listed, a, b):
+        """An upgrade takes back the `replaced` that a block gave to an own payment which was in no pool."""
+        spends = [(view, *self.r.chain.spend(tx, view)) for view in self.held_views(a, b)]
+        return listed.get(tx.id, NEVER) > a and any(
+            step.to_old_version and winner != tx.id and step.base < block.height <= step.top.height
+            for view, block, winner in spends if block for step in view.steps)
 
     def lists(self, view, step, tx):
         block, winner = self.r.chain.spend(tx, view)

@@ -133,7 +133,7 @@ class Run:
             since = self.draw.choice(whole + [self.draw.randint(base + 1, tip.height)])
             steps = [Step(base, tip, since, True, node.old)]
         else:
-            steps = [Step(block.height - 1, block, block.height - 1) for block in tip.branch[base:]]
+            steps = [Step(block.height - 1, block, block.height - 1, False, node.old) for block in tip.branch[base:]]
         for step in steps:
             *parts, last = step.parts(self.draw.randint(1, 4) if step.snapshot and not node.old else 1)
             last |= {"catching_up": True} if step.top is not tip else {}
