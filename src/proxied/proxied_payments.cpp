@@ -192,10 +192,7 @@ bool ProxiedPayments::relaying(const TxId& id) const {
          !parts_->pool.find(id);
 }
 
-bool ProxiedPayments::witnessed(const TxId& id) const {
-  const auto position = parts_->pool.find(id);
-  return position && entry_at(parts_->pool, *position).fate != Fate::kDeferred;
-}
+bool ProxiedPayments::witnessed(const TxId& id) const { return parts_->pool.find(id).has_value(); }
 
 bool ProxiedPayments::lapsed(const TxId& id) const {
   const auto found = parts_->payments.find(id);

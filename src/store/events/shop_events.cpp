@@ -115,10 +115,17 @@ std::optional<PayeeNumber> ShopEvents::payee_of(const RawTx& raw) const {
   return key ? log_.find(*key) : std::nullopt;
 }
 
-void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new) {
+void ShopEvents::appended(const Transaction& transaction) {
+  if (follows(transaction))
+    note_sale(transaction.raw(), Settlement::Kind::kNone, ledger_.confirmed(transaction.id()));
+}
+
+void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed) {
   const auto payee = payee_of(raw);
   if (!payee) return;
-  const auto known = records_.find(raw.id().fingerprint(), raw.header().expiry);
+  // Only a confirmed record can be on disk alone, and searching for each new sale would be dear.
+  const bool may_be_known = may_be_confirmed || records_.active(raw.id().fingerprint()) != nullptr;
+  const auto known = may_be_known ? records_.find(raw.id().fingerprint(), raw.header().expiry) : std::nullopt;
   if (!known || !known->sale) {
     PaymentRecord record = known.value_or(PaymentRecord::of(raw.header()));
     if (!known) record.settlement.kind = if_new;

@@ -57,7 +57,7 @@ class ShopEvents {
 
   // These are as in `PoolListener`.
   void recovered(Position position, const Transaction& transaction, PoolLog::Age age);
-  void appended(const Transaction& transaction) { note_sale(transaction.raw(), Settlement::Kind::kNone); }
+  void appended(const Transaction& transaction);
   bool may_have_missed(Fingerprint id, Minute expiry) const;
   // It is reported like any other sale, and is no gap.
   void confirmed_after_drop(const Transaction& transaction);
@@ -85,7 +85,7 @@ class ShopEvents {
   bool idle() const { return queue_.empty() && scans_.empty() && missed_.empty() && settlements_.idle(); }
   void add(const Event& event) { log_.add(event, options_.wall_ms()); }
   std::optional<PayeeNumber> payee_of(const RawTx& raw) const;
-  void note_sale(const RawTx& raw, Settlement::Kind if_new);
+  void note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed = true);
   void note_late_sale(const RawTx& raw);
   void add_scan(std::optional<Recipient> payee);
   bool scan();
