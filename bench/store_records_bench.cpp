@@ -1,6 +1,6 @@
 // What the records of own payments and sales cost at 10,000 payments a second: journal/records.md.
 //
-//   store_records_bench FOLDER logs|sqlite [SECONDS]
+//   store_records_bench FOLDER [SECONDS]
 //
 // Time is virtual, so the run takes as long as the work does. Each payment is saved, retired a second later
 // and confirmed a second after that. A tenth are sales to a million followed keys, with three events each.
@@ -9,7 +9,6 @@
 
 #include <fstream>
 
-#include "bench/sqlite_records.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/events/event_log.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -107,34 +106,32 @@ Transaction payment(std::uint64_t serial) {
                .payer = static_cast<std::uint8_t>(serial)});
 }
 
-template <typename Design>
 void acknowledge(Folder& folder) {
-  Design design(folder);
+  LogRecords records(folder);
   std::vector<double> waits;
   std::uint64_t serial = 0;
   for (; serial < 1000; ++serial) {
     std::this_thread::sleep_for(std::chrono::milliseconds(3));
     const auto start = Clock::now();
-    design.save(payment(serial));
-    design.commit();
+    records.save(payment(serial));
+    records.commit();
     waits.push_back(seconds_since(start) * 1e3);
   }
   std::ranges::sort(waits);
   const auto start = Clock::now();
   for (; serial < 301'000; ++serial) {
-    design.save(payment(serial));
-    if (serial % 1000 == 999) design.commit();
+    records.save(payment(serial));
+    if (serial % 1000 == 999) records.commit();
   }
   fmt::print("one wallet waits {:.2f} ms, p99 {:.2f}; batches of 1,000 go at {:.0f} a second\n", waits[500],
              waits[990], 300'000 / seconds_since(start));
 }
 
-template <typename Design>
 void run_long(Folder& folder, std::uint64_t seconds) {
-  Design design(folder);
+  LogRecords records(folder);
   for (std::uint64_t key = 0; key < kKeys; ++key) {
-    design.follow(TxId::of(bytes_of(key)).bytes);
-    if (key % 10'000 == 9999) design.commit();
+    records.follow(TxId::of(bytes_of(key)).bytes);
+    if (key % 10'000 == 9999) records.commit();
   }
   std::mt19937_64 random(1);
   std::deque<Transaction> open;
@@ -143,18 +140,18 @@ void run_long(Folder& folder, std::uint64_t seconds) {
   const double cpu = cpu_seconds();
   const auto start = Clock::now();
   for (std::uint64_t serial = 0; serial < seconds * kRate; ++serial) {
-    design.save(open.emplace_back(payment(serial)));
+    records.save(open.emplace_back(payment(serial)));
     if (open.size() > kRate)
-      design.retire(open[open.size() - 1 - kRate],
-                    serial % 10 == 0 ? std::optional<PayeeNumber>(random() % kKeys) : std::nullopt);
+      records.retire(open[open.size() - 1 - kRate],
+                     serial % 10 == 0 ? std::optional<PayeeNumber>(random() % kKeys) : std::nullopt);
     if (open.size() > 2 * kRate) {
-      design.confirm(open.front().id(), serial / kRate);
+      records.confirm(open.front().id(), serial / kRate);
       open.pop_front();
     }
-    if (serial % kRate == 0) design.pass_a_second();
+    if (serial % kRate == 0) records.pass_a_second();
     if ((serial + 1) % (kRate / kCommitsPerSecond) != 0) continue;
     const auto begun = Clock::now();
-    design.commit();
+    records.commit();
     waits.push_back(seconds_since(begun) * 1e3);
   }
   std::ranges::sort(waits);
@@ -167,26 +164,24 @@ void run_long(Folder& folder, std::uint64_t seconds) {
       waits[waits.size() * 99 / 100], waits.back(), reading("/proc/self/status", "VmRSS:") / 1024);
 }
 
-template <typename Design>
 void restart(Folder& folder, std::uint64_t seconds) {
   std::size_t bytes = 0;
   for (const std::string& name : folder.list()) bytes += folder.open(name)->size();
   const auto start = Clock::now();
-  Design design(folder);
+  LogRecords records(folder);
   const double took = seconds_since(start);
   std::mt19937_64 random(2);
   const auto asked = Clock::now();
   for (int count = 0; count < 10'000; ++count) {
     const std::uint64_t serial = random() % ((seconds - 2) * kRate);
     const TxId id = payment(serial).id();
-    if (design.find(id) != std::pair(id, serial / kRate + 2)) throw DiskError("a wrong answer");
+    if (records.find(id) != std::pair(id, serial / kRate + 2)) throw DiskError("a wrong answer");
   }
   fmt::print("{} MiB on disk; a restart takes {:.2f} s; a lookup {:.0f} us\n", bytes >> 20, took,
              seconds_since(asked) * 100);
 }
 
 // Cuts the power at each of the first operations, and then flips one bit of an acknowledged body.
-template <typename Design>
 void mistreat() {
   std::map<std::string, int> outcomes;
   for (std::uint64_t run = 0; run < 600; ++run) {
@@ -195,11 +190,11 @@ void mistreat() {
     const bool flips = run >= 300;
     std::uint64_t acknowledged = 0;
     try {
-      Design design(folder);
+      LogRecords records(folder);
       if (!flips) folder.fail_after(run);
       for (; acknowledged < 10; ++acknowledged) {
-        design.save(payment(acknowledged));
-        design.commit();
+        records.save(payment(acknowledged));
+        records.commit();
       }
       folder.fail_after(0);
     } catch (const DiskError&) {
@@ -215,24 +210,23 @@ void mistreat() {
         if (!found.empty() && !std::exchange(flipped, true)) found.front() ^= 1;
       });
     }
-    Design design(folder);
+    LogRecords records(folder);
     bool lost = false;
     for (std::uint64_t serial = 0; serial < acknowledged; ++serial)
-      lost |= design.find(payment(serial).id()) != std::pair(payment(serial).id(), std::uint64_t{0});
+      lost |= records.find(payment(serial).id()) != std::pair(payment(serial).id(), std::uint64_t{0});
     ++outcomes[fmt::format("{}: {}{}", flips ? "a flipped bit" : "a power cut", lost ? "a loss" : "no loss",
-                           design.reports_loss() ? ", reported" : "")];
+                           records.reports_loss() ? ", reported" : "")];
   }
   for (const auto& [outcome, count] : outcomes) fmt::print("{} times {}\n", count, outcome);
 }
 
-template <typename Design>
 void measure(const std::filesystem::path& path, std::uint64_t seconds) {
-  run_long<Design>(*open_data_folder(path / "long"), seconds);
-  restart<Design>(*open_data_folder(path / "long"), seconds);
+  run_long(*open_data_folder(path / "long"), seconds);
+  restart(*open_data_folder(path / "long"), seconds);
   std::filesystem::remove_all(path / "long");
-  acknowledge<Design>(*open_data_folder(path / "short"));
+  acknowledge(*open_data_folder(path / "short"));
   std::filesystem::remove_all(path / "short");
-  mistreat<Design>();
+  mistreat();
 }
 
 }  // namespace
@@ -242,9 +236,8 @@ int main(int count, char** words) try {
   using namespace larkspur::store;
   const std::filesystem::path path =
       count > 1 ? words[1] : std::filesystem::temp_directory_path() / "larkspur-records";
-  const std::uint64_t seconds = count > 3 ? std::stoull(words[3]) : 60;
-  count > 2 && words[2] == std::string("sqlite") ? measure<SqliteRecords>(path, seconds)
-                                                 : measure<LogRecords>(path, seconds);
+  const std::uint64_t seconds = count > 2 ? std::stoull(words[2]) : 60;
+  measure(path, seconds);
 } catch (const std::exception& error) {
   std::fputs(error.what(), stderr);
   return 1;

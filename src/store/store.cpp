@@ -69,10 +69,13 @@ struct Store::Parts final : store::PoolListener {
         ledger(*folder, pool, alarm, options.wake,
                {.most_strays = options.most_strays,
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
-                .lowest_unread = [this] { return missed.lowest_needed(); }}) {
+                .lowest_unread = [this] { return std::min(missed.lowest_needed(), records.notes().fork); }}) {
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
+    records.own_log().flush();
+    // This ends any note of a fork, before the ledger can forget the blocks that came after it.
+    settlements.work(/*reviewing=*/false);
     records.own_log().flush();
   }
 

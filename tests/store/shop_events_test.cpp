@@ -1011,6 +1011,30 @@ TEST_F(OneSale, AnotherThatWasFirstHeardOfWithItsNonceSpentIsJudgedAfreshAfterAF
   EXPECT_EQ(life->state(late.id()), "replaced");
 }
 
+TEST_F(OneSale, ItStaysPaidThoughPowerCutsFollowAForkUntilTheLedgerHasForgottenItsBlock) {
+  std::mt19937_64 random(1);
+  const auto cut_power_after = [&](const std::string& stalled, const std::function<void()>& work) {
+    folder.hold_syncs_of(stalled);
+    work();
+    folder.fail_after(0);
+    folder.hold_syncs(false);
+    life.reset();
+    folder.lose_power(random);
+    folder.repair();
+    restart(200);
+  };
+  confirm_in(3);
+  cut_power_after("events-", [&] { life->take({2, {sale.id()}, {{sale.sender(), {0, 1}}}}, 1); });
+  cut_power_after("outbox-", [&] {
+    run_to(200);
+    sync_pool();
+    for (std::uint64_t height = 3; height <= 110; ++height) life->take({height});
+    ASSERT_GT(life->ledger.oldest_kept(), 2U);
+  });
+  EXPECT_THAT(news(), IsEmpty());
+  EXPECT_EQ(life->state(sale.id()), "confirmed");
+}
+
 TEST_F(OneSale, ItFollowsItsAccountThoughThePoolHasLostIt) {
   life.reset();
   for (const std::string& name : folder.list()) {

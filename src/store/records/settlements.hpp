@@ -9,6 +9,7 @@
 //
 // A rollback erases the settlements above its height, and nothing else does. The new branch's first block
 // waits until the outbox's log has a note of that height. A start that finds the note erases them again.
+// So the ledger keeps its blocks from that height on, until the note is gone.
 //
 // A reset of the ledger is a rollback to nothing. But it leaves the confirmations that are too old for the
 // chain's next snapshot to list. While the pool has their entries, a clock that goes back takes them too.
