@@ -19,7 +19,7 @@ Now the ledger keeps such a confirmation until the payment has left the outbox, 
 The cost is that the ledger's files can then take twice their usual room. They may not grow beyond that, so a wallet that keeps repeating the payment gains nothing.
 A tester of the fix found that it copied the outbox once for each such file, so a block could take 0.3 s. It now does so once.
 
-**Still open.** At that limit the confirmation is forgotten as before, after nearly four hours. It takes a node with no peer that is restarted at least hourly, so that the payment never leaves its outbox.
-Each of those restarts also repeats the shop's gap for that id. `KnownIssueOfAConfirmation.AnOwnPaymentStaysConfirmed…` shows it.
+**What that left.** At that limit the confirmation is forgotten as before, after nearly four hours. It takes a node with no peer that is restarted at least hourly, so that the payment never leaves its outbox.
+Each of those restarts also repeats the shop's gap for that id. [One record for each tracked payment](../records.md) ended both: `ConfirmedOutsideThePool.AnOwnPaymentStaysConfirmed…`.
 
 **Test.** `OneSale.ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork`. `ConfirmedOutsideThePool`, in tests/store/store_test.cpp.

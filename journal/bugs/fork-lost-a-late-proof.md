@@ -1,6 +1,6 @@
 # A fork and a restart can take back a true replacement
 
-**Found by.** A tester of the fixes. It is still open.
+**Found by.** A tester of the fixes. [One record for each tracked payment](../records.md) ended it.
 
 **How it showed.** A snapshot was incomplete, or split in two. The body of a sale's rival came one block later, and the shop got `replaced`. The sale expired. A fork then dropped only that later block.
 After the next restart the shop got `unsettled` and `expired`. The sale is unpaid either way.
@@ -16,4 +16,4 @@ A safe fix would record which block listed the rival, and keep the record for as
 **The same events after a reset.** One random run gave `unsettled` and `expired` with no fork. The ledger had been reset over two hours after the sale's expiry, and the new snapshots were too late to list the rival. The shop first got a gap for the reset, and one for the snapshots.
 That is no bug. The node can't know whether the chain turned meanwhile to a branch that paid the sale. The run was traced from its log, and a test with those steps gives the same events.
 
-**Test.** `KnownIssueOfASkippedSale.AForkAboveItsRivalsBlock…` is expected to fail. Two of `OneSkippedSale` hold what a fix must keep: `ASnapshotThatListsTooFewPutsAReplacementInDoubt…` and `AfterAResetASnapshot…`.
+**Test.** `OneSkippedSale.AForkAboveItsRivalsBlock…`. Two of `OneSkippedSale` hold what a fix must keep: `ASnapshotThatListsTooFewPutsAReplacementInDoubt…` and `AfterAResetASnapshot…`.

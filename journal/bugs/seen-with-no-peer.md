@@ -6,13 +6,13 @@
 
 **Cause.** A settled payment leaves the outbox with no witness, since peers don't show what is settled.
 
-**Still open.** The payment is safe in the pool, and the node offers it to every peer after the fork. Only its state is wrong.
+**Harm.** The payment is safe in the pool, and the node offers it to every peer after the fork. Only its state is wrong.
 
 **What was tried.** In `f59bd63d`, a node with no peers kept it in the outbox. A tester of the fixes found two faults in that, so it was undone.
 
 - The node looked at each such payment four times a second, with five reads of the disk. With 25,000 of them it used a whole core. With 30,000 it refused wallets, or answered after 2 s.
 - Any link let the payment go, even one to a paused peer or a silent stranger. So the bug still showed.
 
-A cure must wait for a peer that holds the payment, and use no timer meanwhile. That was not built.
+A cure must wait for a peer that holds the payment, and use no timer meanwhile. [One record for each tracked payment](../records.md) is that cure.
 
-**Test.** `KnownIssue.AnOwnPaymentThatOnlyABlockHasShown…`.
+**Test.** `Settlement.AnOwnPaymentThatOnlyABlockHasShown…` and `OwnPaymentSetAside.HasNoWitness…`.

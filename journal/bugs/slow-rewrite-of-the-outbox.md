@@ -11,4 +11,4 @@ Later saves are only in the new file, so the folder is synced along with the nex
 
 **Cost.** Two short-lived threads and one more sync for each rewrite. A disk that does its syncs strictly in turn gains nothing, and a wallet may wait there for one sync more than before.
 
-**Test.** `Outbox.ARewriteMakesNoSaveWaitForTwoSyncsInARow` and `Outbox.PowerLossDuringARewrite…`. `KnownIssue.ARewriteOfTheOutbox…` counts all syncs, and so shows what is left on a disk that does them in turn.
+**Since then.** The outbox is [a log that is never rewritten](../records.md). A change of its files, once a minute or after 32 MiB, still takes several syncs at once: `Outbox.AChangeOfFiles…`.

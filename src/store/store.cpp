@@ -270,7 +270,8 @@ TxHistory Store::history(const TxId& id) const {
                          : std::nullopt;
   if (state == kUnvouched) history = {};
   if (!state || state == kUnvouched) {
-    if (const std::uint64_t height = parts.ledger.height_of(id)) {
+    // If the pool knows it as confirmed, the ledger has it only from a snapshot that listed it again.
+    if (const std::uint64_t height = history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id)) {
       history.fate = Fate::kConfirmed;
       history.height = height;
     }

@@ -23,6 +23,22 @@ class SetAside : public ::testing::Test {
   TestNode& node = network.add(chained());
 };
 
+TEST(OwnPaymentSetAside, HasNoWitnessForThatIfItsPeersSwallowedIt) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.scripts(node, kOutbound, 3);
+  network.settle(node, funding(1, 5000));
+  network.run(kSettle);
+  ASSERT_TRUE(network.submit(node, spend(1, 0)));
+  network.run(kPromised + 2s);
+  for (const std::uint64_t balance : {1, 5000}) {
+    network.settle(node, funding(1, balance));
+    network.run(2s);
+    ASSERT_EQ(fate(node, spend(1, 0)), balance == 1 ? Fate::kDeferred : Fate::kOpen);
+    EXPECT_FALSE(node.relay->witnessed(spend(1, 0).id()));
+  }
+}
+
 TEST_F(SetAside, TakesNoRoomAndIsNotDeliveredAgainEvenAfterARestart) {
   for (int start = 0; start < 2; ++start) {
     network.inject(node, spends(1, 0, 5));
