@@ -273,7 +273,8 @@ TxHistory Store::history(const TxId& id) const {
     // If the pool knows it as confirmed, the ledger has it only from a snapshot that listed it again.
     if (const std::uint64_t height = history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id)) {
       history.fate = Fate::kConfirmed;
-      history.height = height;
+      // The ledger's may be that of a snapshot which listed it again while the pool had it hidden.
+      if (history.height == 0) history.height = height;
     }
     return history;
   }

@@ -315,14 +315,15 @@ TEST(Settlement, LedgerBehindIsExcusedOnlyWhereUnfundedWouldBe) {
 
 TEST(Settlement, ARepeatMayFindTheQueueFullOnlyAtANodeThatLacksABlockAndHoldsAHigherNonce) {
   struct Case {
-    double higher_comes, repeated;
+    double higher_sent, higher_comes, repeated;
     std::size_t needless;
   };
-  for (const auto& [higher_comes, repeated, needless] : {Case{4.2, 4.5, 0}, {4.8, 4.5, 1}, {4.2, 5.5, 1}}) {
+  for (const auto& [higher_sent, higher_comes, repeated, needless] :
+       {Case{4.1, 4.2, 4.5, 0}, {4.1, 4.8, 4.5, 1}, {4.1, 4.2, 5.5, 1}, {3.9, 4.2, 4.5, 1}}) {
     ChainedRun run;
     run.block(4, {});
     const TxIndex tx = run.acknowledge(2, 3);
-    const TxIndex higher = run.acknowledge(2, 4.1);
+    const TxIndex higher = run.acknowledge(2, higher_sent);
     for (const TxIndex each : {tx, higher}) run.plan.submissions[each].fresh_funds = true;
     run.plan.submissions[tx].nonce = 1;
     run.plan.submissions[higher].nonce = 2;

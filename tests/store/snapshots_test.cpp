@@ -136,6 +136,14 @@ TEST_F(Snapshots, AVerdictThatRestsOnALaterOneGoesWithIt) {
   EXPECT_EQ(fate(rival), Fate::kDeferred);
 }
 
+TEST_F(Snapshots, AnExpiredPaymentThatADroppedOneListedAgainHasItsOwnBlocksHeight) {
+  ASSERT_TRUE(post({.height = 2, .confirmed = {sale.id()}, .accounts = {payer_at(1)}, .hash = BlockHash{2}}));
+  run_to(sale.expiry());
+  ASSERT_TRUE(post({.height = 60, .confirmed = {sale.id()}, .hash = BlockHash{60}, .since = 0}));
+  ASSERT_TRUE(post({.height = 3, .hash = BlockHash{3}, .parent = BlockHash{2}}));
+  EXPECT_EQ(node->ledger.height_of(sale.id()), 2U);
+}
+
 TEST_F(Snapshots, AForkThatDropsAnIncompleteOneOpensThePaymentAgain) {
   ASSERT_TRUE(post(snapshot(/*since=*/40)));
   ASSERT_TRUE(post({.height = 2, .hash = BlockHash{2}, .parent = BlockHash{1}}));

@@ -18,8 +18,7 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
     return repeats_fresh_funds && lacked_block(answer, signed_at, evidence_.record.answers[tx].sent);
   if (answer.refusal != "queue-full") return false;
   // A node that is behind the payer's own may have let a later payment in on this one's money.
-  if (repeats_fresh_funds && lacked_block(answer, answer.sent, answer.sent) && holds_higher_nonce(tx, answer))
-    return true;
+  if (repeats_fresh_funds && holds_higher_nonce(tx, answer)) return true;
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
   const std::size_t bytes =
       unsettled_bytes(spend_of(plan, tx).payer, disk).most(answer.sent, answer.answered);
@@ -38,7 +37,7 @@ bool LedgerRefusals::lacked_block(const Answer& answer, Duration made_by, Durati
   const auto blocks = static_cast<BlockNumber>(std::ranges::upper_bound(settlements.made, made_by) -
                                                settlements.made.begin());
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
-  return settlements.heard_of(node_, disk, blocks).end >= at;
+  return blocks > 0 && settlements.heard_of(node_, disk, blocks).end >= at;
 }
 
 bool LedgerRefusals::holds_higher_nonce(TxIndex tx, const Answer& answer) {
@@ -47,7 +46,9 @@ bool LedgerRefusals::holds_higher_nonce(TxIndex tx, const Answer& answer) {
   for (TxIndex other = 0; other < evidence_.plan.submissions.size(); ++other) {
     if (evidence_.catalogue[other].size == 0) continue;
     const auto later = spend_of(evidence_.plan, other);
+    const Duration signed_at = std::min(evidence_.record.answers[other].first_sent(), answer.sent);
     if (later.payer == spend.payer && later.nonce > spend.nonce &&
+        lacked_block(answer, signed_at, answer.sent) &&
         held(other, disk).touches(answer.sent, answer.answered))
       return true;
   }

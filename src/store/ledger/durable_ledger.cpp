@@ -400,6 +400,11 @@ std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
   piece.partial = !only_replaced_left || undoing_->replaced_taken < whole.replaced.size();
   if (!piece.partial) {
     undone_fates_ = std::move(undoing_->change.settled);
+    // What is left of the dropped blocks' ids had only been listed again.
+    for (const Fingerprint id : strays_.forget_above(whole.height)) {
+      const auto first = undoing_->change.repeats.find(id);
+      if (first != undoing_->change.repeats.end()) strays_.add(id, first->second);
+    }
     generations_.resize(head_.end_generation - head_.first_generation);
     height_ = generations_.back().last_height = whole.height;
     incomplete_.forget_above(height_);

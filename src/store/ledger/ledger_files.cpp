@@ -209,11 +209,11 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
 
 // A snapshot lists again what earlier blocks confirmed, and memory knows nothing of those that have expired.
 void LedgerFiles::leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& suspects) {
-  Fingerprints repeats(0, suspects.hash_function());
+  auto& repeats = dropped.repeats;
   for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
     read_generation(generation, [&](const BlockRecord& record) {
       for (const Confirmation& one : record.confirmed) {
-        if (suspects.contains(one.id.fingerprint())) repeats.insert(one.id.fingerprint());
+        if (suspects.contains(one.id.fingerprint())) repeats.emplace(one.id.fingerprint(), record.height);
       }
     });
   }

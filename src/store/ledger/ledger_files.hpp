@@ -14,6 +14,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <map>
 
 #include "larkspur/chain.hpp"
 #include "relay/containers/salted_hash.hpp"
@@ -49,6 +50,8 @@ struct LedgerHead {
 struct DroppedBlocks {
   Rollback rollback;
   std::vector<Fingerprint> settled;  // all that they confirmed or replaced
+  // What a dropped snapshot had only listed again, with the height of the first block that did.
+  std::map<Fingerprint, std::uint64_t> repeats;
 };
 
 // What some blocks of one generation confirmed, and the pool did not have at the time.

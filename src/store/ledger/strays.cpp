@@ -16,10 +16,16 @@ std::uint64_t Strays::erase(Fingerprint id) {
   return height;
 }
 
-std::vector<Fingerprint> Strays::forget_through(std::uint64_t height) {
+std::vector<Fingerprint> Strays::forget_through(std::uint64_t height) { return forget_between(0, height); }
+
+std::vector<Fingerprint> Strays::forget_above(std::uint64_t height) {
+  return forget_between(height + 1, UINT64_MAX);
+}
+
+std::vector<Fingerprint> Strays::forget_between(std::uint64_t lowest, std::uint64_t highest) {
   std::vector<Fingerprint> forgotten;
   for (const auto& [id, its_height] : heights_.shards() | std::views::join) {
-    if (its_height <= height) forgotten.push_back(id);
+    if (lowest <= its_height && its_height <= highest) forgotten.push_back(id);
   }
   if (forgotten.empty()) return forgotten;
   for (const Fingerprint id : forgotten) heights_.erase(id);
