@@ -12,10 +12,6 @@ add_dependencies(unit_tests store-model)
 
 set(open
     "events: a gap for a payment that it had"
-    "events: no gap for a payment that it never had"
-    "lookup: another block's height"
-    "lookup: seen, not relaying or expired"
-    "submit: unfunded by a ledger that is behind"
-    "submit: unfunded for higher nonces' sake")
+    "lookup: seen, not relaying or expired")
 list(TRANSFORM open PREPEND "--open=")
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000 ${open})
