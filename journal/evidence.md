@@ -26,7 +26,7 @@ This is how long the shop's count goes on after most nodes hold the rival, on a 
 | 2 s fast | the same | over 90 s | 0.5 s |
 | 2 s fast | +1 min, at second 58 | not measured | 0.5 s |
 
-On seven real nodes the count had reached 31 s with the node 30 s slow, and 38 s with it 2 s fast. It now reaches 3.4 and 1.7 s, which includes the 3 s by which the sale comes first.
+On seven real nodes the count had reached 31 s with the node 30 s slow, and 38 s with it 2 s fast. It now reaches 1.4 to 3.4 s, and the sale comes 3 s before its rival.
 
 ## Why the proof is sound
 
@@ -70,7 +70,44 @@ These were weighed on paper, unless a figure is given.
 
 ## What it costs
 
-No byte is sent while nobody cheats. An ordinary double spend costs each link one offer and its acknowledgement each way, 86 bytes, and no evidence is fetched.
+No byte is sent while nobody cheats, since the first page of offers needs no asking. An ordinary double spend costs each link an offer of 44 bytes each way. Both spends come as payments, so no evidence is fetched.
+This is a home node's overhead in the simulator, with seed 31. It is below 0 where the compact encoding saves more than all else costs.
+
+| scenario | nodes | `185ce3b3` | now | on the wire, before and now |
+| --- | --- | --- | --- | --- |
+| watching.toml: honest payers | 350 | −14.2% | −14.2% | −6.5% and −6.5% |
+| double-spend.toml: 8 double spends a second | 350 | −10.6% | −5.9% | 4.1% and 10.4% |
+| spam-conflicts.toml: one payer spends each nonce 30 times | 80 | 78% | 148% | 97% and 174% |
+
+The time to 99% of the nodes is no longer in any of them. At first each offer left at the next review, which made the second row −4.1%, and 22.6% on the wire. Disputes between two entries now go out together, every 2 s.
+
+The offers are the price, and a cheat can raise it. They could be halved by sparing each outbound peer those whose two spends its tallies have shown. That was not built.
+
+## The swarm
+
+`swarm --shops --edges` had never drawn a network that one node joins. A third of its seeds now do. That node's clock is 1 to 55 s off, and rivals come within 2.5 s of either edge of what pools take.
+
+| relay | seeds | with an unpaid sale | with another failure |
+| --- | --- | --- | --- |
+| `185ce3b3`, in today's scenarios | 48,000,001 to 48,002,000 | 415 | 3 |
+| now | the same | 0 | 3, the same seeds |
+| now | 48,000,001 to 48,015,000 | 0 | 17 |
+
+The first 11,000 ran on the relay of `bd1e9b4d`, and the rest on that of `476c975a`. `185ce3b3` fails each of these seeds too, in the same way. Causes are read from each scenario and its verdict. Only those marked * were checked by a second run.
+
+| seeds, less 48,000,000 | failure | cause |
+| --- | --- | --- |
+| 6907 | a needless gap | A wiped node reported one while it had no peer. `f639a43d` has since cured it.* |
+| 8513 | a gap after over 30 s | A shop seeks a sale among traitors, and all public nodes but the bridge go down. It needs both.* [It is open.](../docs/known-issues.md) |
+| 55, 862, 6822, 9542, 14470 | late | A wipe, and the chain's software [starts over 10 s late](bugs/late-chain.md) |
+| 4653, 5521, 6658, 6968, 9176 | late, lost, or a stem sent again and again | Pools of 0.11 to 0.22 MiB, a known issue |
+| 2007, 12795 | a seed node dropped "for silence" | It is [replaced on an old count](bugs/replaced-on-an-old-count.md) while the network forms. |
+| 1933 | a count that stalls | A withholder, in a network with a bridge. Without it the seed passes.* |
+| 9089 | up to 4 s late | Wipes and two partitions, with discovery. Not traced. |
+| 12326 | a wallet refused with `pool-full` | Three kinds of hostile node among six public ones, and a partition. Not traced. |
+
+The first trials showed two faults of the lab. A simulated pool seemed empty to an offer if no honest wallet paid, which gave three false unpaid sales in 3,000 seeds.
+And with pools of 0.1 to 0.3 MiB, one side filled up and payments were lost behind it, as with `185ce3b3`. The judge excuses only the full node itself, so networks with a bridge have roomy pools.
 
 ## What it did not make needless
 

@@ -85,3 +85,7 @@ def test_a_stem_leaves_in_time_after_the_only_seed_of_a_wiped_network_returns():
 @pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")
+
+
+def test_a_gap_is_in_time_at_a_shop_that_loses_its_peers_among_traitors():
+    simulate("gap-after-losing-peers")
