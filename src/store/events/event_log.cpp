@@ -11,7 +11,7 @@ constexpr std::size_t kMostSmallFiles = 64;
 
 // An event is this, and then those of its payment, height, count, hash and others that its type has.
 struct EventHead {
-  TxId id;
+  TxId id;  // in a key's copy of a gap, it begins with the original's `seq`
   std::int64_t at_ms = 0;
   std::uint64_t bytes_before = 0;  // in its stream
   std::uint32_t run = 0;
@@ -126,12 +126,31 @@ void EventLog::append(PayeeNumber payee, const LoggedEvent& logged) {
   touch(payee);
 }
 
+std::optional<LoggedEvent> EventLog::copy_of_gap(std::uint64_t seq) {
+  copied_gaps_.erase(copied_gaps_.begin(), copied_gaps_.upper_bound(gaps_.dropped));
+  if (!copied_gaps_.contains(seq)) {
+    const auto item = log_.get(ItemKind::kEvent, {kEveryPayee, seq});
+    if (!item) return std::nullopt;
+    const LoggedEvent gap = decode_event(chain_, *item, kEveryPayee, seq);
+    copied_gaps_[seq] = {gap.cursor.run, gap.at_ms, gap.event.height, gap.event.count};
+  }
+  const auto [run, at_ms, height, count] = copied_gaps_[seq];
+  LoggedEvent copy{{run}, at_ms, {.type = EventType::kGap, .height = height, .count = count}};
+  std::ranges::copy(bytes_of(seq), copy.event.id.bytes.begin());
+  return copy;
+}
+
+void EventLog::complete_gap(Event& gap) const {
+  const auto seq = load<std::uint64_t>(std::exchange(gap.id, {}).bytes, 0);
+  if (const auto item = seq > gaps_.dropped ? log_.get(ItemKind::kEvent, {kEveryPayee, seq}) : std::nullopt)
+    gap.others = decode_event(chain_, *item, kEveryPayee, seq).event.others;
+}
+
 void EventLog::add(const Event& event, std::int64_t at_ms, std::optional<std::uint32_t> run) {
   if (event.payee != kEveryPayee) {
     StreamHead& stream = streams_[event.payee];
     for (stream = less_deleted_gaps(stream); stream.gaps < gaps_.last; ++stream.gaps) {
-      if (const auto gap = item_at(event.payee, stream, stream.last + 1))
-        append(event.payee, decode_event(chain_, *gap, 0, 0));
+      if (const auto copy = copy_of_gap(stream.gaps + 1)) append(event.payee, *copy);
     }
   }
   append(event.payee, {{run.value_or(run_)}, at_ms, event});
@@ -257,6 +276,7 @@ EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) con
     if (page.more) break;
     LoggedEvent& logged = page.events.emplace_back(decode_event(chain_, *item, payee, seq));
     logged.cursor = shown(payee, logged.cursor);
+    if (logged.event.type == EventType::kGap) complete_gap(logged.event);
   }
   return page;
 }

@@ -2,7 +2,8 @@
 //
 // An event is an item under its payee and its `seq`. Only synced events can be read, so a cursor never
 // changes its meaning. A gap concerns every key, and is written once, in a stream of its own. A key's stream
-// copies the gaps that it is owed only when it gets its next event.
+// copies the gaps that it is owed only when it gets its next event. A copy leaves out the ids, which are
+// read from the original for as long as that is kept.
 //
 // The log may take `kept_bytes`, and more for each key and each sale that it must still remember. Beyond that
 // its oldest file is *cleaned*: what still matters is copied to the newest, and the file goes.
@@ -64,6 +65,8 @@ class EventLog {
   bool seal();
   // Takes a step in cleaning, and returns whether there is more to do.
   bool clean(const Horizon& horizon);
+  // Whether it is in the middle of a file.
+  bool is_cleaning() const { return !to_clean_.empty(); }
 
   // Of the payee's last event, synced or not.
   std::uint64_t last_seq(PayeeNumber payee) const;
@@ -87,12 +90,22 @@ class EventLog {
     Place started_by;
     bool unwritten = false;
   };
+  struct CopiedGap {
+    std::uint32_t run = 0;
+    std::int64_t at_ms = 0;
+    std::uint64_t height = 0;
+    std::uint64_t count = 0;
+  };
 
   Stream& stream_of(PayeeNumber payee) { return payee == kEveryPayee ? gaps_ : streams_[payee]; }
   void touch(PayeeNumber payee);
   // With the loss of any gap that it is owed, and that has been deleted.
   StreamHead less_deleted_gaps(StreamHead stream) const;
   void append(PayeeNumber payee, const LoggedEvent& logged);
+  // Nothing if the original is damaged.
+  std::optional<LoggedEvent> copy_of_gap(std::uint64_t seq);
+  // Gives a copy its ids.
+  void complete_gap(Event& gap) const;
   std::optional<Item> item_at(PayeeNumber payee, const StreamHead& stream, std::uint64_t seq) const;
   bool is_too_large(const Horizon& horizon) const;
   std::size_t fair_share() const;
@@ -107,6 +120,7 @@ class EventLog {
   bool notes_unwritten_ = false;
   std::deque<Stream> streams_;
   Stream gaps_;
+  std::map<std::uint64_t, CopiedGap> copied_gaps_;  // by `seq`, so that only the first key reads each
   ShardedMap<Recipient, PayeeNumber, SaltedHasher> numbers_{fresh_hasher()};
   std::vector<PayeeNumber> unwritten_;
   std::vector<Place> to_clean_;  // of the oldest file

@@ -227,8 +227,11 @@ void ShopEvents::update(const IsCovered& covered) {
   if (!missed_.empty()) report_gaps();
 
   KeyedLog& log = records_.shop_log();
-  if (!awaited_ && log.is_synced_up_to(written_through_)) {
+  const bool may_seal = !awaited_ && log.is_synced_up_to(written_through_);
+  // Sales don't wait for the disk, so neither does the rest of a file. A batch carries one file at most.
+  if (may_seal || log_.is_cleaning())
     more |= log_.clean({pool_.synced_final_minute(), ledger_.oldest_kept().value_or(0)});
+  if (may_seal) {
     EventLog::Notes notes = log_.notes();
     notes.looked_through = pool_.end();
     notes.logged_before = pool_.gone_through() + 1;
