@@ -363,6 +363,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## Pages on several causes
 
+- [Work that keys, sales and strangers multiplied](work-that-multiplies.md)
 - [An edited wallet paid twice](edited-wallet-paid-twice.md)
 - [The bugs of the first version](first-bugs.md)
 - [What is left open](left-open.md)

@@ -260,6 +260,46 @@ TEST_F(Evidence, CostsAPeerThatAsksForItAgainAndAgainItsBudget) {
   EXPECT_LT(greedy.out.bytes, tuning::kMostSavedUp + 10 * tuning::kPublicAllowance);
 }
 
+class EvidenceForStrangers : public Evidence {
+ protected:
+  // Twenty strangers go round these disputes for ten seconds, as fast as their budgets allow.
+  std::size_t proofs_made_for(std::uint64_t disputes, std::size_t size) {
+    Block funds;
+    std::vector<RawTx> entries;
+    for (std::uint64_t payer = 100; payer < 100 + disputes; ++payer) {
+      funds.accounts.push_back({key(payer), {5000, 0}});
+      for (const std::uint64_t memo : {1, 2})
+        entries.push_back(sized(payer, 0, size, 2000, memo, kToday + 30));
+    }
+    network.settle(node, funds);
+    hold(entries);
+    network.run(kSettle);
+    std::vector<TestLink*> strangers(20);
+    for (TestLink*& link : strangers) link = &peer();
+    std::size_t next = 0;
+    for (int turn = 0; turn < 100; ++turn) {
+      for (TestLink* link : strangers) {
+        wire::GetEvidence request;
+        while (request.wanted.size() < wire::kMaxWanted)
+          request.wanted.push_back({wire::contest_of(entries[2 * (next++ % disputes)].header()), {}});
+        network.say(*link, request);
+      }
+      network.run(100ms);
+    }
+    for (const TestLink* link : strangers) EXPECT_FALSE(link->out.all<wire::Evidence>().empty());
+    return node.signatures.proofs_made;
+  }
+};
+
+TEST_F(EvidenceForStrangers, IsMadeOnceHoweverOftenTheyAsk) { EXPECT_EQ(proofs_made_for(1, 300), 1); }
+
+TEST_F(EvidenceForStrangers, IsMadeAgainOnlyAsFastAsTheyPayIfItIsTooMuchToKeep) {
+  constexpr std::size_t kDisputes = 12'000;
+  const std::size_t savings = tuning::kMostSavedUp + 2 * kDisputes * tuning::kSavedUpPerEntry;
+  const std::size_t each_can_pay = (savings + 10 * tuning::kPublicAllowance) / 1024;
+  EXPECT_LT(proofs_made_for(kDisputes, 1024), 2 * kDisputes + 20 * each_can_pay);
+}
+
 TEST_F(Evidence, IsNotMentionedToAPeerWithoutTheFeature) {
   TestLink& older = peer(Direction::kOutbound, wire::kVouching);
   hold({sale, rival(kToday + 30)});

@@ -22,6 +22,7 @@ struct MarkChecker final : LarkspurChain {
   }
   // It keeps the first half of the signature, as a real proof does, and the mark.
   SignatureProof prove(const RawTx& raw) const override {
+    ++proofs_made;
     SignatureProof proof{};
     std::ranges::copy(raw.bytes().last(64).first(32), proof.begin());
     proof.back() = raw.bytes().back();
@@ -33,6 +34,7 @@ struct MarkChecker final : LarkspurChain {
   }
   mutable std::size_t checks = 0;
   mutable std::size_t proofs_checked = 0;
+  mutable std::size_t proofs_made = 0;
 };
 
 struct Draft {

@@ -8,7 +8,8 @@ DisputeLog::DisputeLog(Context context, const Chain& chain)
     : context_(context),
       chain_(chain),
       disputes_(0, SaltedHasher{context.random.table_salt()}),
-      loose_(0, disputes_.hash_function()) {}
+      loose_(0, disputes_.hash_function()),
+      made_(0, disputes_.hash_function()) {}
 
 void DisputeLog::contested(const Header& header) {
   if (in_use()) unstamped_.push_back({.contest = wire::contest_of(header), .contested = true});
@@ -83,6 +84,7 @@ void DisputeLog::improve(const wire::Contest& contest, Entry entry, Rival rival,
   bytes_ += size_of(dispute.rival);
   dispute.entry = entry.position;
   dispute.until = lasts;
+  dispute.pieces_made = 0;
   publish_if_due(contest, dispute);
 }
 
@@ -153,21 +155,42 @@ std::vector<wire::Contest> DisputeLog::review(Now now) {
   return ripe;
 }
 
-Bytes DisputeLog::evidence(const wire::Contest& contest, Fingerprint against) const {
+DisputeLog::Piece DisputeLog::piece_of(Dispute& dispute, Fingerprint id,
+                                       const std::function<std::optional<RawTx>()>& body) {
+  if (const auto made = made_.find(id); made != made_.end()) return {made->second};
+  const auto raw = body();
+  if (!raw) return {};
+  Piece piece{chain_.evidence_of(*raw), /*made_again=*/dispute.pieces_made == 2};
+  // Or whoever asks for old pieces could push out the new ones.
+  if (piece.made_again) return piece;
+  ++dispute.pieces_made;
+  made_bytes_ += made_.emplace(id, piece.bytes).first->second.size();
+  made_order_.push(id);
+  while (made_bytes_ > kMostMadeBytes) {
+    const auto oldest = made_.find(*made_order_.pop());
+    made_bytes_ -= oldest->second.size();
+    made_.erase(oldest);
+  }
+  return piece;
+}
+
+DisputeLog::Piece DisputeLog::evidence(const wire::Contest& contest, Fingerprint against) {
   const auto found = disputes_.find(contest);
   if (found == disputes_.end()) return {};
+  Dispute& dispute = found->second;
   const auto of_entry = [&](Position position) {
-    const auto raw = context_.pool.body(position);
-    return raw ? chain_.evidence_of(*raw) : Bytes{};
+    const PoolEntry entry = entry_at(context_.pool, position);
+    return entry.present ? piece_of(dispute, entry.id, [&] { return context_.pool.body(position); })
+                         : Piece{};
   };
-  const auto& [entry, rival, until, told, place] = found->second;
-  const PoolEntry held = entry_at(context_.pool, entry);
+  const PoolEntry held = entry_at(context_.pool, dispute.entry);
   if (!held.present) return {};
-  if (held.id != against) return of_entry(entry);
-  if (const auto* position = std::get_if<Position>(&rival)) return of_entry(*position);
-  if (const auto* body = std::get_if<RawTx>(&rival)) return chain_.evidence_of(*body);
-  const auto* evidence = std::get_if<Bytes>(&rival);
-  return evidence != nullptr ? *evidence : Bytes{};
+  if (held.id != against) return of_entry(dispute.entry);
+  if (const auto* position = std::get_if<Position>(&dispute.rival)) return of_entry(*position);
+  if (const auto* body = std::get_if<RawTx>(&dispute.rival))
+    return piece_of(dispute, body->id().fingerprint(), [&] { return *body; });
+  const auto* evidence = std::get_if<Bytes>(&dispute.rival);
+  return evidence != nullptr ? Piece{*evidence} : Piece{};
 }
 
 std::uint64_t DisputeLog::read(std::uint64_t from, std::uint64_t to, wire::Disputes& page) const {

@@ -20,9 +20,13 @@
 // A dispute takes about 200 bytes. Rivals that the pool lacks take an eighth of the pool's size at most.
 // Beyond that they still end a cover here, and are not passed on. The last `tuning::kMostLooseRivals` bodies
 // that had no entry are kept in case one comes.
+//
+// Making a piece of evidence costs about as much as checking a signature, and every peer may ask. So the
+// newest pieces are kept, up to `kMostMadeBytes`.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 
 #include "relay/containers/salted_hash.hpp"
@@ -32,6 +36,8 @@ namespace larkspur {
 
 class DisputeLog {
  public:
+  static constexpr std::size_t kMostMadeBytes = 8 << 20;
+
   struct Entry {
     Position position = 0;
     Minute expiry = 0;
@@ -69,8 +75,12 @@ class DisputeLog {
   // Looks at the pool, and notes any dispute that it finds there.
   Held look_at(const wire::Contest& contest);
   Minute until(const wire::Contest& contest) const;
-  // Of a rival to the transaction with this id. Empty if there is none.
-  Bytes evidence(const wire::Contest& contest, Fingerprint against) const;
+  struct Piece {
+    Bytes bytes;              // empty if there is none
+    bool made_again = false;  // since it was no longer kept
+  };
+  // Of a rival to the transaction with this id.
+  Piece evidence(const wire::Contest& contest, Fingerprint against);
 
   // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom
   // news, so those are let out together, once in each tally period.
@@ -87,6 +97,7 @@ class DisputeLog {
     Minute until = 0;
     Minute told = 0;  // `until`, when it took its place
     std::uint64_t place = 0;
+    std::uint8_t pieces_made = 0;  // it has two
   };
   struct Ripening {
     Time at{};
@@ -95,6 +106,7 @@ class DisputeLog {
   };
 
   static std::size_t size_of(const Rival& rival);
+  Piece piece_of(Dispute& dispute, Fingerprint id, const std::function<std::optional<RawTx>()>& body);
   void improve(const wire::Contest& contest, Entry entry, Rival rival, Minute expiry);
   void publish_if_due(const wire::Contest& contest, Dispute& dispute);
   bool stands(const Dispute& dispute) const;
@@ -111,6 +123,9 @@ class DisputeLog {
   std::size_t bytes_ = 0;
   boost::unordered_flat_map<wire::Contest, RawTx, SaltedHasher> loose_;
   Fifo<wire::Contest> loose_order_;
+  boost::unordered_flat_map<Fingerprint, Bytes, SaltedHasher> made_;
+  Fifo<Fingerprint> made_order_;
+  std::size_t made_bytes_ = 0;
   std::vector<Ripening> unstamped_;
   Fifo<Ripening> ripening_;
   Position ripe_end_ = 0;  // the entries before this count

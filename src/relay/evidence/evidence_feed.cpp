@@ -48,8 +48,12 @@ wire::Evidence EvidenceFeed::next_evidence(PeerId peer) {
   Reader& reader = readers_[peer];
   const auto [contest, against] = reader.wanted.back();
   reader.wanted.pop_back();
-  wire::Evidence evidence{log_.evidence(contest, against)};
-  if (reader.free_asked > 0) {
+  auto [bytes, made_again] = log_.evidence(contest, against);
+  wire::Evidence evidence{std::move(bytes)};
+  if (made_again) {
+    reader.free_asked = reader.free_pieces = 0;
+    context_.budgets.charge(peer, Flow::kGiven, std::max(kPriceOfMakingAgain, evidence.bytes.size()));
+  } else if (reader.free_asked > 0) {
     --reader.free_asked;
   } else if (context_.settings.listens && !evidence.bytes.empty()) {
     context_.budgets.charge_copy(peer, Flow::kGiven, evidence.bytes.size());

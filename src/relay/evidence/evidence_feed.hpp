@@ -7,7 +7,7 @@
 // A new dispute is free to offer, like a push. At a public node it also earns each peer one free piece of
 // evidence, and an older one costs what a body does. All else is paid from the peer's budget, and waits
 // unless that has plenty to spare. So a flood of evidence never stops the answers to a peer's requests for
-// payments.
+// payments. A piece that must be made again is never free, and ends the peer's free ones.
 #pragma once
 
 #include "relay/evidence/dispute_log.hpp"
@@ -16,7 +16,10 @@ namespace larkspur {
 
 class EvidenceFeed {
  public:
-  EvidenceFeed(Context context, const DisputeLog& log) : context_(context), log_(log) {}
+  // In bytes of a budget. A hundred strangers can then take about a fifth of the thread, at the peak rate.
+  static constexpr std::size_t kPriceOfMakingAgain = 1024;
+
+  EvidenceFeed(Context context, DisputeLog& log) : context_(context), log_(log) {}
 
   void connected(PeerId peer) { readers_.reset(peer) = {.cursor = log_.end(), .list_end = log_.end()}; }
   void receive(PeerId peer, const wire::GetDisputes& question);
@@ -44,7 +47,7 @@ class EvidenceFeed {
   wire::Evidence next_evidence(PeerId peer);
 
   Context context_;
-  const DisputeLog& log_;
+  DisputeLog& log_;
   PerPeer<Reader> readers_;
 };
 
