@@ -66,6 +66,14 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | Hours after its expiry, a stranger's unpaid payment gives `404`, and not `expired` | Weaker, but true, and the manual always allowed it. |
 | A reset of the ledger takes back every `replaced`; a start on a full disk tells of a sale, where it gave a gap | The first is more cautious, and the changelog has it. The second is stricter. |
 | The upgrade's tests leave out a sale that a snapshot's guess had replaced | Right. Its answer must change, and has its own test. |
+| The lab's judge takes `ledger-behind` (`f639a43d`) | Sound. It is excused only where `unfunded` was: a repeat on fresh funds, at a node that lacked their block. The judge does not check which of the two codes was due. |
+| It excuses a `queue-full` for a repeat whose money a higher nonce has taken | Too loose at first, since any block that the node lacked would do. It must now be one that the higher nonce was signed on. The promise does not name this refusal, but it stands in for an `unfunded` that was excused. |
+| The outside checkers take `ledger-behind` | Sound. The first wants a reason for an old ledger, and then the old excuse for `unfunded`. It counts a restart, and a block that got `409`, as such reasons. The soak no longer takes `unfunded` from an empty ledger, which is stricter. |
+| A new or wiped node's 30 s count from its first peer (`6203a645`) | As the promise now says. The time is the node's own word, and one that never has a peer owes no sale. The second promise still binds it, and a needless gap is judged as before. |
+| Simulated wallets try again after a `503` (`348d9af3`) | Sound. Every refusal of a try is judged, by its own times. |
+| The recorder of verdicts allows `relaying` for a payment that an old release had replaced (`d8b83970`) | Narrow: only an own payment that the pool never showed, and only for a block that the old release took. It is a weaker answer, but no wrong one. |
+| A forwarded request that names loopback needs no token (`test_reverse_proxy`, `f4da73b1`) | Weaker than the test before it, and the same as `185ce3b3`, whose manual allows such a proxy. A proxy that passes on a caller's `Host` lets him claim `localhost`. The manual says so, and its own settings are now tested against that. |
+| `test_send_proxy` waits for "it cannot be reached" | Stricter: it is the text that the test goes on to demand. |
 
 ## Two seeds with a send proxy
 
