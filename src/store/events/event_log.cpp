@@ -213,7 +213,8 @@ void EventLog::carry_or_drop(const Item& item, const Horizon& horizon) {
     Stream& stream = stream_of(payee);
     const auto head = item.as<EventHead>();
     if (item.id.high <= stream.dropped) return;
-    if (stream.bytes - head.bytes_before <= share_) return void(log_.put(item, item.value));
+    const ItemHead& item_head = item;
+    if (stream.bytes - head.bytes_before <= share_) return void(log_.put(item_head, item.value));
     // A stream has no holes, so all before it go too.
     stream.dropped = item.id.high;
     stream.dropped_run = head.run;
