@@ -112,7 +112,7 @@ def test_the_wallet_starts_at_the_chains_nonce_and_leaves_no_gap_after_a_refusal
     node.take_block(1, accounts=[{"key": command.key, "balance": 1000, "next_nonce": 7}])
     assert json.loads(pay(1).stdout)["nonce"] == 7
     assert "unfunded" in pay(5000).stderr
-    assert "needs a fee of 163" in pay(1, "--fee", 5).stderr
+    assert "needs a fee of 163" in pay(1, "--fee", 5, "--again").stderr
     assert json.loads(pay(1).stdout)["nonce"] == 8
     assert "balance 1000 at height 1" in command(node, "status").stdout
 

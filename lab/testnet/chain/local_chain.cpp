@@ -24,7 +24,8 @@ void LocalChain::take_turn() {
   const Duration now = shared_.stopwatch.now();
   read_stream(now);
   while (chain_.next_block_at() <= now) {
-    const Block block = chain_.make_block(now, shared_.stopwatch.unix_time_at_start());
+    // The first block comes before the stopwatch knows when time 0 is.
+    const Block block = chain_.make_block(now, unix_time() - now);
     shared_.blocks.push_back({block.height, boost::json::serialize(block_to_json(block))});
     for (HostileNode* node : shared_.network.gang().members) node->hear(block);
   }

@@ -176,8 +176,9 @@ void HonestNode::announce() {
 ChildProcess::Usage HonestNode::measure() {
   const auto usage = state_ == NodeState::kDown ? ChildProcess::Usage{} : process_->usage();
   earlier_.private_mib = std::max(earlier_.private_mib, usage.private_mib);
-  return {earlier_.cpu_seconds + usage.cpu_seconds, earlier_.waited_seconds + usage.waited_seconds,
-          earlier_.private_mib};
+  return {.cpu_seconds = earlier_.cpu_seconds + usage.cpu_seconds,
+          .waited_seconds = earlier_.waited_seconds + usage.waited_seconds,
+          .private_mib = earlier_.private_mib};
 }
 
 double HonestNode::private_mib() const {
