@@ -279,9 +279,7 @@ void shrug_off(asio::signal_set& hangups) {
   });
 }
 
-// Nothing if an exception has ended it, and it should start again.
-std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
-                                  const NodeDriver& drive = {}) {
+void set_up_process() {
   // A closed log pipe and a limit on file size should be errors that we see, not sudden death.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -289,6 +287,12 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   // Or the heap would shrink after every page and every sync, and the next would fault it in again.
   mallopt(M_TRIM_THRESHOLD, kSpareHeap);
   mallopt(M_MMAP_THRESHOLD, kSpareHeap);
+}
+
+// Nothing if an exception has ended it, and it should start again.
+std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
+                                  const NodeDriver& drive = {}) {
+  set_up_process();
 
   // The store's threads and the signature workers post to it, but only this one touches its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);

@@ -85,7 +85,7 @@ class ToRecords {
          .logged_before = logged_before,
          .forgotten_through = std::max(static_cast<Minute>(old.forgotten_through), logged_before - 1),
          .had_ledger = old.had_ledger},
-        /*urgent=*/true);
+        /*at_once=*/true);
     flush_events();
   }
 
