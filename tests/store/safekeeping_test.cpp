@@ -68,6 +68,21 @@ TEST(Safekeeping, ARepeatIsAnsweredFromTheRecordUntilThatGoesWhole) {
   EXPECT_EQ(node.state(kOwn.id()), "unknown");
 }
 
+TEST(Safekeeping, AFirstRepeatDuringARollbackLeavesAnEarlierBlocksPaymentConfirmed) {
+  FragileFolder folder;
+  KeepingNode node(folder);
+  node.pool.append(kOwn, false);
+  ASSERT_TRUE(node.settle());
+  node.take({2, {kOwn.id()}});
+  node.take({3});
+  node.store.reorganise(2, {3});
+  ASSERT_TRUE(eventually([&] { return node.store.poll().undone.has_value(); }));
+  EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kAfterSync);
+  EXPECT_EQ(node.state(kOwn.id()), "confirmed");
+  ASSERT_TRUE(eventually([&] { return node.poll(), !node.ledger.busy(); }));
+  EXPECT_EQ(node.store.history(kOwn.id()).height, 2U);
+}
+
 TEST(Safekeeping, ARepeatWaitsForTheSyncOfItsClaim) {
   FragileFolder folder;
   KeepingNode node(folder);
