@@ -75,6 +75,8 @@ class Judge:
             self.counts[f"by id: {state}"] += 1
             if (expired or self.clock_error(asked) > 0) and id not in known:
                 allowed |= {"expired", "not-found"}
+            if self.clock_error(asked) > 3600 and self.was_confirmed_before_a_reset(tx, asked):
+                allowed.add("not-found")  # By that clock, the confirmation is too old to be taken back.
             if state == "relaying" and self.was_only_in_the_old_outbox(tx, listed, asked, answered):
                 allowed.add("open")
             if state in ("not-found", "queue-full"):
@@ -87,6 +89,10 @@ class Judge:
             if height and not any(step.top.height == height and self.lists(view, step, tx)
                                   for view in self.held_views(asked, answered) for step in view.steps):
                 self.flag("wrong-height", asked, id)
+
+    def was_confirmed_before_a_reset(self, tx, t):
+        return any(f.kind == "reset" and f.start < t and "confirmed" in self.verdicts(tx, f.start, f.start)
+                   for f in self.node.faults)
 
     def was_only_in_the_old_outbox(self, tx, listed, a, b):
         """An upgrade takes back the `replaced` that a block gave to an own payment which was in no pool."""
