@@ -4,7 +4,7 @@
 ones by hand, at the edges of the last. The store was about to be rewritten, and nothing would have shown what the rewrite broke.
 
 **The decision.** [tests/model](../tests/model/README.md) plays random scripts to one whole node, on virtual threads, and holds every answer of its API to a model.
-A seed takes about 9 ms of one core, and replays exactly.
+A seed takes about 12 ms of one core, and replays exactly.
 
 ## Where to cut
 
@@ -68,7 +68,16 @@ It was run on each rewrite before that was merged.
 | records | A power cut in the middle of a block left a replaced payment `relaying`. |
 | records | A sale that a fast clock hid when its key was first followed was never `seen`. A hidden rival that came back was no `conflict`. |
 | records | After a clock went back and then ahead, pages of events got `503`. |
+| records | The note of a fork outlived two crashes and its blocks, and a paid sale was `replaced`. One seed in 100,000 showed it. Aimed at it, 540 did, and none after the fix. |
 | records | A fork and a restart repeated an older snapshot's gap. A shop that followed late was told the wrong block. |
+
+## Where it stands
+
+On `f10bdddc`, 34 of the fresh seeds 1,000,001 to 1,100,000 have a wrong answer. So the store does not pass yet. In 21 minutes of CPU, none called a paid sale `replaced`,
+lost an acknowledged payment or missed a sale. Most are lookups of expired payments. [The known issues](../docs/known-issues.md) list them.
+
+The model was tightened as the documents changed, and twice loosened with them. Both are limits that `185ce3b3` had too: a needless `missed-payments` for an expired payment after
+a restart, and a new node that believes its first clock.
 
 ## Planted bugs
 

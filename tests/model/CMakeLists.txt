@@ -10,8 +10,23 @@ target_include_directories(store-model PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(store-model PRIVATE node chain)
 add_dependencies(unit_tests store-model)
 
-set(open
-    "events: a gap for a payment that it had"
-    "lookup: seen, not relaying or expired")
-list(TRANSFORM open PREPEND "--open=")
-add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000 ${open})
+# Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
+# other seeds with `--kind` before you call it gone.
+macro(known_issue name seed kind)
+  add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
+  set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
+endmacro()
+known_issue(AnUntrackedPaymentStaysReplaced 16103 "lookup: replaced turns expired")
+known_issue(AnUntrackedPaymentStaysConfirmed 25369 "lookup: confirmed turns expired")
+known_issue(ARepeatUnderAFastClockKeepsItsHeight 18590 "lookup: another block's height")
+known_issue(AnOwnPaymentThatOutlivesItsRecordIsNotSeen 1594 "lookup: seen, not relaying or expired")
+known_issue(ASaleIsNotConfirmedAgainAfterAReset 1048856 "events: a false confirmed")
+known_issue(AReplacedSaleIsNotExpiredAfterAReset 1029401 "events: a false expired")
+known_issue(NoGapIsReportedForWhatAPeerHolds 1097753 "events: a gap for a payment that a peer holds")
+known_issue(NoGapIsReportedForWhatTheNodeHad 1068573 "events: a gap for a payment that it had")
+known_issue(AnExpiredOwnPaymentCountsNoMoreOnceBlocksTellTheTime 1051370 "submit: unfunded needlessly")
+known_issue(AnEntryLastsUntilItsExpiry 1074339 "pool: an entry is lost")
+
+# One of those seeds is among these.
+add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels
+         COMMAND store-model --seeds 1..2000 "--open=lookup: seen, not relaying or expired")

@@ -80,7 +80,10 @@ void Model::observe() {
 void Model::tell(const Post& post) {
   for (const Payment& payment : payments) {
     History& history = of(payment);
-    if (ledger.listing(payment) == nullptr) history.listed_at = true_date();
+    if (ledger.listing(payment) == nullptr) {
+      history.listed_at = true_date();
+      history.listed_late = may_be_expired(payment);
+    }
     if (post.listed[payment.number] && !history.first_listed_at) history.first_listed_at = true_date();
   }
   ledger.add(post);
@@ -100,11 +103,13 @@ void Model::reset_ledger() {
   current_at.reset();
 }
 
-// Excuse: a node that starts with an empty pool trusts its clock until that leaps (operating.md).
+// Excuse: a node that starts with no entry and no block trusts its clock until that leaps, also after a
+// restart (operating.md). Its first block may have been lost with it.
 void Model::node_started() {
   started_at = true_date();
-  trusts_its_clock = std::ranges::none_of(
-      payments, [&](const Payment& each) { return of(each).seq != 0 && !of(each).may_be_deleted; });
+  trusts_its_clock |= ledger.tip().builds_on == 0 && std::ranges::none_of(payments, [&](const Payment& each) {
+                        return of(each).seq != 0 && !of(each).may_be_deleted;
+                      });
   observe();
 }
 
