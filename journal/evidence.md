@@ -91,7 +91,7 @@ The offers are the price, and a cheat can raise it. They could be halved by spar
 | --- | --- | --- | --- |
 | `185ce3b3`, in today's scenarios | 48,000,001 to 48,002,000 | 415 | 3 |
 | now | the same | 0 | 3, the same seeds |
-| now | 48,000,001 to 48,015,000 | 0 | 17 |
+| now | 48,000,001 to 48,020,000 | 0 | 20 |
 
 The first 11,000 ran on the relay of `bd1e9b4d`, and the rest on that of `476c975a`. `185ce3b3` fails each of these seeds too, in the same way. Causes are read from each scenario and its verdict. Only those marked * were checked by a second run.
 
@@ -99,11 +99,12 @@ The first 11,000 ran on the relay of `bd1e9b4d`, and the rest on that of `476c97
 | --- | --- | --- |
 | 6907 | a needless gap | A wiped node reported one while it had no peer. `f639a43d` has since cured it.* |
 | 8513 | a gap after over 30 s | A shop seeks a sale among traitors, and all public nodes but the bridge go down. It needs both.* [It is open.](../docs/known-issues.md) |
-| 55, 862, 6822, 9542, 14470 | late | A wipe, and the chain's software [starts over 10 s late](bugs/late-chain.md) |
-| 4653, 5521, 6658, 6968, 9176 | late, lost, or a stem sent again and again | Pools of 0.11 to 0.22 MiB, a known issue |
+| 55, 862, 6822, 9542, 14470, 15273 | late | A wipe, and the chain's software [starts over 10 s late](bugs/late-chain.md) |
+| 4653, 5521, 6658, 6968, 9176, 16090 | late, lost, or a stem sent again and again | Pools of 0.11 to 0.22 MiB, a known issue |
 | 2007, 12795 | a seed node dropped "for silence" | It is [replaced on an old count](bugs/replaced-on-an-old-count.md) while the network forms. |
 | 1933 | a count that stalls | A withholder, in a network with a bridge. Without it the seed passes.* |
 | 9089 | up to 4 s late | Wipes and two partitions, with discovery. Not traced. |
+| 18906 | 5 s late | Five faults overlap, and nearly all senders use Tor. Not traced. |
 | 12326 | a wallet refused with `pool-full` | Three kinds of hostile node among six public ones, and a partition. Not traced. |
 
 The first trials showed two faults of the lab. A simulated pool seemed empty to an offer if no honest wallet paid, which gave three false unpaid sales in 3,000 seeds.
