@@ -166,7 +166,7 @@ DisputeLog::Piece DisputeLog::piece_of(Dispute& dispute, Fingerprint id,
   ++dispute.pieces_made;
   made_bytes_ += made_.emplace(id, piece.bytes).first->second.size();
   made_order_.push(id);
-  while (made_bytes_ > kMostMadeBytes) {
+  while (made_bytes_ > tuning::kMostEvidenceKept) {
     const auto oldest = made_.find(*made_order_.pop());
     made_bytes_ -= oldest->second.size();
     made_.erase(oldest);

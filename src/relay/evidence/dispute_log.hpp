@@ -22,7 +22,7 @@
 // that had no entry are kept in case one comes.
 //
 // Making a piece of evidence costs about as much as checking a signature, and every peer may ask. So the
-// newest pieces are kept, up to `kMostMadeBytes`.
+// newest pieces are kept, up to `tuning::kMostEvidenceKept`.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -36,8 +36,6 @@ namespace larkspur {
 
 class DisputeLog {
  public:
-  static constexpr std::size_t kMostMadeBytes = 8 << 20;
-
   struct Entry {
     Position position = 0;
     Minute expiry = 0;

@@ -52,7 +52,8 @@ wire::Evidence EvidenceFeed::next_evidence(PeerId peer) {
   wire::Evidence evidence{std::move(bytes)};
   if (made_again) {
     reader.free_asked = reader.free_pieces = 0;
-    context_.budgets.charge(peer, Flow::kGiven, std::max(kPriceOfMakingAgain, evidence.bytes.size()));
+    context_.budgets.charge(peer, Flow::kGiven,
+                            std::max(tuning::kPriceOfRemadeEvidence, evidence.bytes.size()));
   } else if (reader.free_asked > 0) {
     --reader.free_asked;
   } else if (context_.settings.listens && !evidence.bytes.empty()) {

@@ -16,9 +16,6 @@ namespace larkspur {
 
 class EvidenceFeed {
  public:
-  // In bytes of a budget. A hundred strangers can then take about a fifth of the thread, at the peak rate.
-  static constexpr std::size_t kPriceOfMakingAgain = 1024;
-
   EvidenceFeed(Context context, DisputeLog& log) : context_(context), log_(log) {}
 
   void connected(PeerId peer) { readers_.reset(peer) = {.cursor = log_.end(), .list_end = log_.end()}; }
