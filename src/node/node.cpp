@@ -161,6 +161,9 @@ class Node {
   }
 
   const Outcome& outcome() const { return outcome_; }
+  NodeDoors doors() {
+    return {io_, relay_, [this] { links_.wake(); }, std::bind_front(&Api::handle, &api_)};
+  }
 
  private:
   LinkOptions link_options() {
@@ -281,7 +284,8 @@ void shrug_off(asio::signal_set& hangups) {
 }
 
 // Nothing if an exception has ended it, and it should start again.
-std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config) {
+std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
+                                  const NodeDriver& drive = {}) {
   // A closed log pipe and a limit on file size should be errors that we see, not sudden death.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -328,6 +332,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
 
   Node node(io, program, config, **store, {kChainTokenFile, *chain_token});
   running = &node;
+  if (drive) return drive(node.doors()), node.outcome();
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
   bool stopping = false;
@@ -358,6 +363,10 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
     std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);
   }
+}
+
+Outcome serve_without_sockets(const NodeProgram& program, const NodeConfig& config, const NodeDriver& drive) {
+  return serve_once(program, config, drive).value();
 }
 
 }  // namespace larkspur

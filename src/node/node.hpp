@@ -5,6 +5,7 @@
 // fluff, PeerLinks, Relay, Store (pool) and PoolFeed.
 #pragma once
 
+#include "node/http/http.hpp"
 #include "node/service/config.hpp"
 
 namespace larkspur {
@@ -13,5 +14,19 @@ namespace larkspur {
 // An exception that belongs to no connection may leave anything half done. So the node then starts again from
 // its disk, in the same process.
 tl::expected<void, std::string> serve(const NodeProgram& program, const NodeConfig& config);
+
+// What a node's sockets would drive.
+struct NodeDoors {
+  boost::asio::io_context& io;
+  Endpoint& relay;
+  std::function<void()> relay_had_input;
+  std::function<void(const HttpRequest&, HttpReply)> api;
+};
+using NodeDriver = std::function<void(const NodeDoors&)>;
+
+// The same node, but it listens nowhere. `drive` runs its event loop, and it stops when that returns. This is
+// how tests/model holds the store to its promises.
+tl::expected<void, std::string> serve_without_sockets(const NodeProgram& program, const NodeConfig& config,
+                                                      const NodeDriver& drive);
 
 }  // namespace larkspur

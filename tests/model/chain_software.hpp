@@ -1,0 +1,34 @@
+// The chain's software beside the node. It posts as docs/chains/blocks.md says, and tells the model each
+// time.
+#pragma once
+
+#include "tests/model/checks/shop.hpp"
+
+namespace larkspur::model {
+
+class ChainSoftware {
+ public:
+  ChainSoftware(Model& model, std::span<Shop> shops, const ReferenceChain& chain, bool with_time)
+      : model_(model), shops_(shops), chain_(chain), with_time_(with_time) {}
+
+  // Posts the blocks that the node lacks, or else repeats the newest.
+  void post_blocks(TestedNode& node);
+  // The height that the next post builds on.
+  std::uint64_t common_height() const { return model_.ledger.last_on(chain_).height; }
+  void post_snapshot(TestedNode& node, std::uint64_t since, std::size_t parts);
+  // Posts again what got no answer.
+  void retry(TestedNode& node);
+
+ private:
+  void begin(TestedNode& node, const Post& post, std::size_t parts);
+
+  Model& model_;
+  std::span<Shop> shops_;
+  const ReferenceChain& chain_;
+  bool with_time_;
+  std::optional<Post> unanswered_;
+  std::size_t parts_ = 1;
+  bool is_new_ = false;
+};
+
+}  // namespace larkspur::model

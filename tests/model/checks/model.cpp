@@ -1,0 +1,189 @@
+#include "tests/model/checks/model.hpp"
+
+#include <fmt/format.h>
+
+#include "tests/model/machine/virtual_time.hpp"
+
+namespace larkspur::model {
+namespace {
+
+using namespace std::chrono_literals;
+using Verdict = ToldLedger::Verdict;
+
+constexpr std::array<std::string_view, 6> kStateNames{"seen",     "relaying", "confirmed",
+                                                      "replaced", "expired",  "unknown"};
+
+std::uint64_t total_cost(const std::vector<const Payment*>& payments) {
+  std::uint64_t total = 0;
+  for (const Payment* payment : payments) total += payment->cost;
+  return total;
+}
+
+const Payment* confirmed_rival(const Model& model, const Payment& payment) {
+  const auto found = std::ranges::find_if(model.payments, [&](const Payment& other) {
+    return other.is_rival_of(payment) && model.ledger.listing(other) != nullptr;
+  });
+  return found == model.payments.end() ? nullptr : &*found;
+}
+
+// Excuse: a wrong clock that is put right within 70 minutes deletes nothing, but later it may (operating.md).
+void observe_expiry(Model& model, const Payment& payment) {
+  History& history = model.of(payment);
+  const Duration now = true_date() + 3s;
+  const bool clock_may_be_trusted =
+      model.trusts_its_clock || model.dates.ahead_for() >= 69min || now - *history.given_at >= 69min;
+  const Duration date = clock_may_be_trusted ? model.dates.latest() : now;
+  if (date >= payment.expiry) history.may_be_deleted = true;
+  if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
+  // Excuse: a payment is followed for at least two hours after its expiry (shops.md).
+  if (date >= payment.expiry + 2h) history.may_be_unfollowed = true;
+}
+
+}  // namespace
+
+State parse_state(std::string_view name) {
+  return static_cast<State>(1U << (std::ranges::find(kStateNames, name) - kStateNames.begin()));
+}
+
+std::string names_of(States states) {
+  std::vector<std::string_view> names;
+  std::ranges::copy_if(kStateNames, back_inserter(names),
+                       [&](auto name) { return parse_state(name) & states; });
+  return fmt::format("{}", fmt::join(names, " or "));
+}
+
+void Model::observe() {
+  if (!dates.is_right()) in_doubt_at = true_date();
+  for (const Payment& payment : payments) {
+    History& history = of(payment);
+    if (!history.published_at && peers.held[payment.number]) history.published_at = true_date();
+    if (!history.given_at && (history.submitted || peers.given[payment.number]))
+      history.given_at = true_date();
+    if (history.given_at) observe_expiry(*this, payment);
+
+    const Verdict verdict = ledger.verdict(payment);
+    const Payment* rival = verdict == Verdict::kUnproven ? confirmed_rival(*this, payment) : nullptr;
+    history.proven_replaced =
+        rival != nullptr && (history.proven_replaced || (is_in_pool(payment) && is_in_pool(*rival)));
+    if (verdict != Verdict::kReplaced && !history.proven_replaced)
+      history.expired_unsettled = may_be_expired(payment);
+
+    history.could_be |= states(payment);
+    if (const Post* post = ledger.listing(payment)) history.could_be_in.emplace(post->height, post->hash());
+  }
+}
+
+void Model::tell(const Post& post) {
+  for (const Payment& payment : payments) {
+    if (ledger.listing(payment) == nullptr) of(payment).listed_at = true_date();
+  }
+  ledger.add(post);
+  observe();
+}
+
+void Model::drop_above(std::uint64_t height) {
+  observe();
+  ledger.drop_above(height);
+  observe();
+}
+
+void Model::reset_ledger() {
+  for (const Payment& payment : payments)
+    of(payment).before_reset |= (of(payment).could_be | states(payment)) & (kConfirmed | kReplaced);
+  drop_above(0);
+  current_at.reset();
+}
+
+// Excuse: a node that starts with an empty pool trusts its clock until that leaps (operating.md).
+void Model::node_started() {
+  started_at = true_date();
+  trusts_its_clock = std::ranges::none_of(
+      payments, [&](const Payment& each) { return of(each).seq != 0 && !of(each).may_be_deleted; });
+  observe();
+}
+
+const SignedPayment* Model::find(const boost::json::value& id) const {
+  const auto found = std::ranges::find(payments, std::string_view(id.as_string()), &SignedPayment::id);
+  return found == payments.end() ? nullptr : &*found;
+}
+
+std::vector<const Payment*> Model::unsettled_with(const Payment& payment) const {
+  std::vector<const Payment*> found{&payment};
+  for (const Payment& other : payments) {
+    if (other.number != payment.number && other.payer == payment.payer && of(other).given_at &&
+        may_be_live(other) && other.nonce >= ledger.account_of(payment).next_nonce)
+      found.push_back(&other);
+  }
+  return found;
+}
+
+States Model::states(const Payment& payment) const {
+  const States unsettled = (may_be_live(payment) ? kSeen : 0) | (may_be_expired(payment) ? kExpired : 0);
+  switch (ledger.verdict(payment)) {
+    case Verdict::kNone:
+      break;
+    case Verdict::kConfirmed:
+      return kConfirmed;
+    case Verdict::kReplaced:
+      return kReplaced;
+    case Verdict::kUnproven:
+      // Excuse: such a payment is `replaced` only once the node holds its confirmed rival (blocks.md).
+      if (of(payment).proven_replaced) return kReplaced;
+      if (confirmed_rival(*this, payment) != nullptr) return kReplaced | unsettled;
+  }
+  return unsettled;
+}
+
+bool Model::may_be_expired(const Payment& payment) const {
+  return of(payment).may_be_deleted || dates.believed().latest >= payment.expiry;
+}
+
+bool Model::is_in_date(const Payment& payment) const {
+  return !may_be_expired(payment) &&
+         payment.expiry > std::max(closed_through, dates.believed().latest + 1min) &&
+         payment.expiry <= dates.believed().earliest + 69min;
+}
+
+bool Model::must_be_admitted(const Payment& payment) const {
+  if (!is_in_date(payment) || ledger.tip().height == 0) return false;
+  if (const Verdict verdict = ledger.verdict(payment); verdict != Verdict::kNone)
+    return verdict == Verdict::kConfirmed;
+  const auto unsettled = unsettled_with(payment);
+  return std::ranges::count(unsettled, payment.nonce, &Payment::nonce) <= 2 &&
+         total_cost(unsettled) <= ledger.account_of(payment).balance;
+}
+
+bool Model::may_be_covered(const Payment& payment) const {
+  const DateRange date = dates.believed();
+  const auto unsettled = unsettled_with(payment);
+  std::uint64_t cost = 0;
+  for (std::uint64_t nonce = ledger.account_of(payment).next_nonce; nonce <= payment.nonce; ++nonce) {
+    const auto is_certain = [&](const Payment* spend) { return spend->nonce == nonce && is_in_pool(*spend); };
+    std::optional<std::uint64_t> least;
+    for (const Payment* spend : unsettled) {
+      const bool alone = std::ranges::count_if(unsettled, is_certain) == (is_certain(spend) ? 1 : 0);
+      if (spend->nonce == nonce && (nonce < payment.nonce || spend == &payment) && alone &&
+          spend->expiry >= date.earliest + 2min && spend->expiry <= date.latest + 66min)
+        least = std::min(least.value_or(UINT64_MAX), spend->cost);
+    }
+    if (!least) return false;
+    cost += *least;
+  }
+  return ledger.verdict(payment) == Verdict::kNone && cost <= ledger.account_of(payment).balance;
+}
+
+bool Model::must_be_covered(const Payment& payment) const {
+  const DateRange date = dates.believed();
+  std::uint64_t spends = 0;
+  for (const Payment& spend : payments) {
+    if (spend.payer != payment.payer || !of(spend).given_at || spend.nonce > payment.nonce ||
+        spend.nonce < ledger.account_of(payment).next_nonce)
+      continue;
+    if (!is_in_pool(spend) || spend.expiry <= date.latest + 3min || spend.expiry >= date.earliest + 64min)
+      return false;
+    ++spends;
+  }
+  return spends == payment.nonce + 1 - ledger.account_of(payment).next_nonce && may_be_covered(payment);
+}
+
+}  // namespace larkspur::model

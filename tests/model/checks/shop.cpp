@@ -1,0 +1,193 @@
+#include "tests/model/checks/shop.hpp"
+
+namespace larkspur::model {
+
+using namespace std::chrono_literals;
+namespace json = boost::json;
+
+void Shop::check(TestedNode& node) {
+  has_asked_ = true;
+  // A cursor never changes its meaning, so after a restart it reads everything again.
+  const std::size_t known = read_at_ < model_.started_at ? 0 : events_.size();
+  const auto events = read(node, known == 0 ? "" : std::string_view(events_.back().at("cursor").as_string()));
+  if (!events) return wrong("a page is refused");
+  model_.observe();
+  if (known + events->size() < events_.size()) wrong("an event is lost");
+  for (std::size_t index = known; const json::value& event : *events) {
+    if (index >= events_.size()) take(events_.emplace_back(event).as_object());
+    if (events_[index++] != event) wrong("an event has changed");
+  }
+  if (!followed_at_) followed_at_ = true_date();
+  read_at_ = true_date();
+
+  for (auto& [reason, gaps] : gaps_) {
+    if (std::exchange(gaps, {}).due) wrong("no gap " + reason);
+  }
+  for (const Payment& payment : model_.payments) {
+    if (payment.payee == payee_) check_sale(payment);
+  }
+}
+
+// Only an empty page means that it is up to date.
+std::optional<json::array> Shop::read(TestedNode& node, std::string_view after) const {
+  json::array events;
+  for (std::string cursor(after);;) {
+    const Answer page = node.get("/v1/events", fmt::format("payee={}&after={}", payee_key(payee_), cursor));
+    if (page.status != 200) return std::nullopt;
+    const json::array& more = page.body.at("events").as_array();
+    if (more.empty()) return events;
+    events.insert(events.end(), more.begin(), more.end());
+    cursor = page.body.at("next_after").as_string();
+  }
+}
+
+void Shop::take(const json::object& event) {
+  const std::string_view type = event.at("type").as_string();
+  if (!event.contains("seq") || event.at("seq") != events_.size()) wrong("a hole in seq");
+  if ((type == "start") != (events_.size() == 1)) wrong("start is not the first");
+  if (type == "gap") return take_gap(event);
+  if (!event.contains("id")) return;
+  const Payment* payment = model_.find(event.at("id"));
+  if (payment == nullptr || payment->payee != payee_ || !model_.of(*payment).given_at)
+    return wrong("a payment that is not the shop's");
+  model_.transcript.note("    shop {} reads: p{} {}", payee_, payment->number, type);
+  Sale& sale = sales_.at(payment->number);
+  if ((type == "seen") != (sale.state == kUnknown))
+    wrong("seen is not a sale's first, or comes twice", payment);
+  take_change(*payment, type, event);
+}
+
+void Shop::take_change(const Payment& payment, std::string_view type, const json::object& event) {
+  Sale& sale = sales_.at(payment.number);
+  History& history = model_.of(payment);
+  if (type == "seen") {
+    sale.state = kSeen;
+    history.reported = true;
+  } else if (type == "covered" || type == "uncovered") {
+    sale.covered = type == "covered";
+    if (sale.state != kSeen) wrong("cover changes for a sale that is not open", &payment);
+  } else if (type == "conflict") {
+    for (const json::value& id : event.at("conflicts").as_array()) {
+      const Payment* rival = model_.find(id);
+      if (rival == nullptr || !rival->is_rival_of(payment)) return wrong("a conflict that is none", &payment);
+      sale.conflicts.set(rival->number);
+    }
+  } else if (type == "unsettled") {
+    if (sale.state == kSeen || (history.could_be & ~sale.state) == 0) wrong("a false unsettled", &payment);
+    sale = {.state = kSeen, .due = true, .conflicts = sale.conflicts};
+  } else if (type == "confirmed" || type == "replaced" || type == "expired") {
+    const State state = parse_state(type);
+    if ((history.could_be & state) == 0) wrong("a false " + names_of(state), &payment);
+    if ((sale.state & (kConfirmed | kReplaced | state)) != 0 && (history.could_be & ~sale.state) == 0)
+      wrong(fmt::format("{} follows {}", type, names_of(sale.state)), &payment);
+    if (state == kConfirmed &&
+        (!event.contains("hash") || event.at("hash").as_string().subview(48, 8) == "00000000") &&
+        (history.could_be & state) != 0 &&
+        !history.could_be_in.contains({event.at("height").to_number<std::uint64_t>(),
+                                       event.contains("hash") ? event.at("hash").as_string().c_str() : ""}))
+      wrong("confirmed names another block", &payment);
+    sale.state = state;
+    sale.covered = false;
+  }
+}
+
+void Shop::take_gap(const json::object& event) {
+  const std::string reason(event.at("reason").as_string());
+  model_.transcript.note("    shop {} reads: gap {}", payee_, reason);
+  if (reason != "missed-payments") {
+    Gaps& gaps = gaps_[reason];
+    if (gaps.allowed == 0) return wrong("a needless gap " + reason);
+    gaps = {.allowed = gaps.allowed - 1};
+    return;
+  }
+  for (const json::value& id : event.at("ids").as_array()) {
+    const Payment* payment = model_.find(id);
+    payment != nullptr ? take_missed(*payment) : wrong("a gap for no payment");
+  }
+}
+
+void Shop::take_missed(const Payment& payment) {
+  const History& history = model_.of(payment);
+  missed_.set(payment.number);
+  if (history.could_be_in.empty() && payment.payee == payee_)
+    wrong("a gap for what no block lists", &payment);
+  // Excuse: a block that comes over two hours after the expiry; a crash as the pool deletes what paid others
+  // (shops.md).
+  const bool forgotten = history.may_be_unfollowed ||
+                         (history.may_be_deleted && !history.reported && model_.crashed_at > Duration{});
+  if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
+    wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
+  // Excuse: a node whose clock is wrong refuses good payments (operating.md).
+  if (history.published_at && *history.published_at <= history.listed_at && model_.is_in_date(payment) &&
+      model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr)
+    wrong("a gap for a payment that a peer holds", &payment);
+}
+
+States Shop::allowed_states(const Payment& payment) const {
+  const History& history = model_.of(payment);
+  States allowed = model_.states(payment);
+  // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (shops.md).
+  if (history.may_be_unfollowed) allowed |= kExpired | kReplaced;
+  // Excuse: after a reset, nothing more is said of an old `confirmed`, and a `replaced` stands until the new
+  // ledger shows its nonce unspent (shops.md).
+  if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
+  if (!model_.current_at || model_.ledger.verdict(payment) != ToldLedger::Verdict::kNone)
+    allowed |= history.before_reset & kReplaced;
+  return allowed;
+}
+
+void Shop::check_sale(const Payment& payment) {
+  Sale& sale = sales_.at(payment.number);
+  History& history = model_.of(payment);
+  sale.due |=
+      model_.is_in_pool(payment) && (model_.states(payment) == kSeen || *history.given_at > *followed_at_);
+  if (const States allowed = allowed_states(payment);
+      (sale.due || history.reported) && (allowed & sale.state) == 0)
+    wrong(fmt::format("{}, not {}", names_of(sale.state), names_of(model_.states(payment))), &payment);
+  if (sale.covered && !model_.may_be_covered(payment)) wrong("covered, though it is not", &payment);
+  if (!sale.covered && model_.must_be_covered(payment)) wrong("not covered, though it is", &payment);
+  for (const Payment& rival : model_.payments) {
+    if (rival.is_rival_of(payment) && model_.is_in_pool(payment) && model_.is_in_pool(rival) &&
+        model_.states(payment) == kSeen && !sale.conflicts[rival.number])
+      wrong("a silent rival", &payment);
+  }
+  history.could_be = 0;
+  history.could_be_in.clear();
+}
+
+void Shop::check_no_sale_is_missed() const {
+  for (const Payment& payment : model_.payments) {
+    const History& history = model_.of(payment);
+    if (!followed_at_ || model_.ledger.listing(payment) == nullptr || history.listed_at < *followed_at_ ||
+        missed_[payment.number])
+      continue;
+    // Excuse: the stream begins with what is in the pool when the shop first asks (shops.md).
+    const bool was_before = !history.reported && history.given_at && *history.given_at < *followed_at_;
+    if (payment.payee == payee_ && sales_.at(payment.number).state != kConfirmed &&
+        history.before_reset == 0 && !was_before)
+      wrong("a missed sale, and no gap", &payment);
+    if (payment.payee != payee_ && !history.given_at)
+      wrong("no gap for a payment that it never had", &payment);
+  }
+}
+
+void Shop::posting(const Post& post, bool hides_payments) {
+  if (post.complete() || !has_asked_) return;
+  Gaps& gaps = gaps_["skipped-blocks"];
+  ++gaps.allowed;
+  gaps.due |= hides_payments && followed_at_;
+}
+
+void Shop::ledger_reset() {
+  if (!has_asked_) return;
+  Gaps& gaps = gaps_["ledger-reset"];
+  gaps.allowed += 2;  // Excuse: a crash may repeat a gap (shops.md).
+  gaps.due |= std::ranges::count(sales_, kConfirmed, &Sale::state) > 0 && model_.ledger.tip().height > 0;
+}
+
+void Shop::wrong(const std::string& kind, const Payment* payment) const {
+  model_.transcript.wrong("events: " + kind,
+                          payment != nullptr ? fmt::format("It is p{}.", payment->number) : "");
+}
+
+}  // namespace larkspur::model

@@ -1,0 +1,54 @@
+// Holds one key's events to docs/shops.md, and to "What a shop is promised" in docs/interfaces.md.
+#pragma once
+
+#include "tests/model/checks/model.hpp"
+
+namespace larkspur::model {
+
+class Shop {
+ public:
+  Shop(Model& model, std::size_t payee) : model_(model), payee_(payee) {}
+
+  bool has_asked() const { return has_asked_; }
+  // Reads on, and checks that its picture of each sale is then the model's. The first call follows the key.
+  void check(TestedNode& node);
+  // The node has had peers for as long as it may take to fetch what blocks have listed.
+  void check_no_sale_is_missed() const;
+
+  // Call before the node is given it. It may report the gap twice if it dies meanwhile, so call again then.
+  void posting(const Post& post, bool hides_payments);
+  void ledger_reset();
+
+ private:
+  struct Sale {
+    State state = kUnknown;
+    bool covered = false;
+    bool due = false;  // it must have been reported
+    PaymentSet conflicts;
+  };
+  struct Gaps {
+    std::size_t allowed = 0;
+    bool due = false;
+  };
+
+  std::optional<boost::json::array> read(TestedNode& node, std::string_view after) const;
+  void take(const boost::json::object& event);
+  void take_change(const Payment& payment, std::string_view type, const boost::json::object& event);
+  void take_gap(const boost::json::object& event);
+  void take_missed(const Payment& payment);
+  States allowed_states(const Payment& payment) const;
+  void check_sale(const Payment& payment);
+  void wrong(const std::string& kind, const Payment* payment = nullptr) const;
+
+  Model& model_;
+  std::size_t payee_;
+  bool has_asked_ = false;
+  std::optional<Duration> followed_at_;
+  Duration read_at_{};
+  boost::json::array events_;
+  std::array<Sale, kMostPayments> sales_;
+  PaymentSet missed_;                              // as gaps have said
+  std::map<std::string, Gaps, std::less<>> gaps_;  // the others, by reason
+};
+
+}  // namespace larkspur::model

@@ -1,0 +1,79 @@
+#include "tests/model/machine/disk.hpp"
+
+#include "store/disk/data_folder.hpp"
+#include "tests/model/machine/virtual_time.hpp"
+
+namespace larkspur::model {
+namespace {
+
+using store::File;
+
+Disk* disk = nullptr;
+
+class MortalFile final : public File {
+ public:
+  explicit MortalFile(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  std::size_t size() override { return file_->size(); }
+  Bytes read(std::size_t offset, std::size_t count) override { return file_->read(offset, count); }
+  void write(std::size_t offset, ByteView bytes) override { disk->change(), file_->write(offset, bytes); }
+  void truncate(std::size_t size) override { disk->change(), file_->truncate(size); }
+  void sync() override { disk->sync(), file_->sync(); }
+
+ private:
+  std::unique_ptr<File> file_;
+};
+
+class MortalFolder final : public store::Folder {
+ public:
+  std::vector<std::string> list() override { return disk->read().list(); }
+  std::unique_ptr<File> open(const std::string& name) override {
+    auto file = disk->read().open(name);
+    return file ? std::make_unique<MortalFile>(std::move(file)) : nullptr;
+  }
+  std::unique_ptr<File> create(const std::string& name) override {
+    return std::make_unique<MortalFile>(disk->change().create(name));
+  }
+  void rename(const std::string& from, const std::string& to) override { disk->change().rename(from, to); }
+  void remove(const std::string& name) override { disk->change().remove(name); }
+  store::Space space() override { return {}; }
+  void sync() override { disk->sync().sync(); }
+};
+
+}  // namespace
+
+Disk::Disk() { disk = this; }
+Disk::~Disk() { disk = nullptr; }
+
+void Disk::revive(bool power_failed) {
+  std::mt19937_64 random(chance(UINT64_MAX));
+  if (power_failed) folder_.lose_power(random);
+  operations_left_ = SIZE_MAX;
+}
+
+void Disk::remove_files(std::string_view prefix) {
+  for (const std::string& name : folder_.list()) {
+    if (name.starts_with(prefix)) folder_.remove(name);
+  }
+  folder_.sync();
+}
+
+store::FragileFolder& Disk::change() {
+  if (dead() || --operations_left_ == 0) throw store::DiskError("the node is dead");
+  return folder_;
+}
+
+// One sync in eight is slow, so that the store's files get ahead of each other in every order.
+store::FragileFolder& Disk::sync() {
+  pause(Duration(chance(chance(8) == 0 ? 30'000 : 1000)));
+  return change();
+}
+
+}  // namespace larkspur::model
+
+std::unique_ptr<larkspur::store::Folder> larkspur::store::open_data_folder(
+    const std::filesystem::path& /*path*/, NetworkName /*network*/) {
+  auto folder = std::make_unique<model::MortalFolder>();
+  folder->sync();
+  return folder;
+}

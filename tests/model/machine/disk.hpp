@@ -1,0 +1,34 @@
+// The disk of the node under test: a `FragileFolder` that takes time, and at which the node can die.
+//
+// This program has its own `open_data_folder`, which opens the `Disk` that exists.
+#pragma once
+
+#include "tests/store/fragile_folder.hpp"
+
+namespace larkspur::model {
+
+class Disk {
+ public:
+  Disk();
+  ~Disk();
+
+  // The node dies after this many more writes and syncs. Nothing that it does or says from then on counts.
+  void die_after(std::size_t operations) { operations_left_ = std::min(operations_left_, operations); }
+  void spare() { operations_left_ = dead() ? 0 : SIZE_MAX; }
+  bool dead() const { return operations_left_ == 0; }
+  // Once the dead node's threads have ended. Unless the power failed, its unsynced writes are still cached.
+  void revive(bool power_failed);
+  // As an operator would, while the node is stopped.
+  void remove_files(std::string_view prefix);
+
+  store::FragileFolder& read() { return folder_; }
+  // These two throw if the node is dead.
+  store::FragileFolder& change();
+  store::FragileFolder& sync();
+
+ private:
+  store::FragileFolder folder_;
+  std::size_t operations_left_ = SIZE_MAX;
+};
+
+}  // namespace larkspur::model

@@ -1,0 +1,59 @@
+// One life of a real node: its store, relay, policy and API, wired as `larkspur node --ledger chain` wires
+// them. This is the only file that knows how. The rest of the model speaks HTTP requests and peer messages.
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "larkspur/protocol/endpoint.hpp"
+#include "tests/model/machine/disk.hpp"
+
+namespace larkspur {
+struct HttpRequest;
+struct NodeDoors;
+}  // namespace larkspur
+
+namespace larkspur::model {
+
+struct Answer {
+  unsigned status = 0;  // 0 if none came in time
+  boost::json::object body;
+
+  std::string code() const;  // of a refusal; otherwise the status
+};
+
+// Thrown at whoever waits for a node that has died.
+struct Died {};
+
+// The far ends of the node's links.
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Takes the node's messages, and gives it those that are due. Returns whether it gave any.
+  virtual bool exchange(Endpoint& relay, Now now) = 0;
+  virtual Time next_message_at() const = 0;
+};
+
+class TestedNode {
+ public:
+  // Starts a node on the disk, and stops it when `live` returns. The error is why it would not start.
+  static std::optional<std::string> run(Disk& disk, Network& network,
+                                        const std::function<void(TestedNode&)>& live);
+
+  Answer get(std::string_view path, std::string_view query = {});
+  Answer submit(const RawTx& payment);
+  Answer post_block(const boost::json::object& block);
+  void run_for(Duration duration);
+
+ private:
+  TestedNode(const NodeDoors& doors, Disk& disk, Network& network)
+      : doors_(doors), disk_(disk), network_(network) {}
+
+  Answer ask(const HttpRequest& request);
+  void turn(Time until);
+
+  const NodeDoors& doors_;
+  Disk& disk_;
+  Network& network_;
+};
+
+}  // namespace larkspur::model

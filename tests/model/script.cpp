@@ -1,0 +1,86 @@
+#include "tests/model/script.hpp"
+
+#include <random>
+
+#include "tests/model/play.hpp"
+
+namespace larkspur::model {
+namespace {
+
+constexpr std::size_t kFewestSteps = 15, kMostSteps = 70;
+
+// In the order of `Act`.
+constexpr std::array<double, kActs> kUsualWeights{6, 8, 2, 2,   3, 2, 1,   7, 5, 1.5, 2, 1,
+                                                  2, 4, 2, 3.5, 3, 3, 0.5, 2, 2, 1.5, 1};
+
+// Some wrong answers take half a dozen particular steps, so half of the seeds keep to one subject.
+std::array<double, kActs> choose_weights(std::mt19937_64& random) {
+  using enum Act;
+  static const std::array<std::vector<Act>, 4> kSubjects{
+      {{kPayByPeer, kBlock, kQuietBlocks, kSnapshot, kFork, kSleep, kSleep},
+       {kPayByPeer, kPayByPeer, kPayUnheard, kPushAgain, kUntoldBlock, kSnapshot, kSnapshot, kFork, kRestart,
+        kLongStop},
+       {kPayHere, kPayHere, kRepeat, kBlock, kQuietBlocks, kFork, kChangePeers, kSleep, kRestart, kLongStop},
+       {kPayHere, kPayByPeer, kFollow, kBlock, kQuietBlocks, kSetClock, kSetClockRight, kSleep, kRestart,
+        kLongStop}}};
+  std::array<double, kActs> weights = kUsualWeights;
+  if (const std::size_t subject = random() % (2 * kSubjects.size()); subject < kSubjects.size()) {
+    weights = {};
+    for (const Act act : kSubjects[subject]) ++weights[static_cast<std::size_t>(act)];
+    weights[random() % kActs] += 1;
+  } else {
+    for (double& weight : weights) weight *= std::array{0, 1, 1, 3}[random() % 4];
+    weights[static_cast<std::size_t>(kPayByPeer)] += 1;
+  }
+  return weights;
+}
+
+}  // namespace
+
+Script script_of(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  const auto weights = choose_weights(random);
+  std::discrete_distribution<int> acts(weights.begin(), weights.end());
+  const std::uint64_t deaths_in_100 = std::array{0, 5, 25}[random() % 3];
+  const std::uint64_t checks_in_100 = std::array{100, 75, 30}[random() % 3];
+
+  Script script{.blocks_have_time = random() % 2 == 0};
+  if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
+  if (random() % 4 != 0) script.steps.push_back({Act::kFollow, random()});
+  for (std::size_t left = kFewestSteps + random() % (kMostSteps - kFewestSteps); left > 0; --left) {
+    script.steps.push_back({static_cast<Act>(acts(random)), random(),
+                            random() % 100 < deaths_in_100 ? 1 + random() % 16 : 0,
+                            random() % 100 < checks_in_100});
+  }
+  script.steps.push_back({Act::kSetClockRight, random()});
+  script.steps.push_back({Act::kCatchUp, random()});
+  script.steps.push_back({Act::kAudit, random()});
+  return script;
+}
+
+Script shrink(Script script, const std::string& kind) {
+  const auto adopt = [&](const Script& simpler) {
+    const bool fails = play(simpler, false).kinds().contains(kind);
+    if (fails) script = simpler;
+    return fails;
+  };
+  for (bool shrunk = true; std::exchange(shrunk, false);) {
+    for (const std::ptrdiff_t run : {8, 2, 1}) {
+      for (std::ptrdiff_t end = std::ssize(script.steps); end >= run; end -= run) {
+        Script simpler = script;
+        simpler.steps.erase(simpler.steps.begin() + end - run, simpler.steps.begin() + end);
+        shrunk |= adopt(simpler);
+      }
+    }
+    for (std::size_t index = 0; index < script.steps.size(); ++index) {
+      Script simpler = script;
+      if (std::exchange(simpler.steps[index].dies_after, 0) != 0) shrunk |= adopt(simpler);
+      simpler = script;
+      if (!std::exchange(simpler.steps[index].checked, true)) shrunk |= adopt(simpler);
+    }
+    if (script.blocks_have_time) shrunk |= adopt({false, script.steps});
+  }
+  return script;
+}
+
+}  // namespace larkspur::model

@@ -1,0 +1,54 @@
+// What a seed makes happen. Any part of a script is a script too, so one that fails can be shrunk.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace larkspur::model {
+
+enum class Act : std::uint8_t {
+  kPayHere,      // a wallet submits a new payment
+  kPayByPeer,    // the peers push one
+  kPayUnheard,   // the network gets one, and the node does not
+  kPayInSecret,  // only the makers of blocks get one
+  kRepeat,       // a wallet submits an earlier payment
+  kPushAgain,    // the peers push an earlier payment
+  kFollow,
+  kBlock,
+  kUntoldBlock,  // the chain's software does not post it yet
+  kQuietBlocks,  // five, or over a hundred
+  kFork,
+  kUntoldFork,
+  kCatchUp,  // by plain blocks, or by repeating the newest
+  kSnapshot,
+  kWait,
+  kSleep,  // the machine is suspended
+  kRestart,
+  kLongStop,
+  kReset,
+  kSetClock,
+  kSetClockRight,
+  kChangePeers,
+  kAudit,  // half a minute with honest peers, after which nothing may be owed
+};
+inline constexpr std::size_t kActs = static_cast<std::size_t>(Act::kAudit) + 1;
+
+struct Step {
+  Act act = Act::kWait;
+  std::uint64_t dice = 0;      // decide its details, and the order of threads
+  std::size_t dies_after = 0;  // so many writes and syncs, unless this is 0
+  bool checked = true;         // Readers hurry the disk, so they don't come after every step.
+};
+
+struct Script {
+  bool blocks_have_time = false;
+  std::vector<Step> steps;
+};
+
+// Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
+Script script_of(std::uint64_t seed);
+// The shortest that it can find with that kind of wrong answer.
+Script shrink(Script script, const std::string& kind);
+
+}  // namespace larkspur::model

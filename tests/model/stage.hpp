@@ -1,0 +1,61 @@
+// All that surrounds the node under test, and what each kind of step does to it.
+#pragma once
+
+#include <random>
+
+#include "tests/model/chain_software.hpp"
+#include "tests/model/checks/pool_reader.hpp"
+#include "tests/model/checks/wallet.hpp"
+#include "tests/model/script.hpp"
+
+namespace larkspur::model {
+
+// How a step ends the node's life.
+struct Stop {
+  enum class How : std::uint8_t { kOrderly, kKilled, kPowerCut };
+  How how = How::kOrderly;
+  Duration lasts{};
+  bool resets_ledger = false;
+  std::optional<Duration> sets_clock_ahead;
+};
+
+class Stage {
+ public:
+  Stage(Transcript& transcript, bool blocks_have_time);
+
+  Network& network() { return model_.peers; }
+  // These three throw `Died` if the node does.
+  void started(TestedNode& node);
+  std::optional<Stop> perform(TestedNode& node, const Step& step);
+  void check(TestedNode& node);
+  void stopped(const Stop& stop, Disk& disk);
+
+ private:
+  template <typename Value>
+  Value one_of(std::initializer_list<Value> values) {
+    return values.begin()[dice_() % values.size()];
+  }
+
+  const SignedPayment* new_payment(bool by_nodes_clock);
+  const SignedPayment* recent_payment();
+  void pay(TestedNode& node, Act act);
+  void push(TestedNode& node, const SignedPayment& payment);
+  void make_block();
+  void advance_chain(TestedNode& node, Act act);
+  void pass_time(TestedNode& node, Act act);
+  Stop plan_stop(Act act);
+  Duration wrong_time();
+  void set_clock(Duration ahead);
+  void audit(TestedNode& node);
+
+  Model model_;
+  PoolReader pool_reader_{model_};
+  Wallet wallet_{model_};
+  std::array<Shop, kShops> shops_{Shop(model_, 0), Shop(model_, 1)};
+  ReferenceChain chain_;
+  ChainSoftware software_;
+  std::mt19937_64 dice_;
+  const SignedPayment* must_be_pooled_ = nullptr;  // by this step
+};
+
+}  // namespace larkspur::model
