@@ -1,7 +1,19 @@
 # Where things stand
 
 Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
-The next section is from the last round of fixes, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
+The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
+
+## With the new store, and evidence of rivals
+
+Neither was meant to change the main number, and neither did. On `black-holes`, `185ce3b3` and `8570c259` give the same figures to the last digit:
+
+| seed | to 99% | named |
+| --- | --- | --- |
+| 470101 | 0.59 / 1.97 / 4.65 | 12.0% |
+| 470102 | 0.59 / 2.08 / 5.47 | 12.2% |
+| 470103 | 0.60 / 1.99 / 5.44 | 11.4% |
+
+So the target of 1.5 s for the slowest payment is still missed. [Capacity](capacity-benchmark.md#the-first-figures) has not changed either.
 
 ## After the last round of fixes
 

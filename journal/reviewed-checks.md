@@ -60,7 +60,7 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | Tests of format 1, and of the documents' links, left their files | Moved, and none is lost. |
 | Tests of the archive, the outbox's rewrites and old notes are gone (`bd3c5fc0`) | Right, since those mechanisms are. Power loss, damage and forged records are tested on the new log, and one damaged copy must now cost nothing. |
 | `reported_payments_test` is gone | Two of its tests were of what a shop sees: `uncovered` comes before `conflict`, and no flood makes the node forget a confirmed sale. They are back, on the real store, and pass. |
-| The test that a start reads no expired own payments is gone | It guarded [an old bug](bugs/faults-of-the-archive.md), which is back for payments that no block confirmed. A start read 100 MB for 100,000 of them, and 263 MB for 500,000. It is back as a known issue. |
+| The test that a start reads no expired own payments is gone | It guarded [an old bug](bugs/faults-of-the-archive.md), which is back for payments that no block confirmed. A start read 100 MB for 100,000 of them, and 263 MB for 500,000. `11b63783` mended it for floods, where a start now reads only the files' indexes, and tests that. Below 131,072 expired records it still reads them all, so that test is weaker than the old one. |
 | A repeat of an expired payment gets `202` | Right: "a repeat gets the same answer". The changelog has it. |
 | An own payment that is set aside is `relaying`, and not `seen` | A change that a wallet sees. The interfaces allow it, and the changelog has it. |
 | Hours after its expiry, a stranger's unpaid payment gives `404`, and not `expired` | Weaker, but true, and the manual always allowed it. |
@@ -74,6 +74,8 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | The recorder of verdicts allows `relaying` for a payment that an old release had replaced (`d8b83970`) | Narrow: only an own payment that the pool never showed, and only for a block that the old release took. It is a weaker answer, but no wrong one. |
 | A forwarded request that names loopback needs no token (`test_reverse_proxy`, `f4da73b1`) | Weaker than the test before it, and the same as `185ce3b3`, whose manual allows such a proxy. A proxy that passes on a caller's `Host` lets him claim `localhost`. The manual says so, and its own settings are now tested against that. |
 | `test_send_proxy` waits for "it cannot be reached" | Stricter: it is the text that the test goes on to demand. |
+| `test_alerts` adds `--again` to an order that differs only in its fee | As strict. It still demands the node's refusal of that fee, and the changelog has the new flag. |
+| A record with no verdict yet does not overrule a confirmed entry (`fb85d32e`) | Sound, by reading. It gives the answer that the lookup gave before the record was made. |
 
 ## Two seeds with a send proxy
 

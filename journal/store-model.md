@@ -20,7 +20,7 @@ The sanitizers can't follow its stacks either.
 
 ## What it found in `185ce3b3`
 
-It had to find the known cases before it was trusted. Commit `2829e00b`, on the branch `model-on-185ce3b3`, is the model on that store. Its chain posts snapshots as that version's
+It had to find the known cases before it was trusted. Commit `2829e00b` is the model on that store. Its chain posts snapshots as that version's
 documents say. A case is named by its cause in [the study](study-wrong-answers.md) and a letter. The counts are of seeds 1 to 100,000. A count is of a symptom, which several cases may share.
 The seed is one whose shrunk script shows that case.
 
