@@ -51,3 +51,4 @@ Starting the long fault tests first was considered, and left. They run almost al
 
 All 2,155 C++ tests took 148 s there, which left too little for real nodes. Two fifths of their time went on the suites named `Swarm` and `Teeth`, which simulate whole networks on many seeds.
 `make check` leaves those to `make test`. It took 168 and 162 s in two runs, on eight cores of a machine whose load average was 43 to 66.
+At `8570c259` it took 154 s on eight quiet cores. `.ci/run` took 30 minutes there, with a warm compiler cache and other work beside it for part of that time.
