@@ -49,6 +49,8 @@ class WireWitness final : public Endpoint {
   Time deadline() const override { return inner_.deadline(); }
   std::optional<PeerId> poll_ready() override { return inner_.poll_ready(); }
   std::optional<Drop> poll_drop() override { return inner_.poll_drop(); }
+  bool wants_receipt(Time now, PeerId peer) override { return inner_.wants_receipt(now, peer); }
+  void acknowledged(Time now, PeerId peer, Duration took) override { inner_.acknowledged(now, peer, took); }
   bool wasteful(PeerId peer) const override { return inner_.wasteful(peer); }
   std::span<const PeerId> replaceable() const override { return inner_.replaceable(); }
 

@@ -80,6 +80,10 @@ class Discovery final : public Endpoint {
   std::optional<PeerId> poll_ready() override { return ready_.empty() ? relay_.poll_ready() : ready_.pop(); }
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer) override;
   std::optional<Drop> poll_drop() override;
+  bool wants_receipt(Time now, PeerId peer) override {
+    return is_relaying(peer) && relay_.wants_receipt(now, peer);
+  }
+  void acknowledged(Time now, PeerId peer, Duration took) override { relay_.acknowledged(now, peer, took); }
   bool wasteful(PeerId peer) const override { return is_relaying(peer) && relay_.wasteful(peer); }
   std::span<const PeerId> replaceable() const override { return relay_.replaceable(); }
 

@@ -69,6 +69,13 @@ class Endpoint {
   virtual std::optional<wire::Message> poll_transmit(Now now, PeerId peer) = 0;
   virtual std::optional<Drop> poll_drop() = 0;
 
+  // Ask after each write: a run of `poll_transmit` for one peer that gave a message. If the answer is yes,
+  // the shell owes a *receipt* once the far kernel has acknowledged all of it. A shell that can't tell, as
+  // behind a proxy, never asks. The endpoint then can't keep that link's bytes from filling the upload.
+  virtual bool wants_receipt(Time /*now*/, PeerId /*peer*/) { return false; }
+  // The link's oldest receipt. It `took` at least that long from the write, without the shell's own delays.
+  virtual void acknowledged(Time /*now*/, PeerId /*peer*/, Duration /*took*/) {}
+
   // Whether much of what the peer has lately sent was of no use. The shell then limits its TCP window.
   virtual bool wasteful(PeerId /*peer*/) const { return false; }
 
