@@ -32,6 +32,8 @@ struct LinkInfo {
   bool invited = false;              // an inbound link that takes no slot
 
   wire::Version version = wire::kVersions.highest;  // what the handshake agreed on
+  // It carries only its dialler's own stems, and keep-alives. An ordinary link may have the same `address`.
+  bool quiet = false;
 };
 
 // Asks the shell to close a link. The endpoint has already forgotten the peer; `disconnected` is harmless.
@@ -59,6 +61,8 @@ class Endpoint {
   virtual bool receive_visit(Now /*now*/, const wire::Stem& /*stem*/) { return true; }
   // Discovery has heard of enough public nodes to fill this many outbound slots.
   virtual void expect_peers(std::size_t /*count*/) {}
+  // The shell keeps, or is finding, this many outbound quiet links. With none, peers serve as first hops.
+  virtual void expect_hops(std::size_t /*count*/) {}
   // Call at `deadline`; earlier is harmless.
   virtual void tick(Now now) = 0;
   virtual Time deadline() const = 0;

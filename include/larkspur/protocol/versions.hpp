@@ -26,6 +26,7 @@ using Features = std::uint32_t;
 inline constexpr Features kCompactBodies = 1;  // a `LinkCodec` adds this one
 inline constexpr Features kVouching = 2;       // `GetDoubts` and `Doubts`
 inline constexpr Features kEvidence = 4;       // `GetDisputes`, `Disputes`, `GetEvidence` and `Evidence`
+inline constexpr Features kQuiet = 8;          // from the dialler: this link is `LinkInfo::quiet`
 inline constexpr Features kFeatures = kVouching | kEvidence;  // what the relay supports
 
 }  // namespace larkspur::wire
