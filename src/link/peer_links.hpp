@@ -126,6 +126,7 @@ class PeerLinks final : private PeerSocket::Owner {
   void read_step(Peer& peer, Now now);
   void take_input(Peer& peer, Now now);
   void write_step(Peer& peer, Now now);
+  void give_receipts(Time now);
   void poll_endpoint();
 
   boost::asio::io_context& io_;
@@ -144,6 +145,7 @@ class PeerLinks final : private PeerSocket::Owner {
   std::size_t inbound_ = 0;
   std::size_t unanswered_ = 0;  // accepted, and waiting for their first step
 
+  Time receipts_at_ = kNever;
   LinkScheduler<PeerPtr> scheduler_;
   StallGuard stall_guard_;
   Alarm alarm_;

@@ -52,10 +52,17 @@ struct Counter : Endpoint {
     return wire::Offer{std::vector(ids_in_each.value_or(1 + number * 37 % 4096), ShortId{number})};
   }
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
+  bool wants_receipt(Time, PeerId) override { return ++receipts_owed > 0; }
+  void acknowledged(Time, PeerId, Duration took) override {
+    --receipts_owed;
+    slowest_receipt = std::max(slowest_receipt, took);
+  }
   bool wasteful(PeerId) const override { return finds_waste; }
   std::span<const PeerId> replaceable() const override { return stalled; }
 
   NetAddress old_peer;
+  int receipts_owed = 0;
+  Duration slowest_receipt{};
   bool finds_waste = false;
   std::uint32_t to_send = 0;
   std::optional<std::size_t> ids_in_each;
@@ -156,6 +163,21 @@ TEST(PeerLinks, PullNoMoreForAFrozenPeerUntilItReadsAgain) {
   server.links.wake();
   EXPECT_FALSE(run_until({&server}, [&] { return server.endpoint.sent[PeerId{}] > 500; }, 300ms));
   EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endpoint.received[PeerId{}] == 2000; }));
+}
+
+TEST(PeerLinks, GiveAReceiptForEachWriteOnceTheFarKernelHasTakenIt) {
+  Host server;
+  Host client({.connect = {server.address}});
+  ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
+  server.endpoint.to_send = 2000;
+  server.endpoint.ready = {PeerId{}};
+  server.links.wake();
+  run_until({&server}, [] { return false; }, 500ms);
+  EXPECT_GT(server.endpoint.receipts_owed, 0);
+  EXPECT_TRUE(run_until({&server, &client}, [&] {
+    return client.endpoint.received[PeerId{}] == 2000 && server.endpoint.receipts_owed == 0;
+  }));
+  EXPECT_GT(server.endpoint.slowest_receipt, Receipts::kBetweenLooks);
 }
 
 TEST(PeerLinks, AnExceptionOverOnePeersMessageClosesThatLinkAlone) {

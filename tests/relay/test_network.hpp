@@ -64,6 +64,7 @@ struct Pipe {
   std::vector<Sent> log;
   std::size_t bytes = 0;
   std::deque<Sent> in_flight;
+  std::deque<std::pair<Time, Time>> receipts;  // when each write was made, and when it arrives
   Time free_at{};
   bool ready = false;
 };
@@ -224,10 +225,15 @@ class TestNetwork {
     }
   }
 
-  void fill(Pipe& pipe, TestNode& from, PeerId to) {
+  void fill(Pipe& pipe, const Pipe& reverse, TestNode& from, PeerId to) {
+    for (auto& owed = pipe.receipts; !owed.empty() && owed.front().second + reverse.latency <= time_;
+         owed.pop_front())
+      from.relay->acknowledged(time_, to, time_ - owed.front().first);
+    bool wrote = false;
     while (pipe.ready && !pipe.frozen && pipe.free_at <= time_) {
       auto message = from.relay->poll_transmit(now(from), to);
       pipe.ready = message.has_value();
+      wrote |= pipe.ready;
       if (!message || (pipe.tamper && !pipe.tamper(*message))) continue;
       const std::size_t size = wire::encoded_size(*message) + wire::kFrameOverhead;
       pipe.bytes += size;
@@ -240,6 +246,8 @@ class TestNetwork {
       pipe.in_flight.push_back({std::max(pipe.free_at, time_) + pipe.latency, through_codec(*message)});
       pipe.log.push_back({time_, std::move(*message)});
     }
+    if (wrote && from.relay->wants_receipt(time_, to))
+      pipe.receipts.emplace_back(time_, std::max(pipe.free_at, time_) + pipe.latency);
   }
 
   void drain(const TestLink& link, Pipe& pipe, TestNode* to, PeerId from) {
@@ -269,8 +277,8 @@ class TestNetwork {
       take_output(node);
     }
     for (TestLink& link : links_) {
-      if (link.open) fill(link.out, *link.near, link.near_id);
-      if (link.open && link.far != nullptr) fill(link.back, *link.far, link.far_id);
+      if (link.open) fill(link.out, link.back, *link.near, link.near_id);
+      if (link.open && link.far != nullptr) fill(link.back, link.out, *link.far, link.far_id);
     }
   }
 

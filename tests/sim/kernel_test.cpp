@@ -33,6 +33,14 @@ TEST(Kernel, ADialTakesTwoRoundTripsAndAFrameHalfOfOne) {
   EXPECT_THAT(two.frames, ElementsAre(testing::Field(&Packet::at, about(10ms))));
 }
 
+TEST(Kernel, AReceiptComesWhenTheLastByteOfAWriteIsAcknowledged) {
+  TwoKernels two({});
+  two.send(3000);
+  two.dialler.owe_receipt(0s, TwoKernels::kToListener);
+  two.run_until(1s);
+  EXPECT_THAT(two.news[0], ElementsAre(testing::_, Pair(kReceipt, AllOf(Ge(20ms), Le(25ms)))));
+}
+
 TEST(Kernel, HeadersTakeTheirTimeOnBothLines) {
   TwoKernels two({"network.public_mbit=[2, 1]"});
   two.run_until(1s);

@@ -14,11 +14,13 @@ struct Chore {
     kPoolSynced,
     kDialTimeout,
     kWritable,
+    kReceipt,
     kBlock
   };
   Kind kind;
   std::uint32_t subject = 0;  // a fault, a submission or a socket
   std::uint32_t tag = 0;      // the process or the connection that it is meant for
+  std::uint32_t took_us = 0;  // of a receipt
 };
 
 class Chores {

@@ -89,6 +89,8 @@ class Line {
   // `now` if the socket can take a frame, else when it may; kForever if that is up to the far end.
   Duration room_at(Duration now, PeerId socket);
   void send(Duration now, PeerId socket, wire::Message&& message);
+  // When all that has been sent will be acknowledged. Under TCP nobody knows yet, and a `kReceipt` will come.
+  std::optional<Duration> owe_receipt(Duration now, PeerId socket);
   // For a `kCredit` or a `kWindow`.
   void credit(const Packet& packet);
 

@@ -85,6 +85,13 @@ bool Kernel::has_room(Key key) {
   return !connection->awaits_room;
 }
 
+void Kernel::owe_receipt(Duration now, Key key) {
+  Connection* connection = find(key);
+  if (connection == nullptr) return;
+  const TcpSender& sender = connection->sender;
+  connection->receipts.push({sender.sent() + sender.unsent() + connection->being_written, now});
+}
+
 void Kernel::read(Duration now, const Packet& frame) {
   const Key key{frame.from, frame.connection};
   Connection* connection = find(key);
@@ -154,6 +161,11 @@ void Kernel::receive(Duration now, Key key, const Segment& segment) {
 
   connection->sender.receive(now, segment);
   connection->receiver.receive(now, segment);
+  for (auto& owed = connection->receipts;
+       connection->socket && !owed.empty() && owed.front().first <= segment.acknowledged; owed.pop()) {
+    tell_process(now, key, *connection->socket, Packet::Kind::kReceipt,
+                 static_cast<std::uint32_t>((now - owed.front().second).count()));
+  }
   for (Fifo<Packet>& waiting = connection->incoming;
        !waiting.empty() &&
        connection->delivered + stream_bytes(waiting.front()) <= connection->receiver.received();
@@ -220,11 +232,12 @@ void Kernel::transmit(Duration now, Key key, Segment segment, Connection* connec
                    .segment = segment});
 }
 
-void Kernel::tell_process(Duration now, Key key, PeerId socket, Packet::Kind kind) {
+void Kernel::tell_process(Duration now, Key key, PeerId socket, Packet::Kind kind, std::uint32_t size) {
   deliveries_.push({.at = now,
                     .to = host_,
                     .from = key.first,
                     .connection = key.second,
+                    .size = size,
                     .to_socket = socket,
                     .kind = kind});
 }

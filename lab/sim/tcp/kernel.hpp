@@ -33,6 +33,8 @@ class Kernel {
   void write(Duration now, Packet&& record);
   // If not, a `kCredit` is delivered once it has.
   bool has_room(Key key);
+  // A `kReceipt` is delivered once all that has been written is acknowledged.
+  void owe_receipt(Duration now, Key key);
   void read(Duration now, const Packet& frame);
   void clamp_window(Key key, std::size_t bytes);
   void reset(Duration now, Key key);
@@ -44,7 +46,7 @@ class Kernel {
   void step();
   // For other hosts, in order. Each lacks only its `sequence`.
   std::optional<Packet> poll_transmit() { return transmits_.pop(); }
-  // For the process: a record that is whole, a `kCredit`, or a `kClose` after a reset.
+  // For the process: a record that is whole, a `kCredit`, a `kReceipt`, or a `kClose` after a reset.
   std::optional<Packet> poll_delivery() { return deliveries_.pop(); }
 
  private:
@@ -58,6 +60,7 @@ class Kernel {
     std::size_t being_written = 0;
     Fifo<Packet> outgoing;  // records that have yet to go ahead
     Fifo<Packet> incoming;
+    Fifo<std::pair<StreamOffset, Duration>> receipts;  // where each write ends, and when it was made
     StreamOffset gone_ahead = 0;
     StreamOffset delivered = 0;
     Duration due = kForever;
@@ -76,7 +79,7 @@ class Kernel {
   void serve(Duration now, Key key, Connection& connection);
   void wake_at(Duration at, Key key, Connection& connection);
   void transmit(Duration now, Key key, Segment segment, Connection* connection);
-  void tell_process(Duration now, Key key, PeerId socket, Packet::Kind kind);
+  void tell_process(Duration now, Key key, PeerId socket, Packet::Kind kind, std::uint32_t size = 0);
 
   const Stage& stage_;
   HostIndex host_;
