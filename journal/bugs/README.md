@@ -42,6 +42,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A reset of the ledger called old sales expired](reset-unsettled-old-sales.md)
 - [A reset of the ledger gave no gap](reset-without-gap.md)
 - [A freeze during a reorganisation refused a waiting wallet](frozen-in-a-reorganisation.md)
+- [After a reset, an old confirmation stood in the way of the new ledger](confirmed-again-after-a-reset.md)
 
 ## A payment's state was put together from several places
 

@@ -20,8 +20,6 @@ known_issue(AnUntrackedPaymentStaysReplaced 16103 "lookup: replaced turns expire
 known_issue(AnUntrackedPaymentStaysConfirmed 25369 "lookup: confirmed turns expired")
 known_issue(ARepeatUnderAFastClockKeepsItsHeight 18590 "lookup: another block's height")
 known_issue(AnOwnPaymentThatOutlivesItsRecordIsNotSeen 1594 "lookup: seen, not relaying or expired")
-known_issue(ASaleIsNotConfirmedAgainAfterAReset 1048856 "events: a false confirmed")
-known_issue(AReplacedSaleIsNotExpiredAfterAReset 1029401 "events: a false expired")
 known_issue(NoGapIsReportedForWhatAPeerHolds 1097753 "events: a gap for a payment that a peer holds")
 known_issue(NoGapIsReportedForWhatTheNodeHad 1068573 "events: a gap for a payment that it had")
 known_issue(AnExpiredOwnPaymentCountsNoMoreOnceBlocksTellTheTime 1051370 "submit: unfunded needlessly")
@@ -30,3 +28,10 @@ known_issue(AnEntryLastsUntilItsExpiry 1074339 "pool: an entry is lost")
 # One of those seeds is among these.
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels
          COMMAND store-model --seeds 1..2000 "--open=lookup: seen, not relaying or expired")
+
+# Each of these seeds once showed a wrong answer.
+macro(cured name seed)
+  add_test(NAME StoreModel.${name} COMMAND store-model --seeds ${seed}..${seed})
+endmacro()
+cured(ASaleIsNotConfirmedAgainAfterAReset 1048856)
+cured(AReplacedSaleIsNotExpiredAfterAReset 1029401)

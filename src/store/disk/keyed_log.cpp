@@ -1,7 +1,5 @@
 #include "store/disk/keyed_log.hpp"
 
-#include <sodium.h>
-
 #include <ranges>
 
 namespace larkspur::store {
@@ -39,19 +37,11 @@ std::vector<NumberedName> names_of(const KeyedLog::Options& options) {
 
 }  // namespace
 
-SaltedHasher fresh_hasher() {
-  SaltedHasher hasher;
-  randombytes_buf(&hasher.salt, sizeof hasher.salt);
-  return hasher;
-}
-
 KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
     : folder_(folder),
       alarm_(alarm),
       options_(std::move(options)),
       names_(names_of(options_)),
-      pinned_(0, fresh_hasher()),
-      open_index_(0, pinned_.hash_function()),
       writer_(folder, alarm, names_, options_.wake) {
   for (const std::string& found : folder.list()) {
     for (const NumberedName& name : names_) {
@@ -164,7 +154,7 @@ Bytes KeyedLog::close(std::uint32_t number) {
   std::ranges::sort(file.index);
   Bytes index;
   append_array(std::vector{ItemHead{.kind = ItemKind::kIndex}}, index);
-  append_array(std::vector{IndexHead{file.summary(), file.index.size()}}, index);
+  append_array(std::vector{IndexHead{static_cast<const Summary&>(file), file.index.size()}}, index);
   append_array(file.index, index);
   append_array(pins, index);
   return index;

@@ -17,7 +17,7 @@
 #include <map>
 
 #include "larkspur/transaction.hpp"
-#include "relay/containers/salted_hash.hpp"
+#include "store/disk/fresh_hasher.hpp"
 #include "store/disk/log_writer.hpp"
 
 namespace larkspur::store {
@@ -70,8 +70,6 @@ class KeyedLog {
     auto operator<=>(const Entry&) const = default;
   };
   struct LogFile : Summary {
-    const Summary& summary() const { return *this; }
-
     std::vector<Entry> index;  // sorted; empty while the file is open
     bool has_copy = false;
     bool needs_copy = false;  // which has what the file itself lacks
@@ -151,11 +149,11 @@ class KeyedLog {
   Options options_;
   std::vector<NumberedName> names_;
   std::map<std::uint32_t, LogFile> files_;
-  boost::unordered_flat_map<Key, Place, SaltedHasher> pinned_;  // at the start
+  boost::unordered_flat_map<Key, Place, FreshHasher> pinned_;  // at the start
   mutable std::optional<std::string> loss_;
   std::optional<std::uint32_t> open_;
   std::optional<std::uint32_t> next_file_ = 0;
-  boost::unordered_flat_map<Key, Latest, SaltedHasher> open_index_;
+  boost::unordered_flat_map<Key, Latest, FreshHasher> open_index_;
   Place end_;
   Place recovered_end_;
   LogWriter::Batch batch_;
@@ -164,8 +162,5 @@ class KeyedLog {
   mutable std::map<std::string, std::unique_ptr<File>> readers_;  // the last few
   LogWriter writer_;
 };
-
-// For the tables whose keys a stranger can choose.
-SaltedHasher fresh_hasher();
 
 }  // namespace larkspur::store

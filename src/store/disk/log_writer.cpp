@@ -6,19 +6,12 @@ namespace larkspur::store {
 namespace {
 
 // At the same time, as far as threads can be had.
-void sync_together(const std::vector<RecordFile*>& files, void (RecordFile::*sync)()) {
+void sync_together(std::span<RecordFile> files, void (RecordFile::*sync)()) {
   if (files.empty()) return;
   std::vector<std::future<void>> others;
-  for (RecordFile* file : std::span(files).subspan(1)) others.push_back(std::async(sync, file));
-  (files.front()->*sync)();
+  for (RecordFile& file : files.subspan(1)) others.push_back(std::async(sync, &file));
+  (files.front().*sync)();
   for (std::future<void>& other : others) other.get();
-}
-
-std::vector<RecordFile*> addresses_of(std::vector<RecordFile>& files) {
-  std::vector<RecordFile*> addresses;
-  addresses.reserve(files.size());
-  for (RecordFile& file : files) addresses.push_back(&file);
-  return addresses;
 }
 
 }  // namespace
@@ -69,7 +62,7 @@ void LogWriter::run() {
       working_ = true;
       lock.unlock();
       const auto next_commit = std::chrono::steady_clock::now() + kCommitInterval;
-      batches.empty() ? sync_together(addresses_of(files_), &RecordFile::sync_mark) : commit(batches, urgent);
+      batches.empty() ? sync_together(files_, &RecordFile::sync_mark) : commit(batches, urgent);
       std::this_thread::sleep_until(next_commit);
       lock.lock();
       working_ = false;
@@ -84,34 +77,31 @@ void LogWriter::run() {
 }
 
 void LogWriter::commit(std::span<const std::shared_ptr<const Batch>> batches, bool urgent) {
-  std::vector<RecordFile> ended;
-  std::vector<ByteView> indexes;  // of those
+  std::vector<ByteView> indexes;  // of the files that end, which stay at the front of `files_` meanwhile
+  const auto open_files = [&] { return std::span(files_).subspan(indexes.size()); };
   for (const auto& batch : batches) {
     if (!batch->items.empty() && batch->items.front().first == RecordFile::kHeaderSize) {
-      for (RecordFile& file : std::exchange(files_, {})) {
+      for (RecordFile& file : open_files()) {
         if (names_.size() == 1) file.sync_at_once();  // or a later batch could outlive an earlier one
-        ended.push_back(std::move(file));
         indexes.emplace_back(batch->last_index);
       }
       for (const NumberedName& name : names_)
         files_.push_back(RecordFile::draft(folder_, name.of(batch->end.file)));
     }
-    for (RecordFile& file : files_) {
+    for (RecordFile& file : open_files()) {
       for (const auto& [offset, item] : batch->items) file.add(item, {});
     }
   }
-  std::vector<RecordFile*> touched = addresses_of(files_);
-  std::ranges::copy(addresses_of(ended), std::back_inserter(touched));
-  sync_together(touched, &RecordFile::sync_at_once);
+  sync_together(files_, &RecordFile::sync_at_once);
   synced_ = batches.back()->end;
   if (urgent) wake_();
 
   // An index lies just past the mark, where no stranger's bytes can. Its loss costs only a slower start.
-  for (std::size_t each = 0; each < ended.size(); ++each) {
-    ended[each].add(indexes[each], {});
-    ended[each].write();
+  for (const ByteView index : indexes) {
+    files_.front().add(index, {});
+    files_.front().write();
+    files_.erase(files_.begin());  // a deleted file keeps its space for as long as it is open
   }
-  ended.clear();  // a deleted file keeps its space for as long as it is open
   for (const auto& batch : batches) {
     for (const auto& chore : batch->chores) chore();
   }

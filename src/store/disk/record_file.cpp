@@ -44,6 +44,10 @@ std::size_t marked_length(ByteView file, std::size_t which, std::uint64_t stamp)
   return intact(mark, stamp) ? load<std::uint64_t>(mark, kChecksumSize) : 0;
 }
 
+std::size_t newest_mark(ByteView file, std::uint64_t stamp) {
+  return std::max(marked_length(file, 0, stamp), marked_length(file, 1, stamp));
+}
+
 // Whether the record at `at` surely lies outside the bad one at `hole`, and any that follow that.
 bool is_past_hole(ByteView file, std::uint64_t stamp, std::size_t hole, std::size_t at, std::size_t synced,
                   std::size_t largest) {
@@ -94,9 +98,7 @@ RecordFile RecordFile::draft(Folder& folder, const std::string& name) {
 bool RecordFile::adopt_draft(Folder& folder, const std::string& name) {
   const auto file = folder.open(draft_name(name));
   const Bytes contents = file ? file->read(0, file->size()) : Bytes();
-  const std::uint64_t stamp = stamp_of(name);
-  if (folder.open(name) ||
-      std::max(marked_length(contents, 0, stamp), marked_length(contents, 1, stamp)) == 0) {
+  if (folder.open(name) || newest_mark(contents, stamp_of(name)) == 0) {
     folder.remove(draft_name(name));
     return false;
   }
@@ -141,7 +143,7 @@ RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView content
                                        const Visitor& visit, const std::function<void()>& lost,
                                        const std::function<bool(ByteView)>& proves_itself) {
   const std::uint64_t stamp = stamp_of(name);
-  const std::size_t synced = std::max(marked_length(contents, 0, stamp), marked_length(contents, 1, stamp));
+  const std::size_t synced = newest_mark(contents, stamp);
   Survey survey{.damaged = synced < kHeaderSize || synced > contents.size(),
                 .lost_bytes = synced - std::min(synced, contents.size()),
                 .synced = synced};
@@ -168,14 +170,8 @@ RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView content
   return survey;
 }
 
-bool RecordFile::is_one(Folder& folder, const std::string& name) {
-  const auto file = folder.open(name);
-  return file && synced_length(*file, name) != 0;
-}
-
 std::size_t RecordFile::synced_length(File& file, const std::string& name) {
-  const Bytes header = file.read(0, kHeaderSize);
-  return std::max(marked_length(header, 0, stamp_of(name)), marked_length(header, 1, stamp_of(name)));
+  return newest_mark(file.read(0, kHeaderSize), stamp_of(name));
 }
 
 // Bytes inside a payload can pass for a record, but can't lead on to the end of the file.
@@ -185,7 +181,7 @@ RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& na
   if (contents.size() < kHeaderSize) return {};
   const ByteView bytes = contents;
   const std::uint64_t stamp = stamp_of(name);
-  const std::size_t marked = std::max(marked_length(bytes, 0, stamp), marked_length(bytes, 1, stamp));
+  const std::size_t marked = newest_mark(bytes, stamp);
   const std::size_t synced = marked >= kHeaderSize ? marked : bytes.size();
   const auto read_run = [&](std::size_t at, std::vector<Bytes>& run) {
     while (const auto payload = open_record(bytes.subspan(at), stamp + at)) {

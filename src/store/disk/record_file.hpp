@@ -62,8 +62,6 @@ class RecordFile {
   // For a file in which the order of records matters. It changes nothing. A file that is missing has no
   // remains.
   static Remains remains_of(Folder& folder, const std::string& name);
-  // Whether there is such a file, and it begins as one that was made under this name.
-  static bool is_one(Folder& folder, const std::string& name);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
   // The same, whatever its size. Nothing unless an intact record begins there.

@@ -1,5 +1,7 @@
 #include "store/events/event_log.hpp"
 
+#include "store/ledger/record_codec.hpp"
+
 namespace larkspur::store {
 namespace {
 
@@ -18,42 +20,31 @@ struct EventHead {
   std::uint32_t type = 0;
 };
 
-template <typename T>
-void put_field(Bytes& value, const T& field) {
-  static_assert(std::has_unique_object_representations_v<T>);
-  std::ranges::copy(bytes_of(field), std::back_inserter(value));
-}
-
-template <typename T>
-T take_field(ByteView& value) {
-  return value.size() < sizeof(T) ? (value = {}, T{})
-                                  : load<T>(std::exchange(value, value.subspan(sizeof(T))), 0);
-}
-
 bool has_height(EventType type) { return type == EventType::kConfirmed || type == EventType::kGap; }
 
 Bytes encode_event(const LoggedEvent& logged, std::uint64_t bytes_before) {
   const Event& event = logged.event;
-  Bytes value;
-  put_field(value, EventHead{event.id, logged.at_ms, bytes_before, logged.cursor.run,
-                             static_cast<std::uint32_t>(event.type)});
-  if (event.payment) value.insert(value.end(), event.payment->bytes().begin(), event.payment->bytes().end());
-  if (has_height(event.type)) put_field(value, event.height);
-  if (event.type == EventType::kGap) put_field(value, event.count);
-  if (event.hash) put_field(value, *event.hash);
-  for (const TxId& other : event.others) put_field(value, other);
-  return value;
+  codec::Writer value;
+  value.copy(EventHead{event.id, logged.at_ms, bytes_before, logged.cursor.run,
+                       static_cast<std::uint32_t>(event.type)});
+  if (event.payment) value.append(event.payment->bytes());
+  if (has_height(event.type)) value.copy(event.height);
+  if (event.type == EventType::kGap) value.copy(event.count);
+  if (event.hash) value.copy(*event.hash);
+  for (const TxId& other : event.others) value.copy(other);
+  return std::move(value.bytes);
 }
 
 LoggedEvent decode_event(const Chain& chain, const Item& item, PayeeNumber payee, std::uint64_t seq) {
   const auto head = item.as<EventHead>();
-  ByteView rest = ByteView(item.value).subspan(sizeof head);
+  codec::Reader fields{ByteView(item.value).subspan(sizeof head)};
+  const ByteView& rest = fields.rest;
   Event event{.type = static_cast<EventType>(head.type), .payee = payee, .id = head.id};
   if (event.type == EventType::kSeen) event.payment.emplace(chain, Bytes(rest.begin(), rest.end()));
-  if (has_height(event.type)) event.height = take_field<std::uint64_t>(rest);
-  if (event.type == EventType::kGap) event.count = take_field<std::uint64_t>(rest);
-  if (event.type == EventType::kConfirmed && !rest.empty()) event.hash = take_field<BlockHash>(rest);
-  while (!event.payment && !rest.empty()) event.others.push_back(take_field<TxId>(rest));
+  if (has_height(event.type)) fields.copy(event.height);
+  if (event.type == EventType::kGap) fields.copy(event.count);
+  if (event.type == EventType::kConfirmed && !rest.empty()) fields.copy(event.hash.emplace());
+  while (!event.payment && rest.size() >= sizeof(TxId)) fields.copy(event.others.emplace_back());
   return {{head.run, seq}, head.at_ms, std::move(event)};
 }
 
@@ -73,7 +64,7 @@ EventLog::EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept
       records_(records),
       log_(records.shop_log()),
       kept_bytes_(kept_bytes),
-      run_(static_cast<std::uint32_t>(fresh_hasher().salt)) {
+      run_(static_cast<std::uint32_t>(FreshHasher().salt)) {
   for (const Item& item : log_.take_pinned(ItemKind::kNotes)) notes_ = item.as<Notes>();
   const std::vector<Item> heads = log_.take_pinned(ItemKind::kStream);
   streams_.resize(std::ranges::count_if(heads, [](const Item& item) { return item.id.low != kEveryPayee; }));

@@ -121,7 +121,7 @@ class EventLog {
   std::deque<Stream> streams_;
   Stream gaps_;
   std::map<std::uint64_t, CopiedGap> copied_gaps_;  // by `seq`, so that only the first key reads each
-  ShardedMap<Recipient, PayeeNumber, SaltedHasher> numbers_{fresh_hasher()};
+  ShardedMap<Recipient, PayeeNumber, FreshHasher> numbers_;
   std::vector<PayeeNumber> unwritten_;
   std::vector<Place> to_clean_;  // of the oldest file
   std::size_t share_ = 0;

@@ -8,8 +8,9 @@ constexpr std::size_t kMostScans = 16;
 
 bool is_open(Told told) { return told <= Told::kCovered; }
 
-Told to_be_told(PaymentState state, bool covered) {
-  if (state == PaymentState::kConfirmed || state == PaymentState::kUnvouched) return Told::kConfirmed;
+Told to_be_told(PaymentState state, bool covered, Told so_far) {
+  if (state == PaymentState::kUnvouched) return so_far == Told::kConfirmed ? so_far : Told::kExpired;
+  if (state == PaymentState::kConfirmed) return Told::kConfirmed;
   if (state == PaymentState::kReplaced) return Told::kReplaced;
   if (state == PaymentState::kExpired) return Told::kExpired;
   return covered ? Told::kCovered : Told::kOpen;
@@ -320,7 +321,7 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
   const auto position = pool_.find(id);
   const auto contested = position && pool_.contested(*position) ? pool_.body(*position) : std::nullopt;
   const std::vector<TxId> rivals = contested ? pool_.conflicting_ids(*contested) : std::vector<TxId>();
-  const Told truth = to_be_told(state_of(record, clock_), position && covered(record.id));
+  const Told truth = to_be_told(state_of(record, clock_), position && covered(record.id), record.sale->told);
   while (const auto type = next_event(*record.sale, truth, rivals)) {
     Event event{.type = *type, .payee = record.sale->payee, .id = record.id};
     if (type == EventType::kConflict) event.others = rivals;

@@ -104,7 +104,7 @@ class ShopEvents {
   Options options_;
   EventLog log_;
   std::deque<Fingerprint> queue_;
-  boost::unordered_flat_set<Fingerprint, SaltedHasher> queued_{0, fresh_hasher()};
+  boost::unordered_flat_set<Fingerprint, FreshHasher> queued_;
   std::deque<Scan> scans_;
   std::vector<MissedPayment> missed_;
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry

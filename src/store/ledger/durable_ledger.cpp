@@ -52,10 +52,6 @@ Placement DurableLedger::place(const Block& block) const {
   return too_large ? Placement{Placement::Kind::kTooLarge} : placement;
 }
 
-std::optional<BlockHash> DurableLedger::tip() const {
-  return recent_.all().empty() ? std::nullopt : recent_.all().back().header.hash;
-}
-
 std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
   const BlockHeader* header = recent_.at(height);
   return header != nullptr ? header->hash : std::nullopt;
@@ -174,8 +170,7 @@ bool DurableLedger::came_late(Fingerprint id) const {
 void DurableLedger::forget_latecomers() {
   if (pool_.minute() < came_late_since_ + kKeptMinutes) return;
   came_late_since_ = pool_.minute();
-  std::swap(came_late_before_, came_late_);
-  came_late_ = Latecomers(SaltedHasher{AccountHasher().seed});
+  came_late_before_ = std::exchange(came_late_, Latecomers());
 }
 
 // Without the incomplete snapshot that spent its nonce, the entry would look replaced. The snapshot's age

@@ -32,7 +32,6 @@
 #include <set>
 
 #include "larkspur/chain.hpp"
-#include "relay/containers/salted_hash.hpp"
 #include "store/ledger/incomplete_snapshots.hpp"
 #include "store/ledger/ledger_writer.hpp"
 #include "store/ledger/snapshot_parts.hpp"
@@ -114,7 +113,7 @@ class DurableLedger final : public Ledger {
   // `reorganise`.
   bool busy() const { return incoming_ || after_rollback_; }
   Placement place(const Block& block) const;
-  std::optional<BlockHash> tip() const;
+  std::optional<BlockHash> tip() const { return hash_at(head_.height); }
   // Of the block at this height, if it is recent and had one.
   std::optional<BlockHash> hash_at(std::uint64_t height) const;
   // It has every block that it took from this height on, and can undo no other. Nothing if it has never had a
@@ -195,8 +194,8 @@ class DurableLedger final : public Ledger {
   std::deque<MissedPayment> missed_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
   std::set<Fingerprint> unreported_;  // during recovery: latecomers, as in `DurablePool::is_unreported`
-  using Latecomers = ShardedMap<Fingerprint, bool, SaltedHasher>;
-  Latecomers came_late_{SaltedHasher{AccountHasher().seed}};
+  using Latecomers = ShardedMap<Fingerprint, bool, FreshHasher>;
+  Latecomers came_late_;
   Latecomers came_late_before_;  // `came_late_since_`
   Minute came_late_since_ = pool_.minute();
   std::optional<Pending<MissedOnDisk>> reading_;

@@ -49,7 +49,7 @@ class IncompleteSnapshots {
     PolicyData before{};
     PolicyData after{};
   };
-  using Changes = ShardedMap<Sender, Change, AccountHasher>;
+  using Changes = ShardedMap<Sender, Change, FreshHasher>;
 
   const Chain& chain_;
   std::map<std::uint64_t, Changes> snapshots_;  // by height

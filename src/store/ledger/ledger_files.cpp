@@ -1,11 +1,6 @@
 #include "store/ledger/ledger_files.hpp"
 
-#include <sodium.h>
-#include <xxhash.h>
-
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <ranges>
-#include <set>
 
 #include "store/disk/numbered_name.hpp"
 
@@ -36,12 +31,6 @@ void with_remedy(const std::function<void()>& read) {
                     ". Removing every ledger-* file lets the node start, but the chain must then send it "
                     "every block again, or a snapshot, and until then settled payments show as unsettled");
   }
-}
-
-AccountHasher::AccountHasher() { randombytes_buf(&seed, sizeof seed); }
-
-std::size_t AccountHasher::operator()(const Sender& key) const {
-  return XXH3_64bits_withSeed(key.data(), key.size(), seed);
 }
 
 void set_account(const AccountUpdate& update, Accounts& accounts) {
@@ -112,7 +101,7 @@ void LedgerFiles::cut_void_records() {
 
 void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprint> ids) {
   if (folder_.space().is_short()) return;
-  const Fingerprints lost(ids.begin(), ids.end(), 0, SaltedHasher{AccountHasher().seed});
+  const Fingerprints lost(ids.begin(), ids.end());
   RecordFile file = RecordFile::draft(folder_, blocks_file(generation));
   read_generation(generation, [&](BlockRecord record) {
     for (Confirmation& one : record.confirmed) {
@@ -129,7 +118,7 @@ void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprin
 }
 
 void LedgerFiles::read_missed(MissedOnDisk& missed) {
-  const Fingerprints lost(missed.lost.begin(), missed.lost.end(), 0, SaltedHasher{AccountHasher().seed});
+  const Fingerprints lost(missed.lost.begin(), missed.lost.end());
   read_generation(missed.generation, [&](const BlockRecord& record) {
     if (!std::ranges::binary_search(missed.heights, record.height)) return;
     for (const Confirmation& one : record.confirmed) {
@@ -177,8 +166,8 @@ void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> 
 
 DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& earlier) {
   DroppedBlocks dropped{.rollback = {.height = head.height}};
-  boost::unordered_flat_set<Sender, AccountHasher> restored;  // by the oldest block that lists it
-  Fingerprints unheld(0, SaltedHasher{AccountHasher().seed});
+  boost::unordered_flat_set<Sender, FreshHasher> restored;  // by the oldest block that lists it
+  Fingerprints unheld;
   for (auto generation = head.end_generation - 1; generation != head_.end_generation; ++generation) {
     read_generation(generation, [&](const BlockRecord& record) {
       if (record.height <= head.height) return;
@@ -223,12 +212,11 @@ void LedgerFiles::leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& 
 }
 
 void LedgerFiles::remove_other_generations() {
-  std::set<std::string> named;
-  for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
-    named.insert(blocks_file(generation));
-  }
   for (const std::string& name : folder_.list()) {
-    if (kBlocksName.number_in(name) && !named.contains(name)) folder_.remove(name);
+    const auto number = kBlocksName.number_in(name);
+    if (number &&
+        (*number < head_.first_generation || *number >= head_.end_generation || name != blocks_file(*number)))
+      folder_.remove(name);
   }
 }
 

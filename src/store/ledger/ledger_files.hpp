@@ -17,21 +17,14 @@
 #include <map>
 
 #include "larkspur/chain.hpp"
-#include "relay/containers/salted_hash.hpp"
+#include "store/disk/fresh_hasher.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/ledger/block_record.hpp"
 #include "tx/sharded_map.hpp"
 
 namespace larkspur::store {
 
-// A payee's key is any bytes that a sender likes, so all of them are hashed, under a secret.
-struct AccountHasher {
-  AccountHasher();
-  std::size_t operator()(const Sender& key) const;
-
-  std::uint64_t seed = 0;
-};
-using Accounts = ShardedMap<Sender, PolicyData, AccountHasher>;
+using Accounts = ShardedMap<Sender, PolicyData, FreshHasher>;
 
 // An account of zeros takes no room.
 void set_account(const AccountUpdate& update, Accounts& accounts);
@@ -90,7 +83,7 @@ class LedgerFiles {
   DroppedBlocks roll_back(const LedgerHead& head, const Accounts& earlier);
 
  private:
-  using Fingerprints = boost::unordered_flat_set<Fingerprint, SaltedHasher>;
+  using Fingerprints = boost::unordered_flat_set<Fingerprint, FreshHasher>;
 
   void recover_accounts(Accounts& accounts);
   RecordFile read_generation(std::uint64_t generation, const std::function<void(const BlockRecord&)>& visit);

@@ -16,11 +16,8 @@ namespace codec {
 using Count = std::uint32_t;
 
 struct Writer {
-  template <typename T>
-  void copy(const T& value) {
-    const ByteView view = bytes_of(value);
-    bytes.insert(bytes.end(), view.begin(), view.end());
-  }
+  void append(ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); }
+  void copy(const auto& value) { append(bytes_of(value)); }
   template <typename T>
   void count(const std::optional<T>& value) {
     copy(Count{value.has_value()});

@@ -16,12 +16,6 @@ std::uint64_t Strays::erase(Fingerprint id) {
   return height;
 }
 
-std::vector<Fingerprint> Strays::forget_through(std::uint64_t height) { return forget_between(0, height); }
-
-std::vector<Fingerprint> Strays::forget_above(std::uint64_t height) {
-  return forget_between(height + 1, UINT64_MAX);
-}
-
 std::vector<Fingerprint> Strays::forget_between(std::uint64_t lowest, std::uint64_t highest) {
   std::vector<Fingerprint> forgotten;
   for (const auto& [id, its_height] : heights_.shards() | std::views::join) {

@@ -19,16 +19,18 @@ class Strays {
   // Returns its height, or 0.
   std::uint64_t erase(Fingerprint id);
   // These return what they forgot: all up to this height,
-  std::vector<Fingerprint> forget_through(std::uint64_t height);
+  std::vector<Fingerprint> forget_through(std::uint64_t height) { return forget_between(0, height); }
   // all above it,
-  std::vector<Fingerprint> forget_above(std::uint64_t height);
+  std::vector<Fingerprint> forget_above(std::uint64_t height) {
+    return forget_between(height + 1, kMaxHeight);
+  }
   // or the oldest blocks' ids until this many are left.
   std::vector<Fingerprint> forget_beyond(std::size_t most);
 
  private:
   std::vector<Fingerprint> forget_between(std::uint64_t lowest, std::uint64_t highest);
 
-  ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> heights_{SaltedHasher{AccountHasher().seed}};
+  ShardedMap<Fingerprint, std::uint64_t, FreshHasher> heights_;
 };
 
 }  // namespace larkspur::store

@@ -62,7 +62,7 @@ std::string advice_on_space(Folder& folder) {
   constexpr std::size_t kMiB = std::size_t{1} << 20;
   std::size_t enough = 0;
   for (const std::string& name : folder.list()) {
-    if (const auto file = RecordFile::is_one(folder, name) ? folder.open(name) : nullptr)
+    if (const auto file = is_record_file(folder, name) ? folder.open(name) : nullptr)
       enough += 2 * file->size();
   }
   enough += kMiB;
@@ -88,6 +88,11 @@ void stage(const Migration& migration, StagedFolder& staged, std::span<const Mig
 }
 
 }  // namespace
+
+bool is_record_file(Folder& folder, const std::string& name) {
+  const auto file = folder.open(name);
+  return file && RecordFile::synced_length(*file, name) != 0;
+}
 
 MigrationLoss migrate(const Chain& chain, Folder& folder) { return migrate(chain, folder, all_steps()); }
 

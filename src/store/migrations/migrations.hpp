@@ -38,6 +38,9 @@ struct MigrationStep {
   std::function<void(const Migration&)> run;
 };
 
+// Whether there is such a file, and it begins as one that was made under this name.
+bool is_record_file(Folder& folder, const std::string& name);
+
 // Call before anything else reads the folder. It gives a new folder its `format`, and refuses one of another
 // network or of a later version. Whatever names the folder holds are durable on return.
 MigrationLoss migrate(const Chain& chain, Folder& folder);

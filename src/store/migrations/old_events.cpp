@@ -134,7 +134,7 @@ void OldEvents::copy_to(EventLog& log, const std::function<void(const Event&)>& 
       copy(logged);
     }
   });
-  sales_before_checkpoint_ = Sales(0, fresh_hasher());
+  sales_before_checkpoint_ = Sales();
 } catch (const Damage& damage) {
   throw DiskError(std::string(damage.what()) +
                   ". Removing every events-* file lets the node start, and shops are then told of a gap");
@@ -232,7 +232,7 @@ void OldEvents::note(const LoggedEvent& logged) {
 void OldEvents::remove_files() {
   for (const std::string& name : migration_.folder.list()) {
     const bool is_draft = name.ends_with(RecordFile::kDraftSuffix);
-    if (kOldEventFiles.number_in(name) && (is_draft || RecordFile::is_one(migration_.folder, name)))
+    if (kOldEventFiles.number_in(name) && (is_draft || is_record_file(migration_.folder, name)))
       migration_.folder.remove(name);
   }
 }

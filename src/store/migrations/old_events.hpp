@@ -48,7 +48,7 @@ struct OldEventNotes {
 
 class OldEvents {
  public:
-  using Sales = boost::unordered_flat_map<Fingerprint, OldSale, SaltedHasher>;
+  using Sales = boost::unordered_flat_map<Fingerprint, OldSale, FreshHasher>;
 
   explicit OldEvents(const Migration& migration);
 
@@ -81,8 +81,8 @@ class OldEvents {
   std::set<std::uint32_t> files_;
   EventLog* log_ = nullptr;
   std::function<void(const Event&)> added_;
-  Sales sales_{0, fresh_hasher()};
-  Sales sales_before_checkpoint_{0, fresh_hasher()};  // which in format 1 names no senders
+  Sales sales_;
+  Sales sales_before_checkpoint_;  // which in format 1 names no senders
   std::optional<OldEventNotes> notes_;
 };
 

@@ -46,7 +46,7 @@ Settlement OldVerdicts::as_told(const Header& payment, const OldSale& sale) cons
     const bool spent = migration_.chain.is_spent(payment, account != nullptr ? *account : PolicyData{});
     const bool beyond_recall = !before_reset && height != 0 && height < oldest_kept_;
     if (spent || beyond_recall || payment.sender == Sender{})
-      return {height != 0 && (beyond_recall || height <= height_) ? height : height_, noted_at, kReplaced};
+      return {height != 0 && (beyond_recall || height <= height_) ? height : height_, 0, kReplaced};
   }
   return {.kind = kUnjudged};
 }

@@ -28,7 +28,7 @@ class OldVerdicts {
   Settlement as_told(const Header& payment, const OldSale& sale) const;
 
   const Migration& migration_;
-  boost::unordered_flat_map<Fingerprint, Settlement, SaltedHasher> in_blocks_{0, fresh_hasher()};
+  boost::unordered_flat_map<Fingerprint, Settlement, FreshHasher> in_blocks_;
   Accounts accounts_;
   IncompleteSnapshots snapshots_{migration_.chain};
   std::uint64_t height_ = 0;

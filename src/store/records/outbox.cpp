@@ -55,9 +55,7 @@ void Outbox::set_proxied(bool proxied) {
 }
 
 void Outbox::remember_routes(RouteMemory routes) {
-  PaymentRecords::Notes notes = records_.notes();
-  notes.routes = std::move(routes);
-  records_.set_notes(std::move(notes));
+  records_.set_notes({std::move(routes), records_.notes().spared, records_.notes().fork});
   log_.write(/*urgent=*/true);
 }
 
@@ -280,7 +278,7 @@ Outbox::News Outbox::poll() {
     to_look_at_.pop_front();
   }
   log_.write(/*urgent=*/false);
-  if (returning()) wake_();
+  if (!to_look_at_.empty() || walk_ || new_minute_) wake_();
 
   for (; !saving_.empty() && log_.is_synced(saving_.front().place); saving_.pop_front())
     news.saved.push_back(saving_.front().id);

@@ -61,8 +61,6 @@ class Outbox final : private PoolOwner {
   // Its entry's fate, or its settlement, has changed. It need not be an own payment.
   void look_again(Fingerprint id);
   News poll();
-  // Whether `poll` has yet to return something, or to look for it.
-  bool returning() const { return !to_look_at_.empty() || walk_ || new_minute_; }
 
  private:
   struct Waiting {

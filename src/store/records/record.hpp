@@ -16,15 +16,16 @@ struct Settlement {
   // These numbers are on disk.
   enum class Kind : std::uint8_t {
     kNone,
-    kUnjudged,     // the record may have missed a block, so a spent nonce proves nothing
-    kUnknown,      // its nonce is spent, and no block that the node has seen whole says on what
-    kBeforeReset,  // confirmed before the ledger was reset, and long ago if the wall clock is right
-    kReplaced,
+    kUnjudged,  // the record may have missed a block, so a spent nonce proves nothing
+    kUnknown,   // its nonce is spent, and no block that the node has seen whole says on what
+    kReplaced = 4,
     kConfirmed,
   };
 
   std::uint64_t height = 0;  // 0 if the ledger has been reset since, so that no rollback reaches it
-  Minute noted_at = 0;
+  // By the wall clock. If that was long before a reset of the ledger, this outlasts the confirmation. It then
+  // decides nothing, and only keeps the node from calling the payment expired.
+  Minute confirmed_at = 0;
   Kind kind = Kind::kNone;
 
   bool operator==(const Settlement&) const = default;
@@ -88,14 +89,15 @@ enum class PaymentState : std::uint8_t {
   kConfirmed,
   kReplaced,
   kExpired,
-  kUnvouched,  // it was confirmed before a reset of the ledger, and nothing more is said of it
+  kUnvouched,  // it was confirmed before a reset of the ledger, and the new blocks say nothing of it
 };
 
 inline PaymentState state_of(const PaymentRecord& record, Minute now) {
-  if (record.is_confirmed() || record.settlement.kind == Settlement::Kind::kBeforeReset)
+  if (record.is_confirmed())
     return record.settlement.height != 0 ? PaymentState::kConfirmed : PaymentState::kUnvouched;
   if (record.settlement.kind == Settlement::Kind::kReplaced) return PaymentState::kReplaced;
-  if (record.expiry <= now) return PaymentState::kExpired;
+  if (record.expiry <= now)
+    return record.settlement.confirmed_at != 0 ? PaymentState::kUnvouched : PaymentState::kExpired;
   const bool witnessed =
       record.own ? record.own->witnessed && !record.set_aside : !record.sale || !record.sale->unwitnessed;
   return witnessed ? PaymentState::kSeen : PaymentState::kRelaying;

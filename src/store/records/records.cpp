@@ -6,7 +6,7 @@ namespace {
 // The head of a record's item has its expiry and its settlement's height. These are the values.
 struct OwnValue {
   Place body;  // zero if the body follows
-  Minute noted_at = 0;
+  Minute confirmed_at = 0;
   Settlement::Kind kind = Settlement::Kind::kNone;
   bool proxied = false;
   bool in_outbox = false;
@@ -17,7 +17,7 @@ struct SaleValue {
   Sender sender{};
   std::uint64_t conflict_key = 0;
   std::uint64_t rival = 0;
-  Minute noted_at = 0;
+  Minute confirmed_at = 0;
   PayeeNumber payee = 0;
   Settlement::Kind kind = Settlement::Kind::kNone;
   Told told = Told::kOpen;
@@ -108,7 +108,7 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
                          value.sender,
                          value.conflict_key,
                          item.expiry,
-                         {item.height, value.noted_at, value.kind},
+                         {item.height, value.confirmed_at, value.kind},
                          std::nullopt,
                          PaymentRecord::Sale{value.rival, value.payee, value.told, value.unwitnessed}};
   }
@@ -119,7 +119,7 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   const auto payment = body({.own = own});
   if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
   PaymentRecord record = PaymentRecord::of(payment->header());
-  record.settlement = {item.height, value.noted_at, value.kind};
+  record.settlement = {item.height, value.confirmed_at, value.kind};
   record.own = own;
   return record;
 }
@@ -237,7 +237,7 @@ Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteV
 Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {
   const PaymentRecord::Own& own = record.own.value();
   const OwnValue value{body.empty() ? own.body : Place{},
-                       record.settlement.noted_at,
+                       record.settlement.confirmed_at,
                        record.settlement.kind,
                        own.proxied,
                        own.in_outbox,
@@ -279,7 +279,7 @@ void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
                         record.sender,
                         record.conflict_key,
                         sale.rival,
-                        record.settlement.noted_at,
+                        record.settlement.confirmed_at,
                         sale.payee,
                         record.settlement.kind,
                         sale.told,

@@ -112,8 +112,8 @@ class PaymentRecords {
   Minute now_ = 0;
   Notes notes_;
   std::uint32_t file_of_notes_ = 0;
-  SaltedHasher hasher_ = fresh_hasher();
-  ShardedMap<Fingerprint, std::shared_ptr<Active>, SaltedHasher> active_{hasher_};
+  FreshHasher hasher_;
+  ShardedMap<Fingerprint, std::shared_ptr<Active>, FreshHasher> active_{hasher_};
   std::set<Spend> unsettled_;
   std::vector<Fingerprint> unwritten_;
   std::size_t active_sales_ = 0;

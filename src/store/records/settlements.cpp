@@ -35,7 +35,7 @@ void Settlements::start() {
 Settlement Settlements::judge(const PaymentRecord& record) {
   using enum SettlementKind;
   const Settlement& so_far = record.settlement;
-  if (undoing_ || so_far.kind == kConfirmed) return so_far;
+  if (undoing_ || (so_far.kind == kConfirmed && so_far.height != 0)) return so_far;
   const auto at = [&](SettlementKind kind, std::uint64_t height) {
     return Settlement{height != 0 ? std::min(height, height_) : height_, wall_minute_(), kind};
   };
@@ -44,26 +44,28 @@ Settlement Settlements::judge(const PaymentRecord& record) {
   const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
   if (fate == Fate::kConfirmed) return at(kConfirmed, pool_.height_at(*position));
   if (const std::uint64_t height = ledger_.height_of(record.id)) return at(kConfirmed, height);
-  if (so_far.kind == kReplaced || (so_far.kind == kBeforeReset && is_long_ago(record))) return so_far;
+  if (so_far.kind == kReplaced) return so_far;
   for (const Position rival : pool_.conflicts(header)) {
     const PoolEntry entry = entry_at(pool_, rival);
     if (entry.fate == Fate::kConfirmed) return at(kReplaced, pool_.height_at(rival));
     rivals_.emplace(entry.id, record.id.fingerprint());
   }
   if (so_far.kind == kUnknown) return so_far;
-  // On some chains, only the policy can tell that a nonce is spent.
-  if (fate != Fate::kReplaced && !chain_.is_spent(header, ledger_.account(record.sender))) return {};
+  // On some chains, only the policy can tell that a nonce is spent. It knows of no block before a reset.
+  const bool by_policy = fate == Fate::kReplaced && so_far.confirmed_at == 0;
+  if (!by_policy && !chain_.is_spent(header, ledger_.account(record.sender))) return {};
   const bool unlisted = ledger_.spent_unlisted(header);
-  if (fate == Fate::kReplaced && !unlisted) return at(kReplaced, pool_.height_at(*position));
+  if (by_policy && !unlisted) return at(kReplaced, pool_.height_at(*position));
   if (so_far.kind != kNone) return {.kind = kUnjudged};
   return unlisted ? at(kUnknown, ledger_.last_incomplete().height) : at(kReplaced, height_);
 }
 
-bool Settlements::is_long_ago(const PaymentRecord& confirmed) const {
+Minute Settlements::confirmed_long_ago(const PaymentRecord& record) const {
+  const Minute noted = record.settlement.confirmed_at;
+  if ((noted == 0 && !record.is_confirmed()) || record.expiry > wall_minute_()) return 0;
   // The clock may have been wrong then, but a block can take a payment only during its life.
-  const Minute earliest = confirmed.expiry - std::min(confirmed.expiry, ExpiryRange::from_peer(0).latest);
-  const Minute confirmed_at = std::clamp(confirmed.settlement.noted_at, earliest, confirmed.expiry);
-  return confirmed.expiry <= wall_minute_() && confirmed_at + kRecentMinutes < wall_minute_();
+  const Minute born = record.expiry - std::min(record.expiry, ExpiryRange::from_peer(0).latest);
+  return std::clamp(noted, born, record.expiry) + kRecentMinutes < wall_minute_() ? std::max(noted, 1U) : 0;
 }
 
 void Settlements::review_soon(Fingerprint id) {
@@ -78,7 +80,11 @@ void Settlements::settle(PaymentRecord record, const Settlement& settlement) {
 }
 
 void Settlements::review(Fingerprint id) {
-  if (const PaymentRecord* record = records_.active(id)) settle(*record, judge(*record));
+  const PaymentRecord* record = records_.active(id);
+  if (record == nullptr) return;
+  Settlement verdict = judge(*record);
+  if (verdict.kind != SettlementKind::kConfirmed) verdict.confirmed_at = confirmed_long_ago(*record);
+  settle(*record, verdict);
 }
 
 PaymentRecord Settlements::new_record(const Header& header) {
@@ -123,12 +129,14 @@ void Settlements::undone(const Rollback& piece) {
   if (piece.partial) return;
   height_ = piece.height;
   erased_by_.reset();
-  PaymentRecords::Notes notes = records_.notes();
-  notes.fork = std::min(notes.fork, piece.height);
-  records_.set_notes(notes);
-  records_.own_log().write(/*urgent=*/true);
+  note_fork(std::min(records_.notes().fork, piece.height));
   fork_noted_by_ = records_.own_log().end();
   begin_erasing(piece.height);
+}
+
+void Settlements::note_fork(std::uint64_t height) {
+  records_.set_notes({records_.notes().routes, records_.notes().spared, height});
+  records_.own_log().write(/*urgent=*/true);
 }
 
 void Settlements::begin_erasing(std::uint64_t above, bool is_reset) {
@@ -150,12 +158,12 @@ void Settlements::erase(const PaymentRecord& record) {
   has_erased_ = true;
   review_soon(record.id.fingerprint());
   const bool shop_knows = !record.sale || record.sale->told == Told::kConfirmed;
-  if (record.is_confirmed() && is_reset_ && is_long_ago(record) && shop_knows) {
-    const bool is_gone = record.expiry <= pool_.gone_through();
-    return settle(record, {0, record.settlement.noted_at,
-                           is_gone ? SettlementKind::kConfirmed : SettlementKind::kBeforeReset});
-  }
-  settle(record, {});
+  const bool is_dropped = record.is_confirmed() && !(is_reset_ && shop_knows);
+  Settlement left{.confirmed_at = is_dropped ? 0 : confirmed_long_ago(record)};
+  // No clock can make it live again, so it need not come back to memory.
+  if (record.is_confirmed() && left.confirmed_at != 0 && record.expiry <= pool_.gone_through())
+    left.kind = SettlementKind::kConfirmed;
+  settle(record, left);
 }
 
 void Settlements::erase_next() {
@@ -183,12 +191,8 @@ bool Settlements::work(bool reviewing) {
   }
   if (records_.notes().fork != PaymentRecords::kNoFork && erased_by_ &&
       records_.own_log().is_synced_up_to(erased_by_->first) &&
-      records_.shop_log().is_synced_up_to(erased_by_->second)) {
-    PaymentRecords::Notes notes = records_.notes();
-    notes.fork = PaymentRecords::kNoFork;
-    records_.set_notes(notes);
-    records_.own_log().write(/*urgent=*/true);
-  }
+      records_.shop_log().is_synced_up_to(erased_by_->second))
+    note_fork(PaymentRecords::kNoFork);
   if (const Minute before = std::exchange(minute_, wall_minute_()); before != minute_) {
     std::erase_if(rivals_, [&](const auto& each) { return records_.active(each.second) == nullptr; });
     // The pool may have brought back entries that settle some.

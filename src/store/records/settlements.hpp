@@ -11,8 +11,8 @@
 // waits until the outbox's log has a note of that height. A start that finds the note erases them again.
 // So the ledger keeps its blocks from that height on, until the note is gone.
 //
-// A reset of the ledger is a rollback to nothing. But it leaves the confirmations that are too old for the
-// chain's next snapshot to list. While the pool has their entries, a clock that goes back takes them too.
+// A reset of the ledger is a rollback to nothing. A confirmation that is too old for the chain's next
+// snapshot to list leaves its date behind, until a clock that goes back shows that it is not so old.
 #pragma once
 
 #include "store/ledger/durable_ledger.hpp"
@@ -59,9 +59,11 @@ class Settlements {
 
  private:
   Settlement judge(const PaymentRecord& record);
-  bool is_long_ago(const PaymentRecord& confirmed) const;
+  // Its `confirmed_at`, or 0 if a snapshot would still list it.
+  Minute confirmed_long_ago(const PaymentRecord& record) const;
   void review_soon(Fingerprint id);
   void settle(PaymentRecord record, const Settlement& settlement);
+  void note_fork(std::uint64_t height);
   void begin_erasing(std::uint64_t above, bool is_reset = false);
   void erase(const PaymentRecord& record);
   void erase_next();
