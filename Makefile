@@ -52,7 +52,7 @@ ifneq ($(THOROUGH),yes)
 test: test-packages test-unit test-simulated test-process lint
 	@echo "Left out the static build, the sanitizers and clang-tidy on older files: 'make test THOROUGH=yes' runs them."
 else
-test: test-packages test-unit test-simulated test-process lint test-static test-dist test-asan
+test: test-packages test-unit test-simulated test-process lint test-static test-dist test-asan test-races
 endif
 
 test-unit: configure
@@ -81,13 +81,16 @@ test-asan test-tsan: test-%: %
 	test ! -f build/$(TEST_TIMES) || install -D -m 644 build/$(TEST_TIMES) build-$*/$(TEST_TIMES)
 	$(CTEST) --test-dir build-$*
 
-# Real nodes under load. A report ends the node, and so fails the test.
-test-races: test-packages
+# Real nodes under load. Only they have the sanitizer, and the plain lab drives them. A report ends the node, and so
+# fails the test.
+RACING = build/larkspur-lab capacity --program build-tsan/larkspur --seconds 3 --accounts 5000 --block-every 1
+test-races: export TSAN_OPTIONS = halt_on_error=1 log_path=$(CURDIR)/build-tsan/race
+test-races: test-packages all
 	cmake --preset tsan --log-level=WARNING
-	ninja -C build-tsan -j$(JOBS) larkspur link_test
-	build-tsan/tests/link_test --gtest_brief=1
-	TSAN_OPTIONS=halt_on_error=1 LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest tests/process/test_cores.py
-	TSAN_OPTIONS=halt_on_error=1 $(PYTHON) bench/node_catch_up.py build-tsan/larkspur --payments 100000 --peers 3 --runs 1
+	ninja -C build-tsan -j$(JOBS) larkspur
+	rm -f build-tsan/race.*
+	LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) tests/process/test_cores.py && \
+	  $(RACING) relay --rate 2000 --peers 16 && $(RACING) wallets --rate 1000 --restart || { cat build-tsan/race.*; exit 1; }
 
 test-known-issues: test-packages all
 	$(PYTHON) -m pytest -rxX tests/known_issues/slow.py
