@@ -116,8 +116,7 @@ class CapacityRun {
   }
 
   void send() {
-    if (options_.shape == Shape::kRelay)
-      return push_from_a_peer(workload_, members_[0].node.listen_address());
+    if (options_.shape == Shape::kRelay) return push_from_peers(workload_, members_[0].node.listen_address());
     const auto nodes = static_cast<std::uint32_t>(options_.shape == Shape::kNetwork ? members_.size() : 1);
     // One client has only so many connections.
     const std::uint32_t clients = options_.one_at_a_time ? 3 * nodes : nodes;
@@ -206,6 +205,7 @@ class CapacityRun {
 
 bool CapacityResult::kept_promises() const {
   return in_time_everywhere == acknowledged && !refused.contains(kWrongAnswer) &&
+         (!stand_ins || stand_ins->wrong == 0) &&
          std::ranges::all_of(nodes, [](const Node& node) { return node.pool.wrong == 0; });
 }
 

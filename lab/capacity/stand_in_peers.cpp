@@ -2,7 +2,9 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/write.hpp>
+#include <climits>
 #include <deque>
+#include <future>
 #include <thread>
 
 #include "larkspur/protocol/link_codec.hpp"
@@ -15,6 +17,8 @@ namespace {
 constexpr double kLinkLastsSeconds = 100;
 constexpr double kTallyEverySeconds = 2;
 constexpr std::size_t kQuarters = 4;
+// A node reads only so far ahead on a link that it did not dial.
+constexpr double kMostPushedBySecond = 10'000;
 constexpr auto kPeersRest = std::chrono::milliseconds(4);
 
 // Writes block, and reads do not.
@@ -45,8 +49,8 @@ class BareLink {
     flush();
   }
   void discard_input() {
-    read_all();
-    in_.clear();
+    const ssize_t size = ::recv(socket_.native_handle(), nullptr, INT_MAX, MSG_TRUNC | MSG_DONTWAIT);
+    broken_ = broken_ || size == 0 || (size < 0 && errno != EAGAIN);
   }
   void take_input(const std::function<void(const wire::Message&)>& take) {
     read_all();
@@ -88,14 +92,13 @@ class BareLink {
   bool broken_ = false;
 };
 
-wire::Slices quarter_of_ids(std::size_t peer) {
+wire::Slices quarter_of_ids(std::size_t quarter) {
   constexpr unsigned kEach = wire::kSliceCount / kQuarters;
-  return ((wire::Slices{1} << kEach) - 1) << (peer % kQuarters * kEach);
+  return ((wire::Slices{1} << kEach) - 1) << (quarter * kEach);
 }
 
-}  // namespace
-
-void push_from_a_peer(Workload& workload, const std::string& address) {
+// Pushes the payments of one in `pushers` payers. So each payer's stay in order.
+void push_share(Workload& workload, const std::string& address, std::size_t pusher, std::size_t pushers) {
   constexpr std::size_t kBodiesInMessage = 50;
   boost::asio::io_context loop(1);
   // An old link stays open, since a node throws away what it has yet to read from one that closes.
@@ -106,26 +109,37 @@ void push_from_a_peer(Workload& workload, const std::string& address) {
     for (const Workload::Index due = workload.due_by(wall_seconds()); next < due;) {
       wire::Bodies bodies;
       for (; next < due && bodies.transactions.size() < kBodiesInMessage; ++next) {
+        if (workload[next].payer % pushers != pusher) continue;
         bodies.transactions.push_back(
             larkspur_tx({workload.bytes(next).begin(), workload.bytes(next).end()}));
         workload[next].answered_at = workload.due_at(next);
         workload[next].stage = Workload::Stage::kAcknowledged;
       }
-      links.back().send(bodies);
+      if (!bodies.transactions.empty()) links.back().send(bodies);
     }
     links.back().discard_input();
-    if (links.back().is_broken()) throw std::runtime_error("a node dropped the peer that pushes the load");
+    if (links.back().is_broken()) throw std::runtime_error("a node dropped a peer that pushes the load");
   }
   std::this_thread::sleep_for(std::chrono::seconds(2));
 }
 
-Listened listen_as_peers(Workload& workload, const std::string& address, std::size_t count,
-                         const std::stop_token& stop) {
+// `count` peers that all subscribe to `slices`. Only the first reads what comes.
+Listened listen_to_slices(Workload& workload, const std::string& address, wire::Slices slices,
+                          std::size_t count, const std::stop_token& stop) {
   Listened listened;
+  std::vector<bool> awaited(workload.size());
+  for (Workload::Index index = 0; index < workload.size(); ++index)
+    awaited[index] = (wire::slice_of(workload[index].id.short_id()) & slices) != 0;
+  listened.pushes_wanted = static_cast<std::size_t>(std::ranges::count(awaited, true));
   const auto take = [&](const wire::Message& message) {
-    if (const auto* bodies = std::get_if<wire::Bodies>(&message))
-      listened.pushed += bodies->transactions.size();
     if (const auto* offer = std::get_if<wire::Offer>(&message)) listened.offered += offer->ids.size();
+    const auto* bodies = std::get_if<wire::Bodies>(&message);
+    if (bodies == nullptr) return;
+    for (const RawTx& raw : bodies->transactions) {
+      const auto index = workload.find(raw.id());
+      ++(index && awaited[*index] ? listened.pushed : listened.wrong);
+      if (index) awaited[*index] = false;
+    }
   };
   boost::asio::io_context loop(1);
   std::vector<std::unique_ptr<BareLink>> links(count);
@@ -137,7 +151,7 @@ Listened listen_as_peers(Workload& workload, const std::string& address, std::si
       if (!link || link->is_broken() || link->is_old()) {
         link.reset();
         link = std::make_unique<BareLink>(loop, address);
-        link->send(wire::Subscribe{.push = quarter_of_ids(peer)});
+        link->send(wire::Subscribe{.push = slices});
         link->send(wire::GetTally{.whole = true});
         tally_due[peer] = wall_seconds() +
                           kTallyEverySeconds * (1 + static_cast<double>(peer) / static_cast<double>(count));
@@ -146,15 +160,38 @@ Listened listen_as_peers(Workload& workload, const std::string& address, std::si
         link->send(wire::GetTally{});
         tally_due[peer] += kTallyEverySeconds;
       }
-      peer < kQuarters ? link->take_input(take) : link->discard_input();
+      peer == 0 ? link->take_input(take) : link->discard_input();
     }
   }
-
-  wire::Slices wanted = 0;
-  for (std::size_t peer = 0; peer < std::min(count, kQuarters); ++peer) wanted |= quarter_of_ids(peer);
-  for (Workload::Index index = 0; index < workload.size(); ++index)
-    listened.pushes_wanted += (wire::slice_of(workload[index].id.short_id()) & wanted) != 0 ? 1 : 0;
   return listened;
+}
+
+}  // namespace
+
+void push_from_peers(Workload& workload, const std::string& address) {
+  const auto count = static_cast<std::size_t>(std::ceil(workload.options().rate / kMostPushedBySecond));
+  std::vector<std::future<void>> pushers(count);
+  for (std::size_t pusher = 0; pusher < count; ++pusher)
+    pushers[pusher] = std::async(std::launch::async, push_share, std::ref(workload), address, pusher, count);
+  for (auto& pusher : pushers) pusher.get();
+}
+
+Listened listen_as_peers(Workload& workload, const std::string& address, std::size_t count,
+                         const std::stop_token& stop) {
+  std::vector<std::future<Listened>> quarters(std::min(count, kQuarters));
+  for (std::size_t quarter = 0; quarter < quarters.size(); ++quarter) {
+    quarters[quarter] =
+        std::async(std::launch::async, listen_to_slices, std::ref(workload), address, quarter_of_ids(quarter),
+                   (count - quarter + kQuarters - 1) / kQuarters, stop);
+  }
+  Listened all;
+  for (auto& quarter : quarters) {
+    const Listened listened = quarter.get();
+    for (const auto figure : {&Listened::pushes_wanted, &Listened::pushed, &Listened::offered,
+                              &Listened::wrong, &Listened::links_lost})
+      all.*figure += listened.*figure;
+  }
+  return all;
 }
 
 }  // namespace larkspur::lab

@@ -1,4 +1,4 @@
-// Peers that only speak the wire, and so cost far less than nodes: one that pushes the load, and many that
+// Peers that only speak the wire, and so cost far less than nodes: a few that push the load, and many that
 // listen.
 //
 // They keep no pool, and answer no tally. A node bears that for two minutes, so each dials again before then.
@@ -11,12 +11,13 @@
 namespace larkspur::lab {
 
 // Pushes each payment when it is due, and counts that as its acknowledgement.
-void push_from_a_peer(Workload& workload, const std::string& address);
+void push_from_peers(Workload& workload, const std::string& address);
 
 struct Listened {
   std::size_t pushes_wanted = 0;
   std::size_t pushed = 0;
   std::size_t offered = 0;  // in place of a push. They never ask for those, which would cost the node more
+  std::size_t wrong = 0;    // pushed twice, or unasked, or never sent by anybody
   std::size_t links_lost = 0;
 };
 

@@ -20,8 +20,8 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
   if (result.answer_seconds) fmt::print("  wallets answered in {}\n", describe_spread(result.answer_seconds));
   fmt::print("  blocks taken in {}\n", describe_spread(result.block_seconds));
   if (const auto& peers = result.stand_ins) {
-    fmt::print("  stand-ins were pushed {} of {}, were offered {}, and lost {} links\n", peers->pushed,
-               peers->pushes_wanted, peers->offered, peers->links_lost);
+    fmt::print("  stand-ins were pushed {} of {} and {} wrong ones, were offered {}, and lost {} links\n",
+               peers->pushed, peers->pushes_wanted, peers->wrong, peers->offered, peers->links_lost);
   }
   if (result.restart_seconds)
     fmt::print("  the first node answered {:.1f} s after a kill\n", *result.restart_seconds);
@@ -72,6 +72,7 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
     json["stand_ins"] = {{"pushes_wanted", peers->pushes_wanted},
                          {"pushed", peers->pushed},
                          {"offered", peers->offered},
+                         {"wrong", peers->wrong},
                          {"links_lost", peers->links_lost}};
   }
   return json;
