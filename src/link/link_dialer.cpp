@@ -27,23 +27,27 @@ LinkDialer::List::List(const std::vector<Address>& listed, std::size_t slots)
 
 LinkDialer::LinkDialer(const std::optional<Address>& first_hop, std::vector<Address> connect,
                        std::size_t outbound, const std::vector<Address>& dial_as_inbound,
-                       Discovery* discovery, std::vector<Address> seeds)
+                       const std::vector<Address>& quiet_hops, Discovery* discovery,
+                       std::vector<Address> seeds)
     : lists_{List(first_hop ? std::vector{*first_hop} : std::vector<Address>(), 1),
              List(without(std::move(connect), first_hop), outbound),
-             List(dial_as_inbound, dial_as_inbound.size())},
+             List(dial_as_inbound, dial_as_inbound.size()), List(quiet_hops, quiet_hops.size())},
       discovery_(discovery),
       seeds_(std::move(seeds)) {}
 
 std::optional<DialRequest> LinkDialer::poll(Time now) {
   using enum DialRequest::Origin;
-  for (const auto origin : {kFirstHop, kConnectList, kInboundList}) {
+  for (const auto origin : {kFirstHop, kConnectList, kInboundList, kQuietList}) {
     List& from = list(origin);
     if (const auto candidate = from.dialer.poll_dial(now))
-      return DialRequest{origin, *candidate, from.addresses[*candidate], from.attempts[*candidate]++};
+      return DialRequest{origin, *candidate, from.addresses[*candidate], from.attempts[*candidate]++,
+                         origin == kQuietList ? DialPurpose::kQuiet : DialPurpose::kNone};
   }
   const auto dial = discovery_ != nullptr ? discovery_->poll_dial(now) : std::nullopt;
   if (!dial) return std::nullopt;
-  const DialPurpose purpose = dial->visit ? DialPurpose::kVisit : DialPurpose::kFound;
+  const DialPurpose purpose = dial->visit                     ? DialPurpose::kVisit
+                              : QuietHops::owns(dial->ticket) ? DialPurpose::kQuiet
+                                                              : DialPurpose::kFound;
   return DialRequest{.origin = kDiscovery,
                      .candidate = static_cast<std::size_t>(dial->ticket),
                      .address = dial->seed ? seeds_[*dial->seed] : Address::of(dial->address),

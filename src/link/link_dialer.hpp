@@ -8,11 +8,11 @@
 
 namespace larkspur {
 
-// Why discovery dialled, if it did.
-enum class DialPurpose : std::uint8_t { kNone, kSeed, kVisit, kFound };
+// Why discovery dialled, if it did. A listed hop is `kQuiet` too.
+enum class DialPurpose : std::uint8_t { kNone, kSeed, kVisit, kFound, kQuiet };
 
 struct DialRequest {
-  enum class Origin : std::uint8_t { kFirstHop, kConnectList, kInboundList, kDiscovery };
+  enum class Origin : std::uint8_t { kFirstHop, kConnectList, kInboundList, kQuietList, kDiscovery };
 
   Origin origin = Origin::kConnectList;
   std::size_t candidate = 0;  // a place in the list, or discovery's ticket
@@ -28,7 +28,8 @@ class LinkDialer {
  public:
   // `LinkOptions` explains these. `discovery` may be null.
   LinkDialer(const std::optional<Address>& first_hop, std::vector<Address> connect, std::size_t outbound,
-             const std::vector<Address>& dial_as_inbound, Discovery* discovery, std::vector<Address> seeds);
+             const std::vector<Address>& dial_as_inbound, const std::vector<Address>& quiet_hops,
+             Discovery* discovery, std::vector<Address> seeds);
 
   // As `Dialer`'s, for the list of peers. Discovery asks the relay itself.
   void set_replaceable(std::size_t links) {
@@ -60,7 +61,7 @@ class LinkDialer {
 
   List& list(DialRequest::Origin origin) { return lists_.at(static_cast<std::size_t>(origin)); }
 
-  std::array<List, 3> lists_;  // by `Origin`
+  std::array<List, 4> lists_;  // by `Origin`
   Discovery* discovery_;
   std::vector<Address> seeds_;
 };

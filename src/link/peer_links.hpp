@@ -45,6 +45,7 @@ struct LinkOptions {
   // Always dialled, in no slot, and shown to the endpoint as inbound: how a test's supernode reaches a
   // node that accepts no links.
   std::vector<Address> dial_as_inbound;
+  std::vector<Address> quiet_hops;  // always dialled, in no slot, as quiet links
   // If the endpoint is this or stands in front of it: its dials are made too, with these as its seeds.
   Discovery* discovery = nullptr;
   std::vector<Address> seeds;

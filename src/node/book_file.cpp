@@ -8,32 +8,52 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kFile = "address-book";
+constexpr const char* kHopsFile = "quiet-hops";
 constexpr std::size_t kLargestFile = 64 << 10;
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kSaveEvery = 1min;
 
+template <typename Saved>
+std::optional<Saved> load_saved(const std::filesystem::path& file, std::string_view otherwise) {
+  const auto bytes = CacheFile::read(file, kLargestFile);
+  if (!bytes) return std::nullopt;
+  auto saved = Saved::decode(*bytes);
+  if (!saved) spdlog::warn("{} is damaged; {}", file.string(), otherwise);
+  return saved;
+}
+
 }  // namespace
 
 std::optional<SavedBook> BookFile::load(const std::filesystem::path& folder) {
-  const auto bytes = CacheFile::read(folder / kFile, kLargestFile);
-  if (!bytes) return std::nullopt;
-  auto book = SavedBook::decode(*bytes);
-  if (!book) spdlog::warn("{} is damaged; starting again from the seeds", (folder / kFile).string());
-  return book;
+  return load_saved<SavedBook>(folder / kFile, "starting again from the seeds");
+}
+
+std::optional<SavedHops> BookFile::load_hops(const std::filesystem::path& folder) {
+  return load_saved<SavedHops>(folder / kHopsFile, "drawing new first hops");
 }
 
 BookFile::BookFile(boost::asio::io_context& io, const std::filesystem::path& folder,
                    const Discovery& discovery)
-    : file_(folder / kFile), discovery_(discovery), saved_(discovery.save()), alarm_(io, [this] { look(); }) {
+    : file_(folder / kFile),
+      hops_file_(folder / kHopsFile),
+      discovery_(discovery),
+      saved_(discovery.save()),
+      saved_hops_(discovery.save_hops()),
+      alarm_(io, [this] { look(); }) {
   alarm_.ring_by(monotonic_time() + kLookEvery);
 }
 
-BookFile::~BookFile() { save(); }
+BookFile::~BookFile() {
+  save();
+  save_hops();
+}
 
 void BookFile::look() {
   const Time now = monotonic_time();
   alarm_.ring_by(now + kLookEvery);
   file_.retry();
+  hops_file_.retry();
+  save_hops();
   const std::vector<NetAddress> outbound = discovery_.outbound();
   if (std::exchange(outbound_, outbound) == outbound && now < saved_at_ + kSaveEvery) return;
   saved_at_ = now;
@@ -45,6 +65,11 @@ void BookFile::save() {
   if (book == saved_) return;
   saved_ = std::move(book);
   file_.replace(saved_.encode());
+}
+
+void BookFile::save_hops() {
+  const SavedHops hops = discovery_.save_hops();
+  if (std::exchange(saved_hops_, hops) != hops) hops_file_.replace(hops.encode());
 }
 
 }  // namespace larkspur

@@ -37,6 +37,10 @@ constexpr int kSpareHeap = 512 << 10;
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
 
+std::size_t hops_to_draw(const NodeConfig& config) {
+  return config.discovers() && config.quiet_hops.empty() ? Discovery::hops_among(config.outbound) : 0;
+}
+
 class Node {
  public:
   Node(asio::io_context& io, const NodeProgram& program, const NodeConfig& config, Store& store,
@@ -54,8 +58,9 @@ class Node {
         keeper_(relay_, send_proxy_.get()),
         discovery_(monotonic_time(), relay_,
                    {config.discovers(), config.dialled_seeds().size(), config.outbound, config.max_inbound,
-                    config.listen.has_value()},
-                   config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
+                    config.listen.has_value(), hops_to_draw(config)},
+                   config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed(),
+                   hops_to_draw(config) > 0 ? BookFile::load_hops(config.data) : std::nullopt),
         watch_(relay_, config.settings),
         workers_(io, *config.chain, config.signature_threads.value_or(SignatureWorkers::usual_threads())),
         links_(io, discovery_, link_options()),
@@ -76,7 +81,7 @@ class Node {
              PoolFeed(store, relay_),
              changes_,
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
-                    submissions_, config, link_log_, discovery_.book(), send_proxy_.get()},
+                    submissions_, config, link_log_, discovery_, send_proxy_.get()},
              std::move(chain_token),
              {},
              FeedReaders(descriptors_.readers)},
@@ -85,6 +90,7 @@ class Node {
         clock_log_(io, relay_, store.pool()),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
+    if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
     store.keep_blocks_from(relay_.lowest_sought());
     remove_address_files();
   }
@@ -166,10 +172,11 @@ class Node {
             .connect = config_.connect,
             .outbound = config_.outbound,
             .dial_as_inbound = config_.dial_as_inbound,
+            .quiet_hops = config_.quiet_hops,
             .discovery = &discovery_,
             .seeds = config_.dialled_seeds(),
             .dial_from = config_.dial_from,
-            .max_inbound = config_.max_inbound + 2 * Discovery::kMostPending,
+            .max_inbound = Discovery::most_connections(config_.max_inbound),
             .proxy = config_.proxy,
             .workers = &workers_,
             .would_check = std::bind_front(&Relay::would_check, &relay_),

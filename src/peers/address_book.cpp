@@ -28,10 +28,14 @@ auto at_rank(Entries& entries, Rank rank) {
 AddressBook::AddressBook(const Key& key, std::size_t capacity)
     : key_(key), capacity_(capacity), buckets_{{kCallers, RateLimiter({})}} {}
 
-Rank AddressBook::rank_of(const NetAddress& address) const {
+AddressBook::Key AddressBook::draw_key(Random& random) {
+  return std::bit_cast<Key>(std::array{random.bits(), random.bits()});
+}
+
+Rank AddressBook::rank_under(const Key& key, const NetAddress& address) {
   const auto group = std::bit_cast<std::array<std::uint8_t, sizeof address>>(network_group(address));
   std::array<std::uint8_t, sizeof(Rank)> hash{};
-  crypto_shorthash(hash.data(), group.data(), group.size(), key_.data());
+  crypto_shorthash(hash.data(), group.data(), group.size(), key.data());
   return std::bit_cast<Rank>(hash);
 }
 

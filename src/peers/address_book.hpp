@@ -72,7 +72,9 @@ class AddressBook {
   AddressBook(const Key& key, std::size_t capacity);
 
   const Key& key() const { return key_; }
-  Rank rank_of(const NetAddress& address) const;
+  static Key draw_key(Random& random);
+  static Rank rank_under(const Key& key, const NetAddress& address);
+  Rank rank_of(const NetAddress& address) const { return rank_under(key_, address); }
 
   void hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses);
   // A node that dialled us from `caller` says where it listens.

@@ -43,6 +43,12 @@ bool DialTable::is_linked(Rank rank) const {
   });
 }
 
+bool DialTable::has_or_wants_link(Rank rank) const {
+  return std::ranges::any_of(attempts_, [&](const DialAttempt& attempt) {
+    return attempt.rank == rank && (attempt.kind == DialAttempt::Kind::kLink || attempt.wants_link());
+  });
+}
+
 DialTicket DialTable::worst_link() const {
   const DialAttempt* worst = nullptr;
   for (const DialAttempt& attempt : attempts_) {

@@ -54,6 +54,7 @@ class DialTable {
   std::size_t count(DialAttempt::Kind kind) const;
   bool is_dialling(Rank rank) const;
   bool is_linked(Rank rank) const;
+  bool has_or_wants_link(Rank rank) const;
   std::size_t links_ranked_above(Rank rank) const;
 
   // The wallet's first hop counts as the best rank of all, so it is never displaced.

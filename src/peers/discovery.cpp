@@ -11,23 +11,34 @@ namespace {
 constexpr std::size_t kSmallNetwork = 32;
 // No budget pays for these bytes, and a peer can get itself dialled every few seconds.
 constexpr std::size_t kSkippedOnADial = 1024;
+// Quiet links have their own chance, so that not even the order of an answer depends on them.
+constexpr std::uint64_t kHopsStream = 1;
+constexpr std::uint64_t kPlacesStream = 2;
 
 }  // namespace
 
 Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::optional<SavedBook>& saved,
-                     const RandomSeed& seed)
+                     const RandomSeed& seed, const std::optional<SavedHops>& saved_hops)
     : relay_(relay),
       options_(options),
       now_{now},
       random_(seed),
-      selector_(now, {options.outbound, options.seeds, options.listens}, saved, random_),
+      selector_(now,
+                {.slots = options.peers(),
+                 .seeds = options.seeds,
+                 .listens = options.listens,
+                 .asks_anchors = options.hops > (saved_hops ? saved_hops->hops.size() : 0)},
+                saved, random_),
+      hops_(options.hops, selector_, saved_hops, random_.about({}, kHopsStream)),
       slots_(options.max_inbound, random_),
+      quiet_places_(QuietPlaces::most_beside(options.max_inbound), random_.about({}, kPlacesStream)),
       server_(selector_.book(), random_, options.listens) {
   tell_of_known_nodes();
 }
 
 void Discovery::tell_of_known_nodes() {
-  if (options_.discovers) relay_.expect_peers(book().groups_known(options_.outbound));
+  if (options_.discovers) relay_.expect_peers(book().groups_known(options_.peers()));
+  if (options_.hops > 0) relay_.expect_hops(hops_.expected());
 }
 
 Discovery::Stage Discovery::stage_of(PeerId peer) const {
@@ -38,7 +49,9 @@ Discovery::Stage Discovery::stage_of(PeerId peer) const {
 void Discovery::keep_first_hop(std::span<const AddressKey> first_hops) {
   for (const AddressKey address : first_hops) {
     for (const Peer& peer : peers_) {
-      if (peer.stage != Stage::kRelaying || !peer.link.ticket || peer.link.address != address) continue;
+      if (peer.stage != Stage::kRelaying || !peer.link.ticket || peer.link.quiet ||
+          peer.link.address != address)
+        continue;
       return selector_.keep_as_first_hop(*peer.link.ticket);
     }
   }
@@ -47,9 +60,19 @@ void Discovery::keep_first_hop(std::span<const AddressKey> first_hops) {
 std::vector<NetAddress> Discovery::outbound() const {
   std::vector<NetAddress> addresses;
   for (const Peer& peer : peers_) {
-    if (peer.stage == Stage::kRelaying && peer.link.ticket) addresses.push_back(peer.link.remote);
+    if (peer.stage == Stage::kRelaying && peer.link.ticket && !peer.link.quiet)
+      addresses.push_back(peer.link.remote);
   }
   return addresses;
+}
+
+std::vector<PeerId> Discovery::quiet_links() const {
+  std::vector<PeerId> links;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const LinkInfo& link = peers_[index].link;
+    if (link.quiet && link.direction == Direction::kOutbound) links.push_back(static_cast<PeerId>(index));
+  }
+  return links;
 }
 
 std::vector<PeerId> Discovery::found_and_replaceable() const {
@@ -63,7 +86,14 @@ std::vector<PeerId> Discovery::found_and_replaceable() const {
 std::optional<Dial> Discovery::poll_dial(Time now) {
   if (!options_.discovers) return std::nullopt;
   selector_.set_replaceable(now, found_and_replaceable().size());
-  return selector_.poll_dial(now);
+  const auto dial = selector_.poll_dial(now);
+  return dial ? dial : hops_.poll_dial({now, now_.minute});
+}
+
+void Discovery::dial_failed(Time now, DialTicket ticket, DialFailure failure) {
+  if (!QuietHops::owns(ticket)) return selector_.failed(now, ticket, failure);
+  hops_.closed(now, ticket, failure);
+  relay_.expect_hops(hops_.expected());
 }
 
 void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
@@ -73,6 +103,7 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   if (!link.ticket && (link.direction == Direction::kOutbound || link.invited)) {
     return start_relaying(now, peer);
   }
+  if (link.ticket && QuietHops::owns(*link.ticket)) return reach_hop(now, peer, *link.ticket);
   if (link.ticket) {
     at(peer).stage = Stage::kCalling;
     pending_.add_outbound(now.time, peer);
@@ -84,6 +115,23 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   if (const auto pushed_out =
           pending_.add_inbound(now.time, peer, link.remote, standing_of(now.time, link.remote)))
     drop(now, *pushed_out, Drop::Why::kUnwanted);
+}
+
+void Discovery::reach_hop(Now now, PeerId peer, DialTicket ticket) {
+  at(peer).stage = Stage::kCalling;
+  at(peer).link.quiet = true;
+  const auto unwanted = hops_.connected(now, ticket);
+  relay_.expect_hops(hops_.expected());
+  if (unwanted) dismiss(now, *unwanted);
+  if (unwanted != ticket) start_relaying(now, peer);
+}
+
+// Closes a link whose ticket is free already.
+void Discovery::dismiss(Now now, DialTicket ticket) {
+  const auto peer =
+      std::ranges::find(peers_, std::optional(ticket), [](const Peer& each) { return each.link.ticket; });
+  peer->link.ticket.reset();
+  drop(now, static_cast<PeerId>(peer - peers_.begin()), Drop::Why::kUnwanted);
 }
 
 void Discovery::introduce(Time now, PeerId peer) {
@@ -120,6 +168,22 @@ bool Discovery::admit(Now now, PeerId peer, bool urgent) {
   return admitted;
 }
 
+bool Discovery::admit_quietly(Now now, PeerId peer) {
+  if (banned_.has(now.time, machine_of(at(peer).link.remote))) return false;
+  const auto [admitted, evicted] = quiet_places_.admit(now.time, peer, at(peer).link.remote);
+  for (const PeerId other : evicted) drop(now, other, Drop::Why::kUnwanted);
+  at(peer).link.quiet = true;
+  if (admitted) start_relaying(now, peer);
+  return admitted;
+}
+
+// A node that was told whom to dial can't be pointed elsewhere, so it is urgent.
+void Discovery::take_hello(Now now, PeerId peer, const wire::Hello& hello) {
+  const bool quiet = (hello.features & wire::kQuiet) != 0;
+  if (quiet ? admit_quietly(now, peer) : admit(now, peer, true)) return relay_.receive(now, peer, hello);
+  drop(now, peer, Drop::Why::kUnwanted);
+}
+
 void Discovery::start_relaying(Now now, PeerId peer) {
   pending_.remove(peer);
   at(peer).stage = Stage::kRelaying;
@@ -141,15 +205,12 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   const auto* introduction = std::get_if<wire::Introduce>(&message);
   const auto* addresses = std::get_if<wire::Addresses>(&message);
   const auto* stem = std::get_if<wire::Stem>(&message);
+  const auto* hello = std::get_if<wire::Hello>(&message);
   if (stage == Stage::kAnswering && stem != nullptr) return take_visitors_stem(now, peer, *stem);
   if (stage == Stage::kAnswering && introduction != nullptr) return answer(now, peer, *introduction);
   if (stage == Stage::kCalling && addresses != nullptr) return take_answer(now, peer, *addresses);
-  if (stage != Stage::kAnswering || !std::holds_alternative<wire::Hello>(message)) {
-    return drop(now, peer, Drop::Why::kMisbehaved);
-  }
-  // A node that was told whom to dial can't be pointed elsewhere.
-  if (!admit(now, peer, true)) return drop(now, peer, Drop::Why::kUnwanted);
-  relay_.receive(now, peer, std::move(message));
+  if (stage == Stage::kAnswering && hello != nullptr) return take_hello(now, peer, *hello);
+  drop(now, peer, Drop::Why::kMisbehaved);
 }
 
 void Discovery::take_visitors_stem(Now now, PeerId peer, const wire::Stem& stem) {
@@ -162,24 +223,18 @@ void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer)
   if (answer.kind == wire::Addresses::Kind::kNews || answer.addresses.size() > at(peer).wanted) {
     return drop(now, peer, Drop::Why::kMisbehaved);
   }
-  if (const auto dead = found_and_replaceable(); !dead.empty() &&
-                                                 answer.kind == wire::Addresses::Kind::kWelcome &&
-                                                 selector_.needs_a_slot(*at(peer).link.ticket))
+  const DialTicket ticket = *at(peer).link.ticket;
+  if (const auto dead = found_and_replaceable();
+      !dead.empty() && answer.kind == wire::Addresses::Kind::kWelcome && selector_.needs_a_slot(ticket))
     drop(now, dead.back(), Drop::Why::kSilent);
-  const OutboundSelector::Outcome outcome = selector_.answered(now.time, *at(peer).link.ticket, answer);
+  const OutboundSelector::Outcome outcome = selector_.answered(now.time, ticket, answer);
+  hops_.hear(at(peer).link.remote, answer.addresses);
   tell_of_known_nodes();
   if (outcome.newly_tried) spread_news(at(peer).link.remote);
-  const auto dismiss = [&](PeerId done) {
-    at(done).link.ticket.reset();  // the selector knows already
-    drop(now, done, Drop::Why::kUnwanted);
-  };
-  if (!outcome.linked) return dismiss(peer);
+  if (!outcome.linked) return dismiss(now, ticket);
   at(peer).news_left = wire::kMaxNews;
   start_relaying(now, peer);
-  if (!outcome.displaced) return;
-  const auto displaced =
-      std::ranges::find(peers_, outcome.displaced, [](const Peer& p) { return p.link.ticket; });
-  dismiss(static_cast<PeerId>(displaced - peers_.begin()));
+  if (outcome.displaced) dismiss(now, *outcome.displaced);
 }
 
 void Discovery::take_relayed(Now now, PeerId peer, wire::Message&& message) {
@@ -219,8 +274,8 @@ void Discovery::tick(Now now) {
 }
 
 Time Discovery::deadline() const {
-  return std::min(
-      {relay_.deadline(), pending_.deadline(), options_.discovers ? selector_.deadline() : kNever});
+  const Time next_dial = options_.discovers ? std::min(selector_.deadline(), hops_.deadline()) : kNever;
+  return std::min({relay_.deadline(), pending_.deadline(), next_dial});
 }
 
 void Discovery::send(PeerId peer, wire::Message message) {
@@ -232,7 +287,11 @@ std::optional<wire::Message> Discovery::poll_transmit(Now now, PeerId peer) {
   const Stage stage = stage_of(peer);
   if (stage == Stage::kClosed) return std::nullopt;
   if (!at(peer).output.empty()) return at(peer).output.pop();
-  return stage == Stage::kRelaying ? relay_.poll_transmit(now, peer) : std::nullopt;
+  auto message = stage == Stage::kRelaying ? relay_.poll_transmit(now, peer) : std::nullopt;
+  if (const LinkInfo& link = at(peer).link;
+      link.quiet && link.ticket && message && std::holds_alternative<wire::Stem>(*message))
+    hops_.mark_used(*link.ticket);
+  return message;
 }
 
 std::optional<Drop> Discovery::poll_drop() {
@@ -253,14 +312,19 @@ void Discovery::forget(Now now, PeerId peer, bool misbehaved) {
   const Peer gone = std::exchange(at(peer), {});
   const LinkInfo& link = gone.link;
   slots_.release(now.time, peer, misbehaved);
+  if (link.quiet) quiet_places_.release(now.time, peer);
   if (gone.stage == Stage::kRelaying) {
     relay_.disconnected(now, peer);
-    if (link.ticket) selector_.lost(now.time, *link.ticket, misbehaved);
   } else {
     pending_.remove(peer);
-    if (link.ticket)
-      selector_.failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
   }
+  if (link.ticket && gone.stage == Stage::kRelaying && !link.quiet) {
+    selector_.lost(now.time, *link.ticket, misbehaved);
+  } else if (link.ticket) {
+    dial_failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
+  }
+  // Our hop may also be our inbound peer, and spies would see it being turned away.
+  if (link.quiet && link.direction == Direction::kOutbound) return;
   const bool may_be_visitor = link.direction == Direction::kInbound && gone.stage != Stage::kRelaying;
   if (misbehaved && !may_be_visitor && !is_localhost(link.remote)) {
     banned_.ban(machine_of(link.remote), now.time + ban_for(link.remote));

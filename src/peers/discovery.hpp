@@ -7,6 +7,10 @@
 // A *visit* is a link that stays pending until it ends, so it takes no slot. A visitor may bring stems before
 // it introduces itself. That is how payments come from senders who hide behind Tor.
 //
+// A *quiet link* carries only its dialler's own stems. It begins with the relay's `Hello`, which says so, and
+// no address crosses it. `QuietHops` chooses ours and `QuietPlaces` admits those of others. Neither can
+// change what the three classes above do, so spies can't read the quiet links from that.
+//
 // A pending link may introduce itself once, and stay 3 s. Up to 64 KiB of unknown messages are skipped,
 // or 1 KiB if we dialled. They neither extend the stay nor make a peer count as active. At most, a stranger
 // can make a node:
@@ -25,27 +29,41 @@
 #include "peers/inbound_slots.hpp"
 #include "peers/outbound_selector.hpp"
 #include "peers/pending_links.hpp"
+#include "peers/quiet_hops.hpp"
+#include "peers/quiet_places.hpp"
 #include "relay/containers/fifo.hpp"
 
 namespace larkspur {
 
 class Discovery final : public Endpoint {
  public:
-  // One more inbound link pushes one out. The shell must accept more than `max_inbound` plus this.
+  // One more inbound link pushes one out.
   static constexpr std::size_t kMostPending = PendingLinks::kMostInbound;
   static constexpr std::size_t kMostInAVisit = wire::kMaxBodies;  // transactions
+
+  static constexpr std::size_t kHops = 0;  // two, once the relay sends by quiet links
+
+  // The inbound connections that the shell must accept, so that it never refuses one itself.
+  static constexpr std::size_t most_connections(std::size_t max_inbound) {
+    return max_inbound + QuietPlaces::most_beside(max_inbound) + 2 * kMostPending;
+  }
+  // How many of a node's outbound links are quiet. It keeps four for peers, or it would be easy to cut off.
+  static constexpr std::size_t hops_among(std::size_t links) { return links >= 4 + kHops ? kHops : 0; }
 
   struct Options {
     bool discovers = true;  // false: it dials nobody and keeps no addresses, but still answers and evicts
     std::size_t seeds = 0;
-    std::size_t outbound = 8;
+    std::size_t outbound = 8;  // links, of both kinds
     std::size_t max_inbound = 120;
     bool listens = false;
+    std::size_t hops = 0;  // those of the outbound links that are quiet
+
+    std::size_t peers() const { return outbound - hops; }
   };
 
   // `relay` must outlive it. `seed` must be secret and fresh at each start.
   Discovery(Time now, Endpoint& relay, Options options, const std::optional<SavedBook>& saved,
-            const RandomSeed& seed);
+            const RandomSeed& seed, const std::optional<SavedHops>& saved_hops = {});
 
   // Where a public node listens. With no IP address, peers take the one that they see.
   void advertise(const NetAddress& address) { own_ = address; }
@@ -54,9 +72,7 @@ class Discovery final : public Endpoint {
 
   // Poll it along with `poll_drop`. A dial ends in `connected`, with its ticket, or in `dial_failed`.
   std::optional<Dial> poll_dial(Time now);
-  void dial_failed(Time now, DialTicket ticket, DialFailure failure) {
-    selector_.failed(now, ticket, failure);
-  }
+  void dial_failed(Time now, DialTicket ticket, DialFailure failure);
   // In place of `disconnected`, for a peer that sent what does not parse.
   void misbehaved(Now now, PeerId peer) { forget(now, peer, true); }
 
@@ -64,9 +80,14 @@ class Discovery final : public Endpoint {
   bool is_relaying(PeerId peer) const { return stage_of(peer) == Stage::kRelaying; }
   const AddressBook& book() const { return selector_.book(); }
   const InboundSlots& slots() const { return slots_; }
+  const QuietPlaces& quiet_places() const { return quiet_places_; }
+  const Options& options() const { return options_; }
   SavedBook save() const { return selector_.save(); }
+  SavedHops save_hops() const { return hops_.save(); }
   // The addresses of the outbound peers that it has found.
   std::vector<NetAddress> outbound() const;
+  // Its own quiet links that are up, whoever dialled them for it.
+  std::vector<PeerId> quiet_links() const;
 
   Duration standing_of(Time now, const NetAddress& remote) const override {
     return slots_.standing_of(now, remote);
@@ -109,6 +130,10 @@ class Discovery final : public Endpoint {
   void tell_of_known_nodes();
   void answer(Now now, PeerId peer, const wire::Introduce& introduction);
   bool admit(Now now, PeerId peer, bool urgent);
+  void take_hello(Now now, PeerId peer, const wire::Hello& hello);
+  bool admit_quietly(Now now, PeerId peer);
+  void reach_hop(Now now, PeerId peer, DialTicket ticket);
+  void dismiss(Now now, DialTicket ticket);
   void start_relaying(Now now, PeerId peer);
   void take_visitors_stem(Now now, PeerId peer, const wire::Stem& stem);
   void take_answer(Now now, PeerId peer, const wire::Addresses& answer);
@@ -127,7 +152,9 @@ class Discovery final : public Endpoint {
   PendingLinks pending_;
   Random random_;
   OutboundSelector selector_;
+  QuietHops hops_;
   InboundSlots slots_;
+  QuietPlaces quiet_places_;
   AddressServer server_;
   std::optional<NetAddress> own_;
   BanList banned_;

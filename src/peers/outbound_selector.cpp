@@ -21,10 +21,6 @@ constexpr Duration kProvenAfter = 10s;
 constexpr std::uint8_t kFailuresToForget = 3;
 constexpr Duration kAnchorForgottenAfter = 72h;
 
-AddressBook::Key draw_key(Random& random) {
-  return std::bit_cast<AddressBook::Key>(std::array{random.bits(), random.bits()});
-}
-
 bool has_entries(const std::optional<SavedBook>& saved) { return saved && !saved->entries.empty(); }
 
 // A node that starts with a book acts as if it had been running for a while.
@@ -37,13 +33,14 @@ Time birth(Time now, const std::optional<SavedBook>& saved) {
 OutboundSelector::OutboundSelector(Time now, Options options, const std::optional<SavedBook>& saved,
                                    Random& random)
     : random_(random),
-      book_(saved ? saved->key : draw_key(random),
+      book_(saved ? saved->key : AddressBook::draw_key(random),
             std::max(options.listens ? kPublicTried : kHomeTried, 4 * options.slots)),
       table_(options.slots),
       seeds_(now, birth(now, saved), options.seeds, options.listens, has_entries(saved)),
       links_(options.listens),
       visits_(now, birth(now, saved), options.listens),
       dials_(kDials),
+      anchors_to_ask_(options.asks_anchors ? options.slots : 0),
       due_(now) {
   if (!saved) return;
   std::vector<NetAddress> fallbacks;
@@ -107,9 +104,10 @@ wire::Introduce OutboundSelector::reached(Time now, DialTicket ticket, const Net
   // A peer that comes and goes would otherwise cost a long answer each time.
   TriedAddress* entry = book_.find(attempt.address);
   const bool insists = entry != nullptr && LinkSchedule::try_insisting(now, *entry, table_);
-  return {
-      .purpose = insists || links_.is_urgent(table_) ? kLinkUrgently : kLink,
-      .wanted = static_cast<std::uint16_t>(insists || (entry && entry->anchor) ? 0 : wire::kMaxAddresses)};
+  const bool asks = !insists && (entry == nullptr || !entry->anchor || anchors_to_ask_ > 0);
+  if (anchors_to_ask_ > 0) --anchors_to_ask_;
+  return {.purpose = insists || links_.is_urgent(table_) ? kLinkUrgently : kLink,
+          .wanted = static_cast<std::uint16_t>(asks ? wire::kMaxAddresses : 0)};
 }
 
 DialAttempt OutboundSelector::finish(Time now, DialTicket ticket) {

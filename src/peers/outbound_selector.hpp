@@ -34,6 +34,7 @@ class OutboundSelector {
     std::size_t slots = 8;
     std::size_t seeds = 0;
     bool listens = false;
+    bool asks_anchors = false;  // even its former peers are asked for addresses, once at the start
   };
 
   OutboundSelector(Time now, Options options, const std::optional<SavedBook>& saved, Random& random);
@@ -66,6 +67,9 @@ class OutboundSelector {
   void keep_as_first_hop(DialTicket link) { table_.set_first_hop(table_[link].rank); }
 
   const AddressBook& book() const { return book_; }
+  const DialTable& table() const { return table_; }
+  // Whether a node of its network group is an outbound peer, or is being asked to be one.
+  bool is_peer(const NetAddress& address) const { return table_.has_or_wants_link(book_.rank_of(address)); }
   SavedBook save() const;
 
  private:
@@ -81,6 +85,7 @@ class OutboundSelector {
   LinkSchedule links_;
   VisitSchedule visits_;
   RateLimiter dials_;
+  std::size_t anchors_to_ask_;
   Time due_;
 };
 

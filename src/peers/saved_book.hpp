@@ -23,4 +23,23 @@ struct SavedBook {
   bool operator==(const SavedBook&) const = default;
 };
 
+// What peers/quiet_hops.hpp keeps. It has a file of its own, so that deleting the book draws no new hops.
+struct SavedHops {
+  struct Hop {
+    NetAddress address;
+    bool used = false;
+    std::uint8_t minutes_away = 0;
+    bool operator==(const Hop&) const = default;
+  };
+
+  AddressBook::Key key{};
+  Minute replaced_at = 0;  // when a used hop last was
+  std::vector<Hop> hops;
+
+  // A version byte, the key, `replaced_at`, 20 bytes for each hop, and the BLAKE2b-256 of all that.
+  Bytes encode() const;
+  static std::optional<SavedHops> decode(ByteView bytes);
+  bool operator==(const SavedHops&) const = default;
+};
+
 }  // namespace larkspur

@@ -99,7 +99,7 @@ class Host {
   bool powered_ = true;             // a machine without power sends no resets
   Duration stopped_at_ = kForever;  // by a kill or a pause; a process that is not running syncs nothing
   RouteMemory routes_;
-  std::optional<SavedBook> saved_book_;
+  std::optional<SimDiscovery::Saved> saved_book_;
   WireWitness::Testimony testimony_;
   SimLedger ledger_{stage_, index_, clock_};
   SimWallet wallet_{stage_, clock_, chores_, pool_, ledger_.age()};

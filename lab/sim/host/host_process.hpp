@@ -26,7 +26,7 @@ class HostProcess {
     const Chain& chain;
     Ledger& ledger;
     WireWitness::Testimony& testimony;
-    const std::optional<SavedBook>& saved_book;
+    const std::optional<SimDiscovery::Saved>& saved_book;
     Recovered recovered;
     Hooks hooks;
   };

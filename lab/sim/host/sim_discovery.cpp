@@ -37,7 +37,7 @@ std::size_t inbound_slots(const Plan& plan, NodeIndex node) {
 }  // namespace
 
 SimDiscovery::SimDiscovery(const Stage& stage, NodeIndex node, const HostClock& clock, Endpoint& relay,
-                           const std::optional<SavedBook>& saved, const RandomSeed& seed,
+                           const std::optional<Saved>& saved, const RandomSeed& seed,
                            const RandomSeed& poison_seed)
     : stage_(stage),
       clock_(clock),
@@ -47,8 +47,12 @@ SimDiscovery::SimDiscovery(const Stage& stage, NodeIndex node, const HostClock& 
                  {.seeds = seeds_.size(),
                   .outbound = std::max(stage.plan.nodes[node].links, stage.plan.scenario.network.outbound),
                   .max_inbound = inbound_slots(stage.plan, node),
-                  .listens = stage.plan.nodes[node].kind == NodeKind::kPublic},
-                 saved, seed) {
+                  .listens = stage.plan.nodes[node].kind == NodeKind::kPublic,
+                  .hops = stage.plan.nodes[node].honest()
+                              ? Discovery::hops_among(stage.plan.scenario.network.outbound)
+                              : 0},
+                 saved ? std::optional(saved->book) : std::nullopt, seed,
+                 saved ? std::optional(saved->hops) : std::nullopt) {
   const Plan& plan = stage.plan;
   if (plan.nodes[node].kind == NodeKind::kPublic) discovery_.advertise({.port = kPort});
   if (!plan.nodes[node].behaviour.poisons) return;
@@ -63,7 +67,7 @@ SimDiscovery::SimDiscovery(const Stage& stage, NodeIndex node, const HostClock& 
 }
 
 std::size_t SimDiscovery::max_connections() const {
-  return inbound_slots(stage_.plan, node_) + 2 * Discovery::kMostPending;
+  return Discovery::most_connections(inbound_slots(stage_.plan, node_));
 }
 
 std::optional<SimDiscovery::Target> SimDiscovery::poll_dial() {
@@ -85,6 +89,7 @@ void SimDiscovery::describe(const Socket& socket, LinkInfo& link) const {
   link.remote = address_of(stage_.plan, stage_.node_of(socket.far_host), clock_.time());
   if (socket.candidate == Socket::kNoCandidate) return;
   link.ticket = static_cast<DialTicket>(socket.candidate);
+  link.quiet = QuietHops::owns(*link.ticket);
   link.address = AddressKey{load<std::uint64_t>(link.remote.ip, offsetof(Place, node))};
 }
 

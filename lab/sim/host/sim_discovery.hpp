@@ -15,12 +15,19 @@ class SimDiscovery {
     std::optional<NodeIndex> node;  // none if nobody is at that address
   };
 
+  // What outlasts a restart.
+  struct Saved {
+    SavedBook book;
+    SavedHops hops;
+  };
+
   SimDiscovery(const Stage& stage, NodeIndex node, const HostClock& clock, Endpoint& relay,
-               const std::optional<SavedBook>& saved, const RandomSeed& seed, const RandomSeed& poison_seed);
+               const std::optional<Saved>& saved, const RandomSeed& seed, const RandomSeed& poison_seed);
 
   // What the links talk to.
   Endpoint& endpoint() { return poisoner_ ? static_cast<Endpoint&>(*poisoner_) : discovery_; }
   Discovery& discovery() { return discovery_; }
+  Saved save() const { return {discovery_.save(), discovery_.save_hops()}; }
   // How many inbound connections the machine accepts, counting those that have no slot yet.
   std::size_t max_connections() const;
 
@@ -30,7 +37,8 @@ class SimDiscovery {
   std::vector<NodeIndex> outbound() const;
   // The nodes whose addresses it would give a stranger who asked often enough, in order.
   std::vector<NodeIndex> given_out() const;
-  std::size_t slots_taken() const { return discovery_.slots().taken(); }
+  // With the places of quiet links, as if spies could count those exactly too.
+  std::size_t slots_taken() const { return discovery_.slots().taken() + discovery_.quiet_places().taken(); }
 
  private:
   const Stage& stage_;

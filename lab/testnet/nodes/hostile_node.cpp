@@ -131,7 +131,7 @@ Endpoint& HostileNode::discover(LinkOptions& options) {
       std::nullopt, fresh_seed());
   if (own.kind == NodeKind::kPublic) options.discovery->advertise(address_of(node_));
   options.dial_from = LinkEmulator::source(node_);
-  options.max_inbound += 2 * Discovery::kMostPending;
+  options.max_inbound = Discovery::most_connections(options.max_inbound);
   options.after_input = [this](Now) {
     const std::lock_guard lock(outbound_mutex_);
     outbound_.clear();

@@ -86,7 +86,13 @@ HttpResponse Health::peers() const {
                      {"catching_up", peer.catching_up},
                      {"traffic", to_json(link->traffic)}});
   }
-  return HttpResponse::json(200, json::object{{"peers", table}});
+  json::array hops;
+  for (const PeerId peer : discovery.quiet_links()) {
+    if (const auto link = links.status(peer))
+      hops.push_back(
+          {{"address", link->address.text()}, {"connected_seconds", (now.time - link->since) / 1s}});
+  }
+  return HttpResponse::json(200, json::object{{"peers", table}, {"quiet_links", hops}});
 }
 
 HttpResponse Health::readiness(const HttpRequest& request) const {
@@ -137,11 +143,12 @@ HttpResponse Health::metrics() const {
           relay.clock(read_clocks()).instead.has_value());
   out.add("peers", "Established links.", "direction",
           {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}});
-  out.add("peer_slots", "Links that the node would keep.", "direction",
-          {{"outbound", config.outbound}, {"inbound", settings.listens ? config.max_inbound : 0}});
+  out.add(
+      "peer_slots", "Links that the node would keep.", "direction",
+      {{"outbound", discovery.options().peers()}, {"inbound", settings.listens ? config.max_inbound : 0}});
   out.add("link_endings_total", "Links that ended and dials that failed, by reason.", "reason",
           link_log.endings());
-  out.add("known_addresses", "Public nodes in the address book.", book.tried().size());
+  out.add("known_addresses", "Public nodes in the address book.", discovery.book().tried().size());
   out.add("peer_bytes_total", "Socket bytes on peer links, in steps of 64 KiB.", "direction",
           {{"sent", blurred(traffic.sent)}, {"received", blurred(traffic.received)}});
   out.add("pool_transactions", "Unsettled transactions in the pool.", pool.count());

@@ -1,5 +1,5 @@
 // How a node is doing, for /v1/status, /v1/peers, /readyz, /livez and /metrics. Nothing here counts or names
-// a stem.
+// a stem. Only /v1/peers tells of the quiet links.
 #pragma once
 
 #include "link/peer_links.hpp"
@@ -21,7 +21,7 @@ struct Health {
   const Submissions& submissions;
   const NodeConfig& config;
   const LinkLog& link_log;
-  const AddressBook& book;
+  const Discovery& discovery;
   const SendProxy* send_proxy = nullptr;
   bool disk_failed = false;
 

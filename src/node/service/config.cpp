@@ -166,6 +166,9 @@ std::vector<NodeOption> further_options() {
        add_origin},
       {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",
        [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
+      {"quiet_hop", Kind::kList, "HOST:PORT",
+       "Keep a quiet link here for own payments, and draw no hops; give two",
+       [](NodeConfig& config, Text text) { return add_peer(config.quiet_hops, text); }},
       {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
        [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
       {"signature_threads", Kind::kNumber, "N",
@@ -273,6 +276,7 @@ Outcome check_onions(const NodeConfig& config) {
   for (const auto& [flag, addresses, problem] :
        {std::tuple("--connect", config.connect, for_links),
         {"--first-hop", listed(config.first_hop), for_links},
+        {"--quiet-hop", config.quiet_hops, for_links},
         {"--dial-as-inbound", config.dial_as_inbound, for_links},
         {"--seed-node", config.seeds, for_seeds},
         {"--listen", listed(config.listen), kForListeners},

@@ -35,6 +35,10 @@ struct NodeConfig {
   // a tenth of public nodes spy. The gain was not measured. Off, since only the operator knows whom to trust.
   // Turn it on if you run a public node, or trust one. journal/readable-first-hop.md
   std::optional<Address> first_hop;
+  // Keeps quiet links to these, and draws no hops of its own. Without them, a node that has `connect` sends
+  // by its peers, which spies can trace. Off, since discovery draws hops that nobody else knows. Turn it on
+  // for a fixed network or a test. journal/quiet-discovery.md
+  std::vector<Address> quiet_hops;
   // These two let peers reach a public node whose address they would get wrong. That gain was not measured.
   // Off, since the address that peers see is usually right. Set the first behind a forwarded port, and the
   // second on a machine with several networks. No journal entry covers them; docs/operators/node.md does.

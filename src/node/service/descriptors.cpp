@@ -20,7 +20,8 @@ DescriptorShares DescriptorShares::take(const NodeConfig& config) {
   getrlimit(RLIMIT_NOFILE, &limit);
   if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
     limit = raised;
-  const std::size_t inbound = config.max_inbound + Discovery::kMostPending + LinkOptions().max_handshakes;
+  const std::size_t inbound = config.max_inbound + QuietPlaces::most_beside(config.max_inbound) +
+                              Discovery::kMostPending + LinkOptions().max_handshakes;
   const std::size_t reserved = kDescriptorsForStoreAndDialling + (config.listen ? inbound : 0);
   const std::size_t spare = std::max<std::size_t>(limit.rlim_cur, reserved) - reserved;
 

@@ -53,11 +53,13 @@ std::string_view kind_of(CloseReason why) {
 }  // namespace
 
 void LinkLog::opened(const LinkStatus& link) {
+  if (link.purpose == DialPurpose::kQuiet) return;
   if (link.direction == Direction::kOutbound) last_failure_.erase(link.address.key());
   if (link.purpose != DialPurpose::kSeed) write(link, spdlog::level::info, "connected");
 }
 
 void LinkLog::closed(const LinkStatus& link, CloseReason why) {
+  if (link.purpose == DialPurpose::kQuiet) return;
   ++endings_[kind_of(why)];
   if (link.peer && link.purpose == DialPurpose::kSeed) return;
   if (link.peer) return write(link, spdlog::level::info, "closed", why);

@@ -3,6 +3,9 @@
 // An address that we dial is logged when its state changes, not at every retry. Inbound links, which
 // strangers control, and discovery's visits and failed dials, show only at debug level. Each of the two kinds
 // gets 30 lines a minute.
+//
+// Logs and metrics are often shown to others. So the node's own quiet links are in neither: even the time at
+// which one ends would tell where it went.
 #pragma once
 
 #include "link/peer_links.hpp"

@@ -1,0 +1,209 @@
+#include "peers/quiet_hops.hpp"
+
+#include "peers/retry.hpp"
+
+namespace larkspur {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMostHopEntries = 48;
+// The draw waits for the answers of all the first peers, but no longer than this. Spies answer quickest.
+constexpr Duration kWaitForAnswers = 1s;
+// A dial that takes longer may be to a false address, so the next candidate is dialled beside it.
+constexpr Duration kHopefulFor = 500ms;
+// A link that ends sooner is part of its hop's absence.
+constexpr Duration kSteadyAfter = 10s;
+// Two failures are never this far apart, unless our own machine was asleep.
+constexpr Duration kMostAbsenceAtOnce = 30s;
+
+}  // namespace
+
+bool QuietHops::Entry::given_up() const {
+  return link != Link::kUp && away >= (used ? kUsedGivenUpAfter : kUnusedGivenUpAfter);
+}
+
+QuietHops::QuietHops(std::size_t wanted, const OutboundSelector& peers, const std::optional<SavedHops>& saved,
+                     Random seed)
+    : wanted_(wanted), peers_(peers), key_(saved ? saved->key : AddressBook::draw_key(seed)) {
+  if (!saved) return;
+  replaced_at_ = saved->replaced_at;
+  for (const SavedHops::Hop& hop : saved->hops) {
+    entries_.push_back({.role = Entry::Role::kHop,
+                        .used = hop.used,
+                        .address = hop.address,
+                        .rank = AddressBook::rank_under(key_, hop.address),
+                        .away = std::chrono::minutes(hop.minutes_away)});
+  }
+}
+
+SavedHops QuietHops::save() const {
+  SavedHops saved{.key = key_, .replaced_at = replaced_at_};
+  for (const Entry& hop : entries_) {
+    const Duration away = hop.link == Entry::Link::kUp ? Duration{} : hop.away;
+    if (hop.role == Entry::Role::kHop)
+      saved.hops.push_back({hop.address, hop.used, static_cast<std::uint8_t>(away / 1min)});
+  }
+  return saved;
+}
+
+std::size_t QuietHops::expected() const {
+  if (count(Entry::Role::kHop) < wanted_ && count(Entry::Role::kCandidate) > 0 && is_large_network())
+    return wanted_;
+  const auto is_expected = [](const Entry& hop) { return hop.role == Entry::Role::kHop && !hop.given_up(); };
+  return std::min<std::size_t>(wanted_, std::ranges::count_if(entries_, is_expected));
+}
+
+DialTicket QuietHops::ticket_of(const Entry& entry) const {
+  return static_cast<DialTicket>(kFirstTicket + (&entry - entries_.data()));
+}
+
+void QuietHops::hear(const NetAddress& source, std::span<const NetAddress> addresses) {
+  if (wanted_ == 0) return;
+  std::vector<NewAddress> best;
+  for (const NetAddress& address : addresses) {
+    const Rank rank = AddressBook::rank_under(key_, address);
+    if (best.size() == kFromAnAnswer && rank >= best.back().rank) continue;
+    if (!may_share(address, source) || peers_.is_peer(address)) continue;
+    const auto is_it = [&](const Entry& hop) {
+      return hop.role == Entry::Role::kHop && hop.address == address;
+    };
+    if (std::ranges::count(best, rank, &NewAddress::rank) > 0 || std::ranges::any_of(entries_, is_it))
+      continue;
+    best.insert(std::ranges::lower_bound(best, rank, {}, &NewAddress::rank), {rank, address});
+    best.resize(std::min(best.size(), kFromAnAnswer));
+  }
+  for (const NewAddress& heard : best) add_candidate(heard);
+  due_ = kLongAgo;
+}
+
+void QuietHops::add_candidate(const NewAddress& heard) {
+  Entry* free = nullptr;
+  Entry* oldest = nullptr;
+  for (Entry& entry : entries_) {
+    if (entry.role != Entry::Role::kNone && entry.address == heard.address) return;
+    if (entry.link != Entry::Link::kDown) continue;
+    if (entry.role == Entry::Role::kNone) free = &entry;
+    if (entry.role == Entry::Role::kCandidate && (oldest == nullptr || entry.heard < oldest->heard))
+      oldest = &entry;
+  }
+  if (free == nullptr) free = entries_.size() < kMostHopEntries ? &entries_.emplace_back() : oldest;
+  if (free != nullptr)
+    *free = {
+        .role = Entry::Role::kCandidate, .address = heard.address, .rank = heard.rank, .heard = ++heard_};
+}
+
+std::optional<QuietHops::Entry*> QuietHops::place_for(Now now, const Entry& candidate) {
+  // Either way round, or a clock that was once years ahead would stop all replacements.
+  const bool within_limit =
+      std::chrono::minutes(std::abs(std::int64_t{now.minute} - replaced_at_)) >= kBetweenReplacements;
+  Entry* leaving = nullptr;
+  for (Entry& hop : entries_) {
+    if (hop.role != Entry::Role::kHop) continue;
+    const bool may_leave =
+        hop.used ? hop.given_up() && within_limit : hop.given_up() || candidate.rank < hop.rank;
+    if (hop.rank == candidate.rank) return may_leave ? std::optional(&hop) : std::nullopt;
+    if (may_leave && (leaving == nullptr ||
+                      std::pair(hop.given_up(), hop.rank) > std::pair(leaving->given_up(), leaving->rank)))
+      leaving = &hop;
+  }
+  if (count(Entry::Role::kHop) < wanted_) return nullptr;
+  return leaving != nullptr ? std::optional(leaving) : std::nullopt;
+}
+
+bool QuietHops::has_come(Time now, Time time) {
+  if (time > now) due_ = std::min(due_, time);
+  return time <= now;
+}
+
+void QuietHops::follow_peers(Time now) {
+  const DialTable& table = peers_.table();
+  const std::size_t before = std::exchange(peers_seen_, table.links());
+  if (peers_seen_ <= before) return;
+  due_ = kLongAgo;
+  draw_at_ = std::min(draw_at_, table.full() ? now : now + kWaitForAnswers);
+  if (before > 0) return;
+  // Our own line is back, so it may never have been the hops that were away.
+  for (Entry& entry : entries_) {
+    entry.retry_at = kLongAgo;
+    entry.missing_since = entry.counted_until = kNever;
+  }
+}
+
+QuietHops::Entry* QuietHops::next_candidate(Now now) {
+  if (peers_seen_ == 0 || !has_come(now.time, draw_at_) || !is_large_network()) return nullptr;
+  std::size_t hopeful = 0;
+  Entry* best = nullptr;
+  for (Entry& entry : entries_) {
+    if (entry.role != Entry::Role::kCandidate || !place_for(now, entry)) continue;
+    if (entry.link == Entry::Link::kDialling) {
+      hopeful += has_come(now.time, entry.changed_at + kHopefulFor) ? 0 : 1;
+    } else if (peers_.is_peer(entry.address)) {
+      entry = {};
+    } else if (!has_come(now.time, entry.retry_at)) {
+      ++hopeful;
+    } else if (best == nullptr || entry.rank < best->rank) {
+      best = &entry;
+    }
+  }
+  return hopeful == 0 || count(Entry::Role::kHop) + hopeful < wanted_ ? best : nullptr;
+}
+
+std::optional<Dial> QuietHops::poll_dial(Now now) {
+  follow_peers(now.time);
+  if (now.time < due_) return std::nullopt;
+  due_ = kNever;
+  if (wanted_ == 0) return std::nullopt;
+  const auto missing = std::ranges::find_if(entries_, [&](const Entry& hop) {
+    return hop.role == Entry::Role::kHop && hop.link == Entry::Link::kDown &&
+           has_come(now.time, hop.retry_at);
+  });
+  Entry* next = missing != entries_.end() ? &*missing : next_candidate(now);
+  if (next == nullptr) return std::nullopt;
+  due_ = kLongAgo;
+  next->link = Entry::Link::kDialling;
+  next->changed_at = now.time;
+  return Dial{.ticket = ticket_of(*next), .address = next->address};
+}
+
+std::optional<DialTicket> QuietHops::connected(Now now, DialTicket ticket) {
+  due_ = kLongAgo;
+  Entry& entry = at(ticket);
+  entry.link = Entry::Link::kUp;
+  entry.changed_at = now.time;
+  if (entry.role == Entry::Role::kHop) return std::nullopt;
+  const auto place = entry.role == Entry::Role::kCandidate ? place_for(now, entry) : std::nullopt;
+  entry.role = Entry::Role::kHop;
+  Entry* leaving = place.value_or(&entry);
+  if (leaving == nullptr) return std::nullopt;
+  if (leaving->used) replaced_at_ = now.minute;
+  const Entry::Link link = std::exchange(*leaving, {}).link;
+  if (link == Entry::Link::kDialling) leaving->link = link;  // its ticket is still out
+  return link == Entry::Link::kUp ? std::optional(ticket_of(*leaving)) : std::nullopt;
+}
+
+void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
+  due_ = kLongAgo;
+  Entry& entry = at(ticket);
+  const bool was_steady = entry.link == Entry::Link::kUp && now - entry.changed_at >= kSteadyAfter;
+  entry.link = Entry::Link::kDown;
+  if (entry.role != Entry::Role::kHop) {
+    entry.retry_at = now + retry::kShortestWait;
+    if (failure != DialFailure::kBusy || ++entry.failures == kTriesWhenBusy) entry = {};
+    return;
+  }
+  if (was_steady) {
+    entry.away = {};
+  } else if (peers_seen_ > 0 && entry.counted_until < now) {
+    entry.away =
+        std::min(entry.away + std::min(now - entry.counted_until, kMostAbsenceAtOnce), kUsedGivenUpAfter);
+  }
+  entry.counted_until = now;
+  entry.missing_since = was_steady ? now : std::min(entry.missing_since, now);
+  entry.retry_at = now + retry::after_absence(now - entry.missing_since, retry::kPublicWait);
+  if (failure != DialFailure::kLasting) return;
+  entry.away = kUsedGivenUpAfter;
+  entry.retry_at = now + ban_for(entry.address);
+}
+
+}  // namespace larkspur
