@@ -70,6 +70,7 @@ struct Store::Parts final : store::PoolListener {
                {.most_strays = options.most_strays,
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
                 .lowest_unread = [this] { return std::min(missed.lowest_needed(), records.notes().fork); }}) {
+    pool.doubt_spent(ledger);
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
@@ -277,8 +278,7 @@ TxHistory Store::history(const TxId& id) const {
     // If the pool knows it as confirmed, the ledger has it only from a snapshot that listed it again.
     if (const std::uint64_t height = history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id)) {
       history.fate = Fate::kConfirmed;
-      // The ledger's may be that of a snapshot which listed it again while the pool had it hidden.
-      if (history.height == 0) history.height = height;
+      history.height = height;
     }
     return history;
   }

@@ -25,9 +25,7 @@ known_issue(NoGapIsReportedForWhatTheNodeHad 1068573 "events: a gap for a paymen
 known_issue(AnExpiredOwnPaymentCountsNoMoreOnceBlocksTellTheTime 1051370 "submit: unfunded needlessly")
 known_issue(AnEntryLastsUntilItsExpiry 1074339 "pool: an entry is lost")
 
-# One of those seeds is among these.
-add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels
-         COMMAND store-model --seeds 1..2000 "--open=lookup: seen, not relaying or expired")
+add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
 
 # Each of these seeds once showed a wrong answer.
 macro(cured name seed)
@@ -36,3 +34,8 @@ endmacro()
 cured(ASaleIsNotConfirmedAgainAfterAReset 1048856)
 cured(AReplacedSaleIsNotExpiredAfterAReset 1029401)
 cured(AnOldOwnRecordThatLostItsVerdictIsNotExpired 2207939)
+cured(AnUntrackedPaymentStaysReplaced 16103)
+cured(AnUntrackedPaymentStaysConfirmed 25369)
+cured(ARepeatUnderAFastClockKeepsItsHeight 18590)
+cured(AnOwnPaymentDoesNotOutliveItsRecord 1594)
+cured(ARollbackReachesARecordThatIsAboutToGo 2000777)

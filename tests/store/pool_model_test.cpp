@@ -338,7 +338,8 @@ TEST(LastExpired, IsKeptThroughRestartsWhileItCountsAsARivalAndThenLeavesTheDisk
 TEST(LastExpired, TakesNoSpendForAnother) {
   PoolIndex index([](const auto&) {});
   Header header{.expiry = 100};
-  for (; header.conflict_key < 200'000; ++header.conflict_key) index.add_expired(header);
+  for (; header.conflict_key < 200'000; ++header.conflict_key)
+    index.add_expired(header.sender, header.conflict_key, header.expiry);
   for (std::uint64_t key = 200'000; key < 600'000; ++key)
     ASSERT_EQ(index.last_expired(header.sender, key), 0U);
 }

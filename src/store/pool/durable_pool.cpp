@@ -22,11 +22,10 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
                // An earlier start may have expired it, and found no room to report it.
                const bool followed = listener_ != nullptr && listener_->follows(transaction);
-               const bool delivered = lately && !followed;
                transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
-                   ? expired_.add_doubtful(transaction.id().fingerprint(), delivered)
-                   : expired_.add(transaction.id().fingerprint(), Fate::kOpen, delivered);
-               index_.add_expired(transaction.header());
+                   ? expired_.add_doubtful(transaction.id().fingerprint(), lately && !followed)
+                   : expired_.add_recovered(transaction.header(), lately && !followed);
+               index_.add_expired(transaction.sender(), transaction.conflict_key(), transaction.expiry());
                if (listener_ != nullptr && !followed &&
                    listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))
                  unfollowed_.push_back(transaction.id().fingerprint());
@@ -49,15 +48,6 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
     index_.add_expired(rival.sender, rival.conflict_key, static_cast<Minute>(rival.expiry));
 }
 
-void DurablePool::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
-  index_.add(position, transaction.header(), chain_.recipient(transaction.raw()), offset, backlog);
-  if (listener_ == nullptr) return;
-  listener_->appended(transaction);
-  if (!index_.contested(position)) return;
-  for (const Position spend : index_.likely_spends(transaction.header()))
-    listener_->changed(index_.at(spend).id);
-}
-
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
   for (PoolEntry& copy : out) {
     const PoolIndex::Entry& entry = index_.at(from++);
@@ -70,27 +60,20 @@ void DurablePool::read(Position from, std::span<PoolEntry> out) const {
 }
 
 std::optional<Position> DurablePool::find(const TxId& id) const {
-  std::optional<Position> found;
-  index_.each_with(id.short_id(), [&](Position position) {
-    if (index_.at(position).id != id.fingerprint()) return;
-    // An unreadable record counts as a match, since the other mistake would be a second delivery.
-    const auto raw = body(position);
-    if (!raw || raw->id() == id) found = position;
-  });
-  return found;
+  const auto position = find(id.fingerprint());
+  // An unreadable record counts as a match, since the other mistake would be a second delivery.
+  const auto raw = position ? body(*position) : std::nullopt;
+  return !raw || raw->id() == id ? position : std::nullopt;
 }
 
 std::optional<Position> DurablePool::find(Fingerprint id) const {
-  std::optional<Position> found;
-  index_.each_with(id.short_id(), [&](Position position) {
-    if (index_.at(position).id == id) found = position;
-  });
-  return found;
+  const auto position = index_.find_stored(id);
+  return position && index_.at(*position).present ? position : std::nullopt;
 }
 
 bool DurablePool::has_confirmed(Fingerprint id) const {
-  const auto position = find(id);
-  return position && index_.at(*position).fate() == Fate::kConfirmed;
+  const auto position = index_.find_stored(id);
+  return position && index_.stored_at(*position).fate() == Fate::kConfirmed;
 }
 
 std::optional<PoolMatch> DurablePool::find(ShortId id) const {
@@ -179,18 +162,38 @@ bool DurablePool::restore(const FateRecord& record) {
 }
 
 void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
-  expired_.forget_fates(ids);
+  expired_.doubt(ids, ExpiredIds::kFate);  // an older block than the dropped one may have settled them too
   for (const Fingerprint id : ids) {
-    if (const auto position = index_.find_hidden(id)) index_.settle(*position, Fate::kOpen);
+    if (!index_.fate_if_leaving(id)) continue;
+    index_.settle(index_.find_stored(id).value(), Fate::kOpen);
+    doubt_expired(id);
   }
+}
+
+void DurablePool::doubt_spent(const Ledger& ledger) {
+  const auto is_spent = [&](const Header& each) {
+    return chain_.is_spent(each, ledger.account(each.sender));
+  };
+  expired_.doubt_recovered(is_spent);
+  if (ledger.height() == 0) return;
+  scan(*this, begin(), end(), [&, soon = minute() + 1](Position position, const PoolEntry& entry) {
+    const auto raw = entry.expiry <= soon && !is_settled(entry.fate) ? body(position) : std::nullopt;
+    if (raw && is_spent(raw->header())) doubt_expired(entry.id);
+    return true;
+  });
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
   const Position position = end();
   const bool own = owner_ != nullptr && owner_->is_own(transaction.id());
   const bool again = may_have_dropped(transaction.header());
-  add(position, transaction, log_.append(transaction.raw(), wall_ms_(), own, again), backlog);
+  index_.add(position, transaction.header(), chain_.recipient(transaction.raw()),
+             log_.append(transaction.raw(), wall_ms_(), own, again), backlog);
   if (own) index_.mark_own(position);
+  if (listener_ != nullptr) listener_->appended(transaction);
+  if (listener_ == nullptr || !index_.contested(position)) return;
+  for (const Position spend : index_.likely_spends(transaction.header()))
+    listener_->changed(index_.at(spend).id);
 }
 
 void DurablePool::note_height(Fingerprint id, std::uint64_t height) {

@@ -111,7 +111,6 @@ class DurablePool final : public Pool {
   const Chain& chain() const { return chain_; }
   void set_owner(PoolOwner* owner) { owner_ = owner; }
   // Of a present entry. The log remembers only what the owner said when it was appended.
-  bool is_own(Position position) const { return index_.is_own(position); }
   void mark_own(Position position) { index_.mark_own(position); }
   // Call it before anything is given the fate `kDeferred`.
   void drop_nothing_before(Position position) { index_.drop_nothing_before(position); }
@@ -144,8 +143,12 @@ class DurablePool final : public Pool {
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
   void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
+  // The same, at a start, for each expired entry that has no fate though the chain has spent its nonce.
+  void doubt_spent(const Ledger& ledger);
   // It is to know nothing more of these, which have expired.
-  void forget_expired_ids(std::span<const Fingerprint> ids) { expired_.erase(ids); }
+  void forget_expired_ids(std::span<const Fingerprint> ids) {
+    expired_.doubt(ids, ExpiredIds::kFate | ExpiredIds::kDelivered);
+  }
 
   // These two answer from memory.
   std::optional<Position> find(Fingerprint id) const;
@@ -157,7 +160,7 @@ class DurablePool final : public Pool {
     reminded_ = std::move(listener);
   }
   void remind_ledger(const TxId& id, std::uint64_t height) override {
-    if (reminded_) reminded_(id, height);
+    if (reminded_ && !has_confirmed(id.fingerprint())) reminded_(id, height);
   }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
@@ -200,7 +203,6 @@ class DurablePool final : public Pool {
     DroppedIdNotes ids;
   };
 
-  void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
   std::optional<Delivery> delivery(Position position) const;
   bool is_stale() const;
   std::vector<Rival> rivals(const Header& spend) const;

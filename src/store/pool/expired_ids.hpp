@@ -1,5 +1,6 @@
 // The ids that expired most recently, with their fates, so that the API can say what became of those that
-// have no record.
+// have no record. The lack of a fate proves nothing after a restart or a rollback, since the ledger may have
+// lost or undone its note of it. Such an id is *doubtful*, and nothing is said of it.
 //
 // A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question or a gap
 // reads it. The bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
@@ -27,6 +28,8 @@ class ExpiredIds {
   static constexpr Minute kMinutesFollowed = 120;
   // So long after its expiry, the ledger still has any block that settled a payment.
   static constexpr Minute kMinutesUntilOld = 10;
+  static constexpr std::uint64_t kFate = 3;  // these two are bits of an entry
+  static constexpr std::uint64_t kDelivered = 4;
 
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
@@ -57,18 +60,27 @@ class ExpiredIds {
     return doubtful && !is_settled(*found) ? std::nullopt : found;
   }
 
-  void erase(std::span<const Fingerprint> ids) {
-    const auto keys = keys_of(ids);
-    std::erase_if(ids_, [&](std::uint64_t entry) { return keys.contains(entry >> kFateBits << kFateBits); });
+  // Those of these that it has become doubtful, and lose those bits.
+  void doubt(std::span<const Fingerprint> ids, std::uint64_t lost = 0) {
+    boost::unordered_flat_set<std::uint64_t> keys;
+    for (const Fingerprint id : ids) keys.insert(key_of(id));
+    for (std::uint64_t& entry : ids_) {
+      if (keys.contains(entry >> kFateBits << kFateBits)) entry = (entry & ~lost) | kDoubtful;
+    }
   }
 
-  // An older block than the dropped one may have settled them too, so they are doubtful.
-  void forget_fates(std::span<const Fingerprint> ids) {
-    const auto forgotten = keys_of(ids);
-    for (std::uint64_t& entry : ids_) {
-      const std::uint64_t open = entry >> kFateBits << kFateBits;
-      if (forgotten.contains(open)) entry = open | (entry & kDelivered) | kDoubtful;
+  // What an earlier run deleted is added with its header, which is kept until `doubt_recovered`.
+  void add_recovered(const Header& header, bool delivered) {
+    add(header.id.fingerprint(), Fate::kOpen, delivered);
+    if (recovered_.size() == kCapacity) recovered_.pop_front();
+    recovered_.push_back(header);
+  }
+  void doubt_recovered(const auto& is_spent) {
+    std::vector<Fingerprint> ids;
+    for (const Header& header : std::exchange(recovered_, {})) {
+      if (is_spent(header)) ids.push_back(header.id.fingerprint());
     }
+    doubt(ids);
   }
 
   // Of these, it confirms those that it has. It adds none.
@@ -94,18 +106,13 @@ class ExpiredIds {
 
  private:
   static constexpr unsigned kFateBits = 4;  // a fate, `kDelivered` and `kDoubtful`
-  static constexpr std::uint64_t kDelivered = 4;
   static constexpr std::uint64_t kDoubtful = 8;
 
   std::uint64_t key_of(Fingerprint id) const { return salted_hash(id, salt_) << kFateBits; }
-  boost::unordered_flat_set<std::uint64_t> keys_of(std::span<const Fingerprint> ids) const {
-    boost::unordered_flat_set<std::uint64_t> keys;
-    for (const Fingerprint id : ids) keys.insert(key_of(id));
-    return keys;
-  }
 
   std::uint64_t salt_ = 0;
   std::deque<std::uint64_t> ids_;
+  std::deque<Header> recovered_;
 };
 
 }  // namespace larkspur::store

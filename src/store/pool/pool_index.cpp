@@ -74,11 +74,11 @@ Minute PoolIndex::last_expired(const Sender& sender, std::uint64_t conflict_key)
   return latest;
 }
 
-std::optional<Position> PoolIndex::find_hidden(Fingerprint id) const {
+std::optional<Position> PoolIndex::find_stored(Fingerprint id) const {
   std::optional<Position> found;
   by_short_id_.candidates(hash(id.short_id()), [&](std::uint32_t low) {
     const Entry& entry = stored_at(widen(low));
-    if (is_hidden(entry) && entry.id == id) found = widen(low);
+    if (entry.present && entry.id == id) found = widen(low);
   });
   return found;
 }

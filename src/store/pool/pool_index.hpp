@@ -82,11 +82,11 @@ class PoolIndex {
     });
   }
 
-  // Nothing unless this entry is hidden.
-  std::optional<Position> find_hidden(Fingerprint id) const;
+  // It is present or hidden.
+  std::optional<Position> find_stored(Fingerprint id) const;
   std::optional<Fate> fate_if_leaving(Fingerprint id) const {
-    const auto position = find_hidden(id);
-    return position ? std::optional(stored_at(*position).fate()) : std::nullopt;
+    const auto position = find_stored(id);
+    return position && !at(*position).present ? std::optional(stored_at(*position).fate()) : std::nullopt;
   }
 
   // Entries that very probably have this transaction's sender and conflict key, itself included.
@@ -140,7 +140,6 @@ class PoolIndex {
 
   // As `Pool::last_expired`, of what is hidden or gone, and what had expired before a restart.
   Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const;
-  void add_expired(const Header& header) { expired_.add(spend_tag(header), header.expiry); }
   void add_expired(const Sender& sender, std::uint64_t conflict_key, Minute expiry) {
     expired_.add(spend_tag(sender, conflict_key), expiry);
   }

@@ -8,6 +8,14 @@ namespace {
 constexpr std::size_t kGapHeadSize = sizeof(Stamp) + sizeof(SegmentGap::count);
 constexpr std::size_t kIdsHeadSize = 3 * sizeof(std::uint64_t);
 
+// The values that fill a record from this byte on.
+template <typename T>
+std::vector<T> load_from(ByteView record, std::size_t at) {
+  std::vector<T> values;
+  for (; at + sizeof(T) <= record.size(); at += sizeof(T)) values.push_back(load<T>(record, at));
+  return values;
+}
+
 // Writes these notes, joined with the segment's earlier ones, less what has expired.
 void write_ids(RecordFile& file, DroppedIdNotes& notes, const DroppedIdNotes& earlier,
                Minute expired_through) {
@@ -34,20 +42,13 @@ RawTx body_of(const Chain& chain, ByteView record) {
 
 std::optional<std::vector<ExpiredRival>> ExpiredRival::read(ByteView record) {
   if (record.size() < sizeof(Stamp) || load<Stamp>(record, 0) != kRivalsStamp) return std::nullopt;
-  std::vector<ExpiredRival> rivals;
-  for (std::size_t at = sizeof(Stamp); at + sizeof(ExpiredRival) <= record.size(); at += sizeof(ExpiredRival))
-    rivals.push_back(load<ExpiredRival>(record, at));
-  return rivals;
+  return load_from<ExpiredRival>(record, sizeof(Stamp));
 }
 
 std::optional<DroppedIdNotes> read_dropped_ids(ByteView record) {
   if (record.size() < kIdsHeadSize || load<Stamp>(record, 0) != kIdsStamp) return std::nullopt;
-  DroppedIdNotes notes{.salt = load<std::uint64_t>(record, 8),
-                       .unknown_through = load<std::uint64_t>(record, 16)};
-  for (std::size_t at = kIdsHeadSize; at + sizeof(DroppedIdNotes::Id) <= record.size();
-       at += sizeof(DroppedIdNotes::Id))
-    notes.ids.push_back(load<DroppedIdNotes::Id>(record, at));
-  return notes;
+  return DroppedIdNotes{load<std::uint64_t>(record, 8), load<std::uint64_t>(record, 16),
+                        load_from<DroppedIdNotes::Id>(record, kIdsHeadSize)};
 }
 
 std::size_t SegmentUse::dead_by(Minute expired_through) const {
@@ -64,11 +65,7 @@ void SegmentUse::expire(Minute expired_through) {
 
 std::optional<SegmentGap> SegmentGap::read(ByteView record) {
   if (record.size() < kGapHeadSize || load<Stamp>(record, 0) != kGapStamp) return std::nullopt;
-  SegmentGap gap{.count = load<std::uint64_t>(record, sizeof(Stamp))};
-  for (std::size_t at = kGapHeadSize; at + sizeof(DroppedSpends) <= record.size();
-       at += sizeof(DroppedSpends))
-    gap.dropped.push_back(load<DroppedSpends>(record, at));
-  return gap;
+  return SegmentGap{load<std::uint64_t>(record, 8), load_from<DroppedSpends>(record, kGapHeadSize)};
 }
 
 void SegmentRewrite::perform(Folder& folder) {

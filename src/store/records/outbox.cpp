@@ -258,11 +258,9 @@ void Outbox::remove_old_files(Minute now) {
 Outbox::News Outbox::poll() {
   if (const auto now = std::exchange(new_minute_, std::nullopt)) {
     const bool went_back = std::exchange(went_back_, false);
-    // What the pool only hides may come back, and needs its record then.
-    const Minute gone =
-        pool_.expired_through() > pool_.gone_through() ? std::min(*now, pool_.gone_through()) : *now;
-    give_up_old(gone);
-    remove_old_files(gone);
+    // An entry that may come back, with the clock or after a crash, needs its record then.
+    give_up_old(std::min(*now, pool_.final_minute()));
+    remove_old_files(std::min(*now, pool_.synced_final_minute()));
     records_.running_time().save();
     log_.seal();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });

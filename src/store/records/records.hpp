@@ -7,8 +7,8 @@
 // Memory holds a record, in about 250 bytes, only while something may still happen to it. Once it is
 // confirmed, out of the outbox, and its shop has been told, only a lookup or a rollback reads it again.
 //
-// The wall clock may be ahead, and may have been so when a payment came. So an own record goes only once that
-// clock calls it expired, and the node has also *run* for the longest lifetime since it came.
+// The wall clock may be ahead, and may have been so when a payment came. So an own record goes only once the
+// pool can't hold it any more, and the node has also *run* for the longest lifetime since it came.
 #pragma once
 
 #include <set>
