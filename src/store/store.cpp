@@ -240,6 +240,7 @@ StoreNews Store::poll(bool reviewing) {
   if (news.undone) parts.settlements.undone(*news.undone);
   if (news.undone) parts.events.rolled_back(news.undone->height);
   if (news.taken) parts.settlements.taken(*news.taken);
+  if (news.taken) parts.events.taken(*news.taken);
   store::Outbox::News kept = parts.outbox->poll();
   news.saved = std::move(kept.saved);
   news.claimed = std::move(kept.claimed);

@@ -334,8 +334,10 @@ TEST(Gaps, ANodeThatHasLostItsPeersReportsNoneUntilItHasOneThoughThePaymentsMust
   network.hang_up(link);
   network.run(70min);
   EXPECT_THAT(shop.gaps, IsEmpty());
-  network.script(shop, Direction::kOutbound);
-  network.run(1s);
+  network.dial(shop, network.add(listening()));
+  network.run(kPromised);
+  EXPECT_THAT(shop.gaps, IsEmpty()) << "the clock may have been slow, so the new peer gets its turn";
+  network.run(kReturn - kPromised);
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 

@@ -180,6 +180,21 @@ void ShopEvents::missed(std::uint64_t height, const TxId& id) {
   if (follows_any()) missed_.push_back({height, id});
 }
 
+void ShopEvents::taken(const Block& piece) {
+  if (!follows_any()) return;
+  std::vector<MissedPayment> absent;
+  for (const TxId& id : piece.confirmed) {
+    if (!pool_.find(id.fingerprint())) absent.push_back({piece.height, id});
+  }
+  if (absent.empty()) return;
+  for (const MissedPayment& had : pool_.remove_delivered(absent))
+    note_no_news(had.id.fingerprint(), had.height);
+}
+
+void ShopEvents::note_no_news(Fingerprint key, std::uint64_t height) {
+  records_.shop_log().put({.id = key, .kind = ItemKind::kMissed, .pinned = false}, bytes_of(height));
+}
+
 // Each id that a gap has named is noted. If it had too many to name, its block is noted instead.
 bool ShopEvents::is_news(const MissedPayment& missed) const {
   const Fingerprint id = missed.id.fingerprint();
@@ -198,18 +213,15 @@ bool ShopEvents::is_news(const MissedPayment& missed) const {
 void ShopEvents::report_gaps() {
   pool_.remove_delivered(missed_);
   std::map<std::uint64_t, Event> gaps;
-  const auto note = [&](Fingerprint key, std::uint64_t height) {
-    records_.shop_log().put({.id = key, .kind = ItemKind::kMissed, .pinned = false}, bytes_of(height));
-  };
   for (const MissedPayment& missed : std::exchange(missed_, {})) {
     if (!is_news(missed)) continue;
     const Event empty{.type = EventType::kGap, .payee = kEveryPayee, .height = missed.height};
     Event& gap = gaps.try_emplace(missed.height, empty).first->second;
     if (gap.count++ < kMostIdsInGap) {
       gap.others.push_back(missed.id);
-      note(missed.id.fingerprint(), missed.height);
+      note_no_news(missed.id.fingerprint(), missed.height);
     } else if (long_gaps_.insert(missed.height).second) {
-      note({missed.height, ledger_.mark_at(missed.height)}, missed.height);
+      note_no_news({missed.height, ledger_.mark_at(missed.height)}, missed.height);
     }
   }
   for (const auto& [height, gap] : gaps) add(gap);

@@ -69,6 +69,8 @@ class ShopEvents {
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
   // had it before it expired, and so knew whom it paid, or has reported it already.
   void missed(std::uint64_t height, const TxId& id);
+  // Notes which of a block's payments the pool has had and deleted. A restart could no longer tell.
+  void taken(const Block& piece);
 
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
   // pool and every `wake`, but not while a block is half taken.
@@ -91,6 +93,7 @@ class ShopEvents {
   bool scan();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
+  void note_no_news(Fingerprint key, std::uint64_t height);
   bool is_news(const MissedPayment& missed) const;
   void report_gaps();
   void report_snapshot();

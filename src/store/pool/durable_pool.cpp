@@ -279,10 +279,14 @@ void DurablePool::expire(Minute minute) {
   if (sweep() || log_.among_most_expired()) wake_();
 }
 
-void DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
-  expired_.remove_delivered(missed);
-  std::erase_if(missed,
-                [&](const MissedPayment& each) { return index_.fate_if_leaving(each.id.fingerprint()); });
+std::vector<MissedPayment> DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
+  const auto was_delivered = expired_.deliveries_of(missed);
+  std::vector<MissedPayment> delivered;
+  for (const MissedPayment& each : std::exchange(missed, {})) {
+    const Fingerprint id = each.id.fingerprint();
+    (was_delivered(id) || index_.fate_if_leaving(id) ? delivered : missed).push_back(each);
+  }
+  return delivered;
 }
 
 Minute DurablePool::minute() const {

@@ -126,8 +126,8 @@ class DurablePool final : public Pool {
   void note_replaced(Fingerprint id, std::uint64_t height);
   // Of the block that confirmed or replaced this entry.
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
-  // Removes those that the pool delivered, and that have lately expired.
-  void remove_delivered(std::vector<MissedPayment>& missed) const;
+  // Removes those that the pool delivered, and that have lately expired. Returns them.
+  std::vector<MissedPayment> remove_delivered(std::vector<MissedPayment>& missed) const;
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }

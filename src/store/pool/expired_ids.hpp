@@ -94,14 +94,14 @@ class ExpiredIds {
     }
   }
 
-  void remove_delivered(std::vector<MissedPayment>& missed) const {
+  // Returns a test of whether one of these was delivered.
+  auto deliveries_of(std::span<const MissedPayment> missed) const {
     boost::unordered_flat_set<std::uint64_t> unknown;
     for (const MissedPayment& each : missed) unknown.insert(key_of(each.id.fingerprint()));
     for (const std::uint64_t entry : ids_) {
       if ((entry & kDelivered) != 0) unknown.erase(entry >> kFateBits << kFateBits);
     }
-    std::erase_if(
-        missed, [&](const MissedPayment& each) { return !unknown.contains(key_of(each.id.fingerprint())); });
+    return [this, unknown = std::move(unknown)](Fingerprint id) { return !unknown.contains(key_of(id)); };
   }
 
  private:
