@@ -64,15 +64,15 @@ void StandInChain::enrol(TxIndex tx) {
   }
 }
 
-NodeIndex StandInChain::follow(Duration now) {
-  if (followed_ != kNoNode && timetable_.in_touch_since(followed_, now) != kForever) return followed_;
-  followed_ = kNoNode;
+NodeIndex StandInChain::successor(NodeIndex followed, Duration now) const {
+  if (followed != kNoNode && timetable_.in_touch_since(followed, now) != kForever) return followed;
+  followed = kNoNode;
   Duration longest = kForever;
   for (NodeIndex node = 0; node < plan_.scenario.network.public_nodes; ++node) {
     const Duration since = timetable_.in_touch_since(node, now);
-    if (plan_.nodes[node].honest() && since < longest) std::tie(followed_, longest) = std::pair(node, since);
+    if (plan_.nodes[node].honest() && since < longest) std::tie(followed, longest) = std::pair(node, since);
   }
-  return followed_;
+  return followed;
 }
 
 void StandInChain::saw(TxIndex tx, const TxId& id, Duration now) {

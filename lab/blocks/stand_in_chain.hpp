@@ -38,7 +38,8 @@ class StandInChain {
 
   // The honest public node whose stream it reads now, or kNoNode. It keeps to one until a fault strikes that,
   // and then takes the one that has been in touch the longest.
-  NodeIndex follow(Duration now);
+  NodeIndex follow(Duration now) { return followed_ = successor(followed_, now); }
+  NodeIndex successor(NodeIndex followed, Duration now) const;
   // The stream showed this. Repeats and what the plan doesn't know are ignored.
   void saw(TxIndex tx, const TxId& id, Duration now);
 

@@ -6,6 +6,7 @@
 
 #include <cereal/archives/portable_binary.hpp>
 #include <cereal/types/chrono.hpp>
+#include <cereal/types/map.hpp>
 #include <cereal/types/string.hpp>
 #include <cereal/types/utility.hpp>
 #include <cereal/types/variant.hpp>
@@ -39,9 +40,16 @@ void serialize(auto& archive, Conditions& it) {
   archive(it.home_nodes, it.public_nodes, it.link_lateness, it.wallet_lateness, it.live_lag, it.disk_sync,
           it.busy, it.watched_live, it.examined, it.lab_cpu_seconds, it.seconds);
 }
+void serialize(auto& archive, Settling& it) { archive(it.in, it.dropped_by, it.confirmed); }
+void serialize(auto& archive, Settlements& it) {
+  archive(it.made, it.settled_in, it.confirmed, it.undone, it.reorganisations, it.unrelayed, it.heard);
+}
+void serialize(auto& archive, Discovered& it) {
+  archive(it.formed_after, it.peers, it.hops, it.peers_at_end);
+}
 void serialize(auto& archive, ShareReport& it) {
   archive(it.up_at, it.unsettled, it.conditions, it.traffic, it.fault_spans, it.finished, it.witnessed,
-          it.sightings);
+          it.sightings, it.settlements, it.discovered);
 }
 
 namespace {

@@ -38,6 +38,7 @@ std::optional<MachineRecord> read_earlier(const fs::path& file, const Plan& plan
   if (earlier.finished()) throw std::runtime_error(file.string() + " is finished already");
   if (!has_disks)
     throw std::runtime_error("only a machine that keeps its nodes' folders can rejoin; use --keep");
+  if (plan.scenario.chain.exists()) throw std::runtime_error("a machine can't rejoin a run that has a chain");
   for (const Fault& fault : plan.faults.all()) {
     const auto here = [&](NodeIndex node) { return placement.here(node); };
     if (fault.kind == FaultKind::kWipe && std::ranges::any_of(fault.nodes, here)) {
@@ -68,8 +69,8 @@ void tell(Recorder& recorder, Share& share) {
 }  // namespace
 
 std::optional<std::string> objection_to_spanning(const Scenario& scenario) {
-  if (scenario.discovery.seeds > 0) return "[discovery] works on one machine only";
-  if (scenario.chain.exists()) return "[chain] works on one machine only";
+  if (scenario.chain.sales > 0 || scenario.chain.unrelayed > 0 || !scenario.overspenders.empty())
+    return "shops (chain.sales, chain.unrelayed and [[overspender]]) work on one machine only";
   if (scenario.spam.rate > 0) return "[spam] works on one machine only";
   for (const Scenario::Load& load : scenario.load) {
     if (load.double_spend > 0) return "load.double_spend works on one machine only";

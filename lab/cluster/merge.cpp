@@ -54,7 +54,10 @@ class Merger {
     plan_.faults = FaultSchedule(std::move(faults), plan_.nodes.size());
     conditions.presumed_submitted = presume_submissions();
     take_pools();
-    if (spies_.exists()) record_.privacy = assess_privacy(plan_, spies_.log(record_), rehearse(plan_));
+    discovered_.add_to(record_, plan_);
+    if (spies_.exists())
+      record_.privacy =
+          assess_privacy(with_graph(plan_, discovered_.peers), spies_.log(record_), rehearse(plan_));
 
     Result result = judge(plan_, record_);
     if (details) result.details = find_details(plan_, record_);
@@ -92,7 +95,20 @@ class Merger {
       }
       std::ranges::copy(life.report->witnessed, std::back_inserter(record_.witnessed));
       for (const auto& [tx, sighting] : life.report->sightings) spies_.note(tx, sighting);
+      discovered_.add(life.report->discovered);
+      if (!life.report->settlements.heard.empty()) take_chain(placement, life.report->settlements);
     }
+  }
+
+  // Every machine has the same blocks, but one may have stopped before it had the last.
+  void take_chain(const Placement& placement, const Settlements& copy) {
+    auto heard = std::exchange(record_.settlements.heard, {});
+    heard.resize(copy.heard.size());
+    for (NodeIndex node = 0; node < heard.size(); ++node) {
+      if (placement.here(node)) heard[node] = copy.heard[node];
+    }
+    if (copy.made.size() >= record_.settlements.made.size()) record_.settlements = copy;
+    record_.settlements.heard = std::move(heard);
   }
 
   Fault as_fault(const Outage& outage) const {
@@ -140,6 +156,7 @@ class Merger {
   const MachineRecords& records_;
   std::vector<Outage> outages_;
   Record record_;
+  Discovered discovered_;
   SentTransactions no_ids_;
   SpyRing spies_{plan_, no_ids_};
 };
@@ -179,6 +196,9 @@ tl::expected<ClusterResult, std::string> merge(const MachineRecords& records, bo
   if (plan.submissions.size() != launch.submissions) {
     return tl::unexpected<std::string>("these records were made by another version of the lab");
   }
+  const auto finished = [](const auto& record) { return record && record->finished(); };
+  if (scenario->chain.exists() && !std::ranges::all_of(records, finished))
+    return tl::unexpected<std::string>("a run with a chain can be judged only if every machine has finished");
   return Merger(std::move(plan), records, launch.unix_time_at_start).judge_all(details);
 }
 

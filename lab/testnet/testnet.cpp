@@ -41,7 +41,6 @@ class Run {
                  plan.submissions.empty() ? 0s : plan.submissions[0].at),
         end_(plan.end),
         footprint_(plan.end) {
-    if (!share_.placement.alone()) return;
     network_.gang().spam.sign(network_.sent());
     if (plan.scenario.chain.exists()) chain_.emplace(plan, stopwatch, network_);
     if (ShopWatch::is_needed(plan)) shops_.emplace(plan, stopwatch, network_);
@@ -50,7 +49,7 @@ class Run {
   // False if it was stopped before it had anything to judge.
   bool carry_out(const std::atomic<bool>& stop) {
     if (!(share_.placement.alone() ? network_.settle(stop) : join(stop))) return false;
-    if (plan_.discovers()) graph_ = network_.graph();
+    if (plan_.discovers()) discovered_ = {network_.formed_after(), network_.graph(), network_.graph(true)};
     begin();
     for (Duration next_look{}, next_measure = kMeasureEvery; stopwatch_.now() < end_ || !faults_.over();) {
       if (stop) return false;
@@ -63,10 +62,7 @@ class Run {
     }
     measure();
     stopped_at_ = stopwatch_.now();
-    if (plan_.discovers()) {
-      discovery_ = {network_.formed_after(), GraphFigures::of(plan_, graph_),
-                    GraphFigures::of(plan_, network_.graph())};
-    }
+    if (plan_.discovers()) discovered_.peers_at_end = network_.graph();
     if (spam_) spam_->stop();
     if (chain_) chain_->stop();
     if (shops_) shops_->stop();
@@ -184,8 +180,7 @@ class Run {
   std::optional<Duration> calm_since_;  // when the last fault was over and the last submission answered
   std::size_t nodes_complete_ = 0;
   std::vector<double> busy_;
-  Graph graph_;  // as discovery had made it when the load began
-  std::optional<DiscoveryFigures> discovery_;
+  Discovered discovered_;
   std::map<NodeIndex, ChildProcess::Usage> usage_at_start_;
   Footprint footprint_;
   std::optional<LocalChain> chain_;
@@ -199,9 +194,9 @@ Record Run::record() {
                 .answers = network_.wallets().answers(),
                 .fault_spans = faults_.spans(),
                 .traffic = traffic_.traffic(),
-                .discovery = discovery_,
                 .spam_answers = network_.gang().spam.answers()};
-  if (chain_) chain_->add_to(record);
+  discovered_.add_to(record, plan_);
+  if (chain_) chain_->add_to(record.settlements, record.witnessed);
   if (share_.placement.alone()) {
     for (const Submission& spam : plan_.spam)
       record.spam_expiries.push_back(network_.gang().spam.raw(spam.tx).header().expiry);
@@ -219,7 +214,7 @@ Record Run::record() {
     std::ranges::copy(node->testimony().wrongs, std::back_inserter(record.witnessed));
   }
   if (SpyRing& spies = network_.gang().spies; spies.exists())
-    record.privacy = assess_privacy(with_graph(plan_, graph_), spies.log(record), rehearse(plan_));
+    record.privacy = assess_privacy(with_graph(plan_, discovered_.peers), spies.log(record), rehearse(plan_));
   record.deliveries = [streams](NodeIndex node, std::vector<Delivery>& out) {
     std::ranges::copy((*streams)[node], std::back_inserter(out));
   };
@@ -254,6 +249,8 @@ ShareReport Run::report(bool finished) {
   for (const HostileNode* node : network_.gang().members) {
     std::ranges::copy(node->testimony().wrongs, std::back_inserter(report.witnessed));
   }
+  if (chain_) chain_->add_to(report.settlements, report.witnessed);
+  report.discovered = discovered_;
   report.sightings = network_.gang().spies.notes();
   return report;
 }

@@ -1,5 +1,6 @@
 """`larkspur-lab cluster` and `merge`, with each "machine" a lab of its own at a loopback address."""
 
+import contextlib
 import json
 import os
 import re
@@ -100,6 +101,32 @@ def nft(cluster):
         yield lambda rules: subprocess.check_output([*cluster.enter, program, "-f", "-"], input=rules, text=True)
 
 
+@pytest.fixture
+def own_loopbacks(cluster):
+    """Gives each machine a network namespace on one bridge, and returns what a command needs before it to run there."""
+    if subprocess.run(["unshare", "--net", "--map-root-user", "true"], capture_output=True).returncode != 0:
+        pytest.skip("the kernel refuses a network namespace")
+    ip = shutil.which("ip", path=os.environ["PATH"] + ":/usr/sbin")
+    with contextlib.ExitStack() as stack:
+
+        def hold(*unshare):
+            holder = stack.enter_context(subprocess.Popen([*unshare, "sh", "-c", "echo; read end"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            assert holder.stdout.readline()
+            return holder.pid, ["nsenter", f"--target={holder.pid}", "--net", "--user", "--preserve-credentials"]
+
+        def configure(enter, *lines):
+            subprocess.run([*enter, ip, "-batch", "-"], input="\n".join(lines) + "\n", text=True, check=True)
+
+        _, hub = hold("unshare", "--net", "--map-root-user")
+        configure(hub, "link add name hub up type bridge")
+        machines = [hold(*hub, "unshare", "--net") for _ in cluster.hosts]
+        for index, (pid, enter) in enumerate(machines):
+            configure(hub, f"link add name port{index} up master hub type veth peer name wire netns {pid}")
+            configure(enter, "link set lo up", "link set wire up", f"address add 10.0.0.{index + 1}/24 dev wire")
+            cluster.hosts[index] = f"10.0.0.{index + 1}"
+        yield [enter for _, enter in machines]
+
+
 def kept_every_promise(result):
     return set(result["violations"].values()) == {0}
 
@@ -136,6 +163,20 @@ def test_machines_with_wrong_clocks_make_one_network_with_the_planned_latency_an
     result, _ = cluster.merge(1, "--outages", "1")
     assert kept_every_promise(result) and result["cluster"]["lost"] == [2]
     assert result["cluster"]["machines"][2] is None and 0 < result["submitted"] < 250
+
+
+def test_nodes_discover_each_other_and_get_blocks_though_the_node_that_the_chain_follows_loses_power(cluster, own_loopbacks):
+    chain = "[discovery]\nseeds = 2\n[chain]\ninterval = 1\nconfirms_after = 1\n"
+    faults = '[[fault]]\nkind = "power-loss"\nat = 0\nseconds = 3\nmachines = 2\n'
+    cluster.plan(f"drain = 5\n[network]\npublic = 9\nhome = 9\n[[load]]\nseconds = 4\nrate = 0\n[[load]]\nseconds = 3\nrate = 60\n{chain}{faults}")
+    for index, enter in enumerate(own_loopbacks):
+        cluster.enter = enter
+        cluster.launch(index)
+    cluster.finish()
+    result, _ = cluster.merge(0)
+    assert kept_every_promise(result) and result["acknowledged"] > 100
+    assert result["chain"]["confirmed"] > 0.9 * result["acknowledged"]
+    assert result["discovery"]["at_start"]["outbound"] >= 6
 
 
 def test_the_promises_hold_while_the_plan_takes_whole_machines_away(cluster):
@@ -200,8 +241,8 @@ def test_a_machine_that_comes_back_without_what_its_pools_had_shown_fails_the_me
         (["--hosts", "a", "--index", "0"], "two machines or more"),
         (["--hosts", "a,a", "--index", "0"], "listed twice"),
         (["--hosts", "a,b", "--index", "2"], "numbered from 0 to 1"),
-        (["--hosts", "a,b", "--index", "0", "--set", "discovery.seeds=1"], "one machine only"),
-        (["--hosts", "a,b", "--index", "0", "--set", "chain.interval=5"], "one machine only"),
+        (["--hosts", "a,b", "--index", "0", "--set", "load.double_spend=0.1"], "one machine only"),
+        (["--hosts", "a,b", "--index", "0", "--set", "chain.interval=5", "--set", "chain.sales=0.1"], "one machine only"),
         (["--hosts", "a,b", "--index", "0", "--set", "fault.0.machines=3"], "more than network.machines"),
     ],
 )

@@ -1,4 +1,7 @@
 // Runs the stand-in chain beside a testnet, on a thread of its own and through the nodes' HTTP APIs alone.
+//
+// On a cluster every machine runs a copy of it. The machine of the followed node publishes what that shows.
+// Machine 0 puts that in order with the blocks and publishes those *steps*, which the other copies repeat.
 #pragma once
 
 #include "lab/testnet/chain/block_feed.hpp"
@@ -15,14 +18,24 @@ class LocalChain {
   void check_health() const;
   void stop() { worker_.stop(); }
   // Once it has stopped.
-  void add_to(Record& record) const;
+  void add_to(Settlements& settlements, std::vector<Witnessed>& witnessed) const;
 
  private:
+  struct Step {
+    Duration at{};
+    TxId id;
+    std::uint64_t tx = kUnknownTx;  // which was seen; with none, a block was made
+  };
+
   void take_turn();
+  void take(const Step& step);
+  void publish(const Step& step);
+  std::vector<Step> steps_from(std::size_t machine);
   void read_stream(Duration now);
   void take_page(const ApiClient::Reply& reply);
   void fail(std::string why);
 
+  const Placement& placement_;
   StandInChain chain_;
   BlockFeed::Shared shared_;
   Workers worker_{1};
@@ -34,6 +47,7 @@ class LocalChain {
   std::uint64_t cursor_ = 0;
   Duration read_at_{};
   bool reading_ = false;
+  std::map<std::size_t, std::size_t> steps_read_;  // by machine
 
   mutable std::mutex mutex_;
   std::optional<std::string> failure_;

@@ -11,6 +11,31 @@
 
 namespace larkspur::lab {
 
+// What discovery made of the nodes on some machines.
+struct Discovered {
+  Duration formed_after{};
+  Graph peers, hops;  // when the load began
+  Graph peers_at_end;
+
+  void add(const Discovered& more) {
+    formed_after = std::max(formed_after, more.formed_after);
+    for (const auto graph : {&Discovered::peers, &Discovered::hops, &Discovered::peers_at_end}) {
+      (this->*graph).resize(std::max((this->*graph).size(), (more.*graph).size()));
+      for (NodeIndex node = 0; const auto& links : more.*graph)
+        std::ranges::copy(links, std::back_inserter((this->*graph)[node++]));
+    }
+  }
+  void add_to(Record& record, const Plan& plan) const {
+    if (peers.empty()) return;
+    record.discovery = {formed_after, GraphFigures::of(plan, peers), GraphFigures::of(plan, peers_at_end)};
+    record.quiet_links.assign(plan.nodes.size(), {});
+    for (NodeIndex node = 0; node < hops.size(); ++node) {
+      for (const NodeIndex hop : hops[node])
+        record.quiet_links[node].push_back({hop, {Duration::min(), kForever}});
+    }
+  }
+};
+
 // How the share has gone since this machine's lab started. Each takes the place of the last.
 struct ShareReport {
   Duration up_at{};           // when all its nodes had started
@@ -19,9 +44,11 @@ struct ShareReport {
   std::vector<Traffic> traffic;  // by slot
   std::vector<Span> fault_spans;
 
-  bool finished = false;  // only the last has what the adversaries saw:
+  bool finished = false;  // only the last has what the adversaries and the chain saw:
   std::vector<Witnessed> witnessed;
   std::vector<std::pair<TxIndex, Sighting>> sightings;
+  Settlements settlements;  // with what this machine's nodes heard
+  Discovered discovered;
 };
 
 // The default is a whole testnet, and tells nobody.

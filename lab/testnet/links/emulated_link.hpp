@@ -2,6 +2,7 @@
 // to a node on this machine, or a channel to another machine's lab.
 #pragma once
 
+#include "lab/testnet/links/bulletins.hpp"
 #include "lab/testnet/links/flow.hpp"
 #include "lab/testnet/links/link_emulator.hpp"
 #include "lab/testnet/links/switchboard.hpp"
@@ -26,6 +27,7 @@ struct EmulatedNetwork {
   Lateness lateness;
   std::atomic<std::size_t> dials = 0, failures = 0;
   Switchboard* switchboard = nullptr;  // none on one machine
+  Bulletins bulletins;
 };
 
 // Left alone, buffers grow to megabytes and hide a full link from the sender. Small ones stall unless they

@@ -16,11 +16,13 @@ constexpr std::size_t kRoutes = 16'000'000;
 
 Trunk::Site site_for(EmulatedNetwork& network) {
   const auto latency = [&shape = network.shape](std::size_t machine, const Trunk::Call& call) {
+    if (Bulletins::is_for_one(call)) return std::optional<Clock::duration>(Bulletins::kLatency);
     const bool fits = std::max(call.from, call.to) < shape.hosts.size() && shape.placement.here(call.to) &&
                       shape.placement.machine_with(call.from) == machine;
     return fits ? std::optional(shape.latency(call.from, call.to)) : std::nullopt;
   };
   const auto on_call = [&network](const auto& thread, auto channel, const Trunk::Call& call) {
+    if (Bulletins::is_for_one(call)) return network.bulletins.serve(thread, channel);
     emulate_link(network, thread, std::move(channel), call);
   };
   return {network.shape.zero, network.lateness, latency, on_call};
@@ -28,7 +30,8 @@ Trunk::Site site_for(EmulatedNetwork& network) {
 
 }  // namespace
 
-bool LinkEmulator::has_addresses_for(std::size_t hosts, const Placement& placement) {
+bool LinkEmulator::has_addresses_for(std::size_t hosts, const Placement& placement, bool discovers) {
+  if (discovers && hosts > kBlock) return false;
   return hosts < kFirstRoute - kFirstSource && placement.slots(hosts) * hosts <= kRoutes;
 }
 
@@ -45,7 +48,11 @@ LinkEmulator::LinkEmulator(Shape shape, std::size_t threads)
   shrink_buffers(acceptor_.native_handle());
   // Only the wildcard address covers all of 127.0.0.0/8. `accept` turns away strangers even if this fails.
   ::setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2);
-  acceptor_.bind({asio::ip::address_v4::any(), 0});
+  acceptor_.set_option(Tcp::acceptor::reuse_address(network_->shape.port != 0));
+  if (ErrorCode error; acceptor_.bind({asio::ip::address_v4::any(), network_->shape.port}, error)) {
+    throw std::runtime_error("can't listen at port " + std::to_string(network_->shape.port) +
+                             " of loopback, which [discovery] needs on every machine: " + error.message());
+  }
   acceptor_.listen();
   port_ = acceptor_.local_endpoint().port();
   if (const Placement& placement = network_->shape.placement; !placement.alone()) {
@@ -59,24 +66,24 @@ LinkEmulator::LinkEmulator(Shape shape, std::size_t threads)
 LinkEmulator::~LinkEmulator() { workers_.stop(); }
 
 void LinkEmulator::accept() {
-  acceptor_.async_accept(
-      asio::any_io_executor(workers_.next().get_executor()), [this](ErrorCode error, Socket socket) {
-        if (error) ++network_->failures;
-        const std::size_t hosts = network_->hosts.size();
-        const std::uint32_t dialled = socket.local_endpoint(error).address().to_v4().to_uint();
-        std::size_t pair = dialled - kFirstRoute;
-        if (const std::uint32_t place = dialled - kFirstSource;
-            !error && place < kBlocks * kBlock && network_->shape.placement.alone()) {
-          const std::size_t from = socket.remote_endpoint(error).address().to_v4().to_uint() - kFirstSource;
-          const std::size_t to = place % kBlock;
-          if (to < hosts && network_->hosts[to].block == place / kBlock) pair = from * hosts + to;
-        }
-        const Placement& placement = network_->shape.placement;
-        if (!error && pair < placement.slots(hosts) * hosts) {
-          emulate_link(*network_, std::move(socket), placement.node_in(pair / hosts), pair % hosts);
-        }
-        accept();
-      });
+  acceptor_.async_accept(asio::any_io_executor(workers_.next().get_executor()), [this](ErrorCode error,
+                                                                                       Socket socket) {
+    if (error) ++network_->failures;
+    const std::size_t hosts = network_->hosts.size();
+    const std::uint32_t dialled = socket.local_endpoint(error).address().to_v4().to_uint();
+    const Placement& placement = network_->shape.placement;
+    std::size_t pair = dialled - kFirstRoute;
+    if (const std::uint32_t place = dialled - kFirstSource; !error && place < kBlocks * kBlock) {
+      const std::size_t from = socket.remote_endpoint(error).address().to_v4().to_uint() - kFirstSource;
+      const std::size_t to = place % kBlock;
+      if (std::max(from, to) < hosts && placement.here(from) && network_->hosts[to].block == place / kBlock)
+        pair = placement.slot_of(from) * hosts + to;
+    }
+    if (!error && pair < placement.slots(hosts) * hosts) {
+      emulate_link(*network_, std::move(socket), placement.node_in(pair / hosts), pair % hosts);
+    }
+    accept();
+  });
 }
 
 Address LinkEmulator::route(HostIndex from, HostIndex to) const {
@@ -105,9 +112,9 @@ Address LinkEmulator::false_address(std::uint64_t bits) const {
 
 LinkEmulator::HostIndex LinkEmulator::host_at(const Address& address) const {
   const std::uint32_t number = address.literal().value().address().to_v4().to_uint();
-  return number >= kFirstRoute               ? (number - kFirstRoute) % network_->hosts.size()
-         : network_->shape.placement.alone() ? (number - kFirstSource) % kBlock
-                                             : number - kFirstSource;
+  return number >= kFirstRoute              ? (number - kFirstRoute) % network_->hosts.size()
+         : network_->hosts.size() <= kBlock ? (number - kFirstSource) % kBlock
+                                            : number - kFirstSource;
 }
 
 void LinkEmulator::set_port(HostIndex host, std::optional<std::uint16_t> port) {
@@ -118,6 +125,12 @@ void LinkEmulator::set_side(HostIndex host, std::uint32_t side) { network_->host
 
 void LinkEmulator::set_power(HostIndex host, bool on) {
   if (network_->hosts[host].powered.exchange(on) && !on) ++network_->hosts[host].power_losses;
+}
+
+void LinkEmulator::publish(std::string_view bytes) { network_->bulletins.publish(bytes); }
+
+std::string LinkEmulator::read_bulletin(std::size_t machine, std::size_t from) {
+  return network_->bulletins.read(*switchboard_, machine, from);
 }
 
 Traffic LinkEmulator::traffic(HostIndex host) const {

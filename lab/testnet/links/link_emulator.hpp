@@ -28,7 +28,7 @@ class LinkEmulator {
  public:
   using HostIndex = std::uint32_t;
   // Each pair of a host on this machine and any other needs an address.
-  static bool has_addresses_for(std::size_t hosts, const Placement& placement);
+  static bool has_addresses_for(std::size_t hosts, const Placement& placement, bool discovers = false);
 
   struct Host {
     double down_bytes_per_second = 0;  // infinity for no cap
@@ -42,6 +42,7 @@ class LinkEmulator {
     std::uint64_t seed = 0;
     Placement placement;
     Clock::time_point zero;  // the same moment on every machine
+    std::uint16_t port = 0;  // its own, or 0 for any. Machines whose nodes pass addresses on need the same.
   };
 
   LinkEmulator(Shape shape, std::size_t threads);
@@ -49,7 +50,7 @@ class LinkEmulator {
 
   // What `from`, a host on this machine, must dial to reach `to`.
   Address route(HostIndex from, HostIndex to) const;
-  // For discovery on one machine, whose nodes pass addresses on: where anybody who dials from its own
+  // For discovery, whose nodes pass addresses on: where anybody who dials from its own
   // `source` reaches a host.
   Address public_address(HostIndex host) const;
   static asio::ip::address_v4 source(HostIndex host);
@@ -65,6 +66,10 @@ class LinkEmulator {
   void set_side(HostIndex host, std::uint32_t side);
   // A host without power is silent. Once it is back its old connections are reset, and their bytes are lost.
   void set_power(HostIndex host, bool on);
+
+  // For the labs of several machines: lab/testnet/links/bulletins.hpp.
+  void publish(std::string_view bytes);
+  std::string read_bulletin(std::size_t machine, std::size_t from);
 
   Traffic traffic(HostIndex host) const;
   const Lateness& lateness() const;

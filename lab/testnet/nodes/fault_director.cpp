@@ -47,6 +47,7 @@ void FaultDirector::begin(std::size_t index) {
     const bool vanishes = fault.kind == FaultKind::kWipe && plan_.moves_when_wiped(node);
     if (fault.kind == FaultKind::kPowerLoss || vanishes) links_.set_power(node, false);
     fault.kind == FaultKind::kPause ? members_[node]->pause() : members_[node]->kill(fault.kind);
+    if (vanishes && plan_.nodes[node].honest()) links_.move(node);
   }
 }
 

@@ -144,7 +144,6 @@ void HonestNode::kill(FaultKind kind) {
   api_port_ = 0;
   reader_.killed(kind == FaultKind::kWipe);
   was_killed_ = true;
-  if (kind == FaultKind::kWipe && site_.plan.moves_when_wiped(node_)) site_.links.move(node_);
   disk_is_blank_ |= kind == FaultKind::kWipe;
   disk_lost_power_ |= kind == FaultKind::kPowerLoss;
 }

@@ -26,7 +26,7 @@ std::size_t link_threads() { return std::clamp<std::size_t>(usable_cores() / 2, 
 std::size_t client_threads() { return std::clamp<std::size_t>(usable_cores() / 4, 1, 8); }
 
 void make_room_for(const Plan& plan, const Placement& placement) {
-  if (!LinkEmulator::has_addresses_for(plan.nodes.size(), placement)) {
+  if (!LinkEmulator::has_addresses_for(plan.nodes.size(), placement, plan.discovers())) {
     throw std::runtime_error(
         fmt::format("{} nodes are too many for real processes on {}; use `sim`, more machines, or --set "
                     "network.public=10 --set network.home=60",
@@ -60,6 +60,7 @@ LinkEmulator::Shape shape_of(const Plan& plan, const Placement& placement, const
                             .seed = plan.scenario.seed,
                             .placement = placement,
                             .zero = stopwatch.when(0s)};
+  if (plan.discovers() && !placement.alone()) shape.port = placement.machines[0].port() + 1;
   for (const NodePlan& node : plan.nodes) {
     shape.hosts.push_back({node.mbit.down_mbit * kBytesInMbit, node.mbit.up_mbit * kBytesInMbit,
                            node.behaviour.role != Role::kSupernode});
@@ -163,6 +164,7 @@ std::size_t LocalNetwork::count_unsettled(const std::atomic<bool>& give_up) {
   while (!give_up && may_ask()) {
     check_health();
     std::erase_if(unsettled, [&](const HonestNode* node) { return may_ask() && !why_unsettled(*node); });
+    if (unsettled.empty()) formed_after_ = std::min(formed_after_, stopwatch_.now() - share_.nodes_start);
     std::this_thread::sleep_for(200ms);
   }
   return unsettled.size();
@@ -198,10 +200,10 @@ bool LocalNetwork::form(const std::atomic<bool>& give_up, Clock::time_point star
   return !give_up;
 }
 
-Graph LocalNetwork::graph() {
+Graph LocalNetwork::graph(bool quiet) {
   Graph graph(plan_.network_size());
   for (const HostileNode* node : gang_.members) {
-    if (node->index() < graph.size()) graph[node->index()] = node->outbound();
+    if (!quiet && node->index() < graph.size()) graph[node->index()] = node->outbound();
   }
   std::map<NodeIndex, std::future<std::string>> answers;
   for (HonestNode* node : honest_) {
@@ -213,8 +215,8 @@ Graph LocalNetwork::graph() {
     ErrorCode error;
     const boost::json::value table = boost::json::parse(answer.get(), error);
     if (error) continue;
-    for (const boost::json::value& peer : table.at("peers").as_array()) {
-      if (peer.at("direction") != "outbound") continue;
+    for (const boost::json::value& peer : table.at(quiet ? "quiet_links" : "peers").as_array()) {
+      if (!quiet && peer.at("direction") != "outbound") continue;
       graph[node].push_back(links_.host_at(Address::parse(peer.at("address").as_string()).value()));
     }
   }

@@ -34,8 +34,9 @@ class LocalNetwork {
   bool start_on_time(const std::atomic<bool>& give_up);
   // Waits until about a second before time 0, and tells how many nodes had not settled by then.
   std::size_t count_unsettled(const std::atomic<bool>& give_up);
-  // With discovery: each node's outbound peers as it tells them now, and how long `settle` saw them take.
-  Graph graph();
+  // With discovery: each node's outbound peers, or its hops, as it tells them now; and how long the peers
+  // took.
+  Graph graph(bool quiet = false);
   Duration formed_after() const { return formed_after_; }
   // Throws if a node has died or has broken the API's format, or the emulator has failed.
   void check_health();
@@ -44,6 +45,7 @@ class LocalNetwork {
   void stop_observing();
 
   const std::filesystem::path& folder() const { return site_.folder; }
+  const Placement& placement() const { return share_.placement; }
   LinkEmulator& links() { return links_; }
   SentTransactions& sent() { return sent_; }
   Wallets& wallets() { return wallets_; }
