@@ -179,6 +179,8 @@ class DurablePool final : public Pool {
   Minute lapsed_through() const {
     return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
   }
+  // Of the entries that are present, or only hidden.
+  Minute earliest_expiry() const { return index_.earliest(); }
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
   // That of the last `expire`: the one to forget things by.

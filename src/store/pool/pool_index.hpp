@@ -129,6 +129,7 @@ class PoolIndex {
   // The latest expiry of those that are hidden, and of those of them that only await the sweep. Or 0.
   Minute hidden_through() const { return hidden_through_; }
   Minute gone_through() const { return gone_through_; }
+  Minute earliest() const { return by_expiry_.empty() ? kNoExpiry : by_expiry_.begin()->first; }
   // Those up to this minute are gone for good. They are hidden already.
   void discard(Minute minute);
   // Takes a step of the work that `discard` leaves. Returns whether there is more.

@@ -258,9 +258,13 @@ void Outbox::remove_old_files(Minute now) {
 Outbox::News Outbox::poll() {
   if (const auto now = std::exchange(new_minute_, std::nullopt)) {
     const bool went_back = std::exchange(went_back_, false);
-    // An entry that may come back, with the clock or after a crash, needs its record then.
-    give_up_old(std::min(*now, pool_.final_minute()));
-    remove_old_files(std::min(*now, pool_.synced_final_minute()));
+    // What the pool or the relay still holds is live again if the clock goes back, and needs its record then.
+    Minute held = pool_.earliest_expiry();
+    for (const Fingerprint id : records_.select(is_in_outbox))
+      held = std::min(held, records_.active(id)->expiry);
+    const Minute gone = std::min(*now, std::max(pool_.final_minute(), held - 1));
+    give_up_old(gone);
+    remove_old_files(gone);
     records_.running_time().save();
     log_.seal();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });

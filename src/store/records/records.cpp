@@ -128,8 +128,7 @@ std::optional<PaymentRecord> PaymentRecords::merge(const std::optional<Item>& ow
                                                    const std::optional<Item>& sale) const {
   auto as_own = own ? decode(*own) : std::nullopt;
   auto as_sale = sale ? decode(*sale) : std::nullopt;
-  // A confirmation counts for as long as the disk has it, or a rollback would pass it by.
-  if (as_own && !as_own->is_confirmed() && (!own->pinned || is_over(*as_own))) as_own.reset();
+  if (as_own && (!stands(*own, *as_own) || is_over(*as_own))) as_own.reset();
   if (!as_sale || !stands(*sale, *as_sale)) return as_own;
   if (!as_own) return as_sale;
   as_own->sale = as_sale->sale;

@@ -96,7 +96,8 @@ PaymentRecord Settlements::new_record(const Header& header) {
 
 void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
   const PaymentRecord* record = records_.active(id);
-  if (record != nullptr && !record->is_confirmed())
+  // It may have the height of a snapshot that only listed it again.
+  if (record != nullptr && (!record->is_confirmed() || height < record->settlement.height))
     settle(*record, {height, wall_minute_(), SettlementKind::kConfirmed});
 }
 
