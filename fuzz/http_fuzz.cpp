@@ -64,7 +64,7 @@ struct Node {
   testing::NaivePool no_pool;
   Relay unheard{{Time{}, 0}, settings, no_pool, signatures, {}, {}};
   PeerLinks links{io, unheard, {.chain = &larkspur_chain()}};
-  SignatureWorkers workers{io, signatures, 0};
+  WorkerPool workers{io, signatures, 0};
   PaymentKeeper keeper{relay, nullptr};
   Watch watch{relay, settings};
   Submissions submissions{io,      larkspur_node(),          keeper, *store, watch.ledger_age(),

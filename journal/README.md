@@ -45,6 +45,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [One number stands for all that has expired](leaving-the-pool.md) | Nothing is delivered twice, without a list that grows by 35 million ids a day. |
 | [A node logs events only for followed keys](shop-stream.md) | A busy shop has hours of history, where logging every key gave 90 s. |
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
+| [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
 | [Long work is done in steps](pauses.md) | With a full pool, a wallet's p99 wait fell from over 5 s to 0.1 s. |
 | [The core knows no chain](library.md) | [Relaying Stellar](embedding.md) took 301 lines. |
 

@@ -15,7 +15,7 @@ So the simulator runs the same relay, and a mistake in scheduling can cost time 
 - Each link's messages wait in order in an [`Inbox`](../src/link/inbox.hpp), which has a limit in bytes. Wallets' submissions and batches wait in queues of the same kind.
 - `Relay::would_check` says which bodies are worth a check. Spam and repeats still cost only lookups.
 - Copies of a body that wait at the same time share one check. A shim that counted libsodium's calls found exactly 300,000 for a catch-up of 300,000 from eight peers.
-- [`SignatureWorkers`](../src/link/signature_workers.hpp) share their time equally between wallets, outbound links and inbound links, and then between the links of each kind.
+- [`WorkerPool`](../src/link/worker_pool.hpp) share their time equally between wallets, outbound links and inbound links, and then between the links of each kind.
 
 No verdict outlasts its message, and a stem shares its check with nothing. So a body that the node holds as a stem takes as long as any other.
 

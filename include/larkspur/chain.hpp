@@ -47,6 +47,7 @@ class Chain {
  public:
   // No chain may have larger transactions than this.
   static constexpr std::size_t kLargestSize = 16 << 10;
+  static constexpr std::size_t kMostLanes = 32;
 
   struct Traits {
     NetworkName network{};
@@ -87,6 +88,10 @@ class Chain {
 
   // Whether its sender has signed it. This is the costly part, so it comes last and is skipped for repeats.
   virtual bool verify(const RawTx& transaction) const = 0;
+  // Write these two if several signatures are cheaper to check together. `verify_many` is given from one to
+  // `lanes` transactions, which may be `kMostLanes` at most. Each verdict must be what `verify` would say.
+  virtual std::size_t lanes() const { return 1; }
+  virtual void verify_many(std::span<const RawTx> transactions, std::span<bool> verdicts) const;
 
   // A rival must reach shops even through a node that may not forward it. So it also travels as *evidence*:
   // bytes which prove that its sender signed it, and from which nobody can make a transaction. For Ed25519,

@@ -84,6 +84,7 @@ class RawTx {
   std::optional<bool> verdict() const;
 
  private:
+  friend class CheckGroup;
   enum class Signature : int { kUnchecked, kBeingChecked, kGood, kBad };
   struct Body {
     Bytes bytes;

@@ -29,7 +29,7 @@ Colliding short ids could [get an honest peer banned](ground-ids.md) or [demoted
 - A stem is replayed on fifty links. It is delivered once, and is not passed on once the pool has it.
 - Unpayable stems come at 3 MB a second, on links of 2 Mbit/s. Own payments still reach every pool within 10 s.
 - Strangers get fresh budgets from new addresses each second. `Crowd.*` already showed that catch-ups and fresh payments are in time, on an upload of 200 Mbit/s.
-- Stems are checked again and again. `SignatureWorkers.*` already showed that wallets and outbound links go first.
+- Stems are checked again and again. `WorkerPool.*` already showed that wallets and outbound links go first.
 - A checkpoint of a shop's events holds the event loop. With every payment of the network's peak followed, 3.4 million, it took 0.56 s, which is within a wallet's second. Each minute's pass over 4.5 million took 0.07 s.
   These were timed once, on a folder in memory. The pass over senders that have had payments dropped was not timed.
 

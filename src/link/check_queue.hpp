@@ -4,21 +4,19 @@
 // and its owner takes in nothing more while it is full.
 #pragma once
 
-#include "link/signature_workers.hpp"
+#include "link/carried.hpp"
+#include "link/worker_pool.hpp"
 
 namespace larkspur {
 
 template <typename Item>
 class CheckQueue {
  public:
-  // What a transaction takes in memory besides its bytes.
-  static constexpr std::size_t kBytesPerTransaction = 256;
-
   // `progress` is called from the event loop when the front may have become `ready`, but not from `push`.
-  CheckQueue(SignatureWorkers& workers, SignatureWorkers::Party party, std::size_t most_bytes,
+  CheckQueue(WorkerPool& workers, WorkerPool::Party party, std::size_t most_bytes,
              std::function<void()> progress)
       : workers_(workers),
-        client_(std::make_shared<SignatureWorkers::Client>(party, std::move(progress))),
+        client_(std::make_shared<WorkerPool::Client>(party, std::move(progress))),
         most_bytes_(most_bytes) {}
   CheckQueue(const CheckQueue&) = delete;
   CheckQueue& operator=(const CheckQueue&) = delete;
@@ -51,11 +49,11 @@ class CheckQueue {
   struct Entry {
     Item item;
     std::size_t bytes = 0;
-    std::shared_ptr<const SignatureWorkers::Job> job;  // none if there is nothing to wait for
+    std::shared_ptr<const WorkerPool::Job> job;  // none if there is nothing to wait for
   };
 
-  SignatureWorkers& workers_;
-  std::shared_ptr<SignatureWorkers::Client> client_;
+  WorkerPool& workers_;
+  std::shared_ptr<WorkerPool::Client> client_;
   std::size_t most_bytes_;
   std::size_t bytes_ = 0;
   Fifo<Entry> entries_;

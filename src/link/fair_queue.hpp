@@ -48,6 +48,10 @@ class FairQueue {
     if (waits) push(client);
   }
 
+  // It no longer waits, but keeps its account.
+  void withdraw(const Client& client) {
+    if (const auto found = accounts_.find(client); found != accounts_.end()) leave(found->second);
+  }
   void remove(const Client& client) {
     if (auto account = accounts_.extract(client)) leave(account.mapped());
   }

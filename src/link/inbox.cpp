@@ -4,17 +4,7 @@
 #include "link/entropy.hpp"
 
 namespace larkspur {
-namespace {
-
-std::span<RawTx> transactions_in(wire::Message& message) {
-  if (auto* stem = std::get_if<wire::Stem>(&message)) return stem->transactions;
-  if (auto* bodies = std::get_if<wire::Bodies>(&message)) return bodies->transactions;
-  return {};
-}
-
-}  // namespace
-
-Inbox::Shared::Shared(SignatureWorkers& given_workers, WouldCheck given_would_check)
+Inbox::Shared::Shared(WorkerPool& given_workers, WouldCheck given_would_check)
     : workers(given_workers),
       would_check(std::move(given_would_check)),
       first_copies(0, SaltedHasher{Random(fresh_seed()).bits()}) {}
@@ -23,8 +13,7 @@ Inbox::Inbox(Shared& shared, PeerId peer, Direction direction, std::function<voi
     : shared_(shared),
       peer_(peer),
       queue_(shared.workers,
-             direction == Direction::kOutbound ? SignatureWorkers::Party::kOutbound
-                                               : SignatureWorkers::Party::kInbound,
+             direction == Direction::kOutbound ? WorkerPool::Party::kOutbound : WorkerPool::Party::kInbound,
              direction == Direction::kOutbound ? kMostOutboundBytes : kMostInboundBytes,
              std::move(progress)) {}
 
@@ -39,7 +28,7 @@ void Inbox::push(Now now, wire::Message message) {
   std::size_t bytes = transactions.empty() ? wire::encoded_size(letter.message) : 0;
   std::vector<RawTx> to_check;
   for (RawTx& raw : transactions) {
-    bytes += raw.size() + CheckQueue<Letter>::kBytesPerTransaction;
+    bytes += raw.size() + kMemoryPerTransaction;
     if (!shared_.would_check(now, peer_, raw, stem)) continue;
     if (!stem) share_check(raw, letter);
     to_check.push_back(raw);

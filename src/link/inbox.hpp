@@ -31,9 +31,9 @@ class Inbox {
 
   // What all of a node's inboxes have in common. It must outlive them.
   struct Shared {
-    Shared(SignatureWorkers& given_workers, WouldCheck given_would_check);
+    Shared(WorkerPool& given_workers, WouldCheck given_would_check);
 
-    SignatureWorkers& workers;
+    WorkerPool& workers;
     WouldCheck would_check;
     boost::unordered_flat_map<TxId, RawTx, SaltedHasher> first_copies;  // of the fluff that is waiting
   };

@@ -57,8 +57,9 @@ struct LinkOptions {
   Duration handshake_timeout = std::chrono::seconds(5);
   // A SOCKS5 proxy for every dial. Nothing is then dialled directly, and no name is looked up.
   std::optional<Tcp::endpoint> proxy;
-  // Given both, signatures are checked before the endpoint gets them. The workers must outlive the links.
-  SignatureWorkers* workers = nullptr;
+  // They take over large reads and writes, and check the signatures that the endpoint would before it gets
+  // them. They must outlive the links.
+  WorkerPool* workers = nullptr;
   Inbox::WouldCheck would_check = [](auto&&...) { return false; };
 
   // All optional. `after_input` runs in each turn once the endpoint has had its input, before any output.
@@ -128,13 +129,14 @@ class PeerLinks final : private PeerSocket::Owner {
   void take_input(Peer& peer, Now now);
   void write_step(Peer& peer, Now now);
   void give_receipts(Time now);
+  bool give_receipts(Peer& peer, Time now);  // returns whether more are owed
   void poll_endpoint();
 
   boost::asio::io_context& io_;
   Endpoint& endpoint_;
   LinkOptions options_;
   PeerSocket::Context context_;
-  SignatureWorkers no_workers_;
+  WorkerPool no_workers_;
   Inbox::Shared inboxes_;
   LinkDialer dialer_;
   std::vector<std::unique_ptr<Listener>> listeners_;

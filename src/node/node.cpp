@@ -62,7 +62,7 @@ class Node {
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed(),
                    hops_to_draw(config) > 0 ? BookFile::load_hops(config.data) : std::nullopt),
         watch_(relay_, config.settings),
-        workers_(io, *config.chain, config.signature_threads.value_or(SignatureWorkers::usual_threads())),
+        workers_(io, *config.chain, config.signature_threads.value_or(WorkerPool::usual_threads())),
         links_(io, discovery_, link_options()),
         submissions_(io, program, keeper_, store, watch_.ledger_age(), workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
@@ -262,7 +262,7 @@ class Node {
   std::optional<BookFile> book_file_;
   std::optional<Advertiser> advertiser_;
   LinkLog link_log_;
-  SignatureWorkers workers_;
+  WorkerPool workers_;
   PeerLinks links_;
   Submissions submissions_;
   Batches batches_;

@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "tx/check_group.hpp"
+
 namespace larkspur {
 
 void JsonFields::text(std::string_view name, std::string_view utf8) {
@@ -46,6 +48,10 @@ std::optional<Header> Chain::read_within_limits(ByteView bytes) const {
   return header && header->size >= traits_.min_size && header->size <= bytes.size() ? header : std::nullopt;
 }
 
+void Chain::verify_many(std::span<const RawTx> transactions, std::span<bool> verdicts) const {
+  std::ranges::transform(transactions, verdicts.begin(), [this](const RawTx& raw) { return verify(raw); });
+}
+
 std::unique_ptr<Policy> Chain::make_policy(const Policy::Context& context) const {
   return std::make_unique<Policy>(context);
 }
@@ -65,23 +71,12 @@ RawTx::RawTx(const Chain& chain, Bytes bytes) {
 RawTx::RawTx(const Header& header, Bytes bytes)
     : body_(std::make_shared<const Body>(std::move(bytes), header)) {}
 
-// An exception is no verdict. The relay then checks for itself, in the turn of the connection that is to
-// blame. Here it would end the process, or leave others waiting for the verdict for ever.
 bool RawTx::verify_ahead(const Chain& chain) const {
-  bool claimed = false;
-  Signature found = Signature::kUnchecked;
-  try {
-    if (!readable() || chain.check(*this)) return false;
-    claimed = body_->signature.compare_exchange_strong(found, Signature::kBeingChecked);
-    if (claimed) found = chain.verify(*this) ? Signature::kGood : Signature::kBad;
-  } catch (const std::exception&) {
-    found = Signature::kUnchecked;
-  }
-  if (claimed) {
-    body_->signature = found;
-    body_->signature.notify_all();
-  }
-  return found != Signature::kBad;
+  bool invalid = false;
+  CheckGroup alone(chain);
+  alone.add(*this, invalid);
+  alone.finish();
+  return !invalid;
 }
 
 std::optional<bool> RawTx::verdict() const {

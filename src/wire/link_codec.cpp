@@ -181,7 +181,8 @@ void LinkCodec::encode(const Message& message, Bytes& out) {
     return wire::encode(Hello{hello->listens, hello->salt, hello->features | kCompactBodies}, out);
 
   const auto* bodies = std::get_if<Bodies>(&message);
-  if (bodies == nullptr || !peer_understands_ || !std::ranges::all_of(bodies->transactions, &RawTx::readable))
+  if (bodies == nullptr || !std::atomic_ref(peer_understands_) ||
+      !std::ranges::all_of(bodies->transactions, &RawTx::readable))
     return wire::encode(message, out);
   out.insert(out.end(), {kCompactBodiesType, static_cast<std::uint8_t>(bodies->ends)});
   for (const RawTx& raw : bodies->transactions) sent_.pack(raw.bytes(), out);
@@ -191,7 +192,7 @@ std::optional<Message> LinkCodec::decode(ByteView bytes) {
   if (bytes.empty() || bytes[0] != kCompactBodiesType || !has_layout()) {
     auto message = wire::decode(chain_, bytes);
     if (const auto* hello = message ? std::get_if<Hello>(&*message) : nullptr)
-      peer_understands_ = has_layout() && (hello->features & kCompactBodies) != 0;
+      std::atomic_ref(peer_understands_).store(has_layout() && (hello->features & kCompactBodies) != 0);
     return message;
   }
   if (bytes.size() < 2 || bytes.size() > kMaxMessageSize) return std::nullopt;

@@ -26,7 +26,7 @@ struct Checking {
   // Keeps one thread busy until `release`. Jobs then go to the workers, however small they are.
   void occupy_a_thread(Direction direction = Direction::kOutbound) {
     chain.hold(kBlocker);
-    std::vector<RawTx> too_many_for_the_loop(SignatureWorkers::kJobSize + 1, chain.make(kBlocker));
+    std::vector<RawTx> too_many_for_the_loop(WorkerPool::kJobSize + 1, chain.make(kBlocker));
     link(direction).push({}, wire::Stem{too_many_for_the_loop});
     EXPECT_TRUE(run_until([&] { return !chain.begun().empty(); }));
   }
@@ -43,7 +43,7 @@ struct Checking {
   GatedChain chain;
   boost::asio::io_context io;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> running{io.get_executor()};
-  SignatureWorkers workers;
+  WorkerPool workers;
   bool wanted = true;
   Inbox::Shared shared{workers, [this](auto&&...) { return wanted; }};
   std::deque<Inbox> inboxes;
@@ -167,14 +167,14 @@ TEST(Inbox, FillsUpWithAnyKindOfMessageBehindASlowCheckAndThenForgetsThemAll) {
   EXPECT_TRUE(node.shared.first_copies.empty());
 }
 
-TEST(SignatureWorkers, ACrowdOfStrangersDelaysAnOutboundLinkOrAWalletByAJobOrSo) {
+TEST(WorkerPool, ACrowdOfStrangersDelaysAnOutboundLinkOrAWalletByAJobOrSo) {
   Checking node(1);
   node.chain.cost = 1ms;
   node.occupy_a_thread(Direction::kInbound);
   for (int stranger = 0; stranger < 100; ++stranger)
     node.link(Direction::kInbound).push({}, wire::Stem{{node.chain.make(0)}});
   node.link().push({}, wire::Bodies{{node.chain.make(1)}});
-  CheckQueue<int> wallets(node.workers, SignatureWorkers::Party::kWallets, 1, [] {});
+  CheckQueue<int> wallets(node.workers, WorkerPool::Party::kWallets, 1, [] {});
   wallets.push(0, 0, {node.chain.make(2)});
   node.finish();
   const std::vector<int> order = node.chain.begun();
@@ -182,7 +182,7 @@ TEST(SignatureWorkers, ACrowdOfStrangersDelaysAnOutboundLinkOrAWalletByAJobOrSo)
   EXPECT_LT(std::ranges::find(order, 1) - order.begin(), 5);
 }
 
-TEST(SignatureWorkers, ABusyStrangerDoesNotHoldUpAnotherInboundLink) {
+TEST(WorkerPool, ABusyStrangerDoesNotHoldUpAnotherInboundLink) {
   Checking node(1);
   node.chain.cost = 1ms;
   node.occupy_a_thread();
@@ -194,16 +194,16 @@ TEST(SignatureWorkers, ABusyStrangerDoesNotHoldUpAnotherInboundLink) {
   EXPECT_LT(std::ranges::find(order, 1) - order.begin(), 4);
 }
 
-TEST(SignatureWorkers, OneWalletsForgeryDoesNotLeaveTheRestOfABatchToTheEventLoop) {
+TEST(WorkerPool, OneWalletsForgeryDoesNotLeaveTheRestOfABatchToTheEventLoop) {
   Checking node(1);
   node.occupy_a_thread();
-  CheckQueue<int> wallets(node.workers, SignatureWorkers::Party::kWallets, 1, [] {});
+  CheckQueue<int> wallets(node.workers, WorkerPool::Party::kWallets, 1, [] {});
   wallets.push(0, 0, {node.chain.make(1, false), node.chain.make(2)});
   node.finish();
   EXPECT_THAT(node.chain.begun(), ElementsAre(kBlocker, 1, 2));
 }
 
-TEST(SignatureWorkers, TheEventLoopChecksALightLoadItselfAndHandsOverAHeavyOne) {
+TEST(WorkerPool, TheEventLoopChecksALightLoadItselfAndHandsOverAHeavyOne) {
   Checking node(2);
   node.chain.cost = 10ms;
   Inbox& inbox = node.link();
@@ -214,7 +214,7 @@ TEST(SignatureWorkers, TheEventLoopChecksALightLoadItselfAndHandsOverAHeavyOne) 
   EXPECT_LT(node.chain.on_the_loop, 10);
 }
 
-TEST(SignatureWorkers, TheEventLoopStaysOutOfAHeavyLoadThoughTheWorkersRunDryBetweenJobs) {
+TEST(WorkerPool, TheEventLoopStaysOutOfAHeavyLoadThoughTheWorkersRunDryBetweenJobs) {
   Checking node(1);
   node.chain.cost = 50ms;
   Inbox& inbox = node.link();

@@ -438,11 +438,12 @@ TEST(PeerLinks, HandOverAnInboundLinksLongBatchOfTransactionsInPartsAndInOrder) 
   check(wire::Bodies{batch, wire::Bodies::Ends::kFreshRequest});
 }
 
-// A server whose one worker is stuck, and a client that sends it a body and then `later` more messages.
+// A server whose checks are stuck, and a client that sends it a body and then `later` more messages.
 struct StuckCheck {
   explicit StuckCheck(std::uint32_t later) {
     chain.hold(0);
-    blocker.push(0, 0, std::vector(SignatureWorkers::kJobSize + 1, chain.make(0)));
+    chain.hold(1);
+    blocker.push(0, 0, std::vector(WorkerPool::kJobSize + 1, chain.make(0)));
     client->endpoint.other_to_send = wire::Bodies{{chain.make(1)}};
     client->endpoint.to_send = later;
   }
@@ -459,8 +460,8 @@ struct StuckCheck {
 
   GatedChain chain;
   boost::asio::io_context workers_io;
-  SignatureWorkers workers{workers_io, chain, 1};
-  CheckQueue<int> blocker{workers, SignatureWorkers::Party::kWallets, 1, [] {}};
+  WorkerPool workers{workers_io, chain, 3};  // the third opens frames
+  CheckQueue<int> blocker{workers, WorkerPool::Party::kWallets, 1, [] {}};
   Host server{{.chain = &chain, .workers = &workers, .would_check = [](auto&&...) { return true; }}};
   std::optional<Host> client{LinkOptions{.chain = &chain, .connect = {server.address}}};
 };

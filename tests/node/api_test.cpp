@@ -83,7 +83,7 @@ class LaterAnswers : public testing::Test {
   Relay relay{read_clocks(), settings, store->pool(), chain, fresh_seed(), {}, store->ledger()};
   PaymentKeeper keeper{relay, nullptr};
   Watch watch{relay, settings};
-  SignatureWorkers workers{io, chain, 2};
+  WorkerPool workers{io, chain, 2};
   Submissions submissions{io, program, keeper, *store, watch.ledger_age(), workers, [] {}};
   Batches batches{io, chain, submissions, workers};
   BlockIntake blocks{io, program, *store, watch};

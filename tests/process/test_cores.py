@@ -14,7 +14,7 @@ GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
 
 
 def workers_of(node):
-    return sum((task / "comm").read_text() == "signatures\n" for task in Path(f"/proc/{node.process.pid}/task").iterdir())
+    return sum((task / "comm").read_text() == "worker\n" for task in Path(f"/proc/{node.process.pid}/task").iterdir())
 
 
 def forgeries():

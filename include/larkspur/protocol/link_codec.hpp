@@ -67,7 +67,7 @@ class LinkCodec {
  public:
   explicit LinkCodec(const Chain& chain) : chain_(chain), sent_(chain), received_(chain) {}
 
-  // Every message that is encoded must be sent, and in that order.
+  // Every message that is encoded must be sent, and in that order. Another thread may decode meanwhile.
   void encode(const Message& message, Bytes& out);
   // Once this has given nothing, the link must end.
   std::optional<Message> decode(ByteView bytes);

@@ -67,11 +67,11 @@ struct Batches::Batch {
 };
 
 Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions,
-                 SignatureWorkers& workers)
+                 WorkerPool& workers)
     : io_(io),
       chain_(chain),
       submissions_(submissions),
-      parts_(workers, SignatureWorkers::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
+      parts_(workers, WorkerPool::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
 
 void Batches::submit(const HttpRequest& request, HttpReply reply) {
   if (unanswered_ >= kMostUnanswered)
@@ -110,7 +110,7 @@ void Batches::take_turn() {
 void Batches::check_next_part() {
   const std::shared_ptr<Batch> batch = queue_.front();
   Part part{batch, batch->begun};
-  batch->begun = std::min(batch->begun + SignatureWorkers::kJobSize, batch->transactions.size());
+  batch->begun = std::min(batch->begun + WorkerPool::kJobSize, batch->transactions.size());
   if (batch->begun == batch->transactions.size()) queue_.pop_front();
   std::size_t bytes = 0;
   std::vector<RawTx> to_check;
@@ -123,7 +123,7 @@ void Batches::check_next_part() {
       log_exception("a transaction in a batch", error);
       batch->answer(index, HttpResponse::problem(503, "queue-full", "The node failed to read this one."));
     }
-    bytes += CheckQueue<Part>::kBytesPerTransaction + (raw ? raw->size() : 0);
+    bytes += kMemoryPerTransaction + (raw ? raw->size() : 0);
     if (raw && submissions_.worth_checking(*raw, batch->arrived)) to_check.push_back(*raw);
   }
   parts_.push(std::move(part), bytes, std::move(to_check));

@@ -2,7 +2,7 @@
 // alone, and the request is answered when the last one is.
 //
 // A thousand transactions would hold up the event loop. So batches queue in the order in which they came, and
-// get 5 ms of each turn of the loop. They go a part at a time to `SignatureWorkers`, and then to the relay. A
+// get 5 ms of each turn of the loop. They go a part at a time to `WorkerPool`, and then to the relay. A
 // transaction whose second runs out on that way is told `queue-full`.
 #pragma once
 
@@ -24,8 +24,7 @@ class Batches {
     return kMostTransactions * (2 * chain.traits().max_size + 64);
   }
 
-  Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions,
-          SignatureWorkers& workers);
+  Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions, WorkerPool& workers);
 
   void submit(const HttpRequest& request, HttpReply reply);
 
