@@ -1,6 +1,6 @@
 # A new node replaces an honest peer that it no longer needs to
 
-This is open. It costs one link, and nobody is banned. No payment was late in the runs that showed it.
+It cost one link, and nobody was banned. No payment was late in the runs that showed it.
 
 **Found by.** The swarm, in seeds 14012995, 14025724 and 14035140. `--shops` seed 14111461 shows it too.
 
@@ -9,9 +9,9 @@ This is open. It costs one link, and nobody is banned. No payment was late in th
 **Cause.** The node had its first block, and its only peer so far had not. [Such a peer is replaceable](peers-without-a-ledger.md) while most peers lack a ledger. But the node counts them only every 0.2 s.
 Within that time it filled its eight slots. A ninth node then answered, and took the seed's place on the strength of the old count. That was before any spam was sent.
 
-**Tried.** We counted again whenever an outbound link opens. All three seeds then pass. It was not kept, since the harm is small and the rule guards against late payments.
-A peer that has only just linked has yet to say that it lacks a ledger, so the new count can be wrong in the other direction. We did not measure what that costs.
+**Fix.** A new outbound link voids the count, and nobody is replaced for lack of a ledger until the next one. That can put off a needed replacement by 0.2 s.
+Counting again at once would be no better, since the new peer has yet to say whether it has a ledger.
 
 The judge would still object if a run with spam and no faults had a replacement that was needed. It can't tell one from a drop for silence.
 
-**Test.** `test_a_new_node_keeps_an_honest_peer…` is expected to fail.
+**Test.** `SwarmFinding.ANewNodeKeepsAnHonestPeer…`

@@ -41,7 +41,8 @@ struct TriedAddress {
   bool called = false;        // somebody has claimed it since it last answered
   Time tried_at = kLongAgo;
   Time answered_at{};
-  Time renewed_at{};  // `insisted` has been falling since then
+  Time renewed_at{};            // `insisted` has been falling since then
+  Time replaced_at = kLongAgo;  // for lacking a ledger
 };
 
 struct NewAddress {

@@ -225,8 +225,10 @@ void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer)
   }
   const DialTicket ticket = *at(peer).link.ticket;
   if (const auto dead = found_and_replaceable();
-      !dead.empty() && answer.kind == wire::Addresses::Kind::kWelcome && selector_.needs_a_slot(ticket))
+      !dead.empty() && answer.kind == wire::Addresses::Kind::kWelcome && selector_.needs_a_slot(ticket)) {
+    if (at(dead.back()).lacks_ledger) selector_.note_replaced(now.time, at(dead.back()).link.remote);
     drop(now, dead.back(), Drop::Why::kSilent);
+  }
   const OutboundSelector::Outcome outcome = selector_.answered(now.time, ticket, answer);
   hops_.hear(at(peer).link.remote, answer.addresses);
   tell_of_known_nodes();
@@ -244,6 +246,7 @@ void Discovery::take_relayed(Now now, PeerId peer, wire::Message&& message) {
       !std::holds_alternative<wire::Unknown>(message)) {
     slots_.mark_active(peer);
   }
+  if (const auto* ledger = std::get_if<wire::LedgerStatus>(&message)) at(peer).lacks_ledger = ledger->lacking;
   relay_.receive(now, peer, std::move(message));
 }
 

@@ -113,6 +113,7 @@ class Discovery final : public Endpoint {
   enum class Stage : std::uint8_t { kClosed, kCalling, kAnswering, kLeaving, kRelaying };
   struct Peer {
     Stage stage = Stage::kClosed;
+    bool lacks_ledger = false;   // as it last told the relay
     std::uint8_t news_left = 0;  // addresses that we may still send it, or take from it, unasked
     std::uint16_t wanted = 0;    // addresses that we asked it for
     Fifo<wire::Message> output;

@@ -15,6 +15,8 @@ constexpr unsigned kTurnsForEachDoubtful = 8;
 
 constexpr Duration kNonAnchorWait = 10s;
 constexpr Duration kFullWait = 15s;
+// For this long, a peer that was replaced for lacking a ledger can't take the slot of one that is of use.
+constexpr Duration kReplacedWait = 30s;
 
 constexpr unsigned kRefusalsToBeUrgent = 2;
 // Evictions are few. When slots are scarce, nodes that want a third link must not use them up.
@@ -81,6 +83,7 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
     if (table.standing(entry.rank) >= bar || table.is_linked(entry.rank) || table.is_dialling(entry.rank))
       continue;
     if (!search.has_come(retry_at(entry, table))) continue;
+    if (free == 0 && !search.has_come(entry.replaced_at + kReplacedWait)) continue;
     // A missing anchor is not expected to fill a slot, so the limit on dials at once does not count it.
     if (entry.anchor && entry.state == kDown) return DialAttempt{kRedial, entry.rank, entry.address};
     if (entry.state == kUp) {

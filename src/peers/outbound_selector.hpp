@@ -46,6 +46,9 @@ class OutboundSelector {
     table_.set_replaceable(links);
   }
   bool needs_a_slot(DialTicket ticket) { return table_.full() && table_[ticket].wants_link(); }
+  void note_replaced(Time now, const NetAddress& without_ledger) {
+    if (TriedAddress* entry = book_.find(without_ledger)) entry->replaced_at = now;
+  }
 
   std::optional<Dial> poll_dial(Time now);
   // When `poll_dial` may have something again.

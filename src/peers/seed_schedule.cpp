@@ -28,7 +28,7 @@ Duration SeedSchedule::wait_for(const Seed& seed, const DialTable& table) const 
   if (table.links() == 0 || (listens_ && (seed.wanted || seed.failures > 0))) {
     // A whole network may be dialling a busy seed, and would keep it from answering anybody.
     if (seed.busy || seed.failures == 0)
-      return retry::backoff(kFirstSeedWait, seed.failures, retry::kPublicWait);
+      return retry::backoff(kFirstSeedWait, seed.times_busy, retry::kPublicWait);
     return retry::after_absence(seed.tried_at - seed.missing_since, retry::kPublicWait);
   }
   if (seed.wanted) return retry::backoff(kFirstSeedWait, seed.failures, retry::kIdleWait);
@@ -65,14 +65,14 @@ void SeedSchedule::finished(Time now, std::size_t seed, Random& random) {
 void SeedSchedule::answered(std::size_t seed) {
   seeds_[seed].wanted = false;
   seeds_[seed].busy = false;
-  seeds_[seed].failures = 0;
+  seeds_[seed].failures = seeds_[seed].times_busy = 0;
 }
 
 void SeedSchedule::failed(Time now, std::size_t seed, DialFailure failure) {
   Seed& state = seeds_[seed];
   if (state.failures == 0) state.missing_since = now;
-  // A long absence says nothing of how busy it is now.
-  if (failure != DialFailure::kAbsent && !std::exchange(state.busy, true)) state.failures = 0;
+  state.busy = failure != DialFailure::kAbsent;
+  if (state.busy) retry::count_failure(state.times_busy);
   retry::count_failure(state.failures);
 }
 

@@ -22,9 +22,10 @@ class SeedSchedule {
  private:
   struct Seed {
     bool dialling = false;
-    bool wanted = true;         // it has not answered yet, and the node had no book
-    bool busy = false;          // it was more than absent at one of its failures
-    std::uint8_t failures = 0;  // in a row
+    bool wanted = true;           // it has not answered yet, and the node had no book
+    bool busy = false;            // it was more than absent at its last failure
+    std::uint8_t failures = 0;    // in a row
+    std::uint8_t times_busy = 0;  // of those
     Time tried_at = kLongAgo;
     Time missing_since{};  // the first of those failures
     double jitter = 1;

@@ -44,15 +44,6 @@ def test_a_wiped_node_is_in_time_though_it_was_cut_off_before_its_seeds_answered
     swarm("--seed 14037221")
 
 
-def test_a_wiped_node_is_in_time_though_its_only_seed_lost_power_as_it_answered():
-    swarm("--seed 14017366")
-
-
-@pytest.mark.parametrize("seed", [701298, 14012995, 14025724, 14035140])
-def test_a_new_node_keeps_an_honest_peer_whose_first_block_comes_a_moment_later(seed):
-    swarm(f"--seed {seed}")
-
-
 def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth():
     swarm("--shops --seed 31100585")
 

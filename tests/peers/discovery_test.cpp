@@ -124,17 +124,24 @@ TEST(Discovery, ALinkThatSeemsToBeDeadLosesItsSlotOnlyOnceAnotherIsUp) {
   EXPECT_THAT(node.relay.peers, ElementsAre(second));
 }
 
-TEST(KnownIssue, APeerThatWasReplacedForLackingALedgerDoesNotComeStraightBack) {
+TEST(Discovery, APeerThatWasReplacedForLackingALedgerComesStraightBackOnlyIfItIsNeeded) {
   Node node({.outbound = 1}, 2);
+  const auto asks_for_a_link = [&] {
+    bool asks = false;
+    while (const auto dial = node.discovery.poll_dial(node.now.time)) asks |= !dial->visit;
+    return asks;
+  };
   const PeerId first = node.dial().first;
   node.discovery.receive(node.now, first, wire::Addresses{Kind::kWelcome});
+  node.discovery.receive(node.now, first, wire::LedgerStatus{.lacking = true});
   node.relay.stalled = {first};
-  node.discovery.receive(node.now, node.dial().first, wire::Addresses{Kind::kWelcome});
+  const PeerId second = node.dial().first;
+  node.discovery.receive(node.now, second, wire::Addresses{Kind::kWelcome});
   ASSERT_THAT(node.dropped(), ElementsAre(first));
   node.wait(2s);
-  bool asks_for_a_link = false;
-  while (const auto dial = node.discovery.poll_dial(node.now.time)) asks_for_a_link |= !dial->visit;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asks_for_a_link), "asks_for_a_link");
+  EXPECT_FALSE(asks_for_a_link());
+  node.relay.stalled = {second};
+  EXPECT_TRUE(asks_for_a_link());
 }
 
 TEST(Discovery, TheRelayIsToldHowManyPeersToExpectBeforeItIsShownTheFirst) {

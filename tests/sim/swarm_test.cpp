@@ -199,6 +199,13 @@ TEST(SwarmFinding, NoRivalStaysSilentWhileABacklogFillsThePools) {
   scenario.network.pool_mb = 0.1;
   expect_promises_kept(scenario);
 }
+TEST(SwarmFinding, AWipedNodeIsInTimeThoughItsOnlySeedLostPowerAsItAnswered) {
+  expect_promises_kept(random_scenario(14017366));
+}
+TEST(SwarmFinding, ANewNodeKeepsAnHonestPeerWhoseFirstBlockComesAMomentLater) {
+  for (const std::uint64_t seed : {701298, 14012995, 14025724, 14035140})
+    expect_promises_kept(random_scenario(seed));
+}
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
 }
