@@ -12,7 +12,7 @@ Each is closed only once another link has come up. A node that lacks a ledger it
 
 Of 150 seeds of that scenario, 37 had late payments, and now 30 do. In all of those, a wiped node gets its own first block at the very deadline.
 
-**Cost.** Two small messages on each link that is older than the first block. A replaced peer [is dialled again at once](replaced-peer-came-back.md) and may take its slot back, so one or two links keep changing.
+**Cost.** Two small messages on each link that is older than the first block. A replaced peer [may be dialled again at once](replaced-peer-came-back.md), so one or two links keep changing while no peer has a ledger.
 A hostile peer that tells this lie can cost only its own link, or that of another peer without a ledger.
 
 **What is left.** Two hostile peers that claim a ledger and withhold everything keep the node from looking, if all its other peers lack one.

@@ -14,4 +14,7 @@ The 14,000 nodes of churn.toml form in 30 s in the simulator, with or without it
 Those figures are of a first version, which also began the doubling anew. An overloaded seed can look absent too, and quick retries once kept three seeds from answering.
 So the doubling now goes on from where it was. A dial that such a seed leaves unanswered takes 2 s, which bounds the rest. It was not tried against an overloaded seed on real nodes.
 
-**Test.** `SwarmFinding.AWipedNodeIsInTimeThoughItsOnlySeedLostPower…`
+**A dial that hangs.** In `--shops` seed 14116222 a seed had no power for 44 s. Each dial hung for 2 s, and the wait of 1.5 s began only then, so the return was noticed 2.7 s late. That wait now counts from the start of the dial.
+Seed 12205577 had looked the same, and is not. Its sender reached the only seed just as that was wiped, and [had nobody else to dial](wiped-without-a-seed.md) for 6 s.
+
+**Test.** `SwarmFinding.AWipedNodeIsInTimeThoughItsOnlySeedLostPower…` and `SwarmFinding.AStemLeavesInTimeAfter…`

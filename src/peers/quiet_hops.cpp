@@ -200,7 +200,8 @@ void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
   }
   entry.counted_until = now;
   entry.missing_since = was_steady ? now : std::min(entry.missing_since, now);
-  entry.retry_at = now + retry::after_absence(now - entry.missing_since, retry::kPublicWait);
+  // From the start of the dial, since one to a machine without power hangs.
+  entry.retry_at = entry.changed_at + retry::after_absence(now - entry.missing_since, retry::kPublicWait);
   if (failure != DialFailure::kLasting) return;
   entry.away = kUsedGivenUpAfter;
   entry.retry_at = now + ban_for(entry.address);

@@ -24,19 +24,23 @@ SeedSchedule::SeedSchedule(Time now, Time born, std::size_t seeds, bool listens,
       born_(born),
       listens_(listens) {}
 
-Duration SeedSchedule::wait_for(const Seed& seed, const DialTable& table) const {
+Time SeedSchedule::next_dial_at(const Seed& seed, const DialTable& table) const {
+  const auto about = [&](Duration wait) { return std::chrono::duration_cast<Duration>(wait * seed.jitter); };
   if (table.links() == 0 || (listens_ && (seed.wanted || seed.failures > 0))) {
     // A whole network may be dialling a busy seed, and would keep it from answering anybody.
     if (seed.busy || seed.failures == 0)
-      return retry::backoff(kFirstSeedWait, seed.times_busy, retry::kPublicWait);
-    return retry::after_absence(seed.tried_at - seed.missing_since, retry::kPublicWait);
+      return seed.tried_at + about(retry::backoff(kFirstSeedWait, seed.times_busy, retry::kPublicWait));
+    // A dial to a machine without power hangs, and that time counts as waiting.
+    return seed.dialled_at +
+           about(retry::after_absence(seed.tried_at - seed.missing_since, retry::kPublicWait));
   }
-  if (seed.wanted) return retry::backoff(kFirstSeedWait, seed.failures, retry::kIdleWait);
+  if (seed.wanted)
+    return seed.tried_at + about(retry::backoff(kFirstSeedWait, seed.failures, retry::kIdleWait));
   // A seed may have lost its book, or be on another island. And a node whose first answers named only liars
   // would never hear of anybody else.
   const Duration at_home = table.under_half_full() ? retry::kIdleWait : kHomeSeedRevisit;
-  return std::clamp(3 * (seed.tried_at - born_), kSoonestSeedRevisit,
-                    listens_ ? kPublicSeedRevisit : at_home);
+  return seed.tried_at + about(std::clamp(3 * (seed.tried_at - born_), kSoonestSeedRevisit,
+                                          listens_ ? kPublicSeedRevisit : at_home));
 }
 
 std::optional<DialAttempt> SeedSchedule::next(DialSearch& search) {
@@ -44,14 +48,14 @@ std::optional<DialAttempt> SeedSchedule::next(DialSearch& search) {
   Time first_at = kNever;
   for (std::size_t index = 0; index < seeds_.size(); ++index) {
     const Seed& seed = seeds_[index];
-    const Time at =
-        seed.tried_at + std::chrono::duration_cast<Duration>(wait_for(seed, search.table) * seed.jitter);
+    const Time at = next_dial_at(seed, search.table);
     if (seed.dialling || at >= first_at) continue;
     first = DialAttempt{.kind = DialAttempt::Kind::kSeed, .seed = index};
     first_at = at;
   }
   if (!first || !search.has_come(std::max(first_at, dials_.ready_at()))) return std::nullopt;
   seeds_[first->seed].dialling = true;
+  seeds_[first->seed].dialled_at = search.now;
   dials_.spend(search.now);
   return first;
 }

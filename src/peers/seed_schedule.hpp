@@ -27,11 +27,12 @@ class SeedSchedule {
     std::uint8_t failures = 0;    // in a row
     std::uint8_t times_busy = 0;  // of those
     Time tried_at = kLongAgo;
+    Time dialled_at{};
     Time missing_since{};  // the first of those failures
     double jitter = 1;
   };
 
-  Duration wait_for(const Seed& seed, const DialTable& table) const;
+  Time next_dial_at(const Seed& seed, const DialTable& table) const;
 
   std::vector<Seed> seeds_;
   RateLimiter dials_;

@@ -65,12 +65,8 @@ def test_pools_that_a_few_seconds_of_payments_fill_break_no_promise(seed):
     swarm(f"--shops --seed {seed} --set network.pool_mb=0.1")
 
 
-def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
+def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered():
     swarm("--seed 12205577")
-
-
-def test_a_stem_leaves_in_time_after_the_only_seed_of_a_wiped_network_returns():
-    swarm("--shops --seed 14116222")
 
 
 @pytest.mark.parametrize("seed", [86, 118])

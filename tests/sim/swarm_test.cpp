@@ -202,6 +202,9 @@ TEST(SwarmFinding, NoRivalStaysSilentWhileABacklogFillsThePools) {
 TEST(SwarmFinding, AWipedNodeIsInTimeThoughItsOnlySeedLostPowerAsItAnswered) {
   expect_promises_kept(random_scenario(14017366));
 }
+TEST(SwarmFinding, AStemLeavesInTimeAfterTheOnlySeedOfAWipedNetworkReturns) {
+  expect_promises_kept(random_scenario(14116222, Cheats::kAlways));
+}
 TEST(SwarmFinding, ANewNodeKeepsAnHonestPeerWhoseFirstBlockComesAMomentLater) {
   for (const std::uint64_t seed : {701298, 14012995, 14025724, 14035140})
     expect_promises_kept(random_scenario(seed));
