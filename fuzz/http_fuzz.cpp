@@ -71,7 +71,7 @@ struct Node {
                           workers, [this] { acknowledge(); }};
   NodeConfig config;
   LinkLog link_log;
-  AddressBook book{{}, 1};
+  Discovery discovery{Time{}, relay, {.discovers = false}, std::nullopt, RandomSeed{}};
   Batches batches{io, store->chain(), submissions, workers};
   BlockIntake blocks{io, larkspur_node(), *store, watch};
   PoolChanges changes{io, relay, store->pool(), store->chain(), [this] { server.resume_bodies(); }};
@@ -84,7 +84,7 @@ struct Node {
           PoolFeed(*store, relay),
           changes,
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
-           config, link_log, book},
+           config, link_log, discovery},
           {"chain.token", kChainToken}};
   HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api),
                     std::bind_front(&Api::headers_for, &api)};
