@@ -41,18 +41,21 @@ struct Node {
     return body;
   }
 
-  void handle(HttpRequest request, HttpReply reply) {
-    const std::string body = dated(request.body);
+  HttpHandler prepare(HttpRequest request) {
+    std::string body = dated(request.body);
     request.body = body;
+    request.movable_body = &body;
     const bool is_block = request.path == "/v1/chain/blocks";
     const bool bears_token = request.authorization.ends_with(is_block ? kChainToken : kToken);
     const bool unwelcome = !request.origin.empty() || ((is_block || api.token) && !bears_token);
-    api.handle(request, [unwelcome, reply = std::move(reply)](HttpResponse response) {
-      require(!unwelcome || response.status == 401 || response.status == 403, "strangers are refused");
-      require(response.status < 400 || response.content_type == "application/problem+json",
-              "every error is a problem document");
-      reply(std::move(response));
-    });
+    return [unwelcome, handler = api.prepare(request)](const HttpRequest& same, HttpReply reply) {
+      handler(same, [unwelcome, reply = std::move(reply)](HttpResponse response) {
+        require(!unwelcome || response.status == 401 || response.status == 403, "strangers are refused");
+        require(response.status < 400 || response.content_type == "application/problem+json",
+                "every error is a problem document");
+        reply(std::move(response));
+      });
+    };
   }
 
   ScratchFolder folder;
@@ -86,8 +89,8 @@ struct Node {
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, discovery},
           {"chain.token", kChainToken}};
-  HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api),
-                    std::bind_front(&Api::headers_for, &api)};
+  HttpServer server{
+      io, io, 64, {std::bind_front(&Node::prepare, this), api.hooks().gate, api.hooks().headers}};
   Tcp::endpoint address = server.listen({"127.0.0.1", 0}).value().literal().value();
 };
 

@@ -12,6 +12,7 @@
 #include "node/book_file.hpp"
 #include "node/contact_files.hpp"
 #include "node/http/http_server.hpp"
+#include "node/http/loop_thread.hpp"
 #include "node/service/clock_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
@@ -85,8 +86,7 @@ class Node {
              std::move(chain_token),
              {},
              FeedReaders(descriptors_.readers)},
-        server_(io, descriptors_.api_connections, std::bind_front(&Api::handle, &api_),
-                std::bind_front(&Api::allow_body, &api_), std::bind_front(&Api::headers_for, &api_)),
+        server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_, store.pool()),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
@@ -94,7 +94,10 @@ class Node {
     store.keep_blocks_from(relay_.lowest_sought());
     remove_address_files();
   }
-  ~Node() { remove_address_files(); }
+  ~Node() {
+    api_thread_.reset();
+    remove_address_files();
+  }
 
   Outcome listen() {
     std::optional<Address> listening;
@@ -117,6 +120,7 @@ class Node {
       spdlog::warn("the API is off loopback: it demands the token in {}, and needs TLS or a tunnel in front",
                    (config_.data / kApiTokenFile).string());
     }
+    api_thread_.emplace(api_sockets_, io_, "http");
     return announce(*api, listening);
   }
 
@@ -251,6 +255,7 @@ class Node {
   }
 
   asio::io_context& io_;
+  asio::io_context api_sockets_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
   const NodeConfig& config_;
   DescriptorShares descriptors_;
   Store& store_;
@@ -270,6 +275,7 @@ class Node {
   PoolChanges changes_;
   Api api_;
   HttpServer server_;
+  std::optional<LoopThread> api_thread_;
   std::shared_ptr<LineHold> api_address_;
   ClockLog clock_log_;
   Alarm stop_alarm_;

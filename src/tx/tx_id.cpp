@@ -7,26 +7,72 @@
 namespace larkspur {
 namespace {
 
+constexpr std::size_t kHexRun = 16;  // bytes
+
+// Blocks, batches and pages are mostly hex, and libsodium reads it at 5 ns a byte. These have no branches and
+// no tables, so the compiler gives them to vector registers.
+char hex_digit(std::uint8_t value) { return static_cast<char>(value + (value < 10 ? '0' : 'a' - 10)); }
+
+// Above 15 if it is no digit.
+std::uint8_t hex_value(char digit) {
+  const auto number = static_cast<std::uint8_t>(digit - '0');
+  const auto letter = static_cast<std::uint8_t>((digit | 0x20) - 'a');
+  const auto of_letter = static_cast<std::uint8_t>(std::min<std::uint8_t>(letter, 6) + 10);
+  return number < 10 ? number : of_letter;
+}
+
+// `convert` is given a run of a fixed length, which is what the compiler needs. The last is padded with '0'.
+template <std::size_t kFrom, std::size_t kTo, typename From, typename To>
+void convert_in_runs(std::span<const From> from, To* to, const auto& convert) {
+  const auto run = [&](std::span<const From> part) {
+    std::array<From, kFrom> given;
+    given.fill('0');
+    std::memcpy(given.data(), part.data(), part.size());
+    std::array<To, kTo> made;
+    convert(given.data(), made.data());
+    std::memcpy(to, made.data(), part.size() * kTo / kFrom);
+  };
+  for (; from.size() >= kFrom; from = from.subspan(kFrom), to += kTo) run(from.first(kFrom));
+  if (!from.empty()) run(from);
+}
+
+[[gnu::flatten]] bool read_hex(std::string_view hex, std::span<std::uint8_t> bytes) {
+  if (hex.size() != 2 * bytes.size()) return false;
+  std::uint8_t all = 0;
+  convert_in_runs<2 * kHexRun, kHexRun>(std::span(hex), bytes.data(),
+                                        [&](const char* digits, std::uint8_t* run) {
+                                          for (std::size_t at = 0; at < kHexRun; ++at) {
+                                            const std::uint8_t high = hex_value(digits[2 * at]);
+                                            const std::uint8_t low = hex_value(digits[2 * at + 1]);
+                                            all |= high | low;
+                                            run[at] = static_cast<std::uint8_t>(high << 4 | low);
+                                          }
+                                        });
+  return all < 16;
+}
+
+}  // namespace
+namespace {
+
 // Selects libsodium's fastest implementations before anything is hashed or verified.
 [[maybe_unused]] const int kSodiumReady = sodium_init();
 
 }  // namespace
 
-std::string to_hex(ByteView bytes) {
-  std::string hex(bytes.size() * 2 + 1, '\0');
-  sodium_bin2hex(hex.data(), hex.size(), bytes.data(), bytes.size());
-  hex.pop_back();
+[[gnu::flatten]] std::string to_hex(ByteView bytes) {
+  std::string hex(bytes.size() * 2, '\0');
+  convert_in_runs<kHexRun, 2 * kHexRun>(bytes, hex.data(), [](const std::uint8_t* run, char* digits) {
+    for (std::size_t at = 0; at < kHexRun; ++at) {
+      digits[2 * at] = hex_digit(run[at] >> 4);
+      digits[2 * at + 1] = hex_digit(run[at] & 15);
+    }
+  });
   return hex;
 }
 
 std::optional<Bytes> from_hex(std::string_view hex) {
   Bytes bytes(hex.size() / 2);
-  if (hex.empty()) return bytes;
-  if (hex.size() % 2 != 0 ||
-      sodium_hex2bin(bytes.data(), bytes.size(), hex.data(), hex.size(), nullptr, nullptr, nullptr) != 0) {
-    return std::nullopt;
-  }
-  return bytes;
+  return read_hex(hex, bytes) ? std::optional(std::move(bytes)) : std::nullopt;
 }
 
 TxId TxId::of(ByteView transaction) {
@@ -37,10 +83,7 @@ TxId TxId::of(ByteView transaction) {
 
 std::optional<TxId> TxId::parse(std::string_view hex) {
   TxId id;
-  const auto bytes = from_hex(hex);
-  if (!bytes || bytes->size() != id.bytes.size()) return std::nullopt;
-  std::ranges::copy(*bytes, id.bytes.begin());
-  return id;
+  return read_hex(hex, id.bytes) ? std::optional(id) : std::nullopt;
 }
 
 }  // namespace larkspur

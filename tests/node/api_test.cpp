@@ -61,7 +61,7 @@ class LaterAnswers : public testing::Test {
   }
   void submit_batch(const std::vector<std::string>& listed) {
     const std::string body = fmt::format(R"({{"transactions":["{}"]}})", fmt::join(listed, R"(",")"));
-    batches.submit({.body = body}, note());
+    batches.prepare({.body = body})({}, note());
   }
   bool run_until_answers(std::size_t count) {
     for (const Time end = monotonic_time() + 20s; answers.size() < count && monotonic_time() < end;)
@@ -138,7 +138,7 @@ TEST_F(LaterAnswers, AnExceptionFromTheChainsExplainCostsOnlyItsDetail) {
     answer.status = 0;
     throw std::length_error("a bug");
   };
-  submissions.submit(RawTx(chain, {0, 0}), monotonic_time() + 1min, note());
+  submissions.submit({{RawTx(chain, {0, 0}), monotonic_time() + 1min, note()}});
   ASSERT_EQ(answers.size(), 1U);
   EXPECT_EQ(answers[0].status, 422U);
 }
@@ -146,7 +146,8 @@ TEST_F(LaterAnswers, AnExceptionFromTheChainsExplainCostsOnlyItsDetail) {
 TEST_F(LaterAnswers, ARefusalHalfwayThroughAReorganisationIsJudgedAgainAtItsEnd) {
   submissions.reorganisation_begun();
   chain.refusal = "at-the-fork";
-  submissions.submit(RawTx(chain, {0, 0}), monotonic_time() + 1min, note());  // so its second can't run out
+  submissions.submit(
+      {{RawTx(chain, {0, 0}), monotonic_time() + 1min, note()}});  // so its second can't run out
   EXPECT_TRUE(answers.empty());
   chain.refusal = "on-the-new-branch";
   submissions.reorganisation_ended();
@@ -158,7 +159,7 @@ TEST_F(LaterAnswers, ARefusalBetweenTheBlocksOfANewBranchIsJudgedAgainAfterEach)
   submissions.reorganisation_begun();
   submissions.reorganisation_ended(monotonic_time() + 1h);
   chain.refusal = "by-the-first-block";
-  submissions.submit(RawTx(chain, {0, 0}), monotonic_time() + 1min, note());
+  submissions.submit({{RawTx(chain, {0, 0}), monotonic_time() + 1min, note()}});
   submissions.reorganisation_ended(monotonic_time() + 2h);
   EXPECT_TRUE(answers.empty());
   chain.refusal = "by-the-last-block";
@@ -169,7 +170,7 @@ TEST_F(LaterAnswers, ARefusalBetweenTheBlocksOfANewBranchIsJudgedAgainAfterEach)
 
 TEST_F(LaterAnswers, AFreezeHalfwayThroughAReorganisationStartsTheSecondAgain) {
   submissions.reorganisation_begun();
-  submissions.submit(RawTx(chain, {0, 0}), submissions.arrive(), note());
+  submissions.submit({{RawTx(chain, {0, 0}), submissions.arrive(), note()}});
   std::this_thread::sleep_for(1s);
   io.poll();
   chain.refusal = "on-the-new-branch";
@@ -182,7 +183,7 @@ TEST_F(LaterAnswers, AfterAFreezeBetweenTheBlocksOfANewBranchTheNextOneIsStillAw
   const Time arrived = submissions.arrive();
   submissions.reorganisation_ended(arrived + 800ms);
   chain.refusal = "by-the-first-block";
-  submissions.submit(RawTx(chain, {0, 0}), arrived, note());
+  submissions.submit({{RawTx(chain, {0, 0}), arrived, note()}});
   std::this_thread::sleep_for(1s);
   io.poll();
   chain.refusal = "by-the-last-block";
@@ -199,7 +200,7 @@ TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) 
         fmt::format(R"({{"height":{},"hash":"{:064}","parent":"{:064}","catching_up":{}}})", height, hash,
                     parent, catching_up);
     const std::size_t count = answers.size();
-    blocks.post({.body = body}, note());
+    blocks.prepare({.body = body})({}, note());
     for (const Time end = posted_at + 20s; answers.size() == count && monotonic_time() < end;
          io.run_one_for(1ms)) {
       store->poll();
@@ -224,7 +225,7 @@ TEST_F(LaterAnswers, ASnapshotIsAGapOnlyIfItsIdsBeginAboveTheLedgerWhateverTheTi
   const auto take = [&](int height, std::string_view members) {
     const std::string body = fmt::format(R"({{"height":{},{}}})", height, members);
     const std::size_t count = answers.size();
-    blocks.post({.body = body}, note());
+    blocks.prepare({.body = body})({}, note());
     for (const Time end = monotonic_time() + 20s; monotonic_time() < end; io.run_one_for(1ms)) {
       store->poll();
       blocks.store_changed();
@@ -244,10 +245,10 @@ TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {
   pthread_attr_init(&impossible);
   pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
   pthread_setattr_default_np(&impossible);
-  EXPECT_NO_THROW(blocks.post({.body = "{}"}, note()));
+  EXPECT_NO_THROW(blocks.prepare({.body = "{}"})({}, note()));
   pthread_setattr_default_np(&usual);
   for (pthread_attr_t* attributes : {&usual, &impossible}) pthread_attr_destroy(attributes);
-  blocks.post({.body = "{}"}, note());
+  blocks.prepare({.body = "{}"})({}, note());
   EXPECT_TRUE(run_until_answers(2));
 }
 

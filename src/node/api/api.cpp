@@ -15,9 +15,9 @@ constexpr std::string_view kBlocks = "/v1/chain/blocks";
 struct Route {
   std::string_view path;  // one that ends in a slash is followed by a name
   std::vector<std::string_view> parameters;
-  // One of these two.
+  // One of these three. `post` is a part of `Api::prepare`.
   HttpResponse (*get)(Api&, const HttpRequest&) = nullptr;
-  void (*post)(Api&, const HttpRequest&, HttpReply) = nullptr;
+  HttpHandler (*post)(Api&, const HttpRequest&) = nullptr;
   void (*get_later)(Api&, const HttpRequest&, HttpReply) = nullptr;
 
   bool matches(std::string_view asked) const {
@@ -80,14 +80,9 @@ const std::vector<Route>& routes() {
   using Request = const HttpRequest&;
   static const std::vector<Route> kRoutes{
       {.path = "/v1/transactions",
-       .post = [](Api& api, Request request,
-                  HttpReply reply) { api.submissions.submit(request, std::move(reply)); }},
-      {.path = kBatch,
-       .post = [](Api& api, Request request,
-                  HttpReply reply) { api.batches.submit(request, std::move(reply)); }},
-      {.path = kBlocks,
-       .post = [](Api& api, Request request,
-                  HttpReply reply) { api.blocks.post(request, std::move(reply)); }},
+       .post = [](Api& api, Request request) { return api.submissions.prepare(request); }},
+      {.path = kBatch, .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
+      {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},
       {.path = "/v1/transactions/", .get = one_transaction},
       {.path = "/v1/accounts/", .get_later = account_state},
       {.path = "/v1/pool",
@@ -111,20 +106,32 @@ const std::vector<Route>& routes() {
   return kRoutes;
 }
 
-void route(Api& api, const HttpRequest& request, HttpReply reply) {
+HttpHandler route(Api& api, const HttpRequest& request) {
   const auto found =
       std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(request.path); });
   if (request.path == "*")
-    return reply(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
-  if (found == routes().end()) return reply(nothing_here());
+    return answer_with(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
+  if (found == routes().end()) return answer_with(nothing_here());
   const bool reads = request.method == "GET" || request.method == "HEAD";
   if (found->post ? request.method != "POST" : !reads)
-    return reply(list_methods(request, found->post ? "POST" : "GET, HEAD"));
-  if (const auto problem = unusable_parameter(request, found->parameters)) return reply(problem->response());
+    return answer_with(list_methods(request, found->post ? "POST" : "GET, HEAD"));
+  if (const auto problem = unusable_parameter(request, found->parameters))
+    return answer_with(problem->response());
   if (reads && !request.body.empty())
-    return reply(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
-  if (found->get) return reply(found->get(api, request));
-  (found->post ? found->post : found->get_later)(api, request, std::move(reply));
+    return answer_with(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
+  if (found->post) return found->post(api, request);
+  return [&api, &chosen = *found](const HttpRequest& same, HttpReply reply) {
+    chosen.get ? reply(chosen.get(api, same)) : chosen.get_later(api, same, std::move(reply));
+  };
+}
+
+void warn_of_proxy(const Token& token) {
+  log_event(
+      spdlog::level::warn, "api-maybe-proxied", {},
+      fmt::format("a request came as proxies pass them on, with no token. Unless the proxy checks its users, "
+                  "anybody who reaches it can see which payments are this node's own. Make it send "
+                  "a Host that is not loopback, and the node will demand {}",
+                  token.file));
 }
 
 }  // namespace
@@ -145,20 +152,23 @@ std::string Api::headers_for(const HttpRequest& head) const {
   return head.path != kBlocks && is_from(head, health.config.allowed_origins) ? readable_by(head.origin) : "";
 }
 
-void Api::handle(const HttpRequest& request, HttpReply reply) {
-  if (request.method == "OPTIONS" && !headers_for(request).empty()) return reply(preflight_answer());
-  if (auto refused = refusal(request)) return reply(std::move(*refused));
+HttpHandler Api::prepare(const HttpRequest& request) {
+  if (request.method == "OPTIONS" && !headers_for(request).empty()) return answer_with(preflight_answer());
+  if (auto refused = refusal(request)) return answer_with(std::move(*refused));
   // A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
   if ((request.forwarded || request.is_http_1_0) && token && request.path != kBlocks &&
       !bears(request, *token) && !std::exchange(suspects_proxy, true)) {
-    log_event(spdlog::level::warn, "api-maybe-proxied", {},
-              fmt::format(
-                  "a request came as proxies pass them on, with no token. Unless the proxy checks its users, "
-                  "anybody who reaches it can see which payments are this node's own. Make it send "
-                  "a Host that is not loopback, and the node will demand {}",
-                  token->file));
+    return [&demanded = *token, handler = route(*this, request)](const HttpRequest& same, HttpReply reply) {
+      warn_of_proxy(demanded);  // only the node's loop may log
+      handler(same, std::move(reply));
+    };
   }
-  route(*this, request, std::move(reply));
+  return route(*this, request);
+}
+
+HttpServer::Hooks Api::hooks() {
+  return {std::bind_front(&Api::prepare, this), std::bind_front(&Api::allow_body, this),
+          std::bind_front(&Api::headers_for, this)};
 }
 
 }  // namespace larkspur

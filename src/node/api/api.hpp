@@ -8,6 +8,7 @@
 #include "node/api/pool_changes.hpp"
 #include "node/api/pool_feed.hpp"
 #include "node/http/access.hpp"
+#include "node/http/http_server.hpp"
 #include "node/service/descriptors.hpp"
 
 namespace larkspur {
@@ -27,7 +28,10 @@ struct Api {
   FeedReaders readers{DescriptorShares::kMostReaders};
   bool suspects_proxy = false;  // and has said so
 
-  void handle(const HttpRequest& request, HttpReply reply);
+  void handle(const HttpRequest& request, HttpReply reply) { prepare(request)(request, std::move(reply)); }
+  HttpServer::Hooks hooks();
+  // These may run on any one thread. They read only what never changes while the node listens.
+  HttpHandler prepare(const HttpRequest& request);
   BodyAllowance allow_body(const HttpRequest& head) const;
   std::string headers_for(const HttpRequest& head) const;
   // Of a caller who may not make this request.

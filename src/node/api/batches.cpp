@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/asio/post.hpp>
+#include <boost/json/monotonic_resource.hpp>
 
 #include "node/http/request_json.hpp"
 #include "node/service/logging.hpp"
@@ -17,11 +18,22 @@ constexpr Duration kDelayPerTransaction = std::chrono::microseconds(15);
 // Enough to keep the workers busy while the event loop does other things.
 constexpr std::size_t kMostBytesBeingChecked = 512 << 10;
 
-// One that is not hex becomes nothing.
-using Transactions = std::vector<std::optional<Bytes>>;
+// If it could not be read, what the chain threw, or nothing if it is not hex.
+using Listed = tl::expected<RawTx, std::optional<std::runtime_error>>;
+using Transactions = std::vector<Listed>;
 
-tl::expected<Transactions, HttpResponse> parse_batch(std::string_view body) {
-  const auto members = parse_object(body, "transactions");
+Listed read_listed(const Chain& chain, const boost::json::value& item) {
+  try {
+    auto bytes = item.is_string() ? from_hex(item.get_string()) : std::nullopt;
+    return bytes ? Listed(RawTx(chain, std::move(*bytes))) : Listed(tl::unexpect, std::nullopt);
+  } catch (const std::exception& error) {
+    return Listed(tl::unexpect, std::runtime_error(error.what()));
+  }
+}
+
+tl::expected<Transactions, HttpResponse> parse_batch(const Chain& chain, std::string_view body) {
+  boost::json::monotonic_resource memory;
+  const auto members = parse_object(body, "transactions", &memory);
   if (!members) return tl::unexpected(members.error().response());
   if (const auto unknown = unknown_member(*members, {"transactions"}))
     return tl::unexpected(unknown->response());
@@ -34,12 +46,15 @@ tl::expected<Transactions, HttpResponse> parse_batch(std::string_view body) {
         {{"field", "transactions"}}));
   }
   Transactions transactions;
-  for (const boost::json::value& item : list->get_array())
-    transactions.push_back(item.is_string() ? from_hex(item.get_string()) : std::nullopt);
+  for (const boost::json::value& item : list->get_array()) transactions.push_back(read_listed(chain, item));
   return transactions;
 }
 
-HttpResponse not_hex(std::size_t index) {
+HttpResponse unreadable(std::size_t index, const std::optional<std::runtime_error>& thrown) {
+  if (thrown) {
+    log_exception("a transaction in a batch", *thrown);
+    return HttpResponse::problem(503, "queue-full", "The node failed to read this one.");
+  }
   const std::string field = fmt::format("transactions[{}]", index);
   return HttpResponse::problem(422, "malformed", fmt::format("`{}` must be a string of hex digits.", field),
                                {{"field", field}});
@@ -73,21 +88,25 @@ Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& s
       submissions_(submissions),
       parts_(workers, WorkerPool::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
 
-void Batches::submit(const HttpRequest& request, HttpReply reply) {
+HttpHandler Batches::prepare(const HttpRequest& request) {
   if (unanswered_ >= kMostUnanswered)
-    return reply(HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
-  auto transactions = parse_batch(request.body);
-  if (!transactions) return reply(std::move(transactions.error()));
-  if (transactions->empty()) return reply(batch_results({}));
-  const std::size_t count = transactions->size();
-  unanswered_ += count;
-  auto answer = [this, count, reply = std::move(reply)](HttpResponse response) {
+    return answer_with(
+        HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
+  auto transactions = parse_batch(chain_, request.take_body());
+  if (!transactions) return answer_with(std::move(transactions.error()));
+  if (transactions->empty()) return answer_with(batch_results({}));
+  const std::size_t ahead = unanswered_.fetch_add(transactions->size());
+  return [this, ahead, batch = std::make_shared<Batch>(Batch{std::move(*transactions)})](
+             const HttpRequest&, HttpReply reply) { enqueue(batch, ahead, std::move(reply)); };
+}
+
+void Batches::enqueue(std::shared_ptr<Batch> batch, std::size_t ahead, HttpReply reply) {
+  batch->reply = [this, count = batch->results.size(), reply = std::move(reply)](HttpResponse response) {
     unanswered_ -= count;
     reply(std::move(response));
   };
-  const Time arrived =
-      submissions_.arrive() - kDelayPerTransaction * static_cast<std::int64_t>(unanswered_ - count);
-  queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(answer), arrived}));
+  batch->arrived = submissions_.arrive() - kDelayPerTransaction * static_cast<std::int64_t>(ahead);
+  queue_.push_back(std::move(batch));
   wake();
 }
 
@@ -100,41 +119,25 @@ void Batches::take_turn() {
   for (const Time end = monotonic_time() + kBatchTurn; monotonic_time() < end;) {
     const bool begins = !queue_.empty() && parts_.has_room();
     if (begins) check_next_part();
-    const auto part = parts_.pop();
-    if (part) submit(*part);
+    auto part = parts_.pop();
     if (!begins && !part) return;
+    if (part) submissions_.submit(std::move(*part));
   }
   wake();
 }
 
 void Batches::check_next_part() {
   const std::shared_ptr<Batch> batch = queue_.front();
-  Part part{batch, batch->begun};
-  batch->begun = std::min(batch->begun + WorkerPool::kJobSize, batch->transactions.size());
-  if (batch->begun == batch->transactions.size()) queue_.pop_front();
-  std::size_t bytes = 0;
-  std::vector<RawTx> to_check;
-  for (std::size_t index = part.first; index < batch->begun; ++index) {
-    std::optional<RawTx>& raw = part.transactions.emplace_back();
-    try {
-      if (auto& given = batch->transactions[index]) raw.emplace(chain_, std::move(*given));
-      if (!raw) batch->answer(index, not_hex(index));
-    } catch (const std::exception& error) {  // this is no connection's turn, so the server would not catch it
-      log_exception("a transaction in a batch", error);
-      batch->answer(index, HttpResponse::problem(503, "queue-full", "The node failed to read this one."));
-    }
-    bytes += kMemoryPerTransaction + (raw ? raw->size() : 0);
-    if (raw && submissions_.worth_checking(*raw, batch->arrived)) to_check.push_back(*raw);
+  const std::size_t end = std::min(batch->begun + WorkerPool::kJobSize, batch->transactions.size());
+  if (end == batch->transactions.size()) queue_.pop_front();
+  Part part;
+  for (std::size_t& index = batch->begun; index < end; ++index) {
+    Listed& listed = batch->transactions[index];
+    listed
+        ? part.push_back({std::move(*listed), batch->arrived, std::bind_front(&Batch::answer, batch, index)})
+        : batch->answer(index, unreadable(index, listed.error()));
   }
-  parts_.push(std::move(part), bytes, std::move(to_check));
-}
-
-void Batches::submit(const Part& part) {
-  for (std::size_t index = part.first; const std::optional<RawTx>& raw : part.transactions) {
-    if (raw)
-      submissions_.submit(*raw, part.batch->arrived, std::bind_front(&Batch::answer, part.batch, index));
-    ++index;
-  }
+  submissions_.check(std::move(part), parts_);
 }
 
 }  // namespace larkspur

@@ -26,27 +26,24 @@ class Batches {
 
   Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions, WorkerPool& workers);
 
-  void submit(const HttpRequest& request, HttpReply reply);
+  // For `Api::prepare`. It parses the JSON and reads the transactions.
+  HttpHandler prepare(const HttpRequest& request);
 
  private:
   struct Batch;
-  struct Part {
-    std::shared_ptr<Batch> batch;
-    std::size_t first = 0;
-    std::vector<std::optional<RawTx>> transactions;  // nothing for one that has been answered
-  };
+  using Part = Submissions::Arrivals;
 
+  void enqueue(std::shared_ptr<Batch> batch, std::size_t ahead, HttpReply reply);
   void wake();
   void take_turn();
   void check_next_part();
-  void submit(const Part& part);
 
   boost::asio::io_context& io_;
   const Chain& chain_;
   Submissions& submissions_;
   std::deque<std::shared_ptr<Batch>> queue_;  // at most one for each connection
   CheckQueue<Part> parts_;
-  std::size_t unanswered_ = 0;  // transactions in batches that have yet to be answered
+  std::atomic<std::size_t> unanswered_ = 0;  // transactions in batches that have yet to be answered
   bool turn_posted_ = false;
 };
 

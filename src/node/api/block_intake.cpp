@@ -57,15 +57,21 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
 
 }  // namespace
 
-void BlockIntake::post(const HttpRequest& request, HttpReply reply) {
-  if (disk_failed_) return reply(no_disk());
-  if (posts_.size() == kMostWaiting || waiting_bytes_ + request.body.size() > kMostWaitingBytes) {
-    return reply(HttpResponse::problem(503, "queue-full", "Too many blocks are waiting for the disk."));
-  }
-  const bool may_be_stale = last_came_at_ > request.awaited_since && request.client_has_closed();
-  last_came_at_ = monotonic_time();
-  posts_.push_back({std::string(request.body), std::move(reply), last_came_at_, may_be_stale});
-  waiting_bytes_ += request.body.size();
+HttpHandler BlockIntake::prepare(const HttpRequest& request) {
+  return [this, body = request.take_body(), has_closed = request.client_has_closed()](
+             const HttpRequest& same, HttpReply reply) mutable {
+    enqueue({std::move(body), std::move(reply), monotonic_time(),
+             has_closed && last_came_at_ > same.awaited_since});
+  };
+}
+
+void BlockIntake::enqueue(Post post) {
+  if (disk_failed_) return post.reply(no_disk());
+  if (posts_.size() == kMostWaiting || waiting_bytes_ + post.body.size() > kMostWaitingBytes)
+    return post.reply(HttpResponse::problem(503, "queue-full", "Too many blocks are waiting for the disk."));
+  last_came_at_ = post.came_at;
+  waiting_bytes_ += post.body.size();
+  posts_.push_back(std::move(post));
   if (posts_.size() == 1) start_next();
 }
 

@@ -49,8 +49,8 @@ class BlockIntake {
       HearTime hear_time = [](auto, bool) {})
       : io_(io), program_(program), store_(store), watch_(watch), hear_time_(std::move(hear_time)) {}
 
-  // The caller has borne the chain's token.
-  void post(const HttpRequest& request, HttpReply reply);
+  // For `Api::prepare`. The caller has borne the chain's token.
+  HttpHandler prepare(const HttpRequest& request);
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();
@@ -72,6 +72,7 @@ class BlockIntake {
     Duration wait_for_next{};                 // of its branch
   };
 
+  void enqueue(Post post);
   void start_next();
   void parse();
   void parse_failed(const std::exception& error);

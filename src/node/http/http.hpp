@@ -32,9 +32,15 @@ struct HttpRequest {
   bool forwarded = false;  // a proxy says that it passed this on, and not just for a caller on loopback
   bool is_http_1_0 = false;
   Time awaited_since = kNever;  // when its connection was accepted, or had its last answer
-  // Whether the client has closed its side. It may have given up, or it may still wait for the answer.
-  std::function<bool()> client_has_closed;
+  // Whether the client has closed its side. It may have given up, or it may still wait for the answer. Only
+  // the thread that has the socket may ask.
+  std::function<bool()> client_has_closed = [] { return false; };
+  std::string* movable_body = nullptr;  // what `body` is a view of, if that may be taken
 
+  // `body` is no good afterwards.
+  std::string take_body() const {
+    return movable_body != nullptr ? std::move(*movable_body) : std::string(body);
+  }
   std::optional<std::string_view> parameter(std::string_view name) const;
 };
 
@@ -84,6 +90,10 @@ inline tl::unexpected<BadField> wrong_field(std::string field, std::string compl
 
 // To be called once, now or later.
 using HttpReply = std::function<void(HttpResponse)>;
+using HttpHandler = std::function<void(const HttpRequest&, HttpReply)>;
+
+// For a request whose answer is known beforehand.
+HttpHandler answer_with(HttpResponse response);
 
 struct BodyLimits {
   std::size_t each = 0;      // 0 for the usual limit

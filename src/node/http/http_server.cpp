@@ -4,14 +4,12 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
 #include "node/http/message_heads.hpp"
-#include "node/service/logging.hpp"
 
 namespace larkspur {
 namespace {
@@ -41,7 +39,13 @@ constexpr Duration kLinger = 2s;
 constexpr Duration kSweepEvery = 1s;
 constexpr Duration kSweepWhileStopping = 5ms;
 constexpr Duration kLongestStop = 2s;
-constexpr Duration kProducingShare = 2ms;
+// With fewer requests being worked on, a new one would wait for company that is not coming.
+constexpr std::size_t kBusyFrom = 16;
+
+// With the message that its request's views are into.
+struct ReceivedExchange : HttpExchange {
+  http::request<http::string_body> message;
+};
 
 HttpResponse problem_for(error_code error) {
   if (error == http::error::body_limit)
@@ -75,6 +79,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.close(ignored);
     response_ = {};
+    abandon_exchange();
     refund();
     std::exchange(list_, nullptr)->erase(place_);
     server_.pace_listener();
@@ -83,46 +88,23 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool overdue(Time now) const { return now > deadline_; }
   // Nothing is read during a stream, and a quiet one would notice only at its second heartbeat.
   bool is_deserted_stream() {
-    return response_.source && response_.content_type == "text/event-stream" && client_has_closed();
+    return in_pieces_ && response_.content_type == "text/event-stream" && client_has_closed();
   }
 
   bool draws_on(const Budget& budget) const { return budget_ == &budget; }
   // A page or a stream is not owed, since its reader can ask again from where it was.
-  bool is_owed_an_answer() const { return owed_ && !response_.source; }
+  bool is_owed_an_answer() const { return owed_ && !in_pieces_; }
 
   // Every way into a connection from the event loop is through this.
-  void guarded(Step step) {
+  void guarded(auto step, auto... arguments) {
     try {
-      if (list_) (this->*step)();
+      if (list_) (this->*step)(arguments...);
     } catch (const std::exception& error) {
-      ++server_.exceptions_;
-      log_exception("a request to the API", error);
+      server_.to_answerer_.send([&answerer = server_.answerer_, copy = std::runtime_error(error.what())] {
+        answerer.note_exception(copy);
+      });
       close();  // with no answer, since nobody knows how much of the request was carried out
     }
-  }
-
-  void send_piece() {
-    std::string piece;
-    const BodySource::Next next = response_.source->produce(piece);
-    if (next == BodySource::Next::kRefused) return respond(response_.source->refusal());
-    if (next == BodySource::Next::kDone) response_.source.reset();
-    if (!response_.source && !head_sent_) return send_whole(piece);
-
-    const auto carry_on = next == BodySource::Next::kDone   ? &Connection::finish
-                          : next == BodySource::Next::kMore ? &Connection::want_piece
-                                                            : &Connection::wait_for_news;
-    if (piece.empty() && response_.source) return (this->*carry_on)();
-    if (head_only_) {
-      response_.source.reset();
-      add_head("");
-      return write_last();
-    }
-    keep_alive_ &= chunks_allowed_;
-    if (!head_sent_) add_head(chunks_allowed_ ? "Transfer-Encoding: chunked\r\n" : "");
-    if (!piece.empty())
-      output_ += chunks_allowed_ ? fmt::format("{:x}\r\n{}\r\n", piece.size(), piece) : piece;
-    if (!response_.source && chunks_allowed_) output_ += "0\r\n\r\n";
-    response_.source ? write(carry_on) : write_last();
   }
 
  private:
@@ -236,14 +218,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (!head) return std::move(head.error());
     request_ = std::move(*head);
     chunks_allowed_ = !request_.is_http_1_0;
-    if (server_.headers_) headers_ = server_.headers_(request_);
+    if (server_.hooks_.headers) headers_ = server_.hooks_.headers(request_);
     return limit_body(request_);
   }
 
   std::optional<HttpResponse> limit_body(const HttpRequest& head) {
     const std::uint64_t announced = parser_->content_length().value_or(0);
     BodyAllowance allowed = BodyLimits{};
-    if (server_.gate_ && (announced > kMaxBody || parser_->chunked())) allowed = server_.gate_(head);
+    if (server_.hooks_.gate && (announced > kMaxBody || parser_->chunked()))
+      allowed = server_.hooks_.gate(head);
     if (!allowed) return std::move(allowed.error());
     const std::size_t limit = std::max(kMaxBody, allowed->each);
     if (announced > limit) return problem_for(http::error::body_limit);
@@ -260,23 +243,52 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void dispatch() {
-    const auto message = parser_->release();
+    const auto exchange = std::make_shared<ReceivedExchange>();
+    auto& message = exchange->message = parser_->release();
     keep_alive_ = message.keep_alive();
     preflight_ = message.method() == http::verb::options;
     if (budget_) charge(*budget_, kLargeInput + message.body().size());  // no more than it had
     owed_ = true;
     move_to(server_.answering_);
     deadline_ = kNever;
-    HttpRequest request = std::exchange(request_, {});
+    HttpRequest& request = exchange->request = std::exchange(request_, {});
     request.body = message.body();
+    request.movable_body = &message.body();
     request.awaited_since = awaited_since_;
     request.client_has_closed = [this] { return client_has_closed(); };
-    server_.handler_(
-        request, [self = shared_from_this()](HttpResponse response) { self->respond(std::move(response)); });
+    exchange->handler = server_.hooks_.prepare(request);
+    request.client_has_closed = nullptr;
+    exchange->answered = [this](HttpExchange::Outcome outcome) {
+      shared_from_this()->guarded(&Connection::take_outcome, outcome);
+    };
+    exchange_ = exchange;
+    Mailbox::Call handle = [&answerer = server_.answerer_, sent = exchange_] { answerer.handle(sent); };
+    Mailbox& mailbox = server_.to_answerer_;
+    ++server_.with_handlers_ > kBusyFrom ? mailbox.send_with_others(std::move(handle))
+                                         : mailbox.send(std::move(handle));
+  }
+
+  void take_outcome(HttpExchange::Outcome outcome) {
+    using enum HttpExchange::Outcome;
+    if (outcome == kException) return close();
+    HttpResponse given = std::exchange(exchange_->response, {});
+    if (outcome == kWhole || outcome == kLastPiece) end_exchange();
+    if (outcome == kHead && !std::exchange(in_pieces_, true)) --server_.with_handlers_;
+    outcome == kWhole || outcome == kHead ? respond(std::move(given)) : send_piece(given.body);
+  }
+
+  void end_exchange() {
+    if (!std::exchange(in_pieces_, false)) --server_.with_handlers_;
+    std::exchange(exchange_, nullptr)->answered = nullptr;
+  }
+
+  void abandon_exchange() {
+    if (!exchange_) return;
+    server_.to_answerer_.send([exchange = exchange_] { Answerer::abandon(*exchange); });
+    end_exchange();
   }
 
   void respond(HttpResponse response) {
-    if (!list_) return;
     request_ = {};
     parser_.reset();
     if (std::exchange(large_, false)) input_.shrink_to_fit();
@@ -285,7 +297,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     keep_alive_ &= let_pass && !server_.stopped_;
     if (owed_ && let_pass && !preflight_) stranger_ = false;
     response_ = std::move(response);
-    if (response_.source) return want_piece();
+    if (in_pieces_) return want_piece();
     send_whole(std::exchange(response_.body, {}));
   }
 
@@ -300,8 +312,25 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     write_last();
   }
 
-  void want_piece() { server_.want_piece(shared_from_this()); }
-  void wait_for_news() { server_.waiting_for_news_.push_back(shared_from_this()); }
+  void want_piece() {
+    server_.to_answerer_.send(
+        [&answerer = server_.answerer_, sent = exchange_] { answerer.want_piece(sent); });
+  }
+
+  void send_piece(std::string_view piece) {
+    if (!in_pieces_ && !head_sent_) return send_whole(piece);
+    if (head_only_) {
+      abandon_exchange();
+      add_head("");
+      return write_last();
+    }
+    keep_alive_ &= chunks_allowed_;
+    if (!head_sent_) add_head(chunks_allowed_ ? "Transfer-Encoding: chunked\r\n" : "");
+    if (!piece.empty())
+      output_ += chunks_allowed_ ? fmt::format("{:x}\r\n{}\r\n", piece.size(), piece) : piece;
+    if (!in_pieces_ && chunks_allowed_) output_ += "0\r\n\r\n";
+    in_pieces_ ? write(&Connection::want_piece) : write_last();
+  }
 
   void finish() {
     refund();
@@ -329,6 +358,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;  // its head, until the body has come
   std::string headers_;
+  Answerer::Exchange exchange_;  // until the answerer has given all of the answer
+  bool in_pieces_ = false;       // it has given a head, and not yet the last piece
   HttpResponse response_;
   std::string output_;
   std::size_t head_size_ = 0;
@@ -345,14 +376,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool large_ = false;  // the gate has allowed this request a large body
 };
 
-HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate,
-                       Headers headers)
-    : io_(io),
+HttpServer::HttpServer(asio::io_context& io, asio::io_context& sockets, std::size_t max_connections,
+                       Hooks hooks)
+    : to_answerer_(sockets, io),
+      to_sockets_(io, sockets),
+      answerer_(io, to_sockets_),
+      sockets_(sockets),
       max_connections_(max_connections),
-      handler_(std::move(handler)),
-      gate_(std::move(gate)),
-      headers_(std::move(headers)),
-      sweep_alarm_(io, [this] { sweep(); }) {}
+      hooks_(std::move(hooks)),
+      sweep_alarm_(sockets, [this] { sweep(); }) {}
 
 HttpServer::~HttpServer() {
   for (Connections* list : all()) {
@@ -361,7 +393,8 @@ HttpServer::~HttpServer() {
 }
 
 tl::expected<Address, std::string> HttpServer::listen(const Address& address) {
-  auto listener = Listener::open(io_, address, [this](Tcp::socket socket) { accept(std::move(socket)); });
+  auto listener =
+      Listener::open(sockets_, address, [this](Tcp::socket socket) { accept(std::move(socket)); });
   if (!listener) return tl::unexpected(listener.error());
   listener_ = std::move(*listener);
   return listener_->address();
@@ -392,10 +425,12 @@ bool HttpServer::make_room(const Budget& budget, std::size_t bytes) {
 }
 
 void HttpServer::stop(std::function<void()> stopped) {
-  if (stopped_) return;
-  stopped_ = std::move(stopped);
-  stop_by_ = monotonic_time() + kLongestStop;
-  sweep_alarm_.ring_by(Time{});
+  to_sockets_.send([this, stopped = std::move(stopped)] {
+    if (stopped_) return;
+    stopped_ = stopped;
+    stop_by_ = monotonic_time() + kLongestStop;
+    sweep_alarm_.ring_by(Time{});
+  });
 }
 
 void HttpServer::sweep() {
@@ -408,32 +443,11 @@ void HttpServer::sweep() {
       if (in_the_way || connection->overdue(now) || connection->is_deserted_stream()) connection->close();
     }
   }
-  resume_bodies();
   if (count() > 0) {
     sweep_alarm_.ring_by(now + (stopped_ ? kSweepWhileStopping : kSweepEvery));
   } else if (stopped_) {
-    stopped_();
+    to_answerer_.send(stopped_);
   }
-}
-
-void HttpServer::resume_bodies() {
-  for (ConnectionPtr& connection : std::exchange(waiting_for_news_, {})) want_piece(std::move(connection));
-}
-
-void HttpServer::want_piece(ConnectionPtr connection) {
-  wanting_piece_.push_back(std::move(connection));
-  if (!std::exchange(producing_, true)) asio::post(io_, [this] { produce_pieces(); });
-}
-
-void HttpServer::produce_pieces() {
-  const Time limit = monotonic_time() + kProducingShare;
-  while (!wanting_piece_.empty()) {
-    if (monotonic_time() > limit) return asio::post(io_, [this] { produce_pieces(); });
-    const ConnectionPtr connection = std::move(wanting_piece_.front());
-    wanting_piece_.pop_front();
-    connection->guarded(&Connection::send_piece);
-  }
-  producing_ = false;
 }
 
 }  // namespace larkspur

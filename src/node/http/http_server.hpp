@@ -1,9 +1,12 @@
-// HTTP/1.1 with keep-alive, on the node's one event loop, with a limit on everything that a client controls.
+// HTTP/1.1 with keep-alive, and with a limit on everything that a client controls.
+//
+// The sockets may have an event loop of their own, on another thread. That one reads and parses requests,
+// calls the `Hooks`, and writes the answers. Handlers and their bodies always run on the node's loop, in the
+// `Answerer`. While many requests are being worked on, new ones cross over together, once a millisecond.
 //
 // A request has at most 8 KiB of headers in 100 fields, 16 KiB of body, and 10 s from its first byte to its
 // last. The `Gate` may allow it a larger body, which may take a minute. A connection may idle for 2 minutes,
-// and a reader may leave a piece of an answer untaken for 1. Long bodies are pulled, in rotation and for 2 ms
-// a turn, so a slow reader costs one piece and a fast one can't hog the loop.
+// and a reader may leave a piece of an answer untaken for 1.
 //
 // Three things are limited for all connections together: their number, the large bodies of each path from
 // their head to their answer, and the answers that clients have yet to take. At each limit, a newcomer pushes
@@ -21,12 +24,11 @@
 #pragma once
 
 #include <array>
-#include <deque>
 #include <list>
 #include <map>
 
 #include "link/listener.hpp"
-#include "node/http/http.hpp"
+#include "node/http/answerer.hpp"
 
 namespace larkspur {
 
@@ -34,25 +36,36 @@ class HttpServer {
  public:
   static constexpr std::size_t kMostUntakenBytes = std::size_t{64} << 20;
 
-  using Handler = std::function<void(const HttpRequest&, HttpReply)>;
   using Gate = std::function<BodyAllowance(const HttpRequest& head)>;
-  // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
-  using Headers = std::function<std::string(const HttpRequest& head)>;
+  // They run on the sockets' thread.
+  struct Hooks {
+    // Does whatever needs none of the node's state, and returns the rest of the work.
+    std::function<HttpHandler(const HttpRequest&)> prepare;
+    Gate gate;
+    // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
+    std::function<std::string(const HttpRequest& head)> headers;
+  };
 
-  HttpServer(boost::asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate = {},
-             Headers headers = {});
-  // The event loop must not run again.
+  // Every call comes from the thread of `io`. `sockets` must not run before `listen` has returned.
+  HttpServer(boost::asio::io_context& io, boost::asio::io_context& sockets, std::size_t max_connections,
+             Hooks hooks);
+  // All on one loop.
+  HttpServer(boost::asio::io_context& io, std::size_t max_connections, const HttpHandler& handler,
+             Gate gate = {})
+      : HttpServer(io, io, max_connections,
+                   {[handler](const HttpRequest&) { return handler; }, std::move(gate)}) {}
+  // Neither loop may be running, or run again.
   ~HttpServer();
 
   // Returns the address as bound.
   tl::expected<Address, std::string> listen(const Address& address);
   // There may be more for the bodies that said `kLater`.
-  void resume_bodies();
+  void resume_bodies() { answerer_.resume_bodies(); }
   // Takes no more requests, and calls `stopped` once those that the handler has had are answered and the
   // answers are written, or after 2 s. Later calls do nothing.
   void stop(std::function<void()> stopped);
   // How many connections an exception has closed. Each is a bug of ours.
-  std::uint64_t exceptions() const { return exceptions_; }
+  std::uint64_t exceptions() const { return answerer_.exceptions(); }
 
  private:
   class Connection;
@@ -70,28 +83,25 @@ class HttpServer {
   void accept(Tcp::socket socket);
   void pace_listener();
   void sweep();
-  void want_piece(ConnectionPtr connection);
-  void produce_pieces();
 
-  boost::asio::io_context& io_;
+  Mailbox to_answerer_;
+  Mailbox to_sockets_;
+  Answerer answerer_;
+
+  // The rest is for the sockets' thread.
+  boost::asio::io_context& sockets_;
   std::size_t max_connections_;
-  Handler handler_;
-  Gate gate_;
-  Headers headers_;
+  Hooks hooks_;
   std::unique_ptr<Listener> listener_;
   // Every open connection is in one of these.
   Connections strangers_;  // these two wait for their clients, the longest first
   Connections waiting_;
   Connections answering_;
-  // And, while its body has a source, in at most one of these.
-  std::deque<ConnectionPtr> wanting_piece_;
-  std::vector<ConnectionPtr> waiting_for_news_;
-  bool producing_ = false;
+  std::size_t with_handlers_ = 0;         // requests whose answers have not begun
   std::map<std::string, Budget> bodies_;  // by the paths that the gate allows large ones
   Budget answers_{kMostUntakenBytes};
   std::function<void()> stopped_;
   Time stop_by_ = kNever;
-  std::uint64_t exceptions_ = 0;
   Alarm sweep_alarm_;  // one timer for all, so that a request costs no timer calls
 };
 
