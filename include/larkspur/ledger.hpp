@@ -68,6 +68,8 @@ class Ledger {
   // Zeros for a key that no block has named. This and `confirmed` are asked for every transaction from
   // anybody, so they answer from memory.
   virtual PolicyData account(const Sender& /*key*/) const { return {}; }
+  // `account` is about to be asked for this key. Announcing a few dozen at a time makes each far cheaper.
+  virtual void prefetch(const Sender& /*key*/) const {}
   // Whether a block has confirmed it. It may forget one that has expired, or that the pool has as settled.
   virtual bool confirmed(const TxId& /*id*/) const { return false; }
   // Whether a snapshot that was not complete has spent its conflict key. It may then be confirmed, though no

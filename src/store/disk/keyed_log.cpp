@@ -62,14 +62,14 @@ std::uint32_t KeyedLog::hash_of(const Key& key) { return static_cast<std::uint32
 
 void KeyedLog::recover(std::uint32_t number) {
   const std::string name = names_.front().of(number);
-  if (names_.size() == 1 && end_.file != 0 && number != end_.file + 1)
+  if (!is_mirrored() && end_.file != 0 && number != end_.file + 1)
     throw Damage(name, "the file before it is missing");
   const auto file = files_[number].has_copy ? nullptr : folder_.open(name);
   const auto index =
       file ? RecordFile::try_read(*file, name, RecordFile::synced_length(*file, name)) : std::nullopt;
   if (!index || !take_index(number, *index)) {
     files_[number].scanned = true;
-    names_.size() == 1 ? scan_plain(number) : scan_mirrored(number);
+    is_mirrored() ? scan_mirrored(number) : scan_plain(number);
     take_index(number, close(number));
   }
   end_ = recovered_end_ = {number, files_[number].bytes};
@@ -128,9 +128,9 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
 
 bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
   const auto head = load<ItemHead>(item, 0);
-  Latest& latest = open_index_[{head.id, static_cast<std::uint64_t>(head.kind)}];
-  if (offset <= latest.offset) return false;
-  latest = {static_cast<std::uint32_t>(offset), head.pinned, head.expiry != 0};
+  const Key key{head.id, static_cast<std::uint64_t>(head.kind)};
+  if (offset <= open_index_.get(key).offset) return false;
+  open_index_.set(key, {static_cast<std::uint32_t>(offset), head.pinned, head.expiry != 0});
   LogFile& file = files_[number];
   file.height = std::max(file.height, head.height);
   file.expiry = std::max(file.expiry, head.expiry);
@@ -145,11 +145,11 @@ Bytes KeyedLog::close(std::uint32_t number) {
   LogFile& file = files_[number];
   std::vector<Pin> pins;
   file.index.reserve(open_index_.size());
-  for (const auto& [key, latest] : open_index_) {
+  open_index_.for_each([&](const Key& key, const Latest& latest) {
     file.index.push_back({hash_of(key), latest.offset});
     if (latest.pinned || latest.may_unpin)
       pins.push_back({key.id, static_cast<std::uint32_t>(key.kind), latest.pinned ? latest.offset : 0});
-  }
+  });
   open_index_.clear();
   std::ranges::sort(file.index);
   Bytes index;
@@ -178,28 +178,26 @@ std::vector<Item> KeyedLog::take_pinned(ItemKind kind) {
 }
 
 Place KeyedLog::put(ItemHead head, ByteView value, ByteView more) {
-  if (batch_.items.empty() && (next_file_ || end_.offset >= options_.file_bytes)) {
+  if ((batch_.items.empty() || is_mirrored()) && (next_file_ || end_.offset >= options_.file_bytes)) {
+    if (has_unsealed()) seal();
     if (open_) batch_.last_index = close(*open_);
     end_ = {std::max(end_.file + 1, std::exchange(next_file_, std::nullopt).value_or(0)),
             RecordFile::kHeaderSize};
     open_ = end_.file;
-    files_[end_.file].has_copy = names_.size() > 1;
+    files_[end_.file].has_copy = is_mirrored();
   }
   head.ends_batch = 0;
-  Bytes item;
-  item.reserve(sizeof head + value.size() + more.size());
-  for (const ByteView part : {bytes_of(head), value, more}) item.insert(item.end(), part.begin(), part.end());
   const Place place = end_;
-  note(place.file, place.offset, item);
-  end_.offset = files_[place.file].bytes;
-  batch_.items.emplace_back(place.offset, std::move(item));
+  last_item_ = batch_.items.size() + RecordFile::kRecordOverhead;
+  RecordFile::frame({bytes_of(head), value, more}, batch_.items);
+  note(place.file, place.offset, ByteView(batch_.items).subspan(last_item_));
+  batch_.end = end_ = {place.file, files_[place.file].bytes};
   return place;
 }
 
 std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) const {
   const Key key{id, static_cast<std::uint64_t>(kind)};
-  if (const auto found = open_index_.find(key); found != open_index_.end())
-    return read({end_.file, found->second.offset});
+  if (const Latest* found = open_index_.find(key)) return read({end_.file, found->offset});
   const std::uint32_t hash = hash_of(key);
   for (const auto& [number, file] : files_ | std::views::reverse) {
     if (file.expiry < expiry) continue;
@@ -215,9 +213,8 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   if (!is_synced(place)) {
     const auto sealed =
         std::ranges::upper_bound(unsynced_, place, {}, [](const auto& each) { return each->end; });
-    const auto& items = (sealed != unsynced_.end() ? **sealed : batch_).items;
-    return std::ranges::lower_bound(items, place.offset, {}, [](const auto& each) { return each.first; })
-        ->second;
+    const ByteView item = (sealed != unsynced_.end() ? **sealed : batch_).item_at(place.offset);
+    return Bytes(item.begin(), item.end());
   }
   const LogFile& summed = files_.at(place.file);
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
@@ -231,7 +228,7 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   const std::string damage =
       fmt::format("{} is damaged: the synced record at byte {} is cut short or altered. {}",
                   names_.front().of(place.file), place.offset, options_.advice);
-  if (names_.size() == 1) throw DiskError(damage);
+  if (!is_mirrored()) throw DiskError(damage);
   if (!summed.scanned) loss_ = damage;
   return std::nullopt;
 }
@@ -252,9 +249,8 @@ std::optional<Item> KeyedLog::read(Place place) const {
 std::vector<Place> KeyedLog::places_in(std::uint32_t file) const {
   std::vector<Place> places;
   for (const Entry& entry : files_.at(file).index) places.push_back({file, entry.offset});
-  if (file == open_) {
-    for (const auto& [key, latest] : open_index_) places.push_back({file, latest.offset});
-  }
+  if (file == open_)
+    open_index_.for_each([&](auto&, Latest latest) { places.push_back({file, latest.offset}); });
   return places;
 }
 
@@ -276,7 +272,7 @@ void KeyedLog::remove_copy(std::uint32_t file) {
 bool KeyedLog::seal() {
   while (!unsynced_.empty() && is_synced_up_to(unsynced_.front()->end)) unsynced_.pop_front();
   if (batch_.items.empty() && batch_.chores.empty()) return false;
-  if (!batch_.items.empty()) batch_.items.back().second[offsetof(ItemHead, ends_batch)] = 1;
+  if (!batch_.items.empty()) batch_.items[last_item_ + offsetof(ItemHead, ends_batch)] = 1;
   batch_.end = end_;
   sealed_.push_back(std::make_shared<const LogWriter::Batch>(std::exchange(batch_, {})));
   unsynced_.push_back(sealed_.back());
@@ -284,6 +280,7 @@ bool KeyedLog::seal() {
 }
 
 void KeyedLog::write(bool urgent) {
+  if (is_mirrored()) seal();
   if (urgent && sealed_.empty() && !is_synced_up_to(end_) && batch_.items.empty()) {
     afterwards([] {});  // so that those before it stop waiting
     seal();

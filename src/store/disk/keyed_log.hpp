@@ -19,6 +19,7 @@
 #include "larkspur/transaction.hpp"
 #include "store/disk/fresh_hasher.hpp"
 #include "store/disk/log_writer.hpp"
+#include "tx/flat_table.hpp"
 
 namespace larkspur::store {
 
@@ -88,6 +89,7 @@ class KeyedLog {
   Place put(ItemHead head, ByteView value, ByteView more = {});
   // `expiry` is the item's, if that is known. It spares the search of older files.
   std::optional<Item> get(ItemKind kind, Fingerprint id, Minute expiry = 0) const;
+  void prefetch(ItemKind kind, Fingerprint id) const { open_index_.prefetch({id, std::uint64_t(kind)}); }
   // Nothing if it has been deleted, or is damaged.
   std::optional<Item> read(Place place) const;
   const std::map<std::uint32_t, LogFile>& files() const { return files_; }
@@ -106,7 +108,7 @@ class KeyedLog {
   bool has_unsealed() const { return !batch_.items.empty(); }
   // Returns whether the batch has anything.
   bool seal();
-  // All the sealed batches.
+  // All the sealed batches. A mirrored log needs no `seal`.
   void write(bool urgent);
   // Seals and writes, and waits for the disk. Only for a start. It throws if the disk fails.
   void flush();
@@ -126,6 +128,8 @@ class KeyedLog {
     std::uint32_t offset = 0;
     bool pinned = false;
     bool may_unpin = false;  // an older item under its key
+
+    bool operator==(const Latest&) const = default;
   };
   // What a file's index says of a key. It goes to disk as it is.
   struct Pin {
@@ -134,6 +138,7 @@ class KeyedLog {
     std::uint32_t offset = 0;  // 0 if it is not pinned
   };
 
+  bool is_mirrored() const { return names_.size() > 1; }
   static std::uint32_t hash_of(const Key& key);
   void recover(std::uint32_t number);
   bool take_index(std::uint32_t number, ByteView index);
@@ -153,10 +158,11 @@ class KeyedLog {
   mutable std::optional<std::string> loss_;
   std::optional<std::uint32_t> open_;
   std::optional<std::uint32_t> next_file_ = 0;
-  boost::unordered_flat_map<Key, Latest, FreshHasher> open_index_;
+  FlatTable<Key, Latest, FreshHasher> open_index_;
   Place end_;
   Place recovered_end_;
   LogWriter::Batch batch_;
+  std::size_t last_item_ = 0;  // where that begins in it
   std::deque<std::shared_ptr<const LogWriter::Batch>> unsynced_;
   std::vector<std::shared_ptr<const LogWriter::Batch>> sealed_;
   mutable std::map<std::string, std::unique_ptr<File>> readers_;  // the last few

@@ -80,7 +80,7 @@ void LogWriter::commit(std::span<const std::shared_ptr<const Batch>> batches, bo
   std::vector<ByteView> indexes;  // of the files that end, which stay at the front of `files_` meanwhile
   const auto open_files = [&] { return std::span(files_).subspan(indexes.size()); };
   for (const auto& batch : batches) {
-    if (!batch->items.empty() && batch->items.front().first == RecordFile::kHeaderSize) {
+    if (!batch->items.empty() && batch->begin() == RecordFile::kHeaderSize) {
       for (RecordFile& file : open_files()) {
         if (names_.size() == 1) file.sync_at_once();  // or a later batch could outlive an earlier one
         indexes.emplace_back(batch->last_index);
@@ -89,7 +89,7 @@ void LogWriter::commit(std::span<const std::shared_ptr<const Batch>> batches, bo
         files_.push_back(RecordFile::draft(folder_, name.of(batch->end.file)));
     }
     for (RecordFile& file : open_files()) {
-      for (const auto& [offset, item] : batch->items) file.add(item, {});
+      while (file.size() < batch->end.offset) file.add(batch->item_at(file.size()), {});
     }
   }
   sync_together(files_, &RecordFile::sync_at_once);

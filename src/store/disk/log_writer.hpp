@@ -31,10 +31,16 @@ class LogWriter {
   static constexpr std::chrono::seconds kLongestDelay{1};
 
   struct Batch {
-    Place end;                                           // all its items are in this file
-    std::vector<std::pair<std::uint32_t, Bytes>> items;  // by offset
+    Place end;                                  // all its items are in this file
+    Bytes items;                                // as the file will have them, but for the checksums
     Bytes last_index;                           // if it begins a file: the index that ends the one before
     std::vector<std::function<void()>> chores;  // to be done once it is on disk
+
+    std::size_t begin() const { return end.offset - items.size(); }
+    ByteView item_at(std::size_t offset) const {
+      const std::size_t at = offset - begin() + RecordFile::kRecordOverhead;
+      return ByteView(items).subspan(at, load<std::uint32_t>(items, at - sizeof(std::uint32_t)));
+    }
   };
 
   // Each file is written under each of the `names`. `wake` is called after a sync that was urgent.

@@ -230,13 +230,17 @@ std::optional<Bytes> RecordFile::try_read(File& file, const std::string& name, s
   return payload ? std::optional(Bytes(payload->begin(), payload->end())) : std::nullopt;
 }
 
+void RecordFile::frame(std::initializer_list<ByteView> parts, Bytes& out) {
+  const std::size_t payload = out.size() + kRecordOverhead;
+  out.resize(payload);
+  for (const ByteView part : parts) out.insert(out.end(), part.begin(), part.end());
+  const auto size = static_cast<std::uint32_t>(out.size() - payload);
+  std::memcpy(&out[payload - sizeof size], &size, sizeof size);
+}
+
 void RecordFile::add(ByteView head, ByteView body) {
   const std::size_t start = unwritten_.size();
-  const auto payload_size = static_cast<std::uint32_t>(head.size() + body.size());
-  unwritten_.resize(start + kChecksumSize);
-  for (const ByteView part : {bytes_of(payload_size), head, body}) {
-    unwritten_.insert(unwritten_.end(), part.begin(), part.end());
-  }
+  frame({head, body}, unwritten_);
   seal(std::span(unwritten_).subspan(start), stamp_ + written_ + start);
 }
 

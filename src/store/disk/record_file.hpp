@@ -69,6 +69,8 @@ class RecordFile {
   // The length that its marks vouch for, or 0.
   static std::size_t synced_length(File& file, const std::string& name);
 
+  // Appends a record whose payload is the parts joined, and which has no checksum yet.
+  static void frame(std::initializer_list<ByteView> parts, Bytes& out);
   // Adds one record, in memory, whose payload is the two parts joined.
   void add(ByteView head, ByteView body);
   void write();

@@ -14,6 +14,7 @@
 
 #include "store/events/event.hpp"
 #include "store/records/records.hpp"
+#include "tx/sharded_map.hpp"
 
 namespace larkspur::store {
 

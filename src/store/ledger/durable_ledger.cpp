@@ -41,11 +41,6 @@ DurableLedger::~DurableLedger() {
   pool_.on_reminded({});
 }
 
-PolicyData DurableLedger::account(const Sender& key) const {
-  const PolicyData* found = accounts_.find(key);
-  return found != nullptr ? *found : PolicyData{};
-}
-
 Placement DurableLedger::place(const Block& block) const {
   const Placement placement = recent_.place(block, height_);
   const bool too_large = placement.kind == Placement::Kind::kNew && !parts_.fits(block);
@@ -330,6 +325,7 @@ std::optional<Block> DurableLedger::take_piece() {
               .history = block.history,
               .complete = block.complete};
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
+  for (const AccountUpdate& update : piece.accounts) prefetch(update.key);
   for (const TxId& id : piece.confirmed) {
     if (pool_.has_confirmed(id.fingerprint())) continue;
     strays_.add(id.fingerprint(), block.height);
@@ -337,7 +333,7 @@ std::optional<Block> DurableLedger::take_piece() {
   }
   for (const AccountUpdate& update : piece.accounts) {
     if (!block.complete) incomplete_.add_account({update.key, account(update.key)}, update.account);
-    set_account(update, accounts_);
+    accounts_.set(update.key, update.account);
   }
 
   piece.partial =
@@ -388,7 +384,7 @@ std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
   const bool only_replaced_left =
       undoing_->ids_taken == whole.unconfirmed.size() && undoing_->accounts_taken == whole.accounts.size();
   if (only_replaced_left) piece.replaced = take(whole.replaced, undoing_->replaced_taken, kPieceSize);
-  for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
+  for (const AccountUpdate& update : piece.accounts) accounts_.set(update.key, update.account);
   for (const TxId& id : piece.unconfirmed) strays_.erase(id.fingerprint());
 
   wake_();

@@ -87,7 +87,8 @@ class DurableLedger final : public Ledger {
 
   // That after the last block or rollback that has been taken whole.
   std::uint64_t height() const override { return height_; }
-  PolicyData account(const Sender& key) const override;
+  PolicyData account(const Sender& key) const override { return accounts_.get(key); }
+  void prefetch(const Sender& key) const override { accounts_.prefetch(key); }
   bool confirmed(const TxId& id) const override { return height_of(id) != 0; }
   // Of the block by which that holds, or 0.
   std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }

@@ -1,7 +1,5 @@
 #include "store/ledger/ledger_files.hpp"
 
-#include <ranges>
-
 #include "store/disk/numbered_name.hpp"
 
 namespace larkspur::store {
@@ -33,14 +31,6 @@ void with_remedy(const std::function<void()>& read) {
   }
 }
 
-void set_account(const AccountUpdate& update, Accounts& accounts) {
-  if (update.account == PolicyData{}) {
-    accounts.erase(update.key);
-  } else {
-    accounts.insert(update.key, {}) = update.account;
-  }
-}
-
 LedgerFiles::LedgerFiles(Folder& folder, Accounts& accounts) : folder_(folder) {
   with_remedy([&] { recover_accounts(accounts); });
 }
@@ -67,7 +57,7 @@ void LedgerFiles::recover_accounts(Accounts& accounts) {
     }
     head_ = load<LedgerHead>(record, 0);
     for (std::size_t at = sizeof(LedgerHead); at < record.size(); at += sizeof(AccountUpdate)) {
-      set_account(load<AccountUpdate>(record, at), accounts);
+      accounts.set(load<Sender>(record, at), load<PolicyData>(record, at + sizeof(Sender)));
     }
   });
   if (accounts_file_) return;
@@ -151,10 +141,10 @@ void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> 
   if (earlier != nullptr && file.size() > kDeadAllowance + 2 * earlier->size() * sizeof(AccountUpdate)) {
     file = RecordFile::draft(folder_, kAccountsFile);
     std::vector<AccountUpdate> batch;
-    for (const auto& [key, account] : earlier->shards() | std::views::join) {
+    earlier->for_each([&](const Sender& key, const PolicyData& account) {
       batch.push_back({key, account});
       if (batch.size() == kAccountsPerRewrittenRecord) add_accounts(file, head_, std::exchange(batch, {}));
-    }
+    });
     add_accounts(file, head_, batch);
   }
   add_accounts(file, head, changes);

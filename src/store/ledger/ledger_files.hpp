@@ -20,14 +20,12 @@
 #include "store/disk/fresh_hasher.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/ledger/block_record.hpp"
+#include "tx/flat_table.hpp"
 #include "tx/sharded_map.hpp"
 
 namespace larkspur::store {
 
-using Accounts = ShardedMap<Sender, PolicyData, FreshHasher>;
-
-// An account of zeros takes no room.
-void set_account(const AccountUpdate& update, Accounts& accounts);
+using Accounts = FlatTable<Sender, PolicyData, FreshHasher>;
 
 // Runs `read`. If that finds damage, the error says what an operator can do.
 void with_remedy(const std::function<void()>& read);

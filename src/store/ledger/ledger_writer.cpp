@@ -57,8 +57,7 @@ void LedgerWriter::perform(Job& job) {
   if (job.work) return job.work();
   if (job.block != nullptr) {
     for (const AccountUpdate& update : job.block->accounts) {
-      const PolicyData* found = accounts_.find(update.key);
-      job.record.earlier.push_back({update.key, found != nullptr ? *found : PolicyData{}});
+      job.record.earlier.push_back({update.key, accounts_.get(update.key)});
       if (job.record.is_incomplete()) job.record.reached.push_back(update.account);
     }
   }

@@ -59,7 +59,7 @@ void complete_old_snapshots(std::vector<BlockRecord>& records, Accounts& account
         record.reached.push_back(reached != nullptr ? *reached : PolicyData{});
       }
     }
-    for (const AccountUpdate& update : record.earlier) set_account(update, accounts);
+    for (const AccountUpdate& update : record.earlier) accounts.set(update.key, update.account);
   }
   for (BlockRecord& record : records) {
     if (snapshots.contains(record.height))

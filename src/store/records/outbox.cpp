@@ -63,15 +63,15 @@ Place Outbox::add(PaymentRecord record, const Transaction& body, bool in_outbox,
   size_ += (in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
   record.own = {.proxied = proxied_, .in_outbox = in_outbox, .witnessed = witnessed};
   const Place place = records_.update(record, body);
-  log_.write(/*urgent=*/true);
+  added_++ == 0 ? log_.write(/*urgent=*/true) : wake_();
   return place;
 }
 
 void Outbox::change(PaymentRecord record, const PaymentRecord::Own& own) {
   size_ += (own.in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
   record.own = own;
+  if (!log_.has_unsealed()) wake_();
   records_.update(record);
-  log_.write(/*urgent=*/false);
 }
 
 void Outbox::save(const Transaction& transaction) {
@@ -266,7 +266,6 @@ Outbox::News Outbox::poll() {
     give_up_old(gone);
     remove_old_files(gone);
     records_.running_time().save();
-    log_.seal();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
     if (went_back || some_wait_) look_for_missing();
   }
@@ -279,7 +278,7 @@ Outbox::News Outbox::poll() {
     look_at(to_look_at_.front(), news);
     to_look_at_.pop_front();
   }
-  log_.write(/*urgent=*/false);
+  log_.write(/*urgent=*/std::exchange(added_, 0) > 1);
   if (!to_look_at_.empty() || walk_ || new_minute_) wake_();
 
   for (; !saving_.empty() && log_.is_synced(saving_.front().place); saving_.pop_front())

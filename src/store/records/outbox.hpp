@@ -89,6 +89,7 @@ class Outbox final : private PoolOwner {
   const Alarm& alarm_;
   std::function<void()> wake_;
   bool proxied_ = false;
+  std::size_t added_ = 0;  // since the last `poll`, which writes all but the first in one batch
   std::size_t size_ = 0;
   std::deque<Waiting> saving_;
   std::map<Fingerprint, Waiting> claiming_;

@@ -75,7 +75,6 @@ PaymentRecords::PaymentRecords(const Chain& chain, Folder& folder, Alarm& alarm,
 
 PaymentRecords::~PaymentRecords() {
   running_.save();
-  own_log_.seal();
   own_log_.write(/*urgent=*/false);
 }
 
@@ -151,24 +150,24 @@ std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry)
 std::vector<Fingerprint> PaymentRecords::select(
     const std::function<bool(const PaymentRecord&)>& wanted) const {
   std::vector<Fingerprint> ids;
-  for (const auto& shard : active_.shards()) {
-    for (const auto& [id, each] : shard) {
-      if (wanted(each->record)) ids.push_back(id);
-    }
-  }
+  active_.for_each([&](Fingerprint id, const auto& each) {
+    if (wanted(each->record)) ids.push_back(id);
+  });
   return ids;
 }
 
-std::vector<Fingerprint> PaymentRecords::unsettled_of(const Sender& sender, std::uint64_t lowest,
-                                                      std::uint64_t highest) const {
-  std::vector<Fingerprint> ids;
-  if (unsettled_.empty()) return ids;
-  const std::uint64_t hash = hasher_(sender);
-  const Spend last{hash, highest, {UINT64_MAX, UINT64_MAX}};
-  for (auto each = unsettled_.lower_bound({hash, lowest, {}}); each != unsettled_.end() && *each <= last;
-       ++each)
-    ids.push_back(std::get<Fingerprint>(*each));
-  return ids;
+void PaymentRecords::prefetch(const Block& piece) const {
+  for (const TxId& id : piece.confirmed) active_.prefetch(id.fingerprint());
+  for (const AccountUpdate& update : piece.accounts) unsettled_.prefetch(update.key);
+  for (const TxId& id : piece.confirmed) {
+    if (const PaymentRecord* record = active(id.fingerprint())) prefetch(record->header());
+  }
+}
+
+void PaymentRecords::prefetch(const Header& own) const {
+  active_.prefetch(own.id.fingerprint());
+  unsettled_.prefetch(own.sender);
+  own_log_.prefetch(ItemKind::kOwn, own.id.fingerprint());
 }
 
 std::optional<Transaction> PaymentRecords::body(const PaymentRecord& record) const {
@@ -207,13 +206,17 @@ void PaymentRecords::keep(const PaymentRecord& record, bool unwritten) {
   unwritten = record.sale && (unwritten || was_unwritten);
   const bool stays = unwritten || !own_part_is_done(record) || !sale_part_is_done(record);
   const bool indexed = stays && is_unsettled(record);
-  if (indexed != (place != nullptr && is_unsettled(place->record))) {
-    const Spend spend{hasher_(record.sender), record.conflict_key, id};
-    indexed ? void(unsettled_.insert(spend)) : void(unsettled_.erase(spend));
-  }
   active_sales_ += (stays && record.sale ? 1 : 0) - (place != nullptr && place->record.sale ? 1 : 0);
-  if (stays && place == nullptr) place = active_.insert(id, std::make_shared<Active>()).get();
-  stays ? void(*place = {record, unwritten}) : active_.erase(id);
+  if (place == nullptr)
+    active_.update(id, [&](auto& made) { place = (made = std::make_unique<Active>()).get(); });
+  place->record = record;
+  place->unwritten = unwritten;
+  if (indexed != place->is_linked()) {
+    unsettled_.update(record.sender, [&](Spends& all) {
+      indexed ? all.insert(*place) : all.erase(all.iterator_to(*place));
+    });
+  }
+  if (!stays) active_.set(id, nullptr);
 }
 
 void PaymentRecords::put_sales() {
@@ -229,9 +232,7 @@ void PaymentRecords::put_sales() {
 Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteView more) {
   const std::uint32_t now = running_.seconds();
   if (!own_log_.open_file() || now >= own_log_.end().file + kFileSeconds) own_log_.begin_file(now);
-  const Place place = own_log_.put(head, value, more);
-  own_log_.seal();
-  return place;
+  return own_log_.put(head, value, more);
 }
 
 Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {

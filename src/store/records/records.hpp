@@ -11,14 +11,14 @@
 // pool can't hold it any more, and the node has also *run* for the longest lifetime since it came.
 #pragma once
 
-#include <set>
+#include <boost/intrusive/set.hpp>
 
 #include "larkspur/chain.hpp"
 #include "larkspur/protocol/actions.hpp"
 #include "larkspur/protocol/tuning.hpp"
 #include "store/records/record.hpp"
 #include "store/records/running_time.hpp"
-#include "tx/sharded_map.hpp"
+#include "tx/flat_table.hpp"
 
 namespace larkspur::store {
 
@@ -64,9 +64,16 @@ class PaymentRecords {
   std::optional<PaymentRecord> find(Fingerprint id, Minute expiry = 0) const;
   // Those in memory for which `wanted` holds.
   std::vector<Fingerprint> select(const std::function<bool(const PaymentRecord&)>& wanted) const;
-  // Those of this sender that are neither confirmed nor replaced, with conflict keys in this range.
-  std::vector<Fingerprint> unsettled_of(const Sender& sender, std::uint64_t lowest = 0,
-                                        std::uint64_t highest = UINT64_MAX) const;
+  // Visits those of this sender that are neither confirmed nor replaced: all, or those with one conflict key.
+  void visit_unsettled(const Sender& sender, std::optional<std::uint64_t> key, const auto& visit) const {
+    const Spends* spends = unsettled_.find(sender);
+    if (spends == nullptr) return;
+    const auto [first, last] = key ? spends->equal_range(*key) : std::pair(spends->begin(), spends->end());
+    std::for_each(first, last, [&](const Active& each) { visit(each.record); });
+  }
+  // Their records are about to be looked up, and changed.
+  void prefetch(const Block& piece) const;
+  void prefetch(const Header& own) const;
   // Of an own payment. Nothing if it is damaged.
   std::optional<Transaction> body(const PaymentRecord& record) const;
   // The record that an item of either log is a version of, even if it has been given up.
@@ -91,11 +98,16 @@ class PaymentRecords {
   }
 
  private:
-  struct Active {
+  struct Active : boost::intrusive::set_base_hook<> {
     PaymentRecord record;
     bool unwritten = false;  // to the shops' log
   };
-  using Spend = std::tuple<std::uint64_t, std::uint64_t, Fingerprint>;  // a sender's hash, and a conflict key
+  struct ConflictKey {
+    using type = std::uint64_t;
+    type operator()(const Active& active) const { return active.record.conflict_key; }
+  };
+  using Spends = boost::intrusive::multiset<Active, boost::intrusive::key_of_value<ConflictKey>,
+                                            boost::intrusive::constant_time_size<false>>;
 
   std::optional<PaymentRecord> merge(const std::optional<Item>& own, const std::optional<Item>& sale) const;
   void recover(const Item& pinned);
@@ -112,9 +124,8 @@ class PaymentRecords {
   Minute now_ = 0;
   Notes notes_;
   std::uint32_t file_of_notes_ = 0;
-  FreshHasher hasher_;
-  ShardedMap<Fingerprint, std::shared_ptr<Active>, FreshHasher> active_{hasher_};
-  std::set<Spend> unsettled_;
+  FlatTable<Fingerprint, std::unique_ptr<Active>, FreshHasher> active_;
+  FlatTable<Sender, Spends, FreshHasher> unsettled_;
   std::vector<Fingerprint> unwritten_;
   std::size_t active_sales_ = 0;
 };

@@ -102,10 +102,9 @@ void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
 }
 
 void Settlements::appended(const Header& header) {
-  for (const Fingerprint id :
-       records_.unsettled_of(header.sender, header.conflict_key, header.conflict_key)) {
-    if (id != header.id.fingerprint()) review_soon(id);
-  }
+  records_.visit_unsettled(header.sender, header.conflict_key, [&](const PaymentRecord& record) {
+    if (record.id != header.id) review_soon(record.id.fingerprint());
+  });
 }
 
 void Settlements::entry_changed(Fingerprint id) {
@@ -117,12 +116,15 @@ void Settlements::entry_changed(Fingerprint id) {
 
 void Settlements::taken(const Block& piece) {
   height_ = piece.height;
+  records_.prefetch(piece);
   for (const TxId& id : piece.confirmed) confirmed(id.fingerprint(), piece.height);
+  std::vector<Fingerprint> spent;
   for (const AccountUpdate& update : piece.accounts) {
-    for (const Fingerprint id : records_.unsettled_of(update.key)) {
-      if (chain_.is_spent(records_.active(id)->header(), update.account)) review(id);
-    }
+    records_.visit_unsettled(update.key, std::nullopt, [&](const PaymentRecord& record) {
+      if (chain_.is_spent(record.header(), update.account)) spent.push_back(record.id.fingerprint());
+    });
   }
+  for (const Fingerprint id : spent) review(id);
 }
 
 void Settlements::undone(const Rollback& piece) {
