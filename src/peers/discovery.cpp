@@ -31,7 +31,7 @@ Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::opti
                 saved, random_),
       hops_(options.hops, selector_, saved_hops, random_.about({}, kHopsStream)),
       slots_(options.max_inbound, random_),
-      quiet_places_(QuietPlaces::most_beside(options.max_inbound), random_.about({}, kPlacesStream)),
+      quiet_places_(options.quiet_places, random_.about({}, kPlacesStream)),
       server_(selector_.book(), random_, options.listens) {
   tell_of_known_nodes();
 }

@@ -57,6 +57,7 @@ class Discovery final : public Endpoint {
     std::size_t max_inbound = 120;
     bool listens = false;
     std::size_t hops = 0;  // those of the outbound links that are quiet
+    std::size_t quiet_places = QuietPlaces::most_beside(max_inbound);
 
     std::size_t peers() const { return outbound - hops; }
   };

@@ -20,12 +20,16 @@ DescriptorShares DescriptorShares::take(const NodeConfig& config) {
   getrlimit(RLIMIT_NOFILE, &limit);
   if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
     limit = raised;
-  const std::size_t inbound = config.max_inbound + QuietPlaces::most_beside(config.max_inbound) +
-                              Discovery::kMostPending + LinkOptions().max_handshakes;
+  DescriptorShares shares{LinkOptions().max_handshakes, QuietPlaces::most_beside(config.max_inbound)};
+  const std::size_t inbound = config.max_inbound + Discovery::kMostPending + shares.handshakes;
   const std::size_t reserved = kDescriptorsForStoreAndDialling + (config.listen ? inbound : 0);
-  const std::size_t spare = std::max<std::size_t>(limit.rlim_cur, reserved) - reserved;
+  std::size_t spare = std::max<std::size_t>(limit.rlim_cur, reserved) - reserved;
 
-  DescriptorShares shares;
+  if (config.listen && spare < shares.quiet_places + 3 * kMostReaders / 2) {
+    shares.quiet_places = shares.handshakes /= 2;
+  } else if (config.listen) {
+    spare -= shares.quiet_places;
+  }
   if (config.send_proxy) shares.visits = std::clamp(spare / 2, kFewestVisits, ProxyVisit::kMostOpen);
   shares.api_connections =
       std::clamp(spare - std::min(spare, shares.visits), kFewestApiConnections, kMostApiConnections);

@@ -2,7 +2,7 @@
 //
 // The disk and the peers get theirs first. Visits through a send proxy get half of the rest, and the API what
 // remains. Readers hold their connections for good, so a third of the API's are kept from them, for wallets,
-// blocks and health checks.
+// blocks and health checks. If descriptors are scarce, others' quiet links get half of the handshakes' share.
 #pragma once
 
 #include "node/service/config.hpp"
@@ -15,6 +15,8 @@ struct DescriptorShares {
   // Raises the process's limit as far as it may.
   static DescriptorShares take(const NodeConfig& config);
 
+  std::size_t handshakes = 0;
+  std::size_t quiet_places = 0;
   std::size_t visits = 0;
   std::size_t api_connections = 0;
   std::size_t readers = 0;  // of those
