@@ -18,6 +18,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [The first hop can read the payment](readable-first-hop.md) | No directory and no cover traffic, at the price of a floor of 10% named. |
 | [Spies must find hidden first hops for themselves](hidden-first-hops.md) | A prototype with quiet links could be judged: 13 to 18% named in waves of restarts, and 45 to 71% if the links leak. Today's discovery would leak them. |
 | [Finding quiet links without showing them](quiet-discovery.md) | How are first hops drawn, kept and admitted, so that spies can neither find nor choose them? |
+| [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
 | [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |
 | [A link pays for every byte](one-budget.md) | A hostile peer costs a home node 2 GB a day, where it could cost 1,000. |
 | [Links leave out what the receiver can work out](compact-encoding.md) | With fewer packets too, overhead on a real wire fell from 14.5 to 6.5%. |

@@ -1,8 +1,9 @@
 #include "chain/larkspur_chain.hpp"
 
-#include <sodium.h>
+#include <boost/container/small_vector.hpp>
 
 #include "chain/account_policy.hpp"
+#include "larkspur/ed25519.hpp"
 
 namespace larkspur {
 namespace {
@@ -18,6 +19,26 @@ Layout larkspur_layout() {
            {kClose, 4},    // expiry
            {kSmall, 2}}};  // memo length
 }
+
+ed25519::Signed signed_part(const RawTx& transaction) {
+  const ByteView bytes = transaction.bytes();
+  const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
+  return {load<PublicKey>(bytes, layout::kPayer), load<Ed25519Signature>(bytes, signed_size),
+          bytes.first(signed_size)};
+}
+
+// Apart, so that whoever overrides `LarkspurChain::verify` has overridden all checking.
+class ChainWithLanes final : public LarkspurChain {
+ public:
+  using LarkspurChain::LarkspurChain;
+
+  std::size_t lanes() const override { return ed25519::lanes(); }
+  void verify_many(std::span<const RawTx> transactions, std::span<bool> verdicts) const override {
+    boost::container::small_vector<ed25519::Signed, ed25519::kMostLanes> all;
+    for (const RawTx& transaction : transactions) all.push_back(signed_part(transaction));
+    ed25519::verify({all.data(), all.size()}, verdicts);
+  }
+};
 
 }  // namespace
 
@@ -60,17 +81,14 @@ std::optional<Invalid> LarkspurChain::check(const RawTx& transaction) const {
 }
 
 bool LarkspurChain::verify(const RawTx& transaction) const {
-  const ByteView bytes = transaction.bytes();
-  const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
-  return crypto_sign_verify_detached(&bytes[signed_size], bytes.data(), signed_size,
-                                     &bytes[layout::kPayer]) == 0;
+  bool good = false;
+  ed25519::verify(std::array{signed_part(transaction)}, {&good, 1});
+  return good;
 }
 
 SignatureProof LarkspurChain::prove(const RawTx& transaction) const {
-  const ByteView bytes = transaction.bytes();
-  const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
-  return prove_signature(transaction.header().sender, bytes.first(signed_size),
-                         load<Ed25519Signature>(bytes, signed_size));
+  const auto [key, signature, message] = signed_part(transaction);
+  return prove_signature(key, message, signature);
 }
 
 bool LarkspurChain::proves(ByteView signed_bytes, const SignatureProof& proof) const {
@@ -119,8 +137,8 @@ bool LarkspurChain::is_spent(const Header& header, const PolicyData& account) co
 }
 
 const LarkspurChain& larkspur_chain(Network network) {
-  static const LarkspurChain kLark(Network::kLark);
-  static const LarkspurChain kTest(Network::kTest);
+  static const ChainWithLanes kLark(Network::kLark);
+  static const ChainWithLanes kTest(Network::kTest);
   return network == Network::kLark ? kLark : kTest;
 }
 

@@ -4,6 +4,7 @@
 
 #include "chain/account_policy.hpp"
 #include "chain/larkspur_chain.hpp"
+#include "larkspur/ed25519.hpp"
 
 namespace larkspur {
 namespace {
@@ -21,6 +22,8 @@ constexpr const char* kExamples = R"(Examples:
 Port 0 takes any free port; DIR/api.address and DIR/listen.address say which.)";
 
 NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::OptionValues& options) {
+  const auto check = options.find("signature_check");
+  ed25519::allow_lanes(check == options.end() || check->second == "auto");
   const Network network = parse_network(network_name).value();
   const auto ledger = options.find("ledger");
   // Without the ledger, anyone can fill every pool for nothing.
@@ -95,7 +98,10 @@ const NodeProgram& larkspur_node() {
       .options =
           {{"ledger",
             {"open", "chain"},
-            "chain: payers must be funded by its blocks; open (the default on test networks): all are"}},
+            "chain: payers must be funded by its blocks; open (the default on test networks): all are"},
+           {"signature_check",
+            {"auto", "libsodium"},
+            "auto (the default) uses AVX-512 if it can; libsodium never does"}},
       .set_up = set_up,
       .account_fields = {{"balance", "next_nonce"}},
       .gauges = {{"min_fee", "The least fee that a wallet must pay for each byte.", min_fee}},

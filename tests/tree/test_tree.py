@@ -77,7 +77,8 @@ def test_only_admission_is_given_a_pool_that_it_can_write():
 
 def test_the_core_names_no_payer_nonce_balance_or_fee():
     def words(file):
-        return {word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+", file.read_text())}
+        text = re.sub(r"\b0x[0-9A-Fa-f]+", "", file.read_text())
+        return {word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+", text)}
 
     barred = {word + ending for word in ("payer", "payee", "nonce", "balance", "fee") for ending in ("", "s")}
     core = under("include", "src/tx", "src/wire", "src/relay")
