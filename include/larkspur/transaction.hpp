@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <utility>
 
 #include "larkspur/tx_id.hpp"
 
@@ -64,17 +65,32 @@ class RawTx {
   // Any bytes will do. Unless they are exactly one transaction of this chain, they are not `readable`.
   RawTx(const Chain& chain, Bytes bytes);
   // With the header that `Chain::read` gave for them.
-  RawTx(const Header& header, Bytes bytes);
+  RawTx(const Header& header, ByteView bytes);
+
+  RawTx(const RawTx& other) : body_(other.body_), size_(other.size_), counted_(other.counted_) {
+    if (counted_) body_->references.fetch_add(1, std::memory_order_relaxed);
+  }
+  RawTx(RawTx&& other) noexcept
+      : body_(other.body_), size_(other.size_), counted_(std::exchange(other.counted_, false)) {}
+  RawTx& operator=(RawTx other) noexcept {
+    std::swap(body_, other.body_);
+    std::swap(size_, other.size_);
+    std::swap(counted_, other.counted_);
+    return *this;
+  }
+  ~RawTx() {
+    if (counted_) release(body_);
+  }
 
   // If not, the id is a hash of the bytes, and the rest of the header is zero.
   bool readable() const { return body_->header.size != 0; }
   const Header& header() const { return body_->header; }
   const TxId& id() const { return body_->header.id; }
-  ByteView bytes() const { return body_->bytes; }
-  std::size_t size() const { return body_->bytes.size(); }
+  ByteView bytes() const { return {reinterpret_cast<const std::uint8_t*>(body_ + 1), size_}; }
+  std::size_t size() const { return size_; }
 
   // A copy that counts no references, so threads can pass it around for free. It must not outlive this one.
-  RawTx borrow() const { return RawTx(std::shared_ptr<const Body>(std::shared_ptr<void>(), body_.get())); }
+  RawTx borrow() const { return {body_, size_}; }
 
   // Lets a shell check signatures on other threads, before the relay is given the transaction. This calls
   // `Chain::verify`, unless a thread has done so already for this object or a copy of it. Returns false if
@@ -86,14 +102,21 @@ class RawTx {
  private:
   friend class CheckGroup;
   enum class Signature : int { kUnchecked, kBeingChecked, kGood, kBad };
+  // The bytes follow it, in the same allocation. The deciding thread counts a reference for each peer that is
+  // sent them, while other threads read them. So the count has a cache line with no transaction's bytes in
+  // it, which a `std::shared_ptr` can't arrange. journal/worker-pool.md
   struct Body {
-    Bytes bytes;
     Header header;
-    mutable std::atomic<Signature> signature = Signature::kUnchecked;
+    std::atomic<std::uint32_t> references = 1;
+    std::atomic<Signature> signature = Signature::kUnchecked;
+    std::array<std::byte, 56> rest_of_line{};
   };
-  explicit RawTx(std::shared_ptr<const Body> body) : body_(std::move(body)) {}
+  RawTx(Body* body, std::uint32_t size) : body_(body), size_(size), counted_(false) {}
+  static void release(Body* body) noexcept;
 
-  std::shared_ptr<const Body> body_;
+  Body* body_;
+  std::uint32_t size_;
+  bool counted_ = true;
 };
 
 // Bytes that have passed every check of their chain.

@@ -2,8 +2,6 @@
 
 #include <stdexcept>
 
-#include "tx/check_group.hpp"
-
 namespace larkspur {
 
 void JsonFields::text(std::string_view name, std::string_view utf8) {
@@ -60,31 +58,6 @@ void Chain::describe(const RawTx& transaction, JsonFields& fields) const {
   fields.hex("sender", transaction.header().sender);
   fields.number("conflict_key", transaction.header().conflict_key);
   if (const auto key = recipient(transaction)) fields.hex("recipient", *key);
-}
-
-RawTx::RawTx(const Chain& chain, Bytes bytes) {
-  auto header = chain.read_within_limits(bytes);
-  if (!header || header->size != bytes.size()) header = Header{.id = TxId::of(bytes)};
-  *this = RawTx(*header, std::move(bytes));
-}
-
-RawTx::RawTx(const Header& header, Bytes bytes)
-    : body_(std::make_shared<const Body>(std::move(bytes), header)) {}
-
-bool RawTx::verify_ahead(const Chain& chain) const {
-  bool invalid = false;
-  CheckGroup alone(chain);
-  alone.add(*this, invalid);
-  alone.finish();
-  return !invalid;
-}
-
-std::optional<bool> RawTx::verdict() const {
-  for (;; body_->signature.wait(Signature::kBeingChecked)) {
-    const Signature found = body_->signature;
-    if (found == Signature::kUnchecked) return std::nullopt;
-    if (found != Signature::kBeingChecked) return found == Signature::kGood;
-  }
 }
 
 }  // namespace larkspur
