@@ -31,10 +31,10 @@ std::span<std::uint8_t> FrameInput::make_room(std::size_t read_ahead, bool frame
   const std::size_t wanted = std::max(frame, std::clamp(2 * usual_read_, kSmallestInput, read_ahead));
   if (buffer_.size() < wanted || buffer_.size() > 4 * wanted) {
     Bytes resized(wanted);
-    std::ranges::copy(partial, resized.begin());
+    std::copy_n(partial.data(), partial.size(), resized.data());
     buffer_.swap(resized);
   } else if (begin_ > 0) {
-    std::ranges::copy(partial, buffer_.begin());
+    std::memmove(buffer_.data(), partial.data(), partial.size());
   }
   begin_ = 0;
   end_ = partial.size();

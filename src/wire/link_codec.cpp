@@ -10,10 +10,12 @@ namespace larkspur::wire {
 namespace {
 
 constexpr std::size_t kSlotSize = sizeof(std::uint16_t);
+constexpr std::size_t kBytesInLine = 64;  // of the processor's cache
 
 std::size_t mask_size(const Layout& layout) { return (layout.fields.size() + 7) / 8; }
 
 std::uint64_t integer_in(ByteView field, bool big_endian) {
+  if (field.size() == sizeof(std::uint64_t) && !big_endian) return load<std::uint64_t>(field, 0);
   std::uint64_t value = 0;
   for (std::size_t at = 0; at < field.size(); ++at)
     value = value << 8 | field[big_endian ? at : field.size() - 1 - at];
@@ -28,14 +30,6 @@ void append_integer(std::uint64_t value, std::size_t size, bool big_endian, Byte
 // Differences of 0, -1, 1, -2 and so on become 0, 1, 2, 3.
 std::uint64_t zigzag(std::uint64_t difference) { return difference << 1 ^ (0 - (difference >> 63)); }
 std::uint64_t unzigzag(std::uint64_t value) { return value >> 1 ^ (0 - (value & 1)); }
-
-// Seven bits a byte, the lowest first. False, and nothing is appended, unless that takes under `limit` bytes.
-bool append_varint(std::uint64_t value, std::size_t limit, Bytes& out) {
-  if (limit == 1 || value >> 7 * (limit - 1) != 0) return false;
-  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<std::uint8_t>(value | 0x80));
-  out.push_back(static_cast<std::uint8_t>(value));
-  return true;
-}
 
 // Empty if there are fewer.
 ByteView take_bytes(ByteView& bytes, std::size_t count) {
@@ -55,6 +49,66 @@ std::optional<std::uint64_t> take_varint(ByteView& bytes) {
 
 void append_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
 
+// `std::ranges::copy` goes byte by byte with g++ 12.
+std::uint8_t* put_bytes(ByteView bytes, std::uint8_t* out) {
+  return std::copy_n(bytes.data(), bytes.size(), out);
+}
+
+void bring_near(ByteView bytes) {
+  for (std::size_t at = 0; at < bytes.size(); at += kBytesInLine) __builtin_prefetch(&bytes[at]);
+  __builtin_prefetch(&bytes.back());
+  asm volatile("");  // or g++ finds that the callers have no effect, and drops them
+}
+
+// A head's compact form, as it is put together. A vector would take longer to grow than this takes to fill.
+class PackedHead {
+ public:
+  // `known_slot(index, key)` gives the slot of a key that the link remembers in that field, or nothing.
+  PackedHead(const Layout& layout, ByteView transaction, ByteView previous, const auto& known_slot) {
+    std::uint8_t* end = &bytes_[mask_size(layout)];
+    unsigned mask = 0;
+    for (std::size_t index = 0, at = 0; const auto [kind, size] : layout.fields) {
+      const ByteView field = transaction.subspan(at, size);
+      const ByteView before = previous.subspan(at, size);
+      bool shortened = false;
+      if (kind == Field::Kind::kSteady) {
+        shortened = std::ranges::equal(field, before);
+      } else if (kind == Field::Kind::kKey) {
+        const std::optional<std::uint16_t> slot = known_slot(index, field);
+        if (slot) end = put_low_bytes(*slot, kSlotSize, end);
+        shortened = slot.has_value();
+      } else {
+        std::uint64_t value = integer_in(field, layout.big_endian);
+        if (kind == Field::Kind::kClose) value = zigzag(value - integer_in(before, layout.big_endian));
+        shortened = size > 1 && value >> 7 * (size - 1) == 0;
+        if (shortened) end = put_varint(value, end);
+      }
+      if (!shortened) end = put_bytes(field, end);
+      mask |= (shortened ? 1U : 0U) << index++;
+      at += size;
+    }
+    put_low_bytes(mask, mask_size(layout), bytes_.data());
+    size_ = static_cast<std::size_t>(end - bytes_.data());
+  }
+
+  ByteView bytes() const { return {bytes_.data(), size_}; }
+
+ private:
+  static std::uint8_t* put_low_bytes(unsigned value, std::size_t count, std::uint8_t* out) {
+    for (; count > 0; --count, value >>= 8) *out++ = static_cast<std::uint8_t>(value);
+    return out;
+  }
+  // Seven bits a byte, the lowest first.
+  static std::uint8_t* put_varint(std::uint64_t value, std::uint8_t* out) {
+    for (; value >= 0x80; value >>= 7) *out++ = static_cast<std::uint8_t>(value | 0x80);
+    *out++ = static_cast<std::uint8_t>(value);
+    return out;
+  }
+
+  std::array<std::uint8_t, sizeof(FieldSet) + Layout::kMostBytes> bytes_;
+  std::size_t size_;
+};
+
 }  // namespace
 
 std::uint16_t key_slot(ByteView key) {
@@ -62,39 +116,29 @@ std::uint16_t key_slot(ByteView key) {
 }
 
 void pack_head(const Layout& layout, ByteView transaction, ByteView previous, FieldSet known, Bytes& out) {
-  const std::size_t mask_at = out.size();
-  out.resize(mask_at + mask_size(layout));
-  for (std::size_t index = 0; index < layout.fields.size(); ++index) {
-    const auto [kind, size] = layout.fields[index];
-    const ByteView field = take_bytes(transaction, size);
-    const ByteView before = take_bytes(previous, size);
-    bool shortened = false;
-    if (kind == Field::Kind::kSteady) {
-      shortened = std::ranges::equal(field, before);
-    } else if (kind == Field::Kind::kKey) {
-      shortened = (known >> index & 1U) != 0;
-      if (shortened) append_integer(key_slot(field), kSlotSize, false, out);
-    } else {
-      std::uint64_t value = integer_in(field, layout.big_endian);
-      if (kind == Field::Kind::kClose) value = zigzag(value - integer_in(before, layout.big_endian));
-      shortened = append_varint(value, size, out);
-    }
-    if (shortened) out[mask_at + index / 8] |= 1U << index % 8;
-    if (!shortened) append_bytes(field, out);
-  }
+  const auto known_slot = [&](std::size_t index, ByteView key) {
+    return (known >> index & 1U) != 0 ? std::optional(key_slot(key)) : std::nullopt;
+  };
+  append_bytes(PackedHead(layout, transaction, previous, known_slot).bytes(), out);
 }
 
-bool History::KeyTable::put(ByteView key) {
+void History::KeyTable::prefetch(ByteView key) const {
+  if (places.empty()) return;
+  const std::size_t place = std::max<std::size_t>(places[key_slot(key)], 1);
+  bring_near(ByteView(keys).subspan((place - 1) * key.size(), key.size()));
+}
+
+std::optional<std::uint16_t> History::KeyTable::put(ByteView key) {
   const std::uint16_t slot = key_slot(key);
-  if (std::ranges::equal(key, at(slot, key.size()))) return true;
+  if (std::ranges::equal(key, at(slot, key.size()))) return slot;
   places.resize(kKeySlots);
   if (places[slot] == 0) {
     append_bytes(key, keys);
     places[slot] = static_cast<std::uint16_t>(keys.size() / key.size());
   } else {
-    std::ranges::copy(key, &keys[(places[slot] - 1) * key.size()]);
+    put_bytes(key, &keys[(places[slot] - 1) * key.size()]);
   }
-  return false;
+  return std::nullopt;
 }
 
 ByteView History::KeyTable::at(std::size_t slot, std::size_t size) const {
@@ -109,15 +153,20 @@ void History::start() {
 }
 
 void History::advance(ByteView transaction, Bytes& out) {
-  const Layout& layout = chain_.traits().layout;
-  FieldSet known = 0;
-  ByteView rest = transaction;
-  for (std::size_t index = 0; index < layout.fields.size(); ++index) {
-    const ByteView field = take_bytes(rest, layout.fields[index].size);
-    if (layout.fields[index].kind == Field::Kind::kKey && tables_[index].put(field)) known |= 1U << index;
+  const auto known_slot = [this](std::size_t index, ByteView key) { return tables_[index].put(key); };
+  append_bytes(PackedHead(chain_.traits().layout, transaction, previous_, known_slot).bytes(), out);
+  put_bytes(transaction.first(previous_.size()), previous_.data());
+}
+
+void History::prefetch(std::span<const RawTx> transactions) const {
+  for (const RawTx& raw : transactions) bring_near(raw.bytes());
+  for (std::size_t index = 0, at = 0; index < tables_.size(); ++index) {
+    const auto [kind, size] = chain_.traits().layout.fields[index];
+    if (kind == Field::Kind::kKey) {
+      for (const RawTx& raw : transactions) tables_[index].prefetch(raw.bytes().subspan(at, size));
+    }
+    at += size;
   }
-  pack_head(layout, transaction, previous_, known, out);
-  std::ranges::copy(transaction.first(previous_.size()), previous_.begin());
 }
 
 void History::pack(ByteView transaction, Bytes& out) {
@@ -166,10 +215,10 @@ std::optional<std::vector<RawTx>> History::unpack(ByteView bytes) {
     if (!std::ranges::equal(repacked, packed.first(packed.size() - rest.size()))) return std::nullopt;
 
     const std::span<std::uint8_t> whole = std::span(buffer).last(head.size() + rest.size());
-    std::ranges::copy(head, whole.begin());
+    put_bytes(head, whole.data());
     const auto header = chain_.read_within_limits(whole);
     if (!header) return std::nullopt;
-    transactions.emplace_back(*header, Bytes(whole.data(), whole.data() + header->size));
+    transactions.emplace_back(*header, whole.first(header->size));
     rest = whole.subspan(header->size);
   }
   return transactions;
@@ -185,6 +234,7 @@ void LinkCodec::encode(const Message& message, Bytes& out) {
       !std::ranges::all_of(bodies->transactions, &RawTx::readable))
     return wire::encode(message, out);
   out.insert(out.end(), {kCompactBodiesType, static_cast<std::uint8_t>(bodies->ends)});
+  sent_.prefetch(bodies->transactions);
   for (const RawTx& raw : bodies->transactions) sent_.pack(raw.bytes(), out);
 }
 

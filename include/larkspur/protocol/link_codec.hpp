@@ -34,6 +34,8 @@ class History {
  public:
   explicit History(const Chain& chain) : chain_(chain) {}
 
+  // A hundred links' tables fit no cache. This overlaps the misses of the `pack`s that follow.
+  void prefetch(std::span<const RawTx> transactions) const;
   // Appends the compact form of a readable transaction.
   void pack(ByteView transaction, Bytes& out);
   // Nothing, unless `bytes` are exactly what `pack` makes of at most `kMaxBodies`. After that it is of no
@@ -46,8 +48,9 @@ class History {
     std::vector<std::uint16_t> places;  // by slot: where in `keys`, counted from 1, or 0 if it is empty
     Bytes keys;
 
-    // Whether it was there already.
-    bool put(ByteView key);
+    // Its slot, if it was there already.
+    std::optional<std::uint16_t> put(ByteView key);
+    void prefetch(ByteView key) const;
     // Empty if there is none.
     ByteView at(std::size_t slot, std::size_t size) const;
   };
