@@ -1,5 +1,7 @@
 #include "lab/capacity/wallet_load.hpp"
 
+#include <unistd.h>
+
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/json.hpp>
 
@@ -9,10 +11,15 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::size_t kLargestBatch = 1000;
+// Or the lab would be the limit: at 30,000 a second, 256 connections allow only 8 ms for an answer.
+constexpr std::size_t kMostWaitingWallets = 2048;
 
 class BusyWallets {
  public:
-  BusyWallets(Workload& workload, const WalletLoad& load) : workload_(workload), load_(load) {}
+  BusyWallets(Workload& workload, const WalletLoad& load) : workload_(workload), load_(load) {
+    client_.allow_connections(
+        std::min<std::size_t>(kMostWaitingWallets, ::sysconf(_SC_OPEN_MAX) / 2 / load.nodes));
+  }
 
   std::map<std::string, std::size_t> run() {
     const Duration gathered = std::chrono::milliseconds(load_.batches ? 20 : 1);

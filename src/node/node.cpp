@@ -34,8 +34,10 @@ constexpr std::size_t kPoolBytesPerRecentByte = 32;
 constexpr std::size_t kPoolsOfSetAside = 2;
 constexpr std::size_t kCoverageChangesAtOnce = 16'384;
 constexpr int kSpareHeap = 512 << 10;
+constexpr int kUsualMostMappings = 65'536;  // glibc's
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
+constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(10);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
 
 std::size_t hops_to_draw(const NodeConfig& config) {
@@ -124,7 +126,17 @@ class Node {
     return announce(*api, listening);
   }
 
+  // A block's pieces get half as much time as all else took since the last ones. With one piece a turn, a
+  // busy node would fall behind the chain.
   void poll_store() {
+    const Time now = monotonic_time();
+    const Time end = now + std::min((now - polled_at_) / 2, kLongestTurnOfBlock);
+    while (take_store_news() && monotonic_time() < end) continue;
+    polled_at_ = monotonic_time();
+  }
+
+  // Returns whether a block or a rollback has more pieces.
+  bool take_store_news() {
     const StoreNews news = store_.poll(relay_.reviewing());
     const Now now = read_clocks();
     if (news.undone || news.taken) watch_.block_begun(now.time);
@@ -143,7 +155,7 @@ class Node {
     if (may_seek_more || (news.taken && !news.taken->partial))
       store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
-    if (!news.failure) return;
+    if (!news.failure) return (news.taken && news.taken->partial) || (news.undone && news.undone->partial);
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
     keeper_.disk_failed();
@@ -151,6 +163,7 @@ class Node {
     submissions_.refuse_waiting(Busy::kDiskFailed);
     blocks_.disk_failed();
     stop_alarm_.ring_by(now.time + kStopAfterDiskFailure);
+    return false;
   }
 
   // Wallets that wait for the disk get their answers first. So do batches, whose rest is refused.
@@ -281,6 +294,7 @@ class Node {
   ClockLog clock_log_;
   Alarm stop_alarm_;
   Outcome outcome_;
+  Time polled_at_ = monotonic_time();
   bool was_reviewing_ = false;
 };
 
@@ -297,10 +311,20 @@ void set_up_process() {
   // A closed log pipe and a limit on file size should be errors that we see, not sudden death.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+}
 
-  // Or the heap would shrink after every page and every sync, and the next would fault it in again.
+// A start reads gigabytes through buffers that it frees at once. Fresh pages for each would take five times
+// as long as the reading.
+auto open_store(const Chain& chain, const StoreOptions& options) {
+  mallopt(M_TRIM_THRESHOLD, INT_MAX);
+  mallopt(M_MMAP_MAX, 0);
+  auto store = Store::open(chain, options);
+  // With less, the heap would shrink after every page and every sync, and the next would fault it in again.
   mallopt(M_TRIM_THRESHOLD, kSpareHeap);
   mallopt(M_MMAP_THRESHOLD, kSpareHeap);
+  mallopt(M_MMAP_MAX, kUsualMostMappings);
+  malloc_trim(0);
+  return store;
 }
 
 // Nothing if an exception has ended it, and it should start again.
@@ -341,7 +365,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   options.lost_in_upgrade = [](std::string_view loss) {
     log_event(spdlog::level::err, "outbox-damaged", {}, loss);
   };
-  const auto store = Store::open(*config.chain, options);
+  const auto store = open_store(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
   if (const auto loss = (*store)->loss()) log_event(spdlog::level::err, "outbox-damaged", {}, *loss);
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;

@@ -179,7 +179,14 @@ void Store::witness(const TxId& id) { parts_->outbox->witness(id); }
 void Store::retire(const action::Retire& retire) { parts_->outbox->retire(retire.id, retire.witnessed); }
 tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->outbox->claim(id); }
 bool Store::claiming(const TxId& id) const { return parts_->outbox->claiming(id); }
-bool Store::has_acknowledged(const RawTx& raw) const { return parts_->outbox->has_acknowledged(raw); }
+bool Store::has_acknowledged(const RawTx& raw, bool searches_disk) const {
+  return (searches_disk || parts_->records.active(raw.id().fingerprint())) &&
+         parts_->outbox->has_acknowledged(raw);
+}
+void Store::prefetch_own(const Header& header) const {
+  parts_->records.prefetch(header);
+  parts_->ledger.prefetch(header.sender);
+}
 
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;

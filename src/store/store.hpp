@@ -89,6 +89,8 @@ class Store {
   // While this is set, that holds for all that are in the outbox or join it.
   void set_outbox_proxied(bool proxied);
 
+  // A hint that a wallet's payment is about to be judged and saved.
+  void prefetch_own(const Header& header) const;
   // The relay's actions.
   void save(const Transaction& transaction);
   void retire(const action::Retire& retire);
@@ -106,7 +108,7 @@ class Store {
   tl::expected<Accepted, Refusal> claim(const TxId& id);
   bool claiming(const TxId& id) const;
   // Whether it has these very bytes on disk as an own payment. If so, a repeat is acknowledged again.
-  bool has_acknowledged(const RawTx& raw) const;
+  bool has_acknowledged(const RawTx& raw, bool searches_disk = true) const;
   // Peers have shown that they hold this own payment: `Relay::witnessed`.
   void witness(const TxId& id);
 

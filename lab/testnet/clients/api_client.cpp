@@ -69,7 +69,7 @@ void ApiClient::post_json(std::uint16_t port, const std::string& target, const s
 }
 
 void ApiClient::send(std::shared_ptr<Exchange> exchange) {
-  if (busy_ == kMostConnections) return waiting_.push_back(std::move(exchange));
+  if (busy_ == most_connections_) return waiting_.push_back(std::move(exchange));
   ++busy_;
   exchange->parser.emplace().body_limit(kLargestReply);
   while (!idle_.empty()) {

@@ -26,6 +26,7 @@ class ApiClient {
   explicit ApiClient(asio::io_context& loop, asio::ip::address host = asio::ip::address_v4::loopback())
       : loop_(loop), host_(std::move(host)) {}
 
+  void allow_connections(std::size_t most) { most_connections_ = most; }
   asio::io_context& loop() const { return loop_; }
   void get(std::uint16_t port, const std::string& target, Handler handler);
   void post(std::uint16_t port, const std::string& target, std::string bytes, Handler handler);
@@ -50,6 +51,7 @@ class ApiClient {
   asio::ip::address host_;
   std::vector<std::shared_ptr<Connection>> idle_;
   std::deque<std::shared_ptr<Exchange>> waiting_;  // at most the plan's submissions
+  std::size_t most_connections_ = kMostConnections;
   std::size_t busy_ = 0;
 };
 

@@ -1,6 +1,6 @@
 #include "node/api/feed.hpp"
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include "tx/decimal.hpp"
 
@@ -13,6 +13,10 @@ constexpr std::size_t kItemsPerStep = 64;
 // step in a piece, a live stream fell behind the pool.
 constexpr std::size_t kStepsPerPiece = 16;
 constexpr std::size_t kFullPiece = 128 << 10;
+// While readers are this few, memory allows pieces this many times as large. A block maker needs those at
+// tens of thousands of payments a second.
+constexpr std::size_t kFewReaders = 8;
+constexpr std::size_t kLargerForFew = 8;
 // Keeps proxies from closing a quiet stream, and finds out readers that have gone.
 constexpr Duration kHeartbeat = std::chrono::seconds(10);
 
@@ -43,7 +47,7 @@ tl::expected<FeedQuery, BadField> FeedQuery::parse(const HttpRequest& request) {
 void append_terms(const Chain& chain, const RawTx& raw, std::string& out) {
   JsonFields fields(out);
   chain.describe(raw, fields);
-  out += fmt::format(FMT_COMPILE(R"(,"expiry":{})"), raw.header().expiry);
+  out.append(R"(,"expiry":)").append(std::to_string(raw.header().expiry));
 }
 
 void append_ids(std::string_view name, std::span<const TxId> ids, std::string& out) {
@@ -73,8 +77,8 @@ FeedReader::FeedReader(FeedReaders& readers, const FeedQuery& query, std::string
 BodySource::Next FeedReader::produce(std::string& out) {
   out += std::exchange(held_, {});
   Next next = Next::kMore;
-  for (std::size_t steps = 0; next == Next::kMore && steps < kStepsPerPiece && out.size() < kFullPiece;
-       ++steps) {
+  const std::size_t full = kFullPiece * (readers_.count_ <= kFewReaders ? kLargerForFew : 1);
+  for (std::size_t steps = 0; next == Next::kMore && steps < kStepsPerPiece && out.size() < full; ++steps) {
     next = step(std::min(left_, kItemsPerStep), out);
     if (left_ == 0) next = Next::kDone;
   }

@@ -33,7 +33,7 @@ void append_terms(const Chain& chain, const RawTx& raw, std::string& out);
 // Appends `,"NAME":[...]`.
 void append_ids(std::string_view name, std::span<const TxId> ids, std::string& out);
 
-// Pages in progress and streams together. Each holds at most about 140 KiB.
+// Pages in progress and streams together. Each holds at most about 140 KiB, and the first eight about 1 MiB.
 class FeedReaders {
  public:
   explicit FeedReaders(std::size_t most) : most_(most) {}

@@ -75,7 +75,7 @@ class PoolFeed::Reader final : public FeedReader {
     }
     if (!entry.conflicts.empty()) append_ids("conflicts", entry.conflicts, out);
     if (query_.feed.terms) append_terms(feed_.store_.chain(), entry.raw, out);
-    if (query_.feed.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
+    if (query_.feed.hex) JsonFields(out).hex("hex", entry.raw.bytes());
     if (live()) add_epoch(out);
     out += '}';
     end_item(out);

@@ -50,10 +50,11 @@ void Answerer::respond(const Exchange& exchange, HttpResponse response) {
 }
 
 void Answerer::tell(Exchange exchange, HttpExchange::Outcome outcome) {
-  to_sockets_.send([exchange = std::move(exchange), outcome] {
+  const auto on_arrival = [outcome](const Exchange& sent) {
     // A copy, since the call may end the exchange.
-    if (const auto answered = exchange->answered) answered(outcome);
-  });
+    if (const auto answered = sent->answered) answered(outcome);
+  };
+  to_sockets_.send(on_arrival, std::move(exchange));
 }
 
 void Answerer::resume_bodies() {

@@ -34,7 +34,7 @@ struct HttpExchange {
 
 class Answerer {
  public:
-  using Exchange = std::shared_ptr<HttpExchange>;
+  using Exchange = Mailbox::Exchange;
 
   Answerer(boost::asio::io_context& io, Mailbox& to_sockets);
 

@@ -25,6 +25,8 @@ constexpr std::ptrdiff_t kMostFields = 100;
 constexpr std::size_t kMaxBody = 16 << 10;
 constexpr std::size_t kMaxBuffered = 16 << 10;
 constexpr std::size_t kReadSize = 1536;
+// A connection keeps the memory of a wallet's usual answer.
+constexpr std::size_t kKeptOutput = 512;
 constexpr std::size_t kLargeReadSize = 64 << 10;
 // The buffer that a large body passes through.
 constexpr std::size_t kLargeInput = 2 * kLargeReadSize;
@@ -100,9 +102,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     try {
       if (list_) (this->*step)(arguments...);
     } catch (const std::exception& error) {
-      server_.to_answerer_.send([&answerer = server_.answerer_, copy = std::runtime_error(error.what())] {
-        answerer.note_exception(copy);
-      });
+      server_.to_answerer_.send([&answerer = server_.answerer_, copy = std::runtime_error(error.what())](
+                                    const auto&) { answerer.note_exception(copy); });
       close();  // with no answer, since nobody knows how much of the request was carried out
     }
   }
@@ -162,7 +163,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     asio::async_write(socket_, asio::buffer(output_),
                       [self = shared_from_this(), then, before](error_code error, std::size_t) {
                         if (error || !self->list_) return self->close();
-                        std::string().swap(self->output_);
+                        self->output_.clear();
+                        if (self->output_.capacity() > kKeptOutput) self->output_.shrink_to_fit();
                         self->deadline_ = before;
                         self->guarded(then);
                       });
@@ -262,10 +264,10 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       shared_from_this()->guarded(&Connection::take_outcome, outcome);
     };
     exchange_ = exchange;
-    Mailbox::Call handle = [&answerer = server_.answerer_, sent = exchange_] { answerer.handle(sent); };
+    Mailbox::Call handle = [&answerer = server_.answerer_](const auto& sent) { answerer.handle(sent); };
     Mailbox& mailbox = server_.to_answerer_;
-    ++server_.with_handlers_ > kBusyFrom ? mailbox.send_with_others(std::move(handle))
-                                         : mailbox.send(std::move(handle));
+    ++server_.with_handlers_ > kBusyFrom ? mailbox.send_with_others(std::move(handle), exchange_)
+                                         : mailbox.send(std::move(handle), exchange_);
   }
 
   void take_outcome(HttpExchange::Outcome outcome) {
@@ -284,7 +286,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void abandon_exchange() {
     if (!exchange_) return;
-    server_.to_answerer_.send([exchange = exchange_] { Answerer::abandon(*exchange); });
+    server_.to_answerer_.send([](const auto& sent) { Answerer::abandon(*sent); }, exchange_);
     end_exchange();
   }
 
@@ -303,7 +305,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void add_head(std::string_view framing) {
     head_sent_ = true;
-    output_ = write_head(response_, keep_alive_, headers_ + std::string(framing));
+    write_head(response_, keep_alive_, {headers_, framing}, output_);
   }
 
   void send_whole(std::string_view body) {
@@ -314,7 +316,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void want_piece() {
     server_.to_answerer_.send(
-        [&answerer = server_.answerer_, sent = exchange_] { answerer.want_piece(sent); });
+        [&answerer = server_.answerer_](const auto& sent) { answerer.want_piece(sent); }, exchange_);
   }
 
   void send_piece(std::string_view piece) {
@@ -425,7 +427,7 @@ bool HttpServer::make_room(const Budget& budget, std::size_t bytes) {
 }
 
 void HttpServer::stop(std::function<void()> stopped) {
-  to_sockets_.send([this, stopped = std::move(stopped)] {
+  to_sockets_.send([this, stopped = std::move(stopped)](const auto&) {
     if (stopped_) return;
     stopped_ = stopped;
     stop_by_ = monotonic_time() + kLongestStop;
@@ -446,7 +448,7 @@ void HttpServer::sweep() {
   if (count() > 0) {
     sweep_alarm_.ring_by(now + (stopped_ ? kSweepWhileStopping : kSweepEvery));
   } else if (stopped_) {
-    to_answerer_.send(stopped_);
+    to_answerer_.send([stopped = stopped_](const auto&) { stopped(); });
   }
 }
 

@@ -7,13 +7,13 @@ namespace larkspur {
 Mailbox::Mailbox(boost::asio::io_context& from, boost::asio::io_context& to)
     : from_(from), to_(to), alarm_(from, [this] { cross(); }) {}
 
-void Mailbox::send_with_others(Call call) {
+void Mailbox::send_with_others(Call call, Exchange exchange) {
   if (gathered_.empty()) alarm_.ring_by(monotonic_time() + kWaitForCompany);
-  gathered_.push_back(std::move(call));
+  gathered_.emplace_back(std::move(call), std::move(exchange));
 }
 
-void Mailbox::send(Call call) {
-  gathered_.push_back(std::move(call));
+void Mailbox::send(Call call, Exchange exchange) {
+  gathered_.emplace_back(std::move(call), std::move(exchange));
   if (std::exchange(crossing_posted_, true)) return;
   boost::asio::post(from_, [this] {
     crossing_posted_ = false;
@@ -37,9 +37,9 @@ void Mailbox::deliver() {
   crossed_.clear();
   lock.unlock();
   for (const Time end = monotonic_time() + kShare; !arrived_.empty() && monotonic_time() < end;) {
-    const Call call = std::move(arrived_.front());
+    const auto [call, exchange] = std::move(arrived_.front());
     arrived_.pop_front();
-    call();
+    call(exchange);
   }
   lock.lock();
   delivery_posted_ = !arrived_.empty() || !crossed_.empty();

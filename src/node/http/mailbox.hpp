@@ -11,9 +11,13 @@
 
 namespace larkspur {
 
+struct HttpExchange;
+
 class Mailbox {
  public:
-  using Call = std::function<void()>;
+  using Exchange = std::shared_ptr<HttpExchange>;
+  // The exchange goes beside the call, which is then too small to need memory of its own.
+  using Call = std::function<void(const Exchange&)>;
 
   static constexpr Duration kShare = std::chrono::milliseconds(5);
   static constexpr Duration kWaitForCompany = std::chrono::milliseconds(1);
@@ -22,23 +26,25 @@ class Mailbox {
   Mailbox(boost::asio::io_context& from, boost::asio::io_context& to);
 
   // These two are for the first loop's thread.
-  void send(Call call);
+  void send(Call call, Exchange exchange = nullptr);
   // It leaves with the next `send`, or else after `kWaitForCompany`.
-  void send_with_others(Call call);
+  void send_with_others(Call call, Exchange exchange);
 
  private:
+  using Letter = std::pair<Call, Exchange>;
+
   void cross();
   void deliver();
 
   boost::asio::io_context& from_;
   boost::asio::io_context& to_;
-  std::vector<Call> gathered_;  // these three are the first loop's
+  std::vector<Letter> gathered_;  // these three are the first loop's
   bool crossing_posted_ = false;
   Alarm alarm_;
-  std::deque<Call> arrived_;  // the second loop's
+  std::deque<Letter> arrived_;  // the second loop's
 
   std::mutex mutex_;  // for the rest
-  std::vector<Call> crossed_;
+  std::vector<Letter> crossed_;
   bool delivery_posted_ = false;
 };
 

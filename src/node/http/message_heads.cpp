@@ -89,17 +89,22 @@ tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::requ
   return request;
 }
 
-std::string write_head(const HttpResponse& response, bool keep_alive, std::string_view further) {
+void write_head(const HttpResponse& response, bool keep_alive,
+                std::initializer_list<std::string_view> further, std::string& out) {
   // A proxy that gathers or compresses a stream holds its events back. nginx does the first by default.
   const std::string_view handling = response.content_type == "text/event-stream"
                                         ? "no-store, no-transform\r\nX-Accel-Buffering: no"
                                         : "no-store";
-  return fmt::format(
-      "HTTP/1.1 {} {}\r\nDate: {}\r\n{}Cache-Control: {}\r\nX-Content-Type-Options: nosniff\r\n"
-      "Connection: {}\r\n{}{}\r\n",
-      response.status, reason_phrase(response.status), http_date(),
-      response.content_type.empty() ? "" : fmt::format("Content-Type: {}\r\n", response.content_type),
-      handling, keep_alive ? "keep-alive" : "close", response.headers, further);
+  out.append("HTTP/1.1 ")
+      .append(std::to_string(response.status))
+      .append(" ")
+      .append(reason_phrase(response.status));
+  out.append("\r\nDate: ").append(http_date());
+  if (!response.content_type.empty()) out.append("\r\nContent-Type: ").append(response.content_type);
+  out.append("\r\nCache-Control: ").append(handling).append("\r\nX-Content-Type-Options: nosniff");
+  out.append("\r\nConnection: ").append(keep_alive ? "keep-alive\r\n" : "close\r\n").append(response.headers);
+  for (const std::string_view headers : further) out += headers;
+  out += "\r\n";
 }
 
 }  // namespace larkspur

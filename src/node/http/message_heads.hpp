@@ -15,6 +15,7 @@ bool read_target(std::string_view target, HttpRequest& request);
 tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::request_header<>& head);
 
 // `further` are headers, each ending in CRLF.
-std::string write_head(const HttpResponse& response, bool keep_alive, std::string_view further);
+void write_head(const HttpResponse& response, bool keep_alive,
+                std::initializer_list<std::string_view> further, std::string& out);
 
 }  // namespace larkspur

@@ -14,15 +14,20 @@ struct IndexHead {
   std::uint64_t entries = 0;
 };
 
-template <typename T>
-void append_array(const std::vector<T>& array, Bytes& out) {
+void append_array(const auto& array, Bytes& out) {
   const auto* first = reinterpret_cast<const std::uint8_t*>(array.data());
-  out.insert(out.end(), first, first + array.size() * sizeof(T));
+  out.insert(out.end(), first, first + std::span(array).size_bytes());
 }
 
-template <typename T>
-void load_array(ByteView bytes, std::vector<T>& out) {
-  for (std::size_t at = 0; at + sizeof(T) <= bytes.size(); at += sizeof(T)) out.push_back(load<T>(bytes, at));
+// Hashes are spread evenly, so three guesses save most of a search's cache misses.
+std::span<const KeyedLog::Entry> entries_with(std::uint32_t hash, std::span<const KeyedLog::Entry> index) {
+  const std::int64_t last = std::ssize(index) - 1, near = 16;
+  std::int64_t at = last / 2;
+  for (int guess = 0; guess < 3 && last >= 2 * near; ++guess)
+    at = std::clamp(at + ((std::int64_t{hash} - index[at].hash) * last >> 32), near, last - near);
+  if (at >= near && index[at - near].hash < hash && hash < index[at + near].hash)
+    index = index.subspan(at - near, 2 * near);
+  return std::ranges::equal_range(index, hash, {}, &KeyedLog::Entry::hash);
 }
 
 bool is_item(ByteView bytes) {
@@ -82,13 +87,12 @@ bool KeyedLog::take_index(std::uint32_t number, ByteView index) {
   if (head.entries > index.size() / sizeof(Entry)) return false;
   LogFile& file = files_[number];
   static_cast<Summary&>(file) = head.summary;
-  file.index.clear();
-  file.index.reserve(head.entries);
-  load_array(index.first(head.entries * sizeof(Entry)), file.index);
-  std::vector<Pin> pins;
-  load_array(index.subspan(head.entries * sizeof(Entry)), pins);
-  for (const auto& [id, kind, offset] : pins)
+  file.index.resize(head.entries);
+  for (Entry& entry : file.index) entry = load<Entry>(std::exchange(index, index.subspan(sizeof entry)), 0);
+  for (; index.size() >= sizeof(Pin); index = index.subspan(sizeof(Pin))) {
+    const auto [id, kind, offset] = load<Pin>(index, 0);
     offset != 0 ? void(pinned_[{id, kind}] = {number, offset}) : void(pinned_.erase({id, kind}));
+  }
   return true;
 }
 
@@ -201,7 +205,7 @@ std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) 
   const std::uint32_t hash = hash_of(key);
   for (const auto& [number, file] : files_ | std::views::reverse) {
     if (file.expiry < expiry) continue;
-    for (const Entry& entry : std::ranges::equal_range(file.index, hash, {}, &Entry::hash)) {
+    for (const Entry& entry : entries_with(hash, file.index)) {
       auto item = read({number, entry.offset});
       if (item && item->id == id && item->kind == kind) return item;
     }
