@@ -35,9 +35,32 @@ A flood can push a handshake out. A candidate that hangs up gets eight tries, an
 A used hop is given up after an hour's absence, counted only while the node has peers. One is replaced each week at most. Both counts are on disk.
 The week is by the wall clock, or a laptop that runs an hour a day would wait for half a year.
 
+At first the key never changed. But a rank belongs to a network group, and a hop has the best. So a spy that knocked one out could name an address in its group, and be sure to follow it.
+A used hop is now never replaced from its own group, and its replacement brings a new key.
+
 ## Admitting
 
 A second table of slots can be probed like the first: a spy fills it, and sees a place come free when a sender restarts. Two rules end that.
 A place outlasts its link by a day, so a restart changes no count. And the table has no fixed size: at a secret limit between 192 and 256 it evicts down to a secret level between 128 and 192.
+At first the limit was drawn only after an eviction. With about 4,000 connections a spy could then wait for a draw of 256, and stay just under it for good. So the limit also changes every 2 s.
 
 The first version called the slots' `choose_eviction` for each place that had to go. That is quadratic in the table, which grows with `--max-inbound`. Two sorts do the same job.
+
+## What spies find
+
+These are the probes of `tests/sim/probes_test.cpp`, on one seed. Spies are told the exact number of places.
+
+| probe | ordinary links found | quiet links found | wrong guesses at those |
+| --- | --- | --- | --- |
+| free slots | 10 of 12 | 0 of 12 | 2 |
+| withdrawn addresses | 51 of 53 | 1 of 30 | 29 |
+
+A blind guess is right one time in 30 there.
+
+## What is left
+
+- **Full handshake tables show every arrival.** A spy that holds 256 handshakes open at a node loses one whenever anybody dials it. With that at every public node, a few restarts of a sender would show its hops.
+  It takes about 50 connections a second for each node. A secret limit would cost it only about five times that, since the table has little room to vary. No spy in the lab does this.
+- **A long flood steers a new node.** If nearly all handshakes with honest nodes fail while it draws, and it pays meanwhile, its hops are spies. So are its peers.
+- **A hop of the last release** gives a quiet link a slot, so the probe of free slots still works there. Shunning such hops would favour spies, who upgrade first.
+- **The limit does not stop the sender.** With both hops gone it sends by its peers, and those can be knocked out in turn.

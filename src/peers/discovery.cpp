@@ -273,6 +273,7 @@ void Discovery::spread_news(const NetAddress& address) {
 void Discovery::tick(Now now) {
   now_ = now;
   while (const auto peer = pending_.poll_expired(now.time)) drop(now, *peer, Drop::Why::kSilent);
+  for (const PeerId peer : quiet_places_.review(now.time)) drop(now, peer, Drop::Why::kUnwanted);
   if (now.time >= relay_.deadline()) relay_.tick(now);
 }
 

@@ -6,8 +6,7 @@
 //   1. Evict the peer that has been idle for longest. An idle peer has said nothing that a working node
 //   would.
 //   2. Evict the last peer of the largest network group, if the newcomer's group would still be no larger.
-//   The
-//      oldest quarter is exempt, or strangers with a group each could evict honest peers that share one.
+//      The oldest quarter is exempt, or strangers with a group each could evict honest peers that share one.
 //   3. If the newcomer is urgent, evict the last of the younger half. This needs a *token*, which the caller
 //      rations. A newcomer needs none if its group has no slot and has a better rank than that peer's. A peer
 //      that used a token is exempt for `kEvictionGrace`, so that it can catch up.

@@ -24,8 +24,11 @@ bool QuietHops::Entry::given_up() const {
 }
 
 QuietHops::QuietHops(std::size_t wanted, const OutboundSelector& peers, const std::optional<SavedHops>& saved,
-                     Random seed)
-    : wanted_(wanted), peers_(peers), key_(saved ? saved->key : AddressBook::draw_key(seed)) {
+                     const Random& random)
+    : wanted_(wanted),
+      peers_(peers),
+      random_(random),
+      key_(saved ? saved->key : AddressBook::draw_key(random_)) {
   if (!saved) return;
   replaced_at_ = saved->replaced_at;
   for (const SavedHops::Hop& hop : saved->hops) {
@@ -102,7 +105,7 @@ std::optional<QuietHops::Entry*> QuietHops::place_for(Now now, const Entry& cand
     if (hop.role != Entry::Role::kHop) continue;
     const bool may_leave =
         hop.used ? hop.given_up() && within_limit : hop.given_up() || candidate.rank < hop.rank;
-    if (hop.rank == candidate.rank) return may_leave ? std::optional(&hop) : std::nullopt;
+    if (hop.rank == candidate.rank) return may_leave && !hop.used ? std::optional(&hop) : std::nullopt;
     if (may_leave && (leaving == nullptr ||
                       std::pair(hop.given_up(), hop.rank) > std::pair(leaving->given_up(), leaving->rank)))
       leaving = &hop;
@@ -166,6 +169,15 @@ std::optional<Dial> QuietHops::poll_dial(Now now) {
   return Dial{.ticket = ticket_of(*next), .address = next->address};
 }
 
+void QuietHops::start_anew(Now now) {
+  replaced_at_ = now.minute;
+  key_ = AddressBook::draw_key(random_);
+  for (Entry& entry : entries_) {
+    entry.rank = AddressBook::rank_under(key_, entry.address);
+    if (entry.role == Entry::Role::kCandidate) entry.role = Entry::Role::kNone;
+  }
+}
+
 std::optional<DialTicket> QuietHops::connected(Now now, DialTicket ticket) {
   due_ = kLongAgo;
   Entry& entry = at(ticket);
@@ -176,7 +188,7 @@ std::optional<DialTicket> QuietHops::connected(Now now, DialTicket ticket) {
   entry.role = Entry::Role::kHop;
   Entry* leaving = place.value_or(&entry);
   if (leaving == nullptr) return std::nullopt;
-  if (leaving->used) replaced_at_ = now.minute;
+  if (leaving->used) start_anew(now);
   const Entry::Link link = std::exchange(*leaving, {}).link;
   if (link == Entry::Link::kDialling) leaving->link = link;  // its ticket is still out
   return link == Entry::Link::kUp ? std::optional(ticket_of(*leaving)) : std::nullopt;

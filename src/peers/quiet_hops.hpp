@@ -11,6 +11,7 @@
 //   afterwards. One that hangs up sooner may be flooded, so worse ones wait while it gets more tries.
 // - **Giving up is slow.** A hop must have been away for an hour while the node had peers, or ten minutes if
 //   it is unused. Of used hops, one a week is replaced at most. Restarts change neither count.
+//   The key then changes, or whoever knocked the hop out could take its rank with an address in its group.
 //
 // Nothing here is written to the address book, or read by whatever chooses peers and visits. So a hop may
 // become a peer as well, by chance: avoiding it would show where it is.
@@ -32,9 +33,9 @@ class QuietHops {
   static constexpr Duration kUsedGivenUpAfter = std::chrono::hours(1);
   static constexpr std::chrono::minutes kBetweenReplacements = std::chrono::weeks(1);
 
-  // `peers` must outlive it. The `seed` gives the key, unless one was saved.
+  // `peers` must outlive it.
   QuietHops(std::size_t wanted, const OutboundSelector& peers, const std::optional<SavedHops>& saved,
-            Random seed);
+            const Random& random);
 
   static bool owns(DialTicket ticket) { return static_cast<std::size_t>(ticket) >= kFirstTicket; }
 
@@ -81,12 +82,14 @@ class QuietHops {
   void add_candidate(const NewAddress& heard);
   // Nothing if the candidate can't be a hop now, null if a place is free, or else the hop that would go.
   std::optional<Entry*> place_for(Now now, const Entry& candidate);
+  void start_anew(Now now);
   void follow_peers(Time now);
   Entry* next_candidate(Now now);
   bool has_come(Time now, Time time);
 
   std::size_t wanted_;
   const OutboundSelector& peers_;
+  Random random_;
   AddressBook::Key key_;
   Minute replaced_at_ = 0;
   std::vector<Entry> entries_;  // by ticket

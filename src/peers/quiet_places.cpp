@@ -48,6 +48,13 @@ std::vector<PeerId> QuietPlaces::evict_a_batch(Time now) {
   return evicted;
 }
 
+std::vector<PeerId> QuietPlaces::review(Time now) {
+  if (now < review_at_) return {};
+  review_at_ = now + kLimitLasts;
+  limit_ = draw_limit();
+  return places_.size() >= limit_ ? evict_a_batch(now) : std::vector<PeerId>();
+}
+
 void QuietPlaces::release(Time now, PeerId peer) {
   const auto place = std::ranges::find(places_, std::optional(peer), &Place::peer);
   if (place != places_.end()) *place = {place->machine, place->group, std::nullopt, now, place->age(now)};

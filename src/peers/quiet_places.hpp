@@ -5,9 +5,8 @@
 //
 // - Every newcomer gets a *place*, unless its own machine has too many.
 // - A place outlasts its link by a day, and its machine returns to it. So a restart changes nothing here.
-// - Once there are too many places, a batch of the others goes. The limit and the size of the batch are
-// secret
-//   and are drawn afresh each time, so a spy can't fill all but one and then wait for a sender.
+// - Once there are too many places, a batch of the others goes. The limit is secret, and is drawn afresh
+//   after each batch and every few seconds. So a spy can't fill all but one and then wait for a sender.
 //
 // Over half of `most` stay. A quarter of `most` stay for their age, which is their time with a link, so no
 // flood removes those. The rest are shared evenly among network groups, and then by a secret rank of the
@@ -22,6 +21,7 @@ namespace larkspur {
 class QuietPlaces {
  public:
   static constexpr std::size_t kForOneMachine = 16;
+  static constexpr Duration kLimitLasts = std::chrono::seconds(2);
   // Where every slot is taken, there are about a third as many quiet links.
   static constexpr std::size_t most_beside(std::size_t slots) {
     return std::max<std::size_t>(2 * slots, 256);
@@ -35,6 +35,8 @@ class QuietPlaces {
   };
   Admission admit(Time now, PeerId peer, const NetAddress& remote);
   void release(Time now, PeerId peer);
+  // Call it often. The caller must close the links that it returns.
+  std::vector<PeerId> review(Time now);
   // With a link or without.
   std::size_t taken() const { return places_.size(); }
 
@@ -56,6 +58,7 @@ class QuietPlaces {
   std::size_t most_;
   Random random_;
   std::size_t limit_;
+  Time review_at_ = kLongAgo;
   std::vector<Place> places_;
 };
 

@@ -244,6 +244,24 @@ TEST(QuietHops, KnockingOutEveryHopGainsOneDrawAWeekHoweverOftenTheNodeRestarts)
   EXPECT_THAT(node.pay(), SizeIs(1));
 }
 
+TEST(QuietHops, ASpyInTheGroupOfAHopThatItKnockedOutHasNoBetterChanceThanOthers) {
+  std::size_t won = 0;
+  for (std::uint8_t seed = 0; seed < 20; ++seed) {
+    QuietNode node(200, seed);
+    AddressSet spies;
+    for (NetAddress beside : node.pay()) {
+      ++beside.ip.back();
+      spies.insert(beside);
+    }
+    node.named.insert(node.named.begin() + 1, spies.begin(), spies.end());
+    node.knock_out_hops();
+    node.run(2h);
+    ASSERT_THAT(node.hops(), SizeIs(1));
+    won += spies.count(*node.hops().begin());
+  }
+  EXPECT_LE(won, 2);
+}
+
 TEST(QuietHops, ANodeWhoseOwnLineIsDownGivesUpNoHop) {
   QuietNode node(20);
   const AddressSet hops = node.pay();
@@ -325,6 +343,13 @@ TEST(QuietPlaces, ASpyCannotTellHowManyMoreWillFit) {
   EXPECT_GT(levels.size(), 50);
   EXPECT_LE(*limits.rbegin(), 256);
   EXPECT_GT(*levels.begin(), 128);
+}
+
+TEST(QuietPlaces, ASpyCannotWaitNearTheLimit) {
+  QuietNode node(1);
+  for (unsigned group = 100; node.relay.links.size() < 240; ++group) node.call_from(in_group(group));
+  node.run(20s);
+  EXPECT_LE(node.discovery->quiet_places().taken(), 192);
 }
 
 TEST(QuietPlaces, NoFloodRemovesOlderSendersAndAHundredGroupsRemoveNoNewOne) {
