@@ -248,7 +248,7 @@ std::optional<Message> LinkCodec::decode(ByteView bytes) {
   if (bytes.size() < 2 || bytes.size() > kMaxMessageSize) return std::nullopt;
   const auto ends = static_cast<Bodies::Ends>(bytes[1]);
   auto transactions = received_.unpack(bytes.subspan(2));
-  if (!transactions || ends > Bodies::Ends::kBacklogRequest) return std::nullopt;
+  if (!transactions || ends > Bodies::Ends::kLastRelaunch) return std::nullopt;
   return Bodies{std::move(*transactions), ends};
 }
 

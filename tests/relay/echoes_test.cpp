@@ -241,7 +241,7 @@ struct Probed {
     links.front()->back.tamper = [offers](wire::Message& sent) {
       const auto* bodies = std::get_if<wire::Bodies>(&sent);
       if (bodies == nullptr) return true;
-      const bool pushed = bodies->ends == wire::Bodies::Ends::kNothing;
+      const bool pushed = !bodies->ends_a_request();
       sent = offer_of(bodies->transactions);
       return offers && pushed;
     };
@@ -268,7 +268,7 @@ TEST(SourceProbe, APeerThatHoldsUpAPaymentsReturnDoesNotMakeItsSenderFluffIt) {
         world.network.run(kPromised);
         EXPECT_TRUE(world.sender.has(raw) && world.sender.outbox.empty());
         EXPECT_EQ(stemmed_to(world.links, raw), std::vector{world.links.back()});
-        for (const TestLink* link : world.links) EXPECT_FALSE(link->out.carried<wire::Bodies>(raw));
+        for (const TestLink* link : world.links) EXPECT_FALSE(link->out.sent_of_itself(raw));
       }
     }
   }

@@ -42,7 +42,7 @@ struct Probed {
   }
 
   TestLink& serve(TestNode& node) {
-    TestLink& link = network.script(node, kOutbound);
+    TestLink& link = network.script(node, kOutbound, 0, true, wire::kRelaunching);
     link.out.latency = kOneWay;
     network.say(link, wire::Status{});
     link.hears = [this, &link](const wire::Message& message) { hear(link, message); };
@@ -130,7 +130,7 @@ TEST(SourceProbe, APeerThatDelaysAPaymentsReturnCannotNameASenderWhoseFirstHopIs
       ++judged;
       swallowed += stemmed_to(world.served, raw).empty() ? 0 : 1;
       EXPECT_EQ(hops.size(), 1) << "a second hop might have been the prober";
-      EXPECT_FALSE(prober->out.carried<wire::Bodies>(raw));
+      EXPECT_FALSE(prober->out.sent_of_itself(raw));
     }
     EXPECT_TRUE(world.network.nobody_was_dropped());
   }

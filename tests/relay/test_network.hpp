@@ -52,6 +52,13 @@ struct Pipe {
     }
     return std::nullopt;
   }
+  // In any `Bodies` but those that pass on another node's launch.
+  bool sent_of_itself(const RawTx& raw) const {
+    return std::ranges::any_of(all<wire::Bodies>(), [&](const wire::Bodies& bodies) {
+      return bodies.ends < wire::Bodies::Ends::kRelaunch &&
+             std::ranges::count(bodies.transactions, raw.id(), &RawTx::id) > 0;
+    });
+  }
   bool fluffed(const RawTx& raw) const { return carried<wire::Offer>(raw) || carried<wire::Bodies>(raw); }
 
   Duration latency = 10ms;

@@ -75,13 +75,13 @@ TEST(Roles, TheSearcherDialsThePublicNodesThatItsProgramNames) {
 }
 
 // With three outbound links, most nodes get a payment only by asking for it.
-TEST(Roles, TheCensorSlowsPaymentsAndMakesNoneLate) {
+TEST(Roles, TheCensorCostsHonestNodesBytesAndMakesNoPaymentLate) {
   const Overrides sparse{"network.public=40", "network.outbound=3", "load.seconds=2", "drain=31"};
   Overrides censored = sparse;
   censored.push_back("adversary.0.role=censor");
   const Result result = run_small(censored);
   EXPECT_EQ(result.violations.total(), 0);
-  EXPECT_GT(result.reach99_seconds->p50, run_small(sparse).reach99_seconds->p50);
+  EXPECT_GT(result.overhead.network, run_small(sparse).overhead.network);
 }
 
 TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {

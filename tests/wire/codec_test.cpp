@@ -142,7 +142,7 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
 
 TEST(Codec, OddFlagsPaddedLengthsAndOversizedBodiesAreRefused) {
   for (const char* hex :
-       {"0002000000000000000000000000", "020200", "0308", "060200", "0703", "0802", "0b0300", "058000"}) {
+       {"0002000000000000000000000000", "020200", "0308", "060200", "0706", "0802", "0b0300", "058000"}) {
     EXPECT_FALSE(decode(larkspur_chain(), from_hex(hex).value()).has_value()) << hex;
   }
   EXPECT_FALSE(decode(larkspur_chain(), encoded(Stem{{body(862)}})).has_value());

@@ -151,7 +151,7 @@ TEST(CompactBodies, WhateverAnHonestSenderWouldNotMakeIsRefused) {
   EXPECT_FALSE(accepted("0f 00  02 aaaaaaaa 8580808010 ee"));  // one too large for its field
   EXPECT_FALSE(accepted("0f 00  00 aaaaaaaa 05000000 ee"));    // a small one in full
   EXPECT_FALSE(accepted("0f 00  06 aaaaaaaa 05 ee"));          // a bit for no field
-  EXPECT_FALSE(accepted("0f 03  02 aaaaaaaa 05 ee"));          // no such ending
+  EXPECT_FALSE(accepted("0f 06  02 aaaaaaaa 05 ee"));          // no such ending
   for (const char* cut :
        {"0f", "0f 00 02", "0f 00 02 aaaaaaaa", "0f 00 02 aaaaaaaa 85", "0f 00 02 aaaaaaaa 05"})
     EXPECT_FALSE(accepted(cut)) << cut;

@@ -110,7 +110,7 @@ void SearchingPeer::overhear(Time now, PeerId peer, const wire::Message& message
   const auto note = boost::hana::overload_linearly(
       [&](const wire::Hello& hello) { slot.their_salt = hello.salt; },
       [&](const wire::Bodies& bodies) {
-        if (bodies.ends != wire::Bodies::Ends::kNothing) slot.requests.pop();
+        if (bodies.ends_a_request()) slot.requests.pop();
       },
       [&](const wire::Tally& tally) {
         slot.awaits_tally = false;
@@ -193,7 +193,7 @@ bool SearchingPeer::passes_for_honest(Slot& slot, const wire::Message& message) 
         const bool exists = itemize.buckets.size() <= slot.buckets;
         return exists && !std::exchange(slot.awaits_tally, true);
       },
-      [](const Bodies& bodies) { return bodies.ends == Bodies::Ends::kNothing; },
+      [](const Bodies& bodies) { return !bodies.ends_a_request(); },
       [](const Inventory& inventory) { return inventory.kind == Inventory::Kind::kUnasked; },
       []<typename M>(const M&) {
         return !boost::mp11::mp_contains<boost::mp11::mp_list<Hello, Tally, Introduce, Addresses>, M>::value;

@@ -1,0 +1,59 @@
+// The first steps of a fluff, which wait for no timer: `Feed::relaunch`.
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+struct Relaunch : ::testing::Test {
+  using Step = wire::Bodies::Ends;
+
+  TestLink& peer(Direction direction, wire::Features features = wire::kRelaunching) {
+    return network.script(node, direction, 0, true, features);
+  }
+  void bring(std::vector<RawTx> bodies, Step step) {
+    network.say(launcher, wire::Bodies{std::move(bodies), step});
+    network.run(1s);
+  }
+  static std::vector<Step> steps_to(const TestLink& link) {
+    std::vector<Step> steps;
+    for (const wire::Bodies& bodies : link.out.all<wire::Bodies>())
+      steps.insert(steps.end(), bodies.transactions.size(), bodies.ends);
+    return steps;
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& launcher = peer(Direction::kInbound);
+  TestLink& next = peer(Direction::kOutbound);
+};
+
+TEST_F(Relaunch, GoesTwoStepsAndOnlyToOutboundPeers) {
+  const TestLink& stranger = peer(Direction::kInbound);
+  std::uint64_t nonce = 0;
+  for (const Step step : {Step::kLaunch, Step::kRelaunch, Step::kLastRelaunch, Step::kNothing})
+    bring({payment(nonce++)}, step);
+  EXPECT_EQ(node.pool.count(), 4U);
+  EXPECT_EQ(steps_to(next), (std::vector{Step::kRelaunch, Step::kLastRelaunch}));
+  EXPECT_TRUE(steps_to(stranger).empty());
+}
+
+TEST_F(Relaunch, IsAPlainBodyToAPeerWithoutTheFeature) {
+  const TestLink& older = peer(Direction::kOutbound, 0);
+  bring({payment(1)}, Step::kLaunch);
+  EXPECT_EQ(steps_to(older), std::vector{Step::kNothing});
+}
+
+TEST_F(Relaunch, IsNotMadeOfWhatThePoolHeld) {
+  bring({payment(1)}, Step::kNothing);
+  bring({payment(1)}, Step::kLaunch);
+  EXPECT_TRUE(steps_to(next).empty());
+}
+
+TEST_F(Relaunch, IsRationedThoughAPeerCallsEverythingALaunch) {
+  for (std::uint64_t first = 0; first < 3200; first += 100) bring(payments(first, 100), Step::kLaunch);
+  EXPECT_EQ(node.pool.count(), 3200U);
+  EXPECT_EQ(steps_to(next).size(), 3200 / tuning::kEntriesPerRelaunch + tuning::kRelaunchBurst);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
