@@ -81,7 +81,7 @@ TEST(Roles, TheCensorCostsHonestNodesBytesAndMakesNoPaymentLate) {
   censored.push_back("adversary.0.role=censor");
   const Result result = run_small(censored);
   EXPECT_EQ(result.violations.total(), 0);
-  EXPECT_GT(result.overhead.network, run_small(sparse).overhead.network);
+  EXPECT_GT(result.overhead->network, run_small(sparse).overhead->network);
 }
 
 TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
