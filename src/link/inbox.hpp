@@ -22,8 +22,9 @@ namespace larkspur {
 
 class Inbox {
  public:
-  // Enough for one outbound link to keep all the workers busy, and for one inbound link to keep four.
-  static constexpr std::size_t kMostOutboundBytes = 256 << 10;
+  // A link brings no more than this for each pass of the event loop. So one outbound link can bring 100,000
+  // payments a second, though a pass takes 10 ms.
+  static constexpr std::size_t kMostOutboundBytes = 1 << 20;
   static constexpr std::size_t kMostInboundBytes = 128 << 10;
 
   // Whether the endpoint would check this transaction's signature, if it came now.

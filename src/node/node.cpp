@@ -332,7 +332,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
                                   const NodeDriver& drive = {}) {
   set_up_process();
 
-  // The store's threads and the signature workers post to it, but only this one touches its sockets.
+  // The store's threads and the workers post to it, but only this one waits on its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
   asio::signal_set signals(io, SIGTERM, SIGINT);
   asio::signal_set hangups(io, SIGHUP);

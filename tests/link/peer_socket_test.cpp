@@ -157,17 +157,25 @@ TEST(WriteSize, IsTheLeastOnAThinLineAndAFewMillisecondsOfAFastOne) {
     WriteSize size;
     Time now{};
     while (now < Time{} + 2s) {
-      const std::size_t bytes = size.at(now);
-      size.wrote(now, bytes);
+      const std::size_t bytes = size.next(now);
+      size.pulled(bytes);
+      size.blocked();
       now += std::chrono::microseconds(std::lround(1e6 * static_cast<double>(bytes) / bytes_a_second));
     }
-    return size.at(now + pause);
+    return size.next(now + pause);
   };
   EXPECT_EQ(settled_at(10e6 / 8), WriteSize::kLeast);
   EXPECT_GT(settled_at(10e6), 10e6 * 0.005);
   EXPECT_LT(settled_at(10e6), 10e6 * 0.025);
   EXPECT_EQ(settled_at(1e9), WriteSize::kMost);
   EXPECT_EQ(settled_at(1e8, 1s), WriteSize::kLeast);
+}
+
+TEST(WriteSize, GrowsWhileTheKernelTakesAllHoweverSlowlyTheNodeComesBack) {
+  WriteSize size;
+  Time now{};
+  for (int write = 0; write < 20; ++write) size.pulled(size.next(now += 200ms));
+  EXPECT_EQ(size.next(now + 200ms), WriteSize::kMost);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""Real nodes that are busy enough to check signatures on other threads. `make test-races` runs these under the thread sanitizer."""
+"""Real nodes that are busy enough to check signatures and to seal frames on other threads. `make test-races` runs these under the thread sanitizer."""
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
