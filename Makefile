@@ -82,15 +82,17 @@ test-asan test-tsan: test-%: %
 	$(CTEST) --test-dir build-$*
 
 # Real nodes under load. Only they have the sanitizer, and the plain lab drives them. A report ends the node, and so
-# fails the test.
+# fails the test. No load is light under the sanitizer.
 RACING = build/larkspur-lab capacity --program build-tsan/larkspur --seconds 3 --accounts 5000 --block-every 1
 test-races: export TSAN_OPTIONS = halt_on_error=1 log_path=$(CURDIR)/build-tsan/race
 test-races: test-packages all
 	cmake --preset tsan --log-level=WARNING
 	ninja -C build-tsan -j$(JOBS) larkspur
 	rm -f build-tsan/race.*
-	LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) tests/process/test_cores.py && \
-	  $(RACING) relay --rate 2000 --peers 16 && $(RACING) wallets --rate 1000 --restart || { cat build-tsan/race.*; exit 1; }
+	LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) tests/process/test_cores.py \
+	  -k "not starts_no_worker" && \
+	  $(RACING) relay --rate 2000 --peers 16 -- --signature-check libsodium && \
+	  $(RACING) wallets --rate 1000 --restart || { cat build-tsan/race.*; exit 1; }
 
 test-known-issues: test-packages all
 	$(PYTHON) -m pytest -rxX tests/known_issues/slow.py

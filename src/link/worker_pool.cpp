@@ -9,8 +9,9 @@
 namespace larkspur {
 namespace {
 
-// The load is light while all jobs together take one part in this many of a core. The designed peak is.
-constexpr int kLightLoadParts = 4;
+// The load is light while all jobs together take one part in this many of a core. A home node's usual load
+// is, even with no lanes.
+constexpr int kLightLoadParts = 16;
 // They may take this much at a stretch.
 constexpr Duration kLightBurst = std::chrono::milliseconds(5);
 // A heavy load counts as over this long after its last job.

@@ -61,11 +61,17 @@ def test_a_busy_node_takes_every_genuine_payment_once_and_no_forgery(network):
 
 def test_a_batch_that_workers_check_gets_libsodiums_verdicts_in_order(network):
     node = network.public(flags=WORKERS)
-    genuine, forged = Wallet().pay_many(900), forgeries() * 30
-    batch = genuine[:600] + [payment for pair in zip(genuine[600:], forged) for payment in pair] + genuine[690:]
-    expected = ["bad-signature" if payment in forged else tx_id(payment) for payment in batch]
-    # A loaded machine may miss the second that a batch has.
-    wait_for(lambda: [result.get("id") or result["code"] for result in submit(node, batch)] == expected, "the verdicts")
+    forged = forgeries() * 30
+
+    def check(genuine):
+        batch = genuine[:600] + [payment for pair in zip(genuine[600:], forged) for payment in pair] + genuine[690:]
+        expected = ["bad-signature" if payment in forged else tx_id(payment) for payment in batch]
+        # A loaded machine may miss the second that a batch has.
+        wait_for(lambda: [result.get("id") or result["code"] for result in submit(node, batch)] == expected, "the verdicts")
+
+    # Checked eight at once, one batch alone is a light load.
+    with ThreadPoolExecutor(3) as threads:
+        list(threads.map(check, [Wallet().pay_many(900) for _ in range(3)]))
     assert workers_of(node) > 0
 
 
