@@ -50,6 +50,7 @@ class PeerMessages {
     using namespace wire;
     // The later types take few of the values, so that the corpus keeps its meaning.
     const std::uint8_t kind = byte();
+    if (kind == 249) return pulse();
     if (kind == 250) return about_evidence();
     if (kind == 251) return GetDoubts{};
     if (kind > 251) return doubts();
@@ -125,6 +126,11 @@ class PeerMessages {
   std::vector<ShortId> short_ids() {
     std::vector<ShortId> made;
     for (const RawTx& raw : transactions(wire::kMaxIds)) made.push_back(raw.id().short_id());
+    return made;
+  }
+  wire::Pulse pulse() {
+    wire::Pulse made{static_cast<std::uint32_t>(word()), static_cast<std::uint32_t>(word()), byte(), byte()};
+    for (const RawTx& raw : transactions(wire::kMaxSamples)) made.ids.push_back(raw.id().short_id());
     return made;
   }
   wire::Doubts doubts() {

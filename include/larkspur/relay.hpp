@@ -127,6 +127,10 @@ class Relay final : public Endpoint {
   // transaction in order to take it. It is only advice, since the relay checks whatever has no verdict.
   bool would_check(Now now, PeerId from, const RawTx& raw, bool as_stem) const;
 
+  // How many bytes from peers are in the machine, and have yet to reach `receive`. Say so about ten times a
+  // second. Without it, a network that is short of cores is slower to hold its wallets back.
+  void input_waits(std::size_t bytes);
+
   // For a shell that runs many relays by turns: this one runs soon, and then will get this message.
   void prefetch() const;
   void prefetch(PeerId peer, const wire::Message& message) const;

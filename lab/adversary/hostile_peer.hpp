@@ -63,6 +63,7 @@ class HostilePeer final : public Endpoint {
     bool greeted = false;    // by us
     bool victim = false;
     Time heard_at = kLongAgo;  // by the relay
+    Time feigned_at = kLongAgo;
     Time sent_at = kLongAgo;
     Fifo<wire::Message> output;
     Saboteur saboteur;

@@ -5,27 +5,13 @@
 #include "lab/judge/deadlines/full_peers.hpp"
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 #include "lab/judge/deadlines/overload.hpp"
+#include "lab/judge/promised_load.hpp"
 #include "lab/judge/record/limits.hpp"
 #include "lab/scenario/plan/payers.hpp"
 #include "lab/scenario/plan/tor_world.hpp"
 
 namespace larkspur::lab {
 namespace {
-
-// The phases in which wallets send more than the promised rate.
-std::vector<Span> above_peak(const Plan& plan) {
-  std::vector<Span> spans;
-  Span phase;
-  for (const Scenario::Load& load : plan.scenario.load) {
-    phase = {phase.end, phase.end + from_seconds(load.seconds)};
-    const auto sends = [&](const NodePlan& node) { return node.honest() && includes(load.among, node.kind); };
-    const double rate = load.once_each
-                            ? static_cast<double>(std::ranges::count_if(plan.nodes, sends)) / load.seconds
-                            : load.rate;
-    if (rate > kPeakRate) spans.push_back(phase);
-  }
-  return spans;
-}
 
 std::vector<Span> above_upload(const Evidence& evidence, NodeIndex node) {
   std::vector<Payload> payloads;
@@ -91,7 +77,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   const Occupancy occupancy = stream.occupancy();
   LedgerRefusals by_the_ledger(evidence, node, stream);
   FullPeers full_peers(evidence, node);
-  std::vector<Span> overloaded = above_peak(plan);
+  std::vector<Span> overloaded = beyond_the_promise(plan);
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
   const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan, node));

@@ -23,6 +23,7 @@ class CheckQueue {
   ~CheckQueue() { workers_.dismiss(client_); }
 
   bool empty() const { return entries_.empty(); }
+  std::size_t bytes() const { return bytes_; }
   bool has_room() const { return bytes_ < most_bytes_; }
   // Whether `pop` would return anything.
   bool ready() const { return !empty() && (!entries_.front().job || entries_.front().job->done); }

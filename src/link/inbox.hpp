@@ -44,6 +44,7 @@ class Inbox {
   ~Inbox();
 
   bool empty() const { return queue_.empty(); }
+  std::size_t bytes() const { return queue_.bytes(); }
   bool has_room() const { return queue_.has_room(); }
   bool ready() const { return queue_.ready(); }
 

@@ -82,6 +82,8 @@ class PeerLinks final : private PeerSocket::Owner {
   void wake();
 
   std::optional<LinkStatus> status(PeerId peer) const;
+  // The bytes that have come from peers, and that the endpoint has yet to get.
+  std::size_t waiting_input() const;
   Traffic traffic() const { return context_.total; }
 
  private:

@@ -200,6 +200,8 @@ class Node {
             .would_check = std::bind_front(&Relay::would_check, &relay_),
             .after_input =
                 [this](Now now) {
+                  if (input_gauge_.take(now.time, tuning::kPulseInterval / 2, 1))
+                    relay_.input_waits(links_.waiting_input());
                   watch_.update(now);
                   carry_out_actions();
                 },
@@ -282,6 +284,7 @@ class Node {
   std::optional<Advertiser> advertiser_;
   LinkLog link_log_;
   WorkerPool workers_;
+  TokenBucket input_gauge_;
   PeerLinks links_;
   Submissions submissions_;
   Batches batches_;

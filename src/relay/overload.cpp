@@ -1,68 +1,107 @@
 #include "relay/overload.hpp"
 
 namespace larkspur {
-namespace {
 
-// It takes this many to say what wallets did before the rate rose.
-std::size_t periods_kept() { return tuning::kUsualSpread / tuning::kOverloadPeriod + 1; }
+Overload::Overload(Time now, const Settings& settings)
+    : floor_(tuning::kOverloadFloor * static_cast<double>(settings.overload_per_second)),
+      measured_at_(now),
+      knows_wallets_from_(now + tuning::kGettingToKnow),
+      calm_at_(now) {}
 
-}  // namespace
+bool Overload::measure(Time now, Duration period, double network_rate) {
+  demand_.add(static_cast<double>(std::exchange(submitted_, 0)), period);
+  taken_.add(static_cast<double>(std::exchange(admitted_, 0)), period);
+  excess_ =
+      std::clamp(excess_ + (network_rate / floor_ - 1) * in_seconds(period), 0.0, tuning::kOverloadBurst);
 
-void Overload::found_idle() {
-  if (periods_.size() < periods_kept())
-    periods_.insert(periods_.begin(), periods_kept() - periods_.size(), {});
+  demands_.push({now, demand_.per_second()});
+  while (now - demands_.front().first > tuning::kUsualSpread) demands_.pop();
+  // The wallets may have changed during a freeze.
+  if (period > tuning::kFreeze) knows_wallets_from_ = now + tuning::kGettingToKnow;
+  const bool refuses = now - refused_at_ < tuning::kOverloadPeriod;
+  if (refuses || (excess_ >= tuning::kOverloadBurst / 2 && now >= knows_wallets_from_))
+    return excess_ == tuning::kOverloadBurst;
+  calm_at_ = now;
+  calm_demand_ = demands_.front().second;
+  return false;
 }
 
-void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) {
-  if (now - measured_at_ < tuning::kOverloadPeriod) return;
-  if (now - measured_at_ > tuning::kFreeze) periods_.clear();  // the wallets may have changed meanwhile
-  const double seconds = std::chrono::duration<double>(now - std::exchange(measured_at_, now)).count();
-  const double load = static_cast<double>(deliveries - std::exchange(deliveries_, deliveries)) / seconds /
-                      static_cast<double>(settings_.overload_per_second);
-  periods_.push_back({load, static_cast<double>(std::exchange(submitted_, 0)) / seconds});
-  excess_ = std::clamp(excess_ + (load - 1) * seconds, 0.0, tuning::kOverloadBurst);
-  if (!cap_ || 2 * heard > cap_->heard) in_touch_at_ = now;
-  cut_off_ = in_touch_at_ < now && now - in_touch_at_ < tuning::kPromisedCatchUp;
-  if (periods_.size() < 2) return;
-  const bool just_started = periods_.size() <= periods_kept();
-  if (!cap_ && (just_started || excess_ == 0)) {
-    calm_at_ = now;
-    calm_demand_ = std::max(periods_[0].demand, periods_[1].demand);
-  }
-  // A change takes a while to show in the pools.
-  if (!cap_ || cap_->rate > cap_->demand || now - cap_->set_at >= tuning::kUsualSpread) adjust(now, heard);
-  if (!just_started) periods_.erase(periods_.begin());
-}
-
-void Overload::adjust(Time now, std::ptrdiff_t heard) {
-  const Period& last = periods_.back();
-  const Period& before = periods_[periods_.size() - 2];
-  const auto [least, most] = std::minmax(last.load, before.load);
-  const bool lasting = cap_ && std::ranges::min(periods_, {}, &Period::load).load > tuning::kOverloadGone;
-  const bool over = least > 1 && (lasting || excess_ >= tuning::kOverloadBurst);
-  if (!over && now - refused_at_ > tuning::kUsualSpread) cap_.reset();
-  // A fault lowers the rate too, and its nodes will have to fetch whatever is let in meanwhile.
-  if (most >= tuning::kOverloadRelief) busy_at_ = now;
-  const bool eased = most < tuning::kOverloadGone || now - busy_at_ > tuning::kPromisedSpread;
-  if (!over && (!cap_ || !eased || cut_off_)) return;
-
-  const double demand = (last.demand + before.demand) / 2;
-  const double share = tuning::kOverloadAim / std::max(last.load, tuning::kOverloadGone / 16);
-  const double rate = std::min(cap_ ? cap_->rate : demand, demand) * share;
+double Overload::least_rate(Time now, double network_rate, bool may_rise) const {
+  double share = taken_.per_second() * floor_ / std::max(network_rate, floor_ / 4);
+  if (!may_rise) share = std::min(share, cap_->allowed);
   const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
-  busy_at_ = now;
-  excess_ = 0;
-  cap_ = {std::max({rate, steady, tuning::kLeastWalletRate}), demand, heard, now};
+  return std::max({share, steady, tuning::kLeastWalletRate});
+}
+
+void Overload::review(Time now, const Signs& signs) {
+  const Duration period = now - std::exchange(measured_at_, now);
+  const bool overloaded =
+      measure(now, period, signs.network_rate) && signs.network_lag >= tuning::kTooMuchLag;
+  if (!overloaded && now - refused_at_ > tuning::kUsualSpread) cap_.reset();
+  if (overloaded && !cap_) cap_ = Cap{taken_.per_second(), taken_.per_second()};
+  if (!cap_) return spell_.reset();
+
+  if (!signs.cut_off) in_touch_at_ = now;
+  const bool cut_off = signs.cut_off && now - in_touch_at_ < tuning::kPromisedCatchUp;
+  const bool begins = !spell_ && signs.network_lag >= tuning::kTooMuchLag;
+  if (signs.network_lag >= tuning::kUsualLag) {
+    cut(now, period, signs.network_lag);
+  } else if (!cut_off) {
+    ease(now, period);
+  }
+  // A node that lags or is cut off sees too low a rate.
+  const bool may_rise = !cut_off && signs.own_lag < tuning::kTooMuchLag;
+  cap_->allowed = std::max(cap_->rate, least_rate(now, signs.network_rate, may_rise));
+  if (!spell_) cap_->rate = cap_->allowed;
+  cap_->shut = cut_off && demand_.per_second() > tuning::kSteadyWallets * cap_->allowed;
+  if (begins && demand_.per_second() > cap_->allowed) {
+    credit_ = 0;  // they have had their burst
+    credited_at_ = now;
+  }
+}
+
+void Overload::cut(Time now, Duration period, Duration lag) {
+  if (!spell_ && cap_->eased_from != kNever) {
+    cap_->rate *= 1 - tuning::kTrimming * in_seconds(period);
+    cap_->growth = tuning::kSlowestEasing;
+    cap_->eased_from = now;
+  }
+  if (lag < tuning::kTooMuchLag) return;
+  if (!spell_) {
+    spell_ = {now - tuning::kLagShows, taken_.per_second() * in_seconds(tuning::kLagShows)};
+    cap_->rate = tuning::kFirstCut * std::min(cap_->rate, taken_.per_second());
+  }
+  const Duration grown = std::max(lag - spell_->worst_lag, Duration{});
+  spell_->worst_lag += grown;
+  cap_->rate /= std::exp2(1.0 * grown / tuning::kLagHalves + 1.0 * period / tuning::kLastingLagHalves);
+}
+
+void Overload::ease(Time now, Duration period) {
+  Cap& cap = *cap_;
+  if (const auto spell = std::exchange(spell_, std::nullopt)) {
+    cap.rate = spell->admitted / in_seconds(now - spell->began_at);
+    cap.eased_from = now;
+  }
+  // What the network can carry may have grown.
+  if (now - cap.eased_from > tuning::kPromisedCatchUp) cap.growth = tuning::kQuickestEasing;
+  cap.rate *= 1 + cap.growth * in_seconds(period);
 }
 
 bool Overload::admit(Time now) {
   ++submitted_;
-  if (!cap_ || periods_.back().demand < (cap_->rate + cap_->demand) / 2) return true;
-  const double rate =
-      cut_off_ && now - refused_at_ < tuning::kUsualSpread ? tuning::kLeastWalletRate : cap_->rate;
-  if (pace_.take(now, std::chrono::duration_cast<Duration>(1s / rate), tuning::kWalletBurst)) return true;
-  refused_at_ = now;
-  return false;
+  if (cap_) {
+    const double rate = cap_->shut ? tuning::kLeastWalletRate : cap_->allowed;
+    const double at_once = std::max<double>(tuning::kWalletBurst, rate * in_seconds(tuning::kPulseInterval));
+    credit_ = std::min(credit_ + rate * in_seconds(now - std::exchange(credited_at_, now)), at_once);
+    if (credit_ < 1) {
+      refused_at_ = now;
+      return false;
+    }
+    --credit_;
+  }
+  ++admitted_;
+  if (spell_) ++spell_->admitted;
+  return true;
 }
 
 }  // namespace larkspur

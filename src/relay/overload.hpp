@@ -1,67 +1,87 @@
-// Holds back busy wallets while the whole network runs above its designed peak.
+// Holds back busy wallets while the network as a whole can't keep up.
 //
-// A node that was away must fetch what it missed while new payments keep coming. Home links leave time for
-// that at the peak, and not much above it. Every node sees the network's rate in its own pool, so each cuts
-// its wallets by the same share, and together they bring the rate down with no message.
+// All nodes hear of much the same lag (lag.hpp), so each cuts its wallets by the same share. The first cut is
+// small, and the cap then falls for as long as the lag grows. So it is as deep as the overload is. Once the
+// lag is gone, the network has carried all that was let in meanwhile, and the cap goes to that rate. From
+// there it rises slowly, and is trimmed at the first sign of lag. It is lifted when it refuses nobody.
 //
-// The rate is seen late, and payments that a fault held back look like an overload when they come. Neither
-// may get a wallet refused while the true rate is within the peak. So a node also looks at its own wallets:
+// Lag can be feigned, and payments that a fault held back cause real lag when they come. Neither may get a
+// wallet refused while the true rate is within the designed peak. So there is a *floor*, a little above that:
 //
-//   - Those that go on as before the rate rose are not the cause. They are spared for ten seconds.
-//   - Those that have slowed down since the cut are spared at once.
-//   - Quiet ones are always spared, whoever floods the network.
+//   - Lag counts only once the network's rate is above the floor.
+//   - The wallets keep their share of the floor, so liars can hold the network to that and no lower.
+//   - Wallets that go on as before the rate rose are not the cause. They are spared for ten seconds.
+//   - Quiet wallets are always spared, whoever floods the network.
 //
-// A node that loses half of its peers during an overload takes next to nothing from the other wallets. It
-// would have to send all that after the heal, on top of the overload.
+// A node that loses half of its peers during an overload takes next to nothing from wallets that are still
+// too busy. It would have to send all that after the heal, on top of the overload.
 #pragma once
 
 #include "larkspur/settings.hpp"
-#include "relay/containers/token_bucket.hpp"
+#include "relay/containers/fifo.hpp"
+#include "relay/containers/recent_rate.hpp"
 
 namespace larkspur {
 
 class Overload {
  public:
-  Overload(Time now, const Settings& settings) : settings_(settings), measured_at_(now), calm_at_(now) {}
+  struct Signs {
+    double network_rate = 0;
+    Duration network_lag{};
+    Duration own_lag{};
+    bool cut_off = false;  // most sources are silent, so that neither a low rate nor a low lag means much
+  };
 
-  // Call several times a second, with a running count of deliveries that leaves out catch-up. `heard` counts
-  // the sources that have just spoken. If that has halved since the cut, a low rate means only that we are
-  // cut off.
-  void review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard);
+  Overload(Time now, const Settings& settings);
+
+  // Call several times a second.
+  void review(Time now, const Signs& signs);
   // No payment has reached our pool or our peers' yet. So a new node need not guess what came before its
   // start.
-  void found_idle();
+  void found_idle() { knows_wallets_from_ = kLongAgo; }
   // Whether a wallet's payment may be taken now.
   bool admit(Time now);
 
  private:
-  struct Period {
-    double load;    // the network's rate, as a share of the overload rate
-    double demand;  // what our wallets submitted, a second
-  };
   struct Cap {
-    double rate;
-    double demand;  // when it was set
-    std::ptrdiff_t heard;
-    Time set_at;
+    double rate = 0;
+    double allowed = 0;  // that, or what the floor leaves
+    bool shut = false;
+    double growth = tuning::kQuickestEasing;  // the share by which it rises each second
+    Time eased_from = kNever;                 // when the lag last went
+  };
+  // A stretch of time in which the network lags.
+  struct Spell {
+    Time began_at{};
+    double admitted = 0;
+    Duration worst_lag = tuning::kTooMuchLag;
   };
 
-  void adjust(Time now, std::ptrdiff_t heard);
+  // Returns whether the network is well ahead of the floor.
+  bool measure(Time now, Duration period, double network_rate);
+  // What the floor leaves to the wallets.
+  double least_rate(Time now, double network_rate, bool may_rise) const;
+  bool takes_one(Time now);
+  void cut(Time now, Duration period, Duration lag);
+  void ease(Time now, Duration period);
 
-  const Settings& settings_;
+  double floor_;
   Time measured_at_;
-  std::uint64_t deliveries_ = 0;
-  std::uint64_t submitted_ = 0;  // since then
-  std::vector<Period> periods_;  // the latest few
-  double excess_ = 0;            // by how many seconds' traffic the network is ahead of the overload rate
-  Time calm_at_;                 // when that was last none
-  double calm_demand_ = 0;       // a usual spread before then
+  std::uint64_t submitted_ = 0;  // these two since then
+  std::uint64_t admitted_ = 0;
+  RecentRate demand_;
+  RecentRate taken_;
+  double excess_ = 0;                      // by how many seconds' traffic the network is ahead of the floor
+  Fifo<std::pair<Time, double>> demands_;  // over the last usual spread
+  Time knows_wallets_from_;
+  Time calm_at_;            // when there was last no excess to speak of
+  double calm_demand_ = 0;  // a usual spread before then
   std::optional<Cap> cap_;
-  Time in_touch_at_{};  // with over half as many sources as at the cut
-  bool cut_off_ = false;
-  Time busy_at_ = kLongAgo;  // the rate was last near the peak
+  std::optional<Spell> spell_;
+  Time in_touch_at_ = kLongAgo;  // with most sources, under a cap
   Time refused_at_ = kLongAgo;
-  TokenBucket pace_;
+  double credit_ = 0;  // in payments, since a `TokenBucket` would carry a low rate's debt into a higher one
+  Time credited_at_ = kLongAgo;
 };
 
 }  // namespace larkspur

@@ -73,13 +73,33 @@ MadeUpRun refusing(const Overrides& overrides = {}) {
   return run;
 }
 
-TEST(Explicit, AValidSubmissionMayBeRefusedOnlyAboveThePeakRate) {
+TEST(Explicit, AValidSubmissionMayBeRefusedOnlyAboveThePromisedRate) {
   MadeUpRun run = refusing();
   run.plan.scenario.load = {{.seconds = 10, .rate = 3000}, {.rate = 9000}};
   EXPECT_EQ(run.broken(), "refused_needlessly");
   EXPECT_EQ(run.result().refused.at("queue-full"), 1);
-  run.plan.scenario.load[0].rate = 3001;
+  run.plan.scenario.load[0].rate = 10'001;
   EXPECT_EQ(run.broken(), "");
+}
+
+TEST(Explicit, UpToTheNationalRateOnlyUnderAttackOrWithTooLittleToSpare) {
+  const auto verdict = [](double rate, Overrides overrides = {}) {
+    overrides.insert(overrides.begin(), {"network.public_mbit=[73, 1000]", "network.home_mbit=[37, 5]"});
+    MadeUpRun run = refusing(overrides);
+    run.plan.scenario.load = {{.seconds = 10, .rate = rate}};
+    return run.broken();
+  };
+  EXPECT_EQ(verdict(10'000), "refused_needlessly");
+  EXPECT_EQ(verdict(10'001), "");
+  for (const char* excuse :
+       {"network.home_mbit=[35, 5]", "network.public_mbit=[71, 1000]", "network.public_mbit=[73, 30]",
+        "network.home_cpu=0.1", "network.public_cpu=0.1", "adversary.0.role=censor"}) {
+    EXPECT_EQ(verdict(10'000, {excuse}), "") << excuse;
+    EXPECT_EQ(verdict(3000, {excuse}), "refused_needlessly") << excuse;
+  }
+  for (const char* none :
+       {"adversary.0.role=black-hole", "adversary.0.role=spy", "adversary.0.role=malingerer"})
+    EXPECT_EQ(verdict(10'000, {none}), "refused_needlessly") << none;
 }
 
 TEST(Explicit, OrWhenThatNodesPoolIsHalfFull) {

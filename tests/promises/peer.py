@@ -13,6 +13,7 @@ class Peer:
     salt = 0x1122334455667788
     keep_alive_seconds = 1
     silent = False
+    features = 0
     denies = True  # It ends each answer, which denies that it has any more. Otherwise it leaves the node waiting.
 
     def __init__(self, link, listens=False, on_stem=None):
@@ -20,7 +21,7 @@ class Peer:
         self.heard = []  # (time, kind, fields)
         self.garbled = None
         self.shown = {}  # What it has offered and will hand over, by short id.
-        self.send(wire.HELLO, listens, self.salt, 0)
+        self.send(wire.HELLO, listens, self.salt, self.features)
         self._listening = asyncio.create_task(self._listen())
         self._keeping_alive = asyncio.create_task(self._keep_alive())
 

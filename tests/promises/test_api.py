@@ -9,6 +9,7 @@ import pytest
 
 from . import wire
 from .node import REPOSITORY, Node, until
+from .peer import Peer
 from .plans import CORES
 from .wallet import JUNK, Wallet, id_of
 
@@ -134,12 +135,17 @@ async def test_a_node_with_a_larger_pool_than_its_full_peer_acknowledges_nothing
     await hub.holds(acknowledged)
 
 
+class PulsingPeer(Peer):
+    features = wire.WITH_PULSES
+
+
 @pytest.mark.skipif(CORES < 8, reason="checking 9,000 signatures a second needs cores to spare")
 @pytest.mark.parametrize("rate, least, seconds", [(9000, 7000, 6), (4500, 4000, 20)])
-async def test_above_3600_a_second_a_busy_wallet_is_refused_and_its_retry_is_delivered(
+async def test_while_a_busy_network_lags_a_busy_wallet_is_refused_and_its_retry_is_delivered(
         bench, wallet, rate, least, seconds):
     """A mild overload must last, since a new node takes its first 15 s for the rush after a fault."""
-    network, flood = await bench.listener(), Wallet("flood")
+    network = await bench.listener(make_peer=lambda link: PulsingPeer(link, listens=True))
+    flood = Wallet("flood")
     batches = [[flood.pay(size=163) for _ in range(rate // 50)] for _ in range(50 * seconds)]
     home = await bench.node("--connect", network.address)
     await home.ready()
@@ -149,6 +155,8 @@ async def test_above_3600_a_second_a_busy_wallet_is_refused_and_its_retry_is_del
     for tick, batch in enumerate(batches):
         await asyncio.sleep(start + tick / 50 - time.monotonic())
         network.peers[0].push(batch)
+        if tick % 5 == 0:
+            network.peers[0].send(wire.PULSE, 20 * tick, rate, 50, 0, [])
         own += [wallet.pay(), wallet.pay()]
         waiting += [asyncio.create_task(home.api.submit(raw)) for raw in own[-2:]]
     if (await home.api.status())["pool"]["transactions"] < least * (time.monotonic() - start):

@@ -11,6 +11,7 @@ from nacl import bindings
 (HELLO, KEEP_ALIVE, STATUS, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_TALLY, TALLY, ITEMIZE, INVENTORY, RESYNC_HINT,
  INTRODUCE, ADDRESSES) = range(15)
 LEDGER_STATUS = 18
+PULSE, WITH_PULSES = 27, 16
 ENDS_NOTHING, ENDS_FRESH_REQUEST, ENDS_BACKLOG_REQUEST = range(3)
 PAGE, LAST_PAGE, UNASKED = range(3)
 VISIT, GOODBYE, WELCOME = 0, 0, 1
@@ -41,6 +42,7 @@ LAYOUTS = {
     INTRODUCE: ("B", "H", ("16s", "H")),
     ADDRESSES: ("B", [("16s", "H")]),
     LEDGER_STATUS: ("B",),
+    PULSE: ("I", "I", "B", "B", ["I"]),
 }
 
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed

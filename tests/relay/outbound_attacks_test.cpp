@@ -343,12 +343,20 @@ TEST_P(OneTraitor, CannotHideARealOverloadFromANodeThatFollowsAChain) {
   Star& star = replay.star;
   replay.traitor.back.tamper = [](wire::Message& message) {
     if (auto* tally = std::get_if<wire::Tally>(&message)) *tally = {};
+    if (auto* pulse = std::get_if<wire::Pulse>(&message)) *pulse = {};
     return true;
   };
-  for (TestLink* feed : star.feeds) feed->back.latency = 300ms;
+  for (TestLink* feed : star.feeds) {
+    feed->back.latency = 300ms;
+    if (feed == &replay.traitor) continue;
+    feed->back.tamper = [](wire::Message& message) {
+      if (auto* pulse = std::get_if<wire::Pulse>(&message)) pulse->lag = 50;
+      return true;
+    };
+  }
   int refused = 0;
-  for (int step = 0; step < 400; ++step) {
-    star.load(20ms, 1000);
+  for (int step = 0; step < 250; ++step) {
+    star.load(20ms, 4000);
     for (int each = 0; each < 2; ++each)
       refused += star.network.submit(star.leaf, payment(star.nonce++)) ? 0 : 1;
   }

@@ -6,38 +6,91 @@
 namespace larkspur {
 namespace {
 
-// One of `nodes` like nodes, so the pool takes that many times what this one admits.
+// One of `nodes` like nodes, so the network is offered that many times what this one admits. It carries
+// `capacity` a second, and the rest queues. The node hears of that queue half a second later.
 struct Steady {
-  // Returns the network's rate over the last second.
+  // Returns what the network was offered in the last second.
   std::uint64_t run(std::uint64_t offered, Duration span, std::uint64_t extra_deliveries = 0) {
-    std::uint64_t second_ago = deliveries;
+    std::uint64_t in_last_second = 0;
     for (const Time end = now + span; now < end; now += 1ms) {
-      if (end - now == 1s) second_ago = deliveries;
-      for (owed += offered; owed >= 1000 * nodes; owed -= 1000 * nodes) {
-        const bool admitted = overload.admit(now);
-        deliveries += admitted ? nodes : 0;
-        refused += admitted ? 0 : 1;
-      }
-      deliveries += extra_deliveries / 1000;
-      overload.review(now, deliveries, heard);
+      std::uint64_t taken = extra_deliveries / 1000;
+      for (owed += offered; owed >= 1000 * nodes; owed -= 1000 * nodes)
+        overload.admit(now) ? taken += nodes : ++refused;
+      in_last_second += end - now <= 1s ? taken : 0;
+      const std::uint64_t carried = std::min(queue += taken, capacity / 1000);
+      queue -= carried;
+      rate.add(static_cast<double>(carried), 1ms);
+      lags.push(Duration(1s) * queue / capacity);
+      worst_lag = std::max(worst_lag, lags.back());
+      const Duration lag = lags.size() > 500 ? lags.pop().value() : Duration{};
+      if (now.time_since_epoch() % tuning::kPulseInterval == 0ms)
+        overload.review(now, {rate.per_second(), std::max(lag, feigned), lag, cut_off});
     }
-    return deliveries - second_ago;
+    return in_last_second;
   }
 
   std::uint64_t nodes = 10;
-  std::ptrdiff_t heard = 5;
+  std::uint64_t capacity = 1'000'000;
+  Duration feigned = tuning::kLongestLag;  // by all of its peers
+  bool cut_off = false;
   Settings settings;
   Time now{};
   Overload overload{now, settings};
   std::uint64_t owed = 0;
-  std::uint64_t deliveries = 0;
+  std::uint64_t queue = 0;
+  RecentRate rate;
+  Fifo<Duration> lags;
+  Duration worst_lag{};
   std::uint64_t refused = 0;
 };
 
-TEST(Overload, NothingIsRefusedJustAboveThePeakNorInARushOfHeldBackPayments) {
+Steady honest_network(std::uint64_t capacity) {
+  Steady network{.capacity = capacity, .feigned = {}};
+  network.run(400, 5s);
+  return network;
+}
+
+TEST(Overload, NothingIsRefusedAtAnyRateWhileTheNetworkKeepsUp) {
+  Steady network = honest_network(101'000);
+  network.run(100'000, 30s);
+  EXPECT_EQ(network.refused, 0);
+}
+
+TEST(Overload, BeyondWhatTheNetworkCarriesWalletsAreRefusedWithinASecondAndThenHeldNearThat) {
+  for (const std::uint64_t offered : {40'000, 60'000, 100'000}) {
+    Steady network = honest_network(20'000);
+    network.run(offered, 1s);
+    EXPECT_GT(network.refused, 0);
+    network.run(offered, 30s);
+    for (int second = 0; second < 120; ++second) ASSERT_NEAR(network.run(offered, 1s), 19'000, 2500);
+    EXPECT_LT(network.worst_lag, tuning::kPromisedSpread / 2);
+  }
+}
+
+TEST(Overload, TheCapFollowsWhatTheNetworkCarriesDownAndUp) {
+  Steady network = honest_network(20'000);
+  network.run(40'000, 60s);
+  network.capacity = 10'000;
+  EXPECT_NEAR(network.run(40'000, 60s), 9500, 1500);
+  EXPECT_LT(network.worst_lag, tuning::kUsualSpread);
+  network.capacity = 60'000;
+  EXPECT_EQ(network.run(40'000, 70s), 40'000);
+}
+
+TEST(Overload, NothingIsRefusedOnceARealOverloadIsOver) {
+  Steady network = honest_network(20'000);
+  network.run(40'000, 20s);
+  network.run(13'000, 100ms);
+  const std::uint64_t refused = network.refused;
+  network.run(13'000, 20s);
+  EXPECT_EQ(network.refused, refused);
+}
+
+// From here on, all peers feign lag.
+
+TEST(Overload, NothingIsRefusedAtThePeakNorInARushOfHeldBackPayments) {
   Steady network;
-  network.run(3500, 60s);
-  network.run(3000, 10s);
+  network.run(3000, 60s);
   network.run(3000, 8s, 15'000);
   network.run(3000, 10s);
   EXPECT_EQ(network.refused, 0);
@@ -102,6 +155,7 @@ TEST(Overload, FarAboveThePeakTheNetworkSoonSettlesJustAboveItAndRefusesNothingO
     network.run(3000, 100ms);
     const std::uint64_t refused = network.refused;
     network.run(3000, 5s);
+    network.feigned = {};
     EXPECT_NEAR(network.run(3500, 10s), 3500, 20);
     EXPECT_EQ(network.refused, refused);
   }
@@ -117,13 +171,13 @@ TEST(Overload, WalletsThatSlowDownAreSparedEvenIfTheCutWasTooDeep) {
   EXPECT_EQ(network.refused, refused);
 }
 
-TEST(Overload, ACutEndsSoonAfterOthersFloodButOutlastsAFaultThatStopsSomeNodes) {
+TEST(Overload, WhenSomeNodesWalletsStopTheOthersSoonGetTheirShareOfTheFloor) {
   for (const std::uint64_t nodes_left : {1, 7}) {
     Steady network;
     network.run(400, 5s);
     network.run(9000, 5s);
     network.nodes = nodes_left;
-    EXPECT_NEAR(network.run(900 * nodes_left, 4s) / nodes_left, nodes_left == 1 ? 900 : 320, 30);
+    EXPECT_NEAR(network.run(900 * nodes_left, 4s) / nodes_left, nodes_left == 1 ? 900 : 3200 / 7, 30);
     EXPECT_NEAR(network.run(900 * nodes_left, 10s), nodes_left == 1 ? 900 : 3200, 150);
   }
 }
@@ -133,12 +187,12 @@ TEST(Overload, ANodeThatIsCutOffDuringOneTakesNextToNothingButNotForEver) {
   network.run(400, 5s);
   network.run(9000, 5s);
   network.nodes = 1;
-  network.heard = 2;
+  network.cut_off = true;
   EXPECT_NEAR(network.run(900, 12s), tuning::kLeastWalletRate, 2);
   EXPECT_NEAR(network.run(900, tuning::kPromisedCatchUp), 900, 2);
 }
 
-TEST(Overload, AChainOnFastLinksCanRaiseThePoint) {
+TEST(Overload, AChainOnFastLinksCanRaiseTheFloor) {
   Steady network{.settings = {.overload_per_second = 36'000}};
   network.run(400, 5s);
   EXPECT_NEAR(network.run(30'000, 20s), 30'000, 20);

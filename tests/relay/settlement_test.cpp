@@ -282,10 +282,11 @@ TEST(Settlement, APayerWithLittleOnItsWayLetsNoOtherPastTheOverloadCap) {
   settings.overload_per_second = 100;
   TestNetwork network;
   TestNode& node = network.add(settings);
-  TestLink& peer = network.script(node, kOutbound);
+  TestLink& peer = network.script(node, kOutbound, 0, true, wire::kPulses);
   for (std::uint64_t step = 0; answer(network, node, spend(1, step)) != "queue-full"; ++step) {
     ASSERT_LT(step, 3000);
     network.run(10ms);
+    network.say(peer, wire::Pulse{.rate = 600, .lag = 50});
     network.say(peer, wire::Bodies{spends(100 + step, 0, 5)});
     network.say(peer, wire::Bodies{{spend(1, step)}});
   }

@@ -11,6 +11,9 @@ inline constexpr Duration kNearPartition = std::chrono::seconds(10);
 inline constexpr Duration kAnswerLimit = std::chrono::seconds(1);
 inline constexpr Duration kFurthestExpiry = std::chrono::minutes(70);  // of a peer's transaction
 inline constexpr double kPeakRate = 3000;
+// Without attacks, and where every line and processor can carry `kSpare` times the load.
+inline constexpr double kNationalRate = 10'000;
+inline constexpr double kSpare = 1.5;
 
 inline constexpr Duration kShopsWait = std::chrono::seconds(10);
 inline constexpr Duration kShopsClockError = std::chrono::minutes(1);

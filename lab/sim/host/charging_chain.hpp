@@ -17,7 +17,7 @@ class ChargingChain final : public LarkspurChain {
         line_(line) {}
 
   bool verify(const RawTx& raw) const override {
-    clock_.spend(kSignatureTime);
+    clock_.spend(kPaymentTime);
     ++line_.traffic().signature_checks;
     const TxIndex tx = catalogue_.find(raw.id());
     return tx == kUnknownTx ? larkspur_chain().verify(raw) : catalogue_.well_signed(tx);
@@ -25,15 +25,13 @@ class ChargingChain final : public LarkspurChain {
 
  private:
   SignatureProof prove(const RawTx& raw) const override {
-    clock_.spend(kSignatureTime);
+    clock_.spend(kPaymentTime);
     return LarkspurChain::prove(raw);
   }
   bool proves(ByteView signed_bytes, const SignatureProof& proof) const override {
-    clock_.spend(5 * kSignatureTime);
+    clock_.spend(5 * kPaymentTime);
     return LarkspurChain::proves(signed_bytes, proof);
   }
-
-  static constexpr Duration kSignatureTime = std::chrono::microseconds(52);
 
   const Catalogue& catalogue_;
   HostClock& clock_;

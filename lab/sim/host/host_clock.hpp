@@ -1,18 +1,17 @@
 // A simulated machine's time. It has one processor, so its clock runs ahead of events while that is busy.
 #pragma once
 
+#include "lab/scenario/plan/processor.hpp"
 #include "lab/sim/stage/stage.hpp"
 
 namespace larkspur::lab {
 
 class HostClock {
  public:
-  // System calls and encryption, for a frame in or out.
-  static constexpr Duration kFrameTime = std::chrono::microseconds(8);
-
   HostClock(const Stage& stage, HostIndex host, Duration start)
       : time_(start),
-        wall_offset_(stage.record.unix_time_at_start + stage.plan.nodes[stage.node_of(host)].clock_skew) {}
+        wall_offset_(stage.record.unix_time_at_start + stage.plan.nodes[stage.node_of(host)].clock_skew),
+        slowness_(1 / stage.plan.nodes[stage.node_of(host)].cpu) {}
 
   // The run's time, which is zero when the load starts.
   Duration time() const { return time_; }
@@ -23,15 +22,22 @@ class HostClock {
     return time == kNever ? kForever : time.time_since_epoch() - kOffset;
   }
 
-  void wait_until(Duration at) { time_ = std::max(time_, at); }
-  void spend(Duration work) { time_ += work; }
+  // For how long the processor has had no rest.
+  Duration busy_for() const { return time_ - rested_at_; }
+
+  void wait_until(Duration at) {
+    if (at > time_) time_ = rested_at_ = at;
+  }
+  void spend(Duration work) { time_ += std::chrono::ceil<Duration>(work * slowness_); }
 
  private:
   // The relay's clock may start anywhere but below zero, and a run's starts there.
   static constexpr Duration kOffset = std::chrono::hours(1);
 
   Duration time_;
+  Duration rested_at_ = time_;
   Duration wall_offset_;
+  double slowness_;
 };
 
 }  // namespace larkspur::lab

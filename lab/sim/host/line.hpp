@@ -105,6 +105,7 @@ class Line {
   void enqueue(Packet&& packet);
   // When `read_queued` has the next packet; kForever if none waits.
   Duration next_read() const { return next_read_; }
+  std::size_t queued_bytes() const { return queued_bytes_; }
   std::optional<Packet> read_queued(Duration now);
   // The frame has come down the line, though nobody may be reading. Only the first call counts.
   void crossed(Duration now, Packet& frame, bool wasteful = false);
@@ -140,6 +141,7 @@ class Line {
   Duration upload_free_ = Duration::min();
   Duration download_free_ = Duration::min();
   Duration next_read_ = kForever;
+  std::size_t queued_bytes_ = 0;
   Duration power_lasts_until_ = kForever;
   std::vector<Socket> sockets_;
   Fifo<PeerId> rotation_;  // the sockets with a packet waiting

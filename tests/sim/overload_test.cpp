@@ -1,0 +1,52 @@
+#include <gtest/gtest.h>
+
+#include "lab/judge/judge.hpp"
+#include "tests/sim/small_network.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// Nine nodes with room to spare, unless `limits` say otherwise. The load comes at once.
+Plan sudden_load(int rate, int seconds, const Overrides& limits) {
+  Overrides all{"network.public=4",
+                "network.home=5",
+                "network.latency=10",
+                "network.public_mbit=[1000, 1000]",
+                "network.home_mbit=[200, 100]",
+                "network.public_cpu=8",
+                "network.home_cpu=8",
+                "load.keys=fresh",
+                "load.rate=" + std::to_string(rate),
+                "load.seconds=" + std::to_string(seconds)};
+  all.insert(all.end(), limits.begin(), limits.end());
+  return small_plan(all);
+}
+
+void expect_early_refusals_and_nothing_late(const Overrides& limits) {
+  const WatchedRun run(sudden_load(12'000, 12, limits));
+  const std::vector<Answer>& answers = run.stage.record.answers;
+  const auto first = std::ranges::find(answers, "queue-full", &Answer::refusal);
+  ASSERT_NE(first, answers.end());
+  EXPECT_LT(first->answered, 1s);
+  const Result result = judge(run.plan, run.stage.record);
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.acknowledged, 12 * 4500);
+}
+
+TEST(TwiceWhatANetworkCarries, OnItsHomeLinesIsRefusedWithinASecondAndNothingIsLate) {
+  expect_early_refusals_and_nothing_late({"network.home_mbit=[14.4, 100]"});
+}
+
+TEST(TwiceWhatANetworkCarries, OnItsProcessorsIsToo) {
+  const std::string cpu = std::to_string(10'500 * to_seconds(kPaymentTime));  // 6,000 and their stems
+  expect_early_refusals_and_nothing_late({"network.public_cpu=" + cpu, "network.home_cpu=" + cpu});
+}
+
+TEST(ASuddenSpike, ThatTheNetworkCarriesIsNotRefusedThoughSomeNodesFeignLag) {
+  const WatchedRun run(sudden_load(30'000, 2, {"adversary.0.role=malingerer", "adversary.0.share=0.2"}));
+  EXPECT_EQ(run.acknowledged(), run.plan.submissions.size());
+  EXPECT_EQ(judge(run.plan, run.stage.record).violations.total(), 0);
+}
+
+}  // namespace
+}  // namespace larkspur::lab
