@@ -1,6 +1,6 @@
 // A running node: the relay, with real links, a real disk and the HTTP API around it.
 //
-// One thread runs everything but the disk's syncs. A payment's path: HttpServer, Api, Submissions, Relay,
+// One thread takes every decision. A payment's path: HttpServer, Api, Submissions, Relay,
 // Store (outbox) and back to the wallet; then Relay, PeerLinks and the network; and when it returns as
 // fluff, PeerLinks, Relay, Store (pool) and PoolFeed.
 #pragma once

@@ -158,7 +158,7 @@ std::vector<Fingerprint> PaymentRecords::select(
 
 void PaymentRecords::prefetch(const Block& piece) const {
   for (const TxId& id : piece.confirmed) active_.prefetch(id.fingerprint());
-  for (const AccountUpdate& update : piece.accounts) unsettled_.prefetch(update.key);
+  for (const AccountUpdate& update : piece.accounts) by_sender_.prefetch(hasher_(update.key));
   for (const TxId& id : piece.confirmed) {
     if (const PaymentRecord* record = active(id.fingerprint())) prefetch(record->header());
   }
@@ -166,7 +166,8 @@ void PaymentRecords::prefetch(const Block& piece) const {
 
 void PaymentRecords::prefetch(const Header& own) const {
   active_.prefetch(own.id.fingerprint());
-  unsettled_.prefetch(own.sender);
+  by_sender_.prefetch(hasher_(own.sender));
+  by_spend_.prefetch(spend_of(own));
   own_log_.prefetch(ItemKind::kOwn, own.id.fingerprint());
 }
 
@@ -211,10 +212,12 @@ void PaymentRecords::keep(const PaymentRecord& record, bool unwritten) {
     active_.update(id, [&](auto& made) { place = (made = std::make_unique<Active>()).get(); });
   place->record = record;
   place->unwritten = unwritten;
-  if (indexed != place->is_linked()) {
-    unsettled_.update(record.sender, [&](Spends& all) {
-      indexed ? all.insert(*place) : all.erase(all.iterator_to(*place));
-    });
+  if (indexed != place->Hook<Spend>::is_linked()) {
+    const auto relink = [&](auto& list) {
+      indexed ? list.push_back(*place) : void(list.erase(list.iterator_to(*place)));
+    };
+    by_sender_.update(hasher_(record.sender), relink);
+    by_spend_.update(spend_of(record), relink);
   }
   if (!stays) active_.set(id, nullptr);
 }

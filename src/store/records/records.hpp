@@ -11,7 +11,7 @@
 // pool can't hold it any more, and the node has also *run* for the longest lifetime since it came.
 #pragma once
 
-#include <boost/intrusive/set.hpp>
+#include <boost/intrusive/list.hpp>
 
 #include "larkspur/chain.hpp"
 #include "larkspur/protocol/actions.hpp"
@@ -64,12 +64,15 @@ class PaymentRecords {
   std::optional<PaymentRecord> find(Fingerprint id, Minute expiry = 0) const;
   // Those in memory for which `wanted` holds.
   std::vector<Fingerprint> select(const std::function<bool(const PaymentRecord&)>& wanted) const;
-  // Visits those of this sender that are neither confirmed nor replaced: all, or those with one conflict key.
-  void visit_unsettled(const Sender& sender, std::optional<std::uint64_t> key, const auto& visit) const {
-    const Spends* spends = unsettled_.find(sender);
-    if (spends == nullptr) return;
-    const auto [first, last] = key ? spends->equal_range(*key) : std::pair(spends->begin(), spends->end());
-    std::for_each(first, last, [&](const Active& each) { visit(each.record); });
+  // These visit the ones that are neither confirmed nor replaced: of this sender, or with this conflict key
+  // too.
+  void visit_unsettled(const Sender& sender, const auto& visit) const {
+    if (const auto* found = by_sender_.find(hasher_(sender)))
+      std::ranges::for_each(*found, visit, &Active::record);
+  }
+  void visit_unsettled(const Header& spend, const auto& visit) const {
+    if (const auto* found = by_spend_.find(spend_of(spend)))
+      std::ranges::for_each(*found, visit, &Active::record);
   }
   // Their records are about to be looked up, and changed.
   void prefetch(const Block& piece) const;
@@ -98,17 +101,21 @@ class PaymentRecords {
   }
 
  private:
-  struct Active : boost::intrusive::set_base_hook<> {
+  template <typename Key>
+  using Hook = boost::intrusive::list_base_hook<boost::intrusive::tag<Key>>;
+  using Spend = std::array<std::uint64_t, 2>;  // a sender's hash, and a conflict key
+  struct Active : Hook<std::uint64_t>, Hook<Spend> {
     PaymentRecord record;
     bool unwritten = false;  // to the shops' log
   };
-  struct ConflictKey {
-    using type = std::uint64_t;
-    type operator()(const Active& active) const { return active.record.conflict_key; }
-  };
-  using Spends = boost::intrusive::multiset<Active, boost::intrusive::key_of_value<ConflictKey>,
-                                            boost::intrusive::constant_time_size<false>>;
+  // Lists, since joining or leaving one waits for no other record's cache line.
+  template <typename Key>
+  using Unsettled = FlatTable<Key,
+                              boost::intrusive::list<Active, boost::intrusive::base_hook<Hook<Key>>,
+                                                     boost::intrusive::constant_time_size<false>>,
+                              FreshHasher>;
 
+  Spend spend_of(const auto& payment) const { return {hasher_(payment.sender), payment.conflict_key}; }
   std::optional<PaymentRecord> merge(const std::optional<Item>& own, const std::optional<Item>& sale) const;
   void recover(const Item& pinned);
   void keep(const PaymentRecord& record, bool unwritten);
@@ -125,7 +132,9 @@ class PaymentRecords {
   Notes notes_;
   std::uint32_t file_of_notes_ = 0;
   FlatTable<Fingerprint, std::unique_ptr<Active>, FreshHasher> active_;
-  FlatTable<Sender, Spends, FreshHasher> unsettled_;
+  FreshHasher hasher_;
+  Unsettled<std::uint64_t> by_sender_;
+  Unsettled<Spend> by_spend_;
   std::vector<Fingerprint> unwritten_;
   std::size_t active_sales_ = 0;
 };

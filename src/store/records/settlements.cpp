@@ -102,7 +102,7 @@ void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
 }
 
 void Settlements::appended(const Header& header) {
-  records_.visit_unsettled(header.sender, header.conflict_key, [&](const PaymentRecord& record) {
+  records_.visit_unsettled(header, [&](const PaymentRecord& record) {
     if (record.id != header.id) review_soon(record.id.fingerprint());
   });
 }
@@ -120,7 +120,7 @@ void Settlements::taken(const Block& piece) {
   for (const TxId& id : piece.confirmed) confirmed(id.fingerprint(), piece.height);
   std::vector<Fingerprint> spent;
   for (const AccountUpdate& update : piece.accounts) {
-    records_.visit_unsettled(update.key, std::nullopt, [&](const PaymentRecord& record) {
+    records_.visit_unsettled(update.key, [&](const PaymentRecord& record) {
       if (chain_.is_spent(record.header(), update.account)) spent.push_back(record.id.fingerprint());
     });
   }
