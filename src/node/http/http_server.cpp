@@ -28,6 +28,8 @@ constexpr std::size_t kReadSize = 1536;
 // A connection keeps the memory of a wallet's usual answer.
 constexpr std::size_t kKeptOutput = 512;
 constexpr std::size_t kLargeReadSize = 64 << 10;
+// Among thousands of wallets a turn is long, and a block that got one read in each took seconds to come in.
+constexpr std::size_t kLargeReadsPerTurn = 32;
 // The buffer that a large body passes through.
 constexpr std::size_t kLargeInput = 2 * kLargeReadSize;
 // What the kernel is asked to hold unsent. It would take megabytes for each reader that has stalled.
@@ -158,9 +160,19 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
                             });
   }
 
+  void read_what_has_come() {
+    const ssize_t size =
+        ::recv(socket_.native_handle(), input_.prepare(kLargeReadSize).data(), kLargeReadSize, MSG_DONTWAIT);
+    if (size > 0) input_.commit(static_cast<std::size_t>(size));  // `read` will find any end or error
+  }
+
   void write(Step then) {
     const Time before = std::exchange(deadline_, std::min(deadline_, monotonic_time() + kWriteTimeout));
-    asio::async_write(socket_, asio::buffer(output_),
+    // Asio by itself would offer only 64 KiB in a turn.
+    const auto all = [size = output_.size()](error_code error, std::size_t sent) {
+      return error ? 0 : size - sent;
+    };
+    asio::async_write(socket_, asio::buffer(output_), all,
                       [self = shared_from_this(), then, before](error_code error, std::size_t) {
                         if (error || !self->list_) return self->close();
                         self->output_.clear();
@@ -197,7 +209,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void parse() {
     if (input_.size() > 0 && !large_) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
-    while (input_.size() > 0 && !parser_->is_done()) {
+    for (std::size_t reads = 0; !parser_->is_done();) {
+      if (input_.size() == 0 && large_ && ++reads < kLargeReadsPerTurn) read_what_has_come();
+      if (input_.size() == 0) break;
       const bool in_head = !parser_->is_header_done();
       const error_code error = parse_some();
       if (error == http::error::need_more) break;
