@@ -98,7 +98,7 @@ def test_garbage_on_the_peer_port_costs_only_its_own_link(network, wallet):
 
 
 def test_a_newer_peer_is_served_despite_its_versions_features_and_messages(lone, wallet):
-    peer = RawPeer(lone, preamble=b"LSP\1\7test", features=2**32 - 1)
+    peer = RawPeer(lone, preamble=b"LSP\1\7test", features=2**32 - 1 - 8)  # 8 would make the link quiet
     peer.send(b"\xff" + os.urandom(1000))
     lone.wait_holds(peer.fluff([wallet.pay()]))
 
