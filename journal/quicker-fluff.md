@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The study of the stem](study-stem.md) split the median payment's 0.59 s. It crossed seven links between public nodes, and waited 0.14 s for their timers.
+[The study of the stem](study-slowest-payment.md) split the median payment's 0.59 s. It crossed seven links between public nodes, and waited 0.14 s for their timers.
 Each public node has a slice pushed by one peer, so a payment starts out along a thin tree, and may go far the wrong way.
 
 ## What each change gains
