@@ -41,20 +41,23 @@ struct Node {
     return body;
   }
 
-  HttpHandler prepare(HttpRequest request) {
+  PreparedRequest prepare(HttpRequest request) {
     std::string body = dated(request.body);
     request.body = body;
     request.movable_body = &body;
     const bool is_block = request.path == "/v1/chain/blocks";
     const bool bears_token = request.authorization.ends_with(is_block ? kChainToken : kToken);
     const bool unwelcome = !request.origin.empty() || ((is_block || api.token) && !bears_token);
-    return [unwelcome, handler = api.prepare(request)](const HttpRequest& same, HttpReply reply) {
-      handler(same, [unwelcome, reply = std::move(reply)](HttpResponse response) {
-        require(!unwelcome || response.status == 401 || response.status == 403, "strangers are refused");
-        require(response.status < 400 || response.content_type == "application/problem+json",
-                "every error is a problem document");
-        reply(std::move(response));
-      });
+    const auto check = [unwelcome](HttpResponse response) {
+      require(!unwelcome || response.status == 401 || response.status == 403, "strangers are refused");
+      require(response.status < 400 || response.content_type == "application/problem+json",
+              "every error is a problem document");
+      return response;
+    };
+    PreparedRequest prepared = api.prepare(request);
+    if (!prepared) return tl::unexpected(check(std::move(prepared.error())));
+    return [check, handler = std::move(*prepared)](const HttpRequest& same, const HttpReply& reply) {
+      handler(same, [check, reply](HttpResponse response) { reply(check(std::move(response))); });
     };
   }
 

@@ -61,7 +61,7 @@ class LaterAnswers : public testing::Test {
   }
   void submit_batch(const std::vector<std::string>& listed) {
     const std::string body = fmt::format(R"({{"transactions":["{}"]}})", fmt::join(listed, R"(",")"));
-    batches.prepare({.body = body})({}, note());
+    answer_prepared(batches.prepare({.body = body}), {}, note());
   }
   bool run_until_answers(std::size_t count) {
     for (const Time end = monotonic_time() + 20s; answers.size() < count && monotonic_time() < end;)
@@ -200,7 +200,7 @@ TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) 
         fmt::format(R"({{"height":{},"hash":"{:064}","parent":"{:064}","catching_up":{}}})", height, hash,
                     parent, catching_up);
     const std::size_t count = answers.size();
-    blocks.prepare({.body = body})({}, note());
+    answer_prepared(blocks.prepare({.body = body}), {}, note());
     for (const Time end = posted_at + 20s; answers.size() == count && monotonic_time() < end;
          io.run_one_for(1ms)) {
       store->poll();
@@ -225,7 +225,7 @@ TEST_F(LaterAnswers, ASnapshotIsAGapOnlyIfItsIdsBeginAboveTheLedgerWhateverTheTi
   const auto take = [&](int height, std::string_view members) {
     const std::string body = fmt::format(R"({{"height":{},{}}})", height, members);
     const std::size_t count = answers.size();
-    blocks.prepare({.body = body})({}, note());
+    answer_prepared(blocks.prepare({.body = body}), {}, note());
     for (const Time end = monotonic_time() + 20s; monotonic_time() < end; io.run_one_for(1ms)) {
       store->poll();
       blocks.store_changed();
@@ -245,10 +245,10 @@ TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {
   pthread_attr_init(&impossible);
   pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
   pthread_setattr_default_np(&impossible);
-  EXPECT_NO_THROW(blocks.prepare({.body = "{}"})({}, note()));
+  EXPECT_NO_THROW(answer_prepared(blocks.prepare({.body = "{}"}), {}, note()));
   pthread_setattr_default_np(&usual);
   for (pthread_attr_t* attributes : {&usual, &impossible}) pthread_attr_destroy(attributes);
-  blocks.prepare({.body = "{}"})({}, note());
+  answer_prepared(blocks.prepare({.body = "{}"}), {}, note());
   EXPECT_TRUE(run_until_answers(2));
 }
 

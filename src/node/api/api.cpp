@@ -17,7 +17,7 @@ struct Route {
   std::vector<std::string_view> parameters;
   // One of these three. `post` is a part of `Api::prepare`.
   HttpResponse (*get)(Api&, const HttpRequest&) = nullptr;
-  HttpHandler (*post)(Api&, const HttpRequest&) = nullptr;
+  PreparedRequest (*post)(Api&, const HttpRequest&) = nullptr;
   void (*get_later)(Api&, const HttpRequest&, HttpReply) = nullptr;
 
   bool matches(std::string_view asked) const {
@@ -106,19 +106,19 @@ const std::vector<Route>& routes() {
   return kRoutes;
 }
 
-HttpHandler route(Api& api, const HttpRequest& request) {
+PreparedRequest route(Api& api, const HttpRequest& request) {
   const auto found =
       std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(request.path); });
   if (request.path == "*")
-    return answer_with(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
-  if (found == routes().end()) return answer_with(nothing_here());
+    return tl::unexpected(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
+  if (found == routes().end()) return tl::unexpected(nothing_here());
   const bool reads = request.method == "GET" || request.method == "HEAD";
   if (found->post ? request.method != "POST" : !reads)
-    return answer_with(list_methods(request, found->post ? "POST" : "GET, HEAD"));
+    return tl::unexpected(list_methods(request, found->post ? "POST" : "GET, HEAD"));
   if (const auto problem = unusable_parameter(request, found->parameters))
-    return answer_with(problem->response());
+    return tl::unexpected(problem->response());
   if (reads && !request.body.empty())
-    return answer_with(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
+    return tl::unexpected(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
   if (found->post) return found->post(api, request);
   return [&api, &chosen = *found](const HttpRequest& same, HttpReply reply) {
     chosen.get ? reply(chosen.get(api, same)) : chosen.get_later(api, same, std::move(reply));
@@ -152,15 +152,16 @@ std::string Api::headers_for(const HttpRequest& head) const {
   return head.path != kBlocks && is_from(head, health.config.allowed_origins) ? readable_by(head.origin) : "";
 }
 
-HttpHandler Api::prepare(const HttpRequest& request) {
-  if (request.method == "OPTIONS" && !headers_for(request).empty()) return answer_with(preflight_answer());
-  if (auto refused = refusal(request)) return answer_with(std::move(*refused));
+PreparedRequest Api::prepare(const HttpRequest& request) {
+  if (request.method == "OPTIONS" && !headers_for(request).empty()) return tl::unexpected(preflight_answer());
+  if (auto refused = refusal(request)) return tl::unexpected(std::move(*refused));
   // A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
   if ((request.forwarded || request.is_http_1_0) && token && request.path != kBlocks &&
       !bears(request, *token) && !std::exchange(suspects_proxy, true)) {
-    return [&demanded = *token, handler = route(*this, request)](const HttpRequest& same, HttpReply reply) {
+    return [&demanded = *token, routed = std::make_shared<PreparedRequest>(route(*this, request))](
+               const HttpRequest& same, HttpReply reply) {
       warn_of_proxy(demanded);  // only the node's loop may log
-      handler(same, std::move(reply));
+      answer_prepared(std::move(*routed), same, std::move(reply));
     };
   }
   return route(*this, request);

@@ -28,10 +28,12 @@ struct Api {
   FeedReaders readers{DescriptorShares::kMostReaders};
   bool suspects_proxy = false;  // and has said so
 
-  void handle(const HttpRequest& request, HttpReply reply) { prepare(request)(request, std::move(reply)); }
+  void handle(const HttpRequest& request, HttpReply reply) {
+    answer_prepared(prepare(request), request, std::move(reply));
+  }
   HttpServer::Hooks hooks();
   // These may run on any one thread. They read only what never changes while the node listens.
-  HttpHandler prepare(const HttpRequest& request);
+  PreparedRequest prepare(const HttpRequest& request);
   BodyAllowance allow_body(const HttpRequest& head) const;
   std::string headers_for(const HttpRequest& head) const;
   // Of a caller who may not make this request.

@@ -88,13 +88,13 @@ Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& s
       submissions_(submissions),
       parts_(workers, WorkerPool::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
 
-HttpHandler Batches::prepare(const HttpRequest& request) {
+PreparedRequest Batches::prepare(const HttpRequest& request) {
   if (unanswered_ >= kMostUnanswered)
-    return answer_with(
+    return tl::unexpected(
         HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
   auto transactions = parse_batch(chain_, request.take_body());
-  if (!transactions) return answer_with(std::move(transactions.error()));
-  if (transactions->empty()) return answer_with(batch_results({}));
+  if (!transactions) return tl::unexpected(std::move(transactions.error()));
+  if (transactions->empty()) return tl::unexpected(batch_results({}));
   const std::size_t ahead = unanswered_.fetch_add(transactions->size());
   return [this, ahead, batch = std::make_shared<Batch>(Batch{std::move(*transactions)})](
              const HttpRequest&, HttpReply reply) { enqueue(batch, ahead, std::move(reply)); };

@@ -27,7 +27,7 @@ class Batches {
   Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions, WorkerPool& workers);
 
   // For `Api::prepare`. It parses the JSON and reads the transactions.
-  HttpHandler prepare(const HttpRequest& request);
+  PreparedRequest prepare(const HttpRequest& request);
 
  private:
   struct Batch;

@@ -57,7 +57,7 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
 
 }  // namespace
 
-HttpHandler BlockIntake::prepare(const HttpRequest& request) {
+PreparedRequest BlockIntake::prepare(const HttpRequest& request) {
   return [this, body = request.take_body(), has_closed = request.client_has_closed()](
              const HttpRequest& same, HttpReply reply) mutable {
     enqueue({std::move(body), std::move(reply), monotonic_time(),

@@ -50,7 +50,7 @@ class BlockIntake {
       : io_(io), program_(program), store_(store), watch_(watch), hear_time_(std::move(hear_time)) {}
 
   // For `Api::prepare`. The caller has borne the chain's token.
-  HttpHandler prepare(const HttpRequest& request);
+  PreparedRequest prepare(const HttpRequest& request);
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();

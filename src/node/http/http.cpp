@@ -77,11 +77,6 @@ HttpResponse HttpResponse::bad_field(std::string_view field, std::string_view co
   return problem(400, "bad-request", fmt::format("`{}` {}.", field, complaint), {{"field", field}});
 }
 
-HttpHandler answer_with(HttpResponse response) {
-  return [kept = std::make_shared<HttpResponse>(std::move(response))](
-             const HttpRequest&, const HttpReply& reply) { reply(std::move(*kept)); };
-}
-
 bool is_media_type(std::string_view header, std::string_view type) {
   header.remove_prefix(std::min(header.size(), header.find_first_not_of(" \t")));
   return boost::beast::iequals(header.substr(0, header.find_first_of("; \t")), type);

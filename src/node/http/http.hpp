@@ -92,8 +92,13 @@ inline tl::unexpected<BadField> wrong_field(std::string field, std::string compl
 using HttpReply = std::function<void(HttpResponse)>;
 using HttpHandler = std::function<void(const HttpRequest&, HttpReply)>;
 
-// For a request whose answer is known beforehand.
-HttpHandler answer_with(HttpResponse response);
+// What is left of a request for the node's event loop, or else its answer, if that needs none of the node's
+// state.
+using PreparedRequest = tl::expected<HttpHandler, HttpResponse>;
+
+inline void answer_prepared(PreparedRequest prepared, const HttpRequest& request, HttpReply reply) {
+  prepared ? (*prepared)(request, std::move(reply)) : reply(std::move(prepared.error()));
+}
 
 struct BodyLimits {
   std::size_t each = 0;      // 0 for the usual limit

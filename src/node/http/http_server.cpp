@@ -272,7 +272,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     request.movable_body = &message.body();
     request.awaited_since = awaited_since_;
     request.client_has_closed = [this] { return client_has_closed(); };
-    exchange->handler = server_.hooks_.prepare(request);
+    PreparedRequest prepared = server_.hooks_.prepare(request);
+    if (!prepared) return respond(std::move(prepared.error()));
+    exchange->handler = std::move(*prepared);
     request.client_has_closed = nullptr;
     exchange->answered = [this](HttpExchange::Outcome outcome) {
       shared_from_this()->guarded(&Connection::take_outcome, outcome);

@@ -39,8 +39,8 @@ class HttpServer {
   using Gate = std::function<BodyAllowance(const HttpRequest& head)>;
   // They run on the sockets' thread.
   struct Hooks {
-    // Does whatever needs none of the node's state, and returns the rest of the work.
-    std::function<HttpHandler(const HttpRequest&)> prepare;
+    // Does whatever needs none of the node's state. So a stranger never reaches the node's loop.
+    std::function<PreparedRequest(const HttpRequest&)> prepare;
     Gate gate;
     // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
     std::function<std::string(const HttpRequest& head)> headers;

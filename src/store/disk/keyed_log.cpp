@@ -19,17 +19,6 @@ void append_array(const auto& array, Bytes& out) {
   out.insert(out.end(), first, first + std::span(array).size_bytes());
 }
 
-// Hashes are spread evenly, so three guesses save most of a search's cache misses.
-std::span<const KeyedLog::Entry> entries_with(std::uint32_t hash, std::span<const KeyedLog::Entry> index) {
-  const std::int64_t last = std::ssize(index) - 1, near = 16;
-  std::int64_t at = last / 2;
-  for (int guess = 0; guess < 3 && last >= 2 * near; ++guess)
-    at = std::clamp(at + ((std::int64_t{hash} - index[at].hash) * last >> 32), near, last - near);
-  if (at >= near && index[at - near].hash < hash && hash < index[at + near].hash)
-    index = index.subspan(at - near, 2 * near);
-  return std::ranges::equal_range(index, hash, {}, &KeyedLog::Entry::hash);
-}
-
 bool is_item(ByteView bytes) {
   return bytes.size() >= sizeof(ItemHead) && load<ItemHead>(bytes, 0).kind != ItemKind::kIndex;
 }
@@ -205,7 +194,7 @@ std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) 
   const std::uint32_t hash = hash_of(key);
   for (const auto& [number, file] : files_ | std::views::reverse) {
     if (file.expiry < expiry) continue;
-    for (const Entry& entry : entries_with(hash, file.index)) {
+    for (const Entry& entry : std::ranges::equal_range(file.index, hash, {}, &Entry::hash)) {
       auto item = read({number, entry.offset});
       if (item && item->id == id && item->kind == kind) return item;
     }
