@@ -66,7 +66,7 @@ Stems are sent in full, and never enter a table. Otherwise somebody who watches 
 | **with keys** | 275 / 236 | 0.3 to 0.9 µs, mostly 0.5 | 1.1 µs |
 
 In a spike, 120 links that each take a quarter of the payments cost about 5% of a core. The tables take 16 MiB there, and about 0.6 MiB at home.
-The time goes on cache misses. Prefetching the slots gained less than the noise, so it is not in.
+The time goes on cache misses. [They are now overlapped](encoding-for-many-peers.md).
 
 The simulator can't hold such tables for 14,000 nodes. It knows all keys beforehand, so [it remembers a byte for each slot](../lab/sim/stage/compact_sizes.hpp). A test holds its sizes to the real codec's.
 On 2,100 nodes a run took the same time, and up to 8% more memory.
