@@ -3,6 +3,8 @@
 namespace larkspur::lab {
 namespace {
 
+constexpr std::size_t kManyHeldBack = 4096;
+
 std::uint64_t number_of(const wire::SenderTag& sender) {
   const auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(sender);
   return halves[0] ^ halves[1];
@@ -40,9 +42,15 @@ void SimVigil::update() {
         read(each->second, covered_.at(each->second));
     }
   }
-  if (changes_.gains != before.gains) {
-    for (const TxIndex tx : std::vector(held_back_.begin(), held_back_.end())) read(tx, covered_.at(tx));
-  }
+  may_have_gained_ |= changes_.gains != before.gains;
+  const bool too_soon = held_back_.size() > kManyHeldBack && clock_.time() < gains_read_at_ + tuning::kTallyPeriod;
+  if (!may_have_gained_ || too_soon) return;
+  may_have_gained_ = false;
+  gains_read_at_ = clock_.time();
+  // In the order of their making, which is also their order in memory.
+  std::vector<TxIndex> waiting(held_back_.begin(), held_back_.end());
+  if (waiting.size() > kManyHeldBack) std::ranges::sort(waiting);
+  for (const TxIndex tx : waiting) read(tx, covered_.at(tx));
 }
 
 void SimVigil::block_taken(bool catching_up) {

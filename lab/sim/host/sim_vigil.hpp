@@ -2,7 +2,8 @@
 //
 // Both answers come from the node's own `Watch`. A payment's count only grows with the time, until its cover,
 // the watch or the peers' vouching changes. So it is read again only then, and as the first thing after a
-// pause.
+// pause. While thousands of counts stand at 0, those are read only once in a tally period. Each then shows the
+// same start, but its first two seconds may go unrecorded.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -44,6 +45,8 @@ class SimVigil {
   const Relay* relay_ = nullptr;
   std::optional<Watch> watch_;
   VouchChanges changes_;
+  bool may_have_gained_ = false;
+  Duration gains_read_at_{};
   Time watching_since_ = kNever;
   boost::unordered_flat_map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
   boost::unordered_flat_set<TxIndex> held_back_;             // those of them whose count stands at 0
