@@ -30,6 +30,11 @@ int refused_under(Star& star, std::size_t load) {
   return refused;
 }
 
+wire::Pulse last_pulse(const Pipe& pipe) {
+  const auto all = pipe.all<wire::Pulse>();
+  return all.at(all.size() - 1);
+}
+
 class Pulses : public OfEitherKind {};
 INSTANTIATE_TEST_SUITE_P(HomeAndPublic, Pulses, ::testing::Bool());
 
@@ -55,7 +60,7 @@ TEST(Lag, ANodeWhoseLineIsTooSlowSaysSoButRefusesNobodyAndIsNoMajority) {
   Star star(home(), 3);
   for (TestLink* feed : star.feeds) feed->back.bytes_per_second = 150'000;
   EXPECT_EQ(refused_under(star, kHeavy), 0);
-  EXPECT_GE(star.feeds[0]->out.all<wire::Pulse>().back().lag * wire::Pulse::kUnit, tuning::kTooMuchLag);
+  EXPECT_GE(last_pulse(star.feeds[0]->out).lag * wire::Pulse::kUnit, tuning::kTooMuchLag);
   for (const wire::Pulse& pulse : star.mesh[0]->back.all<wire::Pulse>()) EXPECT_EQ(pulse.diallers_lag, 0);
 }
 
@@ -67,7 +72,7 @@ TEST(Lag, APublicNodePassesOnWhatMostOfItsHomeNodesReport) {
   const auto passed_on = [&](std::size_t lagging) {
     for (TestLink* each : std::span(homes).first(lagging)) star.network.say(*each, wire::Pulse{.lag = 50});
     star.load(1s, kHeavy);
-    return star.feeds[0]->back.all<wire::Pulse>().back().diallers_lag;
+    return last_pulse(star.feeds[0]->back).diallers_lag;
   };
   EXPECT_EQ(passed_on(2), 0);
   EXPECT_GE(passed_on(3), 50);

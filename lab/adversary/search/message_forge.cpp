@@ -189,6 +189,9 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
   const bool as_a_reply = (reply_to(cue.type) == type) != (variant % 32 == 31);
   const auto other_fields = boost::hana::overload_linearly(
       [&](Status& status) { status = {bit(0), bit(1) ? contents.variant : std::uint8_t{0}}; },
+      [&](Pulse& pulse) {
+        pulse = {variant << 24, variant << 8, contents.variant, contents.variant, {ShortId{}}};
+      },
       [&](LedgerStatus& ledger) { ledger.lacking = bit(0); },
       [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },
       [&](Subscribe& subscription) { subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0}; },

@@ -43,7 +43,8 @@ void SimVigil::update() {
     }
   }
   may_have_gained_ |= changes_.gains != before.gains;
-  const bool too_soon = held_back_.size() > kManyHeldBack && clock_.time() < gains_read_at_ + tuning::kTallyPeriod;
+  const bool too_soon =
+      held_back_.size() > kManyHeldBack && clock_.time() < gains_read_at_ + tuning::kTallyPeriod;
   if (!may_have_gained_ || too_soon) return;
   may_have_gained_ = false;
   gains_read_at_ = clock_.time();

@@ -2,8 +2,8 @@
 //
 // Both answers come from the node's own `Watch`. A payment's count only grows with the time, until its cover,
 // the watch or the peers' vouching changes. So it is read again only then, and as the first thing after a
-// pause. While thousands of counts stand at 0, those are read only once in a tally period. Each then shows the
-// same start, but its first two seconds may go unrecorded.
+// pause. While thousands of counts stand at 0, those are read only once in a tally period. Each then shows
+// the same start, but its first two seconds may go unrecorded.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
