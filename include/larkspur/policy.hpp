@@ -30,7 +30,15 @@ enum class Verdict : std::uint8_t {
 };
 
 // Why a wallet's transaction was refused.
-enum class Busy : std::uint8_t { kConflict, kPoolFull, kQueueFull, kDiskFailed, kProxyDown, kLedgerBehind };
+enum class Busy : std::uint8_t {
+  kConflict,
+  kPoolFull,
+  kQueueFull,
+  kDiskFailed,
+  kProxyDown,
+  kLedgerBehind,
+  kFirstHopAway
+};
 struct PolicyRefusal {
   std::string_view code;         // for programs, such as "unfunded"; both must be string literals
   std::string_view explanation;  // for people

@@ -140,6 +140,7 @@ class Relay final : public Endpoint {
   void receive(Now now, PeerId peer, wire::Message&& message) override;
   bool receive_visit(Now now, const wire::Stem& stem) override;
   void expect_peers(std::size_t count) override;
+  void expect_hops(std::size_t count) override;
   void tick(Now now) override;
   Time deadline() const override;
   std::optional<PeerId> poll_ready() override;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/judge/deadlines/absent_hops.hpp"
 #include "lab/judge/deadlines/full_peers.hpp"
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 #include "lab/judge/deadlines/overload.hpp"
@@ -78,6 +79,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   LedgerRefusals by_the_ledger(evidence, node, stream);
   FullPeers full_peers(evidence, node);
   std::vector<Span> overloaded = beyond_the_promise(plan);
+  const AbsentHops absent_hops(evidence, node);
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
   const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan, node));
@@ -88,6 +90,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
     const std::string& code = answer.refusal;
     if (code == "pool-full") return half_full || full_peers.are_most(answer);
     if (code == "proxy-down") return any_touches(without_proxy, answer.sent, answer.answered);
+    if (code == "first-hop-away") return absent_hops.excuse(answer);
     if (code == "fee-too-low") return half_full;
     if (code == "bad-expiry") return !expiry_suits(evidence, plan.submissions[index], answer.answered);
     if (code == "disk-failed")

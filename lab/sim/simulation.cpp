@@ -74,7 +74,8 @@ void Simulation::run(const std::function<void(double)>& progress) {
   chain.finish();
   hear_witnesses();
   for (NodeIndex node = 0; node < stage_.nodes(); ++node) {
-    record.outbound.push_back(hosts_[node]->outbound_history());
+    record.outbound.push_back(hosts_[node]->outbound_history(false));
+    record.quiet_links.push_back(hosts_[node]->outbound_history(true));
     record.unshown[node] = hosts_[node]->pool().unshown();
   }
   record.deliveries = [this](NodeIndex node, std::vector<Delivery>& out) {

@@ -21,9 +21,9 @@ struct ApiError {
   std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
   std::string code;                      // empty unless the node itself answered, and not a proxy before it
 
-  // Whether the node surely did not take what this request carried. Only two 503s say so.
+  // Whether the node surely did not take what this request carried. Only three 503s say so.
   bool is_final() const {
-    return code == "proxy-down" || code == "ledger-behind" ||
+    return code == "proxy-down" || code == "ledger-behind" || code == "first-hop-away" ||
            (!code.empty() && status / 100 == 4 && status != 408 && status != 429);
   }
 };

@@ -250,7 +250,8 @@ class Paying {
   static Outcome refused(const ApiError& error, const RawTx& raw) {
     const std::string advice =
         error.min_fee ? fmt::format(" This payment needs a fee of {}.", *error.min_fee * raw.size())
-        : error.code == "proxy-down"    ? " Nothing was paid. Start the proxy, and pay again."
+        : error.code == "proxy-down"     ? " Nothing was paid. Start the proxy, and pay again."
+        : error.code == "first-hop-away" ? " Nothing was paid."
         : error.code == "ledger-behind" ? " Nothing was paid. Pay again once the node has the chain's blocks."
                                         : "";
     return tl::unexpected(error.message + advice);

@@ -41,7 +41,7 @@ class Discovery final : public Endpoint {
   static constexpr std::size_t kMostPending = PendingLinks::kMostInbound;
   static constexpr std::size_t kMostInAVisit = wire::kMaxBodies;  // transactions
 
-  static constexpr std::size_t kHops = 0;  // two, once the relay sends by quiet links
+  static constexpr std::size_t kHops = 2;
 
   // The inbound connections that the shell must accept, so that it never refuses one itself.
   static constexpr std::size_t most_connections(std::size_t max_inbound) {

@@ -115,7 +115,7 @@ TEST(Assessment, TheExportKeepsEveryStemAndLaunchAndThirtyTwoFluffSightings) {
   EXPECT_EQ(seen.front(), "tx,payer,seconds,spy,from,from_kind,phase");
   EXPECT_THAT(seen.back(), testing::EndsWith(",2.000000,280," + source + ",stem"));
   EXPECT_THAT(lines_of(folder / "truth.csv"), testing::ElementsAre("tx,source,source_kind", "0," + source));
-  EXPECT_EQ(lines_of(folder / "links.csv").size(), 1 + 280 * 8 + 280);
+  EXPECT_EQ(lines_of(folder / "links.csv").size(), 1 + 252 * 6 + 28 * 8 + 280);
   EXPECT_EQ(lines_of(folder / "stems.csv").back(), "0,2.000000,280," + std::to_string(from) + ",7,0");
   EXPECT_EQ(lines_of(folder / "launches.csv").back(), "0,3.000000,280,9");
   EXPECT_EQ(lines_of(folder / "nodes.csv").back(), "280,public,dropping-spy");

@@ -94,39 +94,18 @@ TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
   }
 }
 
-TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHopsAndTheyGetTheLongestWait) {
-  for (const std::size_t witnesses : {2, 3}) {
-    Watched world(listening({.stem_hops = 1}));
-    world.add(Direction::kOutbound, 99);
-    world.network.hang_up(world.pay(kSecret));
-    const Time sent_at = world.network.time();
+TEST(Echo, AfterASecondAttemptItTakesTwoWitnessesBesideTheHops) {
+  for (const std::size_t witnesses : {1, 2}) {
+    Watched world(listening());
+    world.pay(kSecret);
     ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
     const std::vector<TestLink*> hops = world.given(kSecret);
     for (std::size_t others = 0; TestLink * peer : world.outbound()) {
       if (std::ranges::count(hops, peer) > 0 || ++others <= witnesses)
         world.network.say(*peer, wire::Bodies{{kSecret}});
     }
-    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses == 2);
-    world.network.run(sent_at + tuning::kLongestEmbargo - kSlack - world.network.time());
-    EXPECT_EQ(world.given(kSecret).size(), 2);
-    world.network.run(2 * kSlack);
-    EXPECT_EQ(world.given(kSecret).size() > 2, witnesses == 2);
+    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses == 1);
   }
-}
-
-TEST(Echo, AfterALateSecondAttemptTwoWitnessesWillDoSinceNoTallyCouldComeInTime) {
-  Watched world(listening());
-  world.pay(payment(2));
-  world.bring_back(payment(2));
-  world.network.run(1s);
-  world.pay(kSecret);
-  ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
-  const std::vector<TestLink*> hops = world.given(kSecret);
-  for (std::size_t others = 0; TestLink * peer : world.outbound()) {
-    if (std::ranges::count(hops, peer) == 0 && ++others <= 2)
-      world.network.say(*peer, wire::Bodies{{kSecret}});
-  }
-  EXPECT_FALSE(world.node.relay->relaying(kSecret.id()));
 }
 
 TEST(Echo, AHomeNodeNeitherTakesNorAsksForWhatItDidNotSubscribeTo) {

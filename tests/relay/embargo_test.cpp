@@ -20,11 +20,7 @@ void expect_about(Duration measured, Duration expected) {
 }
 
 // For a stem that came with this many hops to follow, on a way that is not proven, among near peers.
-Duration usual_embargo(unsigned hops) {
-  if (hops == 1) return tuning::kRelayEmbargo;
-  return tuning::kRelayEmbargo + tuning::kLongestRelayTrip + (hops - 1) * tuning::kEmbargoPerHop +
-         (hops > 2 ? tuning::kFarLaunch : 0s);
-}
+Duration usual_embargo(unsigned hops) { return kPeersEmbargo + (hops - 1) * tuning::kEmbargoPerHop; }
 
 TEST(Embargo, ARelayPassesAStemOnAtOnceAndIfItIsSwallowedLaunchesItAStepLaterForEachHopToCome) {
   Watched world(listening());
@@ -54,7 +50,7 @@ TEST(Embargo, AStemThatTheNextHopHandsBackInABacklogIsStillLaunchedAndOnlyOnce) 
   Watched world(listening());
   for (const std::size_t from : {8, 9}) world.network.say(*world.peers[from], wire::Stem{{kSecret}, 1});
   world.node.pool.append(Transaction::checked_earlier(kSecret), true);
-  world.network.run(tuning::kRelayEmbargo + kSlack);
+  world.network.run(kPeersEmbargo + kSlack);
   for (const TestLink* peer : world.peers) EXPECT_EQ(bodies_in(peer->out), 1);
 }
 
@@ -63,7 +59,7 @@ TEST(Embargo, ALaunchSkipsTheFirstHopThatWasHandedAConfirmedOwnPayment) {
   world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
   world.network.settle(world.node, Block{.confirmed = {kSecret.id()}});
   ASSERT_TRUE(world.network.submit(world.node, kSecret));
-  world.network.run(tuning::kRelayEmbargo + kSlack);
+  world.network.run(kPeersEmbargo + kSlack);
   for (const TestLink* peer : world.peers) EXPECT_EQ(bodies_in(peer->out), 1);
 }
 
@@ -87,8 +83,8 @@ const TestLink* prove_way(Watched& world, const RawTx& raw, std::uint8_t hops = 
 TEST(Embargo, AWayThatHasDoneWellGetsPatienceUntilItFails) {
   Watched world(listening());
   prove_way(world, payment(1));
-  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo + tuning::kRelayPatience);
-  expect_about(embargo_on(world, payment(3)), tuning::kRelayEmbargo);
+  expect_about(embargo_on(world, payment(2)), kPeersEmbargo + tuning::kRelayPatience);
+  expect_about(embargo_on(world, payment(3)), kPeersEmbargo);
 }
 
 TEST(Embargo, ANextHopThatHasDoneWellForOneSenderGetsNoLongerForAnother) {
@@ -97,7 +93,7 @@ TEST(Embargo, ANextHopThatHasDoneWellForOneSenderGetsNoLongerForAnother) {
   int by_the_same_hop = 0;
   for (std::uint64_t payer = 1; payer <= 40; ++payer) {
     const RawTx raw = make({.payer = payer});
-    expect_about(embargo_on(world, raw), tuning::kRelayEmbargo);
+    expect_about(embargo_on(world, raw), kPeersEmbargo);
     by_the_same_hop += stemmed_to(world.peers, raw).at(0) == proven ? 1 : 0;
   }
   EXPECT_GT(by_the_same_hop, 0);
@@ -106,7 +102,7 @@ TEST(Embargo, ANextHopThatHasDoneWellForOneSenderGetsNoLongerForAnother) {
 TEST(Embargo, ADetourGetsNoPatienceForWhatTheUsualWayProved) {
   Watched world(listening());
   world.network.hang_up(*world.peers[world.index_of(prove_way(world, payment(1)))]);
-  expect_about(embargo_on(world, payment(2)), usual_embargo(1 + tuning::kStandInHops));
+  expect_about(embargo_on(world, payment(2)), usual_embargo(1 + tuning::kDetourHops));
 }
 
 TEST(Embargo, AWayStaysProvenWhenItsNextHopRestarts) {
@@ -115,7 +111,7 @@ TEST(Embargo, AWayStaysProvenWhenItsNextHopRestarts) {
   world.network.hang_up(*world.peers[next]);
   world.add(Direction::kOutbound, next + 1);
   world.network.run(kSettle);
-  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo + tuning::kRelayPatience);
+  expect_about(embargo_on(world, payment(2)), kPeersEmbargo + tuning::kRelayPatience);
 }
 
 // Otherwise a swallowed stem would make the sender try another first hop, although a relay was about to
@@ -152,8 +148,8 @@ TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {
       peer->out.latency = all_are_slow || peer == world.peers[next] ? 1500ms : 10ms;
     world.network.run(kSettle);
     const Duration held = embargo_on(world, payment(2));
-    EXPECT_GE(held, tuning::kRelayEmbargo + (all_are_slow ? 1500ms : tuning::kLongestRelayTrip));
-    EXPECT_TRUE(all_are_slow || held < tuning::kRelayEmbargo + tuning::kLongestRelayTrip + kSlack);
+    EXPECT_GE(held, kPeersEmbargo + (all_are_slow ? 1500ms : tuning::kLongestRelayTrip));
+    EXPECT_TRUE(all_are_slow || held < kPeersEmbargo + tuning::kLongestRelayTrip + kSlack);
   }
 }
 
@@ -163,12 +159,12 @@ TEST(Embargo, GrowsWhenMostPeersAreFarApartOrTheirLinksQueue) {
     Watched world(listening());
     queues ? world.queue_up(kMore) : world.spread_out(kMore);
     expect_about(embargo_on(world, kSecret, 2),
-                 usual_embargo(2) + (queues ? 1 : tuning::kRoundTripsToReturn - 1) * kMore);
+                 usual_embargo(2) + (queues ? kMore * 9 / 8 : (tuning::kRoundTripsToReturn - 1) * kMore));
   }
 }
 
 TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
-  for (const Duration after : {Duration(10ms), tuning::kRelayEmbargo}) {
+  for (const Duration after : {Duration(10ms), kPeersEmbargo}) {
     Watched world(listening());
     world.network.say(*world.peers[0], wire::Stem{{kSecret}, 1});
     world.network.run(after);
@@ -239,12 +235,12 @@ TEST(Embargo, AStemThatExpiresWhileItIsHeldGoesNoFurther) {
   for (const bool in_a_backlog : {false, true}) {
     Watched world(listening());
     const RawTx brief = make({.expiry = kToday + 1});
-    world.network.run(Time{1min} - tuning::kRelayEmbargo - world.network.time());
+    world.network.run(Time{1min} - kPeersEmbargo - world.network.time());
     for (TestLink* peer : world.peers) peer->out.frozen = true;
     world.network.say(*world.peers[8], wire::Stem{{brief}, 1});
     if (in_a_backlog) world.node.pool.append(Transaction::checked_earlier(brief), true);
     const Position end = world.node.pool.end();
-    world.network.run(tuning::kRelayEmbargo - 1ms);
+    world.network.run(kPeersEmbargo - 1ms);
     for (TestLink* peer : world.peers) peer->out.frozen = false;
     world.network.run(1s);
     EXPECT_EQ(world.node.pool.end(), end);
@@ -267,7 +263,7 @@ TEST(Embargo, AStemOutlivesTheLinkThatBroughtIt) {
   world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
   world.network.hang_up(*world.peers[8]);
   world.network.script(world.node, Direction::kInbound);
-  world.await_fluff(kSecret, tuning::kRelayEmbargo + kSlack);
+  world.await_fluff(kSecret, kPeersEmbargo + kSlack);
 }
 
 TEST(Embargo, OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers) {
@@ -286,7 +282,7 @@ TEST(Embargo, OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers) {
   const RawTx another = make({.payer = 1});
   world.network.say(honest, wire::Stem{{another}, 1});
   EXPECT_FALSE(world.fluffed(another));
-  world.network.run(tuning::kRelayEmbargo + kSlack);
+  world.network.run(kPeersEmbargo + kSlack);
   EXPECT_EQ(stemmed_to(world.peers, another).size(), 1);
   EXPECT_EQ(world.node.pool.count(), 100 + 2 + 20'000);
 }

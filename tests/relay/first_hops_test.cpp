@@ -10,7 +10,7 @@ using enum Direction;
 // The usual hop swallows a payment, and is returned.
 PeerId swallow(Router& router) {
   const PeerId hop = router.first_hop().value();
-  router.routes->first_hops().failed(Router::address_of(hop));
+  router.routes->first_hops().swallowed(router.time, Router::address_of(hop));
   return hop;
 }
 
@@ -62,62 +62,11 @@ TEST(FirstHop, ThatDeliversMovesToTheFrontAndIsRemembered) {
   Router router(home());
   swallow(router);
   const PeerId second = router.first_hop().value();
-  EXPECT_FALSE(router.routes->first_hops().deserves_patience(Router::address_of(second)));
+  EXPECT_FALSE(router.routes->first_hops().proven());
   router.routes->poll_memory();
-  router.routes->first_hops().delivered(Time{}, Router::address_of(second));
-  EXPECT_TRUE(router.routes->first_hops().deserves_patience(Router::address_of(second)));
+  router.routes->first_hops().delivered(Router::address_of(second));
+  EXPECT_TRUE(router.routes->first_hops().proven());
   EXPECT_EQ(Router(home(), 1, router.routes->poll_memory().value()).first_hop(), second);
-}
-
-TEST(FirstHop, ThatStandsInForAProvenOneHasALongerStemUntilItHasDoneSoForAnHour) {
-  Router router(home());
-  FirstHops& hops = router.routes->first_hops();
-  const StemHop usual = router.routes->first_hop({}, {}).value();
-  hops.delivered({}, Router::address_of(usual.peer));
-  router.links.close(usual.peer);
-  const StemHop stand_in = router.routes->first_hop({}, {}).value();
-  EXPECT_EQ(stand_in.hops, usual.hops + tuning::kStandInHops);
-
-  hops.delivered(Time{1s}, Router::address_of(stand_in.peer));
-  Router restarted(home(), 1, router.routes->poll_memory().value());
-  EXPECT_EQ(restarted.first_hop(), usual.peer);
-  EXPECT_TRUE(restarted.routes->first_hops().deserves_patience(Router::address_of(usual.peer)));
-
-  hops.delivered(Time{1s + tuning::kUsualHopKept}, Router::address_of(stand_in.peer));
-  router.open(static_cast<std::uint16_t>(usual.peer));
-  router.time += 1s + tuning::kUsualHopKept;
-  EXPECT_EQ(router.first_hop(), stand_in.peer);
-  EXPECT_EQ(router.routes->first_hop(router.time, {})->hops, usual.hops);
-}
-
-// A home node whose usual hop was away for one payment.
-struct StoodIn : Router {
-  StoodIn() : Router(home()), usual(first_hop().value()) {
-    routes->first_hops().delivered(time, address_of(usual));
-    links.close(usual);
-    stand_in = first_hop().value();
-    routes->first_hops().delivered(time, address_of(stand_in));
-    open(static_cast<std::uint16_t>(usual));
-  }
-  PeerId usual, stand_in{};
-};
-
-TEST(FirstHop, ThatStoodInIsKeptUntilTheUsualOneHasHadTimeToSettle) {
-  StoodIn router;
-  router.time += tuning::kStandInKept - 1ms;
-  router.routes->first_hops().delivered(router.time, Router::address_of(router.stand_in));
-  EXPECT_EQ(router.first_hop(), router.stand_in);
-  EXPECT_EQ(router.first_hop({router.stand_in}), router.usual);
-  router.time += 1ms;
-  EXPECT_EQ(router.first_hop(), router.usual);
-}
-
-TEST(FirstHop, ThatStoodInGivesWayToTheUsualOneAndNoNewOneIfItFailsOrLeaves) {
-  for (const bool fails : {true, false}) {
-    StoodIn router;
-    fails ? void(swallow(router)) : router.links.close(router.stand_in);
-    EXPECT_EQ(router.first_hop(), router.usual);
-  }
 }
 
 TEST(FirstHop, IsNotAPeerThatWasDialledDuringTheOutage) {
@@ -125,19 +74,6 @@ TEST(FirstHop, IsNotAPeerThatWasDialledDuringTheOutage) {
   router.links.close(router.first_hop().value());
   for (std::uint16_t number = 200; number < 300; ++number) router.open(number);
   EXPECT_LT(router.first_hop().value(), PeerId{200});
-}
-
-TEST(FirstHop, TheUsualOneGetsAnotherChanceWhenItIsDialledAgain) {
-  Router router(home());
-  const PeerId usual = router.first_hop().value();
-  router.routes->first_hops().delivered({}, Router::address_of(usual));
-  swallow(router);
-  const PeerId stand_in = router.first_hop().value();
-  EXPECT_NE(stand_in, usual);
-  router.routes->first_hops().connected(Router::address_of(stand_in));
-  EXPECT_EQ(router.first_hop(), stand_in);
-  router.routes->first_hops().connected(Router::address_of(usual));
-  EXPECT_EQ(router.first_hop(), usual);
 }
 
 TEST(FirstHop, KeepsItsPlaceWhileItIsAwayAndItsStandInIsJudgedLikeAnyOther) {
@@ -221,7 +157,7 @@ TEST(TrustedHop, IsNeitherOneOfTheOrdinaryHopsNorAStandInForThem) {
   constexpr PeerId kTrusted{3};
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     Router router(trusting(3), seed);
-    router.routes->first_hops().delivered({}, Router::address_of(router.first_hop({kTrusted}).value()));
+    router.routes->first_hops().delivered(Router::address_of(router.first_hop({kTrusted}).value()));
     EXPECT_EQ(std::ranges::count(router.routes->poll_memory().value().first_hops, AddressKey{3}), 0);
     EXPECT_EQ(router.routes->first_hop({}, {}).value().hops, tuning::kStemHops + 2);
   }

@@ -26,11 +26,8 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
       ASSERT_EQ(attempts.size(), settings.restems + 1);
       attempts.push_back(world.network.time());
       for (std::size_t index = 1; index < attempts.size(); ++index) {
-        const Duration wait =
-            settings.origin_embargo +
-            (settings.listens && index == 1 ? wait_for_hops(settings) + tuning::kOriginPatience
-             : settings.listens             ? (settings.stem_hops + 1) * tuning::kEmbargoPerHop / 3
-                                            : 0s);
+        const Duration wait = settings.origin_embargo + wait_for_hops(settings) +
+                              (settings.listens && index == 1 ? tuning::kOriginPatience : 0s);
         EXPECT_GE(attempts[index] - attempts[index - 1], wait);
         EXPECT_LE(attempts[index] - attempts[index - 1], wait + kSlack);
       }
@@ -62,7 +59,7 @@ TEST(OwnPayments, OnePeersWordAddsALittleToTheWaitAndBetterSignsMakeItOutlastThe
                            : sign == kOneWord ? tuning::kWaitForWitness
                                               : 0s;
     const Duration waited = wait_for_second_attempt(world, kSecret);
-    const Duration unknown_trip = hop.open ? 0ms : 350ms;
+    const Duration unknown_trip = hop.open ? 0ms : 175ms;
     const Duration expected = tuning::kOriginEmbargo + added + unknown_trip + wait_for_hops(listening());
     EXPECT_GE(waited, expected);
     EXPECT_LE(waited, expected + kSlack);

@@ -14,17 +14,17 @@ std::vector<PeerId> ways_of_keys(Router& router, std::uint64_t payers = 800) {
   return ways;
 }
 
-TEST(Routes, KeysAreSharedEvenlyAmongOutboundPeersAndNeverTurnBack) {
+TEST(Routes, KeysAreSharedEvenlyAmongNearOutboundPeersAndNeverTurnBack) {
   Router router(listening());
-  for (const auto& [from, choices] : {std::pair{kInboundPeer, 8}, std::pair{PeerId{0}, 7}}) {
-    std::map<PeerId, int> counts;
-    for (int payer = 0; payer < 1000 * choices; ++payer) ++counts[router.next_hop(from, payer).value()];
-    EXPECT_EQ(counts.size(), choices);
-    EXPECT_FALSE(counts.contains(from));
-    for (const auto& [hop, count] : counts) {
-      EXPECT_TRUE(router.links[hop].outbound());
-      EXPECT_NEAR(count, 1000, 120);
-    }
+  std::map<PeerId, int> counts;
+  for (std::size_t payer = 0; payer < 1000 * tuning::kNearHops; ++payer) {
+    ++counts[router.next_hop(kInboundPeer, payer).value()];
+    EXPECT_NE(router.next_hop(PeerId{0}, payer).value(), PeerId{0});
+  }
+  EXPECT_EQ(counts.size(), tuning::kNearHops);
+  for (const auto& [hop, count] : counts) {
+    EXPECT_TRUE(router.links[hop].outbound());
+    EXPECT_NEAR(count, 1000, 120);
   }
 }
 
@@ -83,8 +83,9 @@ TEST(Routes, ANextHopThatStaysAwayIsReplacedForGood) {
   EXPECT_FALSE(router.routes->poll_memory());
 
   router.time += tuning::kNextHopKept;
+  router.links[PeerId{50}].round_trip = 1ms;
   const std::vector<PeerId> after = ways_of_keys(router);
-  EXPECT_NEAR(std::ranges::count(after, PeerId{50}), 100, 40);
+  EXPECT_NEAR(std::ranges::count(after, PeerId{50}), 200, 40);
   for (std::size_t payer = 0; payer < before.size(); ++payer)
     EXPECT_TRUE(after[payer] == before[payer] || before[payer] == PeerId{3} || after[payer] == PeerId{50});
   const std::vector<AddressKey> saved = router.routes->poll_memory().value().next_hops;
@@ -114,7 +115,7 @@ TEST(Routes, AStemThatGoesRoundAnAbsentNextHopNearItsEndIsLonger) {
   for (std::uint8_t hops = 1; hops <= wire::kMaxStemHops; ++hops) {
     const StemHop detour = router.routes->next_hop({}, kInboundPeer, header, hops).value();
     EXPECT_NE(detour.peer, usual);
-    EXPECT_EQ(detour.hops, hops - 1 + (hops <= tuning::kStemHops ? tuning::kStandInHops : 0));
+    EXPECT_EQ(detour.hops, hops - 1 + (hops <= tuning::kStemHops ? tuning::kDetourHops : 0));
     EXPECT_LE(detour.hops, wire::kMaxStemHops);
   }
 }

@@ -124,7 +124,9 @@ class TestNetwork {
                    wire::Features features = 0) {
     TestLink& link = links_.emplace_back(TestLink{&node, nullptr, free_id(node)});
     node.relay->connected(now(node), link.near_id,
-                          {direction, AddressKey{address != 0 ? address : 1000 + links_.size()}});
+                          {.direction = direction,
+                           .address = AddressKey{address != 0 ? address : 1000 + links_.size()},
+                           .quiet = (features & wire::kQuiet) != 0});
     say(link, wire::Hello{listens, 0, features});
     return link;
   }

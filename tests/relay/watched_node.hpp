@@ -132,8 +132,11 @@ inline int hops_after(const TestLink& link, const RawTx& raw) {
 
 // What a sender's usual stem adds to its least wait.
 inline Duration wait_for_hops(const Settings& settings) {
-  return settings.listens ? (settings.stem_hops + 2) * tuning::kEmbargoPerHop / 3 : Duration{};
+  return (settings.stem_hops - 1 + (settings.listens ? tuning::kDetourHops : 0)) * tuning::kEmbargoPerHop;
 }
+
+// The last relay's wait for a stem that came from a peer.
+inline constexpr Duration kPeersEmbargo = tuning::kRelayEmbargo + tuning::kKnownLinkSlack;
 
 // What a timer may take beyond its constant in such a world: a round trip, and the steps of the clock.
 inline constexpr Duration kSlack = 30ms;

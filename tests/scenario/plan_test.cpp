@@ -29,11 +29,13 @@ std::vector<std::uint32_t> inbound_of(const Plan& plan) {
   return inbound;
 }
 
-TEST(Plan, EveryNodeHasEightLinksAndNoPairIsLinkedTwice) {
+TEST(Plan, EveryNodeHasSixPeersAndTwoQuietLinksAndNoPairIsLinkedTwice) {
   const Plan plan = plan_with({"network.crowded=0.1"});
   std::set<std::pair<NodeIndex, NodeIndex>> pairs;
   for (NodeIndex from = 0; from < plan.nodes.size(); ++from) {
-    EXPECT_EQ(plan.nodes[from].links, 8);
+    EXPECT_EQ(plan.nodes[from].links, 6);
+    const std::vector<NodeIndex>& hops = plan.nodes[from].hops;
+    EXPECT_TRUE(hops.size() == 2 && (std::set{from, hops[0], hops[1]}.size() == 3));
     EXPECT_EQ(plan.nodes[from].connect.size(), 200 - (plan.nodes[from].kind == NodeKind::kPublic));
     for (const NodeIndex to : plan.nodes[from].linked())
       EXPECT_TRUE(pairs.insert(std::minmax(from, to)).second);
@@ -49,7 +51,7 @@ TEST(Plan, ASmallNetworkGetsAsManyLinksAsItCanHave) {
       const NodePlan& node = plan.nodes[from];
       const std::size_t others = plan.scenario.network.public_nodes - (node.kind == NodeKind::kPublic);
       const std::set<NodeIndex> listed(node.connect.begin(), node.connect.end());
-      ASSERT_EQ(node.links, std::min<std::size_t>(8, others)) << seed;
+      ASSERT_EQ(node.links + node.hops.size(), std::min<std::size_t>(8, others)) << seed;
       ASSERT_EQ(node.connect.size(), others);
       ASSERT_EQ(listed.size(), others);
       ASSERT_FALSE(listed.contains(from));

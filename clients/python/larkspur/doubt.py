@@ -10,7 +10,8 @@ from dataclasses import dataclass
 
 REMEMBERED = 65_536  # an older payment counts as a saved one
 NEVER_TAKEN = "malformed", "too-large", "wrong-network", "bad-signature"
-NOT_KEPT = "ledger-behind", "proxy-down"  # the node says "try again", and surely did not take that try
+# The node says "try again", and surely did not take that try.
+NOT_KEPT = "first-hop-away", "ledger-behind", "proxy-down"
 
 
 @dataclass

@@ -5,7 +5,7 @@
 
 const REMEMBERED = 65_536; // an older payment counts as a saved one
 /** The node says "try again", and surely did not take that try. */
-export const NOT_KEPT = ["ledger-behind", "proxy-down"];
+export const NOT_KEPT = ["first-hop-away", "ledger-behind", "proxy-down"];
 const NEVER_TAKEN = ["malformed", "too-large", "wrong-network", "bad-signature"];
 
 const histories = new Map<string, { signedHere: boolean; openTries: number }>();

@@ -48,7 +48,7 @@ std::vector<Span> find_eclipses(const Plan& plan, const Record& record, NodeInde
   for (const auto& [peer, span] : record.outbound[node]) {
     if (!plan.nodes[peer].honest()) hostile.emplace_back(span, 1);
   }
-  return Occupancy(hostile).above(plan.scenario.network.outbound - 1);
+  return Occupancy(hostile).above(plan.peer_slots(node) - 1);
 }
 
 // A wiped node knows nobody but its seeds until a dial has succeeded.

@@ -12,7 +12,7 @@ struct SlotFillers {
 };
 
 // `nodes` is without the supernode. The ordinary links are drawn first, so fillers change none of them.
-void draw_topology(const Scenario& scenario, const std::vector<SlotFillers>& fillers,
+void draw_topology(const Scenario& scenario, const std::vector<SlotFillers>& fillers, bool quiet_links,
                    std::span<NodePlan> nodes);
 
 }  // namespace larkspur::lab

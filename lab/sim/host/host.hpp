@@ -44,7 +44,9 @@ class Host {
   const SimDiscovery* answering() const {
     return state_ == NodeState::kRunning ? process_.discovery() : nullptr;
   }
-  const std::vector<OutboundLink>& outbound_history() const { return links_.outbound_history(); }
+  const std::vector<OutboundLink>& outbound_history(bool quiet) const {
+    return links_.outbound_history(quiet);
+  }
   const Settlements::Hearings& heard() const { return ledger_.heard(); }
   SimShop* shop() { return shop_.get(); }
   // Testifies against itself for each open entry that a block which it has taken has settled.

@@ -40,6 +40,7 @@ struct alignas(64) Socket {
   State state = State::kFree;
   Awaits awaits = Awaits::kNothing;
   bool metered = true;  // the supernode's links are not
+  bool quiet = false;   // by the plan; discovery tells its own apart
   PeerId far_socket{};
   std::uint16_t candidate = kNoCandidate;  // of the dialer, for an outbound link
   HostIndex far_host = 0;
@@ -73,7 +74,7 @@ class Line {
   // Whether the packet belongs to the connection that its socket now has.
   bool expects(const Packet& packet) const;
 
-  PeerId dial(Duration now, HostIndex far_host);
+  PeerId dial(Duration now, HostIndex far_host, bool quiet = false);
   // To an address where nothing answers.
   PeerId dial_nowhere() { return open_socket(host_, sequence_++, Socket::State::kDialling); }
   PeerId accept(Duration now, const Packet& dial);

@@ -81,6 +81,7 @@ ChildProcess::Command HonestNode::command() const {
       flag("--seed-node", site_.links.public_address(seed).text());
   } else {
     for (const NodeIndex peer : plan.connect) flag("--connect", site_.links.route(node_, peer).text());
+    for (const NodeIndex hop : plan.hops) flag("--quiet-hop", site_.links.route(node_, hop).text());
   }
   if (site_.plan.supernode) flag("--dial-as-inbound", site_.links.route(node_, *site_.plan.supernode).text());
 

@@ -39,8 +39,10 @@ void make_room_for(const Plan& plan, const Placement& placement) {
     if (plan.censor && node.kind == NodeKind::kPublic &&
         (placement.here(index) || placement.here(*plan.censor)))
       needed += 3 * rlim_t{plan.scenario.network.max_inbound};
-    for (const NodeIndex peer : node.linked())
-      needed += (placement.here(index) ? 1 : 0) + (placement.here(peer) ? 1 : 0);
+    for (const auto peers : {node.linked(), std::span(node.hops)}) {
+      for (const NodeIndex peer : peers)
+        needed += (placement.here(index) ? 1 : 0) + (placement.here(peer) ? 1 : 0);
+    }
     if (placement.here(index)) needed += node.honest() ? 4 : 12 + 3 * node.links;
   }
   rlimit limit{};

@@ -47,12 +47,18 @@ SettingReader count_reader(unsigned& field, unsigned least, unsigned most) {
   });
 }
 
+SettingReader wait_reader(Duration& field) {
+  return parsed(field, "seconds, or 0 for none", [](std::string_view text) { return seconds(text); });
+}
+
 SettingReaders readers_of(Settings& settings) {
   return {
       {"stem_hops", count_reader(settings.stem_hops, 1, wire::kMaxStemHops)},
       {"relay_embargo", reader_of(settings.relay_embargo)},
       {"origin_embargo", reader_of(settings.origin_embargo)},
       {"restems", count_reader(settings.restems, 0, tuning::kFirstHopsInUse - 1)},
+      {"first_hop_wait", wait_reader(settings.first_hop_wait)},
+      {"usual_hop_wait", wait_reader(settings.usual_hop_wait)},
       {"public_delay", reader_of(settings.public_delay)},
       {"home_delay", reader_of(settings.home_delay)},
       {"home_pushers", count_reader(settings.home_pushers, 1, tuning::kOutboundLinks)},

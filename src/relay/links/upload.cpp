@@ -186,7 +186,7 @@ void Upload::review(Time now) {
   sent_lately_ *= kept;
   blocked_lately_ *= kept;
   stem_senders_ = 0;
-  for (const PeerId peer : links_.all()) {
+  for (const PeerId peer : links_.every()) {
     double& lately = peers_[peer].stems_lately;
     lately = lately > tuning::kPacketHeaders ? lately * kept : 0;
     stem_senders_ += lately > 0 ? 1 : 0;

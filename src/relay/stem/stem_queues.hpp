@@ -45,6 +45,7 @@ class StemQueues {
     RawTx raw;
     std::uint8_t hops;
     Whose whose;
+    bool echoed;  // the pool had it already, so that is no sign of its fluff
   };
   struct Queue {
     Fifo<Waiting> waiting;
@@ -59,7 +60,7 @@ class StemQueues {
 
   void note_pace(Time now, Queue& queue, Time waited_since, std::size_t bytes);
   bool backed_up(Time now, PeerId peer) const;
-  std::ptrdiff_t enough_links() const { return context_.links.outbound().size() > 1 ? 2 : 1; }
+  std::ptrdiff_t enough_links() const { return context_.links.dialled().size() > 1 ? 2 : 1; }
 
   Context context_;
   PerPeer<Queue> queues_;

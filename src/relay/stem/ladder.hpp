@@ -1,0 +1,42 @@
+// How long the holder of a stem waits for its fluff. Each rung outlasts the one below it, so the node nearest
+// to a black hole acts first, and the sender last.
+//
+//   1. The last relay waits a round trip to the launcher, whose launch comes straight back.
+//   2. Each holder before it waits one step more.
+//   3. The sender also allows for the fluff's way back to it.
+//
+// Round trips are measured, but no slow or lying hop can stretch one by much. A timer that fires needlessly
+// shows spies a node nearer to the sender. That tells them little across a quiet link, so elsewhere a holder
+// waits longer. So it does if that way has worked before, which the callers add as patience.
+#pragma once
+
+#include "relay/stem/stem_routes.hpp"
+
+namespace larkspur {
+
+inline Duration relay_wait(const Context& context, PeerId from, StemHop next) {
+  const Links& links = context.links;
+  const Duration step = tuning::kEmbargoPerHop + (tuning::kRoundTripsToReturn - 1) * links.extra_distance();
+  const Duration longest =
+      std::max(tuning::kLongestRelayTrip, links.usual_round_trip() * 9 / 8) + links.queueing();
+  return context.settings.relay_embargo + std::min(longest, links.round_trip_to(next.peer) * 9 / 8) +
+         next.hops * step + (links[from].quiet ? Duration{} : tuning::kKnownLinkSlack);
+}
+
+inline Duration sender_wait(const Context& context, StemHop first, bool quiet) {
+  const Links& links = context.links;
+  const Duration crossings =
+      (links.round_trip_to(first.peer) + links.usual_round_trip() + links.queueing()) / 2;
+  const int steps = quiet ? std::max(first.hops - 1, 0) : first.hops;
+  return context.settings.origin_embargo + crossings + steps * tuning::kEmbargoPerHop +
+         tuning::kRoundTripsToReturn * links.extra_distance();
+}
+
+// For both quiet hops together, while nothing suggests that the payment is out.
+inline Duration wait_for_both_hops(const Context& context) {
+  const Links& links = context.links;
+  return 2 * (context.settings.origin_embargo + tuning::kUsualCrossings + links.queueing() +
+              tuning::kRoundTripsToReturn * links.extra_distance());
+}
+
+}  // namespace larkspur

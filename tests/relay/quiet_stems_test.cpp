@@ -1,0 +1,196 @@
+// Own payments that leave by quiet links, and the hops that take them: relay/stem/first_hops.hpp.
+#include "tests/relay/router.hpp"
+#include "tests/relay/scripted_peer.hpp"
+#include "tests/relay/watched_node.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+// A sender with two scripted quiet hops, which swallow stems. They are peers of it too.
+struct QuietSender : Watched {
+  explicit QuietSender(const Settings& settings = home(), std::uint64_t seed = 0) : Watched(settings, seed) {
+    node.relay->expect_hops(2);
+    for (const std::size_t index : {0, 1}) dial_hop(index);
+    network.run(kSettle);
+  }
+  void dial_hop(std::size_t index) {
+    TestLink& hop = network.script(node, Direction::kOutbound, index + 1, true, wire::kQuiet);
+    network.say(hop, wire::KeepAlive{});
+    hops.at(index) = &hop;
+  }
+  static void silence(TestLink& link) {
+    link.keeps_alive = false;
+    link.hears = nullptr;
+  }
+  // Submits a payment, and returns the index of its hop.
+  std::size_t send(const RawTx& raw) {
+    EXPECT_TRUE(network.submit(node, raw));
+    EXPECT_TRUE(network.run_until([&] { return !stemmed_to(hops, raw).empty(); }, kPromised));
+    return hops[0]->out.carried<wire::Stem>(raw) ? 0 : 1;
+  }
+  std::size_t deliver(const RawTx& raw) {
+    const std::size_t hop = send(raw);
+    bring_back(raw);
+    network.run(1s);
+    return hop;
+  }
+  bool refuses(const RawTx& raw) {
+    const auto answer = network.submit(node, raw);
+    return !answer && answer.error() == Refusal(Busy::kFirstHopAway);
+  }
+
+  std::vector<TestLink*> hops{nullptr, nullptr};
+};
+
+TEST(QuietStems, EitherKindOfSenderTriesBothHopsWithinASecondAndThenLaunches) {
+  for (const Settings& settings : {home(), listening()}) {
+    QuietSender world(settings);
+    const std::size_t usual = world.send(kSecret);
+    const Duration waited = world.await_fluff(kSecret);
+    EXPECT_GE(waited, 2 * tuning::kOriginEmbargo - kSlack);
+    EXPECT_LT(waited, 1s);
+    EXPECT_EQ(hops_after(*world.hops[usual], kSecret), 1);
+    EXPECT_EQ(hops_after(*world.hops[1 - usual], kSecret), 0);
+    EXPECT_TRUE(stemmed_to(world.peers, kSecret).empty());
+  }
+}
+
+TEST(QuietStems, AQuietLinkCarriesNothingElseWhateverItIsAsked) {
+  QuietSender world(listening());
+  TestLink& inbound = world.network.script(world.node, Direction::kInbound, 0, false, wire::kQuiet);
+  for (TestLink* link : {world.hops[0], &inbound}) {
+    world.network.say(*link, wire::Subscribe{wire::kAllSlices, wire::kAllSlices});
+    world.network.say(*link, wire::GetTally{});
+    world.network.say(*link, request_for({payment(1000)}));
+    world.network.say(*link, wire::Bodies{{payment(7)}});
+  }
+  world.network.say(*world.hops[0], wire::Stem{{payment(7)}, 0});
+  for (std::uint64_t payer = 1; payer < 40; ++payer)
+    world.network.say(*world.peers[8], wire::Stem{{make({.payer = payer})}, 1});
+  world.network.run(kPromised);
+  EXPECT_FALSE(world.node.has(payment(7)));
+  for (const TestLink* link : {world.hops[0], &inbound}) {
+    EXPECT_TRUE(link->open);
+    EXPECT_EQ(link->out.log.size(), link->out.all<wire::KeepAlive>().size() + 1);
+  }
+  EXPECT_FALSE(world.hops[0]->out.all<wire::Hello>().at(0).listens);
+  EXPECT_EQ(world.node.relay->status(world.network.now(world.node)).peers.size(), world.peers.size());
+}
+
+TEST(QuietStems, AHopAnswersTheHelloPassesAStemOnAndSoonLaunchesIt) {
+  Watched hop(listening());
+  TestLink& sender = hop.network.script(hop.node, Direction::kInbound, 0, false, wire::kQuiet);
+  hop.network.run(1s);
+  hop.network.say(sender, wire::Stem{{kSecret}, 1});
+  EXPECT_LE(hop.await_fluff(kSecret), tuning::kRelayEmbargo + kSlack);
+  EXPECT_EQ(stemmed_to(hop.peers, kSecret).size(), 1);
+  EXPECT_EQ(sender.out.all<wire::KeepAlive>().size(), 1);
+}
+
+TEST(QuietStems, TheUsualHopIsDrawnBySecretAndKeepsItsPlaceWhileItIsAway) {
+  std::set<std::size_t> usuals;
+  for (std::uint64_t seed = 0; seed < 8; ++seed) {
+    QuietSender world(home(), seed);
+    const std::size_t usual = *usuals.insert(world.deliver(payment(2))).first;
+    world.network.hang_up(*world.hops[usual]);
+    EXPECT_EQ(world.deliver(payment(3)), 1 - usual);
+    EXPECT_EQ(hops_after(*world.hops[1 - usual], payment(3)), 1);
+    world.restart();
+    world.node.relay->expect_hops(2);
+    world.dial_hop(1 - usual);
+    ASSERT_TRUE(world.network.submit(world.node, payment(4)));
+    world.network.run(tuning::kWaitForFirstHop / 2);
+    world.dial_hop(usual);
+    EXPECT_EQ(world.send(payment(4)), usual);
+  }
+  EXPECT_EQ(usuals.size(), 2);
+}
+
+TEST(QuietStems, WalletsAreRefusedOnlyWhileBothHopsAreAwayAndForUnderTwentySeconds) {
+  QuietSender world;
+  world.network.hang_up(*world.hops[0]);
+  world.deliver(payment(2));
+  QuietSender::silence(*world.hops[1]);
+  world.network.run(4s);
+  EXPECT_TRUE(world.refuses(kSecret));
+  EXPECT_FALSE(world.refuses(payment(2))) << "a repeat gets the same answer";
+  world.network.run(14s);
+  EXPECT_TRUE(world.refuses(kSecret));
+  world.network.run(3s);
+  EXPECT_FALSE(world.refuses(kSecret));
+  world.network.run(kSlack);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+}
+
+TEST(QuietStems, ANodeWhoseOwnLineIsDownRefusesNobodyAndLaunchesNothing) {
+  QuietSender world;
+  for (const auto& links : {world.peers, world.hops}) {
+    for (TestLink* link : links) QuietSender::silence(*link);
+  }
+  for (const RawTx& raw : payments(1, 40)) {
+    EXPECT_TRUE(world.network.submit(world.node, raw));
+    world.network.run(300ms);
+  }
+  EXPECT_FALSE(world.fluffed(kSecret));
+}
+
+TEST(QuietStems, TheSettingsRefuseAlsoForTheUsualHopAloneOrNever) {
+  QuietSender strict(home({.usual_hop_wait = 15s}));
+  const std::size_t usual = strict.deliver(payment(2));
+  strict.network.hang_up(*strict.hops[usual]);
+  strict.network.run(14s);
+  EXPECT_TRUE(strict.refuses(kSecret));
+  strict.network.run(2s);
+  EXPECT_EQ(strict.send(kSecret), 1 - usual);
+
+  QuietSender lenient(home({.first_hop_wait = 0s}));
+  for (TestLink* hop : lenient.hops) lenient.network.hang_up(*hop);
+  EXPECT_FALSE(lenient.refuses(kSecret));
+}
+
+TEST(QuietStems, APaymentWhoseHopsGoDownWaitsForThemAndTakesAPeerOnlyAsTheLastResort) {
+  for (const bool returns : {true, false}) {
+    QuietSender world;
+    const std::size_t usual = world.send(kSecret);
+    for (TestLink* hop : world.hops) world.network.hang_up(*hop);
+    world.network.run(3s);
+    EXPECT_TRUE(world.given(kSecret).empty());
+    if (returns) world.dial_hop(usual);
+    world.network.run(returns ? 300ms : 1300ms);
+    EXPECT_EQ(hops_after(*world.hops[usual], kSecret), 1);
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), returns ? 0 : 1);
+    world.await_fluff(kSecret, 4s);
+  }
+}
+
+TEST(QuietStems, TwoBlackHolesMakeTheSenderLaunchOnlyItsFirstPayment) {
+  QuietSender world;
+  world.send(kSecret);
+  world.await_fluff(kSecret);
+  world.pay(payment(2));
+  EXPECT_TRUE(stemmed_to(world.hops, payment(2)).empty());
+}
+
+TEST(QuietStems, OneThatAnEchoHasPutInThePoolStillGoesToTheStandIn) {
+  QuietSender world;
+  const std::size_t usual = world.send(kSecret);
+  for (TestLink* peer : world.peers) {
+    if (Watched::pushes(*peer, kSecret)) world.network.say(*peer, wire::Bodies{{kSecret}});
+  }
+  ASSERT_TRUE(world.fluffed(kSecret));
+  world.network.run(tuning::kOriginEmbargo + tuning::kWaitForWitness + kSlack);
+  EXPECT_EQ(hops_after(*world.hops[1 - usual], kSecret), 0);
+}
+
+TEST(QuietStems, ARelaysNextHopsAreItsNearestPeers) {
+  Router router(listening());
+  for (std::uint16_t number = 0; number < 8; ++number)
+    router.links[PeerId{number}].round_trip = (9 - number) * 10ms;
+  std::set<PeerId> hops;
+  for (std::uint64_t payer = 0; payer < 100; ++payer)
+    hops.insert(router.next_hop(PeerId{Router::kFirstInbound}, payer).value_or(PeerId{}));
+  EXPECT_EQ(hops, (std::set{PeerId{4}, PeerId{5}, PeerId{6}, PeerId{7}}));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
