@@ -20,7 +20,7 @@ from tests.promises.source_probe import ProbedNetwork
 
 async def run(options, bench):
     try:
-        network = await ProbedNetwork(bench).start()
+        network = await ProbedNetwork(bench, options.hops).start()
         rounds = [await network.trials(options.home, options.public, options.payments) for _ in range(options.rounds)]
         return sum(rounds, [])
     finally:
@@ -30,7 +30,8 @@ async def run(options, bench):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     for name, default, text in [("rounds", 6, "each with new senders"), ("home", 12, "senders in a round"),
-                                ("public", 6, "senders in a round"), ("payments", 3, "of each sender")]:
+                                ("public", 6, "senders in a round"), ("payments", 3, "of each sender"),
+                                ("hops", 2, "quiet links of each sender; with 0, peers serve")]:
         parser.add_argument(f"--{name}", type=int, default=default, help=f"{text} ({default})")
     with scratch_folder() as folder:
         trials = asyncio.run(run(parser.parse_args(), Bench(folder)))

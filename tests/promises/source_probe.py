@@ -12,6 +12,7 @@ import asyncio
 import collections
 import contextlib
 import itertools
+import random
 import time
 
 from . import wire
@@ -97,9 +98,10 @@ class Prober:
 
 
 class ProbedNetwork:
-    """Seven honest public nodes that dial each other and the prober. Senders dial all eight."""
+    """Seven honest public nodes that dial each other and the prober. Senders dial all eight, and have `quiet_hops` of the seven."""
 
-    def __init__(self, bench):
+    def __init__(self, bench, quiet_hops=0):
+        self.quiet_hops = quiet_hops
         self.bench, self.prober, self.wallets = bench, Prober(), map(Wallet, itertools.count())
         self.behind, self.fronts, self.backbone = {}, [], []
         self.stalled_at = 0
@@ -153,7 +155,9 @@ class ProbedNetwork:
         listener = Listener(make_peer=lambda link: self.prober.link(link, name))
         self.bench.peers.append(await listener.start())
         addresses = [*honest, await self._far_end(lambda: listener.address)]
-        return await self.bench.node(*(word for one in addresses for word in ("--connect", one)), public=public)
+        flags = [("--connect", one) for one in addresses]
+        flags += [("--quiet-hop", one) for one in random.sample(honest, 0 if name == "backbone" else self.quiet_hops)]
+        return await self.bench.node(*itertools.chain(*flags), public=public)
 
     @staticmethod
     async def _linked(node):

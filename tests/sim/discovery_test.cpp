@@ -7,6 +7,9 @@
 namespace larkspur::lab {
 namespace {
 
+// For tests in which slots must be scarce.
+constexpr const char* kEightPeers = "network.outbound=10";
+
 Plan discovered(Overrides overrides) {
   overrides.insert(overrides.begin(),
                    {"discovery.seeds=1", "discovery.forming=20", "load.rate=2", "drain=31"});
@@ -29,7 +32,7 @@ TEST(DiscoveredNetwork, KeepsThePromisesWhileNodesAreReplacedAndItsSeedIsDead) {
   EXPECT_EQ(result.violations.total(), 0);
   EXPECT_GT(result.acknowledged, 80);
   EXPECT_LT(result.discovery.value().formed_after, 20s);
-  EXPECT_EQ(result.discovery->at_end.outbound, 8);
+  EXPECT_EQ(result.discovery->at_end.outbound, 6);
 }
 
 TEST(DiscoveredNetwork, HealsAfterAPartitionInWhichBothSidesRefilledTheirSlots) {
@@ -37,7 +40,7 @@ TEST(DiscoveredNetwork, HealsAfterAPartitionInWhichBothSidesRefilledTheirSlots) 
                                 "fault.kind=partition", "fault.share=0.5", "fault.seconds=300"});
   const WatchedRun watched(plan);
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
-    ASSERT_EQ(watched.stage.graph.at(node).size(), 8);
+    ASSERT_EQ(watched.stage.graph.at(node).size(), 6);
     for (const NodeIndex peer : watched.stage.graph[node]) ASSERT_FALSE(plan.faults.cut(node, peer, 150s));
   }
   const Result result = run(plan);
@@ -46,17 +49,17 @@ TEST(DiscoveredNetwork, HealsAfterAPartitionInWhichBothSidesRefilledTheirSlots) 
 }
 
 TEST(DiscoveredNetwork, FormsWhenNearlyEverySlotIsNeeded) {
-  const Result result = run(discovered({"network.max_inbound=28", "discovery.forming=60"}));
+  const Result result = run(discovered({kEightPeers, "network.max_inbound=28", "discovery.forming=60"}));
   EXPECT_LT(result.discovery.value().formed_after, 60s);
   EXPECT_EQ(result.discovery->at_end.most_inbound, 28);
   EXPECT_EQ(result.violations.total(), 0);
 }
 
 TEST(DiscoveredNetwork, LeavesNobodyOutWhenMostPublicNodesLosePowerAndSlotsAreScarce) {
-  const Result result =
-      run(discovered({"network.public=40", "network.home=160", "network.max_inbound=80", "load.seconds=20",
-                      "load.rate=3", "fault.kind=power-loss", "fault.at=2", "fault.among=public",
-                      "fault.share=0.8", "fault.seconds=35", "drain=12"}));
+  const Result result = run(
+      discovered({kEightPeers, "protocol.first_hop_wait=0", "network.public=40", "network.home=160",
+                  "network.max_inbound=80", "load.seconds=20", "load.rate=3", "fault.kind=power-loss",
+                  "fault.at=2", "fault.among=public", "fault.share=0.8", "fault.seconds=35", "drain=12"}));
   EXPECT_EQ(result.violations.total(), 0);
   EXPECT_GT(result.acknowledged, 40);
 }
@@ -69,6 +72,22 @@ TEST(DiscoveredNetwork, GivesPoisonersNoMoreLinksThanTheirShareOfThePublicNodes)
   ASSERT_EQ(result.discovery->by_minute.size(), 1);
   EXPECT_NEAR(result.discovery->by_minute[0].hostile_share_home, 0.1, 0.03);
   EXPECT_GT(result.overhead.value().home_by_message.at("discovery"), 0);
+}
+
+TEST(DiscoveredNetwork, GivesPoisonersThatFillEverySlotNoMoreHopsThanTheirShare) {
+  const WatchedRun watched(
+      discovered({"network.public=60", "network.home=240", "network.max_inbound=40", "discovery.forming=10",
+                  "load.seconds=1", "drain=1", "adversary.among=public", "adversary.poisons=true",
+                  "adversary.fills_slots=1"}));
+  double hops = 0, hostile = 0;
+  for (const auto& links : watched.stage.record.quiet_links) {
+    for (const auto& [hop, span] : links) {
+      hops += span.contains(0s);
+      hostile += span.contains(0s) && !watched.plan.nodes[hop].honest();
+    }
+  }
+  EXPECT_EQ(hops, 2 * 294);
+  EXPECT_NEAR(hostile / hops, 0.1, 0.035);
 }
 
 TEST(DiscoveredNetwork, KeepsThePromisesAgainstBlackHolesThatEchoWhileVisitsComeAndGo) {

@@ -1,5 +1,5 @@
-// The probes against the relay's own discovery. Two of each node's links are withheld from the spies, as
-// quiet links would be if they were dialled and admitted like any other.
+// The probes against the relay's own discovery. They must find no quiet link. To show that they work, two of
+// each node's ordinary links are withheld from the spies in place of those.
 #include <gtest/gtest.h>
 
 #include "lab/estimators/blinding.hpp"
@@ -16,22 +16,27 @@ struct Haul {
 
 enum class End : std::uint8_t { kDialler, kRelay };
 
-Haul probe(End restarts, const Overrides& more) {
+enum class Hidden : std::uint8_t { kTwoPeers, kQuietLinks };
+
+Haul probe(End restarts, const Overrides& more, Hidden hidden = Hidden::kTwoPeers) {
   Overrides overrides = {
       "network.public=60",       "network.home=120", "discovery.seeds=1", "discovery.forming=60",
       "load.seconds=40",         "load.rate=0.5",    "drain=2",           "adversary.0.role=supernode",
       "adversary.0.probes=true", "fault.at=2.1",     "fault.every=4",     "fault.seconds=3"};
   overrides.emplace_back(restarts == End::kDialler ? "fault.among=home" : "fault.among=public");
+  if (hidden == Hidden::kTwoPeers) overrides.emplace_back("network.outbound=10");  // eight peers
   overrides.insert(overrides.end(), more.begin(), more.end());
   WatchedRun run(small_plan(overrides));
   Record& record = run.stage.record;
-  record.quiet_links.resize(record.outbound.size());
   Graph peers = run.stage.graph, hops(peers.size());
   for (NodeIndex node = 0; node < record.outbound.size(); ++node) {
-    for (const OutboundLink& link : record.outbound[node]) {
+    for (const OutboundLink& link :
+         (hidden == Hidden::kTwoPeers ? record.outbound : record.quiet_links)[node]) {
       if (hops[node].size() < 2 && link.span.begin < -2s && link.span.end > 2s)
         hops[node].push_back(link.peer);
     }
+    if (hidden == Hidden::kQuietLinks) continue;
+    record.quiet_links[node].clear();
     const auto is_hop = [&](NodeIndex peer) { return std::ranges::count(hops[node], peer) > 0; };
     const auto is_quiet = [&](const OutboundLink& link) { return is_hop(link.peer); };
     std::ranges::copy_if(record.outbound[node], std::back_inserter(record.quiet_links[node]), is_quiet);
@@ -70,6 +75,15 @@ TEST(Probes, WithdrawnAddressesGiveAwayAPublicNodesHopWhenThatRestarts) {
   const Haul haul = probe(End::kRelay, {"fault.share=0.05"});
   EXPECT_GT(haul.found, 0.7 * haul.exposed);
   EXPECT_LE(haul.wrong, 0.3 * haul.found);
+}
+
+TEST(Probes, NoRestartGivesAQuietLinkAway) {
+  for (const auto& [end, share] :
+       {std::pair(End::kDialler, "fault.share=0.008"), {End::kRelay, "fault.share=0.05"}}) {
+    const Haul haul = probe(end, {share}, Hidden::kQuietLinks);
+    EXPECT_GE(haul.exposed, 10);
+    EXPECT_LE(haul.found, 0.1 * (haul.found + haul.wrong)) << "a blind guess is right one time in 30";
+  }
 }
 
 TEST(Probes, SpiesThatDoNotProbeLearnNoHiddenHop) {

@@ -8,7 +8,9 @@ namespace larkspur::lab {
 bool is_formed(const Plan& plan, const Graph& graph) {
   boost::disjoint_sets_with_storage<> islands(graph.size());
   for (NodeIndex node = 0; node < graph.size(); ++node) {
-    if (plan.nodes[node].honest() && graph[node].size() < plan.nodes[node].links) return false;
+    if (plan.nodes[node].honest() &&
+        graph[node].size() < std::min<std::size_t>(plan.nodes[node].links, plan.peer_slots(node)))
+      return false;
     for (const NodeIndex peer : graph[node]) islands.union_set(node, peer);
   }
   std::set<std::size_t> honest_islands;
