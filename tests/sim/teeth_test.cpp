@@ -75,10 +75,12 @@ TEST(Teeth, RelaysThatKeepBeingReplacedMakeTheTrialsThinnerAndNotEndless) {
   EXPECT_EQ(privacy.over_budget.given_up, 0);
 }
 
+// This attack and the next find the first hop. That names a sender only if spies know who dials it.
 TEST(Teeth, RestartsOfRelaysGiveAwayBusyKeysWhoseFirstHopIsHonest) {
-  const Privacy privacy = spy_on(
-      "active-public.toml", {"network.public=150", "network.home=150", "load.seconds=12", "load.rate=100",
-                             "load.senders=100", "fault.0.at=4", "fault.0.seconds=4"});
+  const Privacy privacy =
+      spy_on("active-public.toml",
+             {"network.public=150", "network.home=150", "load.seconds=12", "load.rate=100",
+              "load.senders=100", "fault.0.at=4", "fault.0.seconds=4", "adversary.0.knows_quiet_links=1"});
   EXPECT_GT(hits(privacy, "restarts"), privacy.floor.hit_rate.value() + 0.05);
   EXPECT_GT(hits(privacy, "restarts"), hits(privacy, "routes"));
   EXPECT_GT(privacy.estimators.at("restarts").surest_5.value(), 0.9);
@@ -86,8 +88,9 @@ TEST(Teeth, RestartsOfRelaysGiveAwayBusyKeysWhoseFirstHopIsHonest) {
 
 TEST(Teeth, SpiesThatTraceAStemBackNameMorePublicSenders) {
   const auto named = [](const std::string& traces) {
-    return hits(spy_on("dropping-spies.toml", {"network.public=400", "network.home=20", "load.among=public",
-                                               "protocol.stem_hops=5", "adversary.0.traces=" + traces}),
+    return hits(spy_on("dropping-spies.toml",
+                       {"network.public=400", "network.home=20", "load.among=public", "protocol.stem_hops=5",
+                        "adversary.0.knows_quiet_links=1", "adversary.0.traces=" + traces}),
                 "rivals");
   };
   EXPECT_GT(named("true"), named("false"));
