@@ -2,6 +2,7 @@
 
 #include <fmt/os.h>
 
+#include <map>
 #include <set>
 
 #include "lab/scenario/format/csv_reader.hpp"
@@ -40,6 +41,10 @@ void write_knowledge(const Knowledge& knowledge, const fs::path& folder) {
   });
   by_node("latencies.csv", "from,to,seconds", [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
     for (const KnownLink& link : known.side(true)) out.print("{},{},{:.6f}\n", node, link.peer, link.latency);
+    std::map<NodeIndex, double> hops;
+    for (const auto& [link, open] : known.quiet) hops[link.peer] = link.latency;
+    for (const KnownLink& link : known.side(true)) hops.erase(link.peer);
+    for (const auto& [hop, latency] : hops) out.print("{},{},{:.6f}\n", node, hop, latency);
   });
   by_node("passing_links.csv", "from,to,seconds,begin,end",
           [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {

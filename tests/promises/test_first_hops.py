@@ -11,13 +11,13 @@ both_ways = pytest.mark.parametrize("flag", ["--connect", "--seed-node"])
 
 
 class Sender:
-    """A home node among eight public peers that keep what they are sent."""
+    """A home node among six public peers that keep what they are sent."""
 
     @classmethod
     async def start(cls, bench, flag, trusted=None):
         self = cls()
         self.bench, self.spread = bench, []
-        self.listeners = [await bench.listener(discoverable=flag == "--seed-node") for _ in range(8)]
+        self.listeners = [await bench.listener(discoverable=flag == "--seed-node") for _ in range(6)]
         flags = [word for listener in self.listeners for word in (flag, listener.address)]
         if trusted:
             self.listeners.append(trusted)
@@ -75,7 +75,7 @@ async def test_own_payments_leave_by_one_hop_kept_across_restarts_and_redials_th
 async def test_own_payments_leave_by_a_trusted_hop_while_it_is_up_and_passes_them_on(bench, wallet, flag):
     trusted = await bench.listener()
     sender = await Sender.start(bench, flag, trusted)
-    assert (await sender.node.api.status())["peers"]["outbound"] == 9
+    assert (await sender.node.api.status())["peers"]["outbound"] == 7
     assert await sender.first_hop_of(wallet.pay()) is trusted
     assert trusted.peers[0].messages(wire.STEM)[0][0] == 4, "it should go on as a public node's own payment would"
 

@@ -137,7 +137,7 @@ async def test_a_swallowed_stem_is_fluffed_after_its_embargo_and_a_third_copy_is
     for _ in range(4):
         peer.stem([raw], hops=4)
     await hub.holds([id_of(raw)])
-    assert (await hub.api.page())[0]["at_ms"] - int(start * 1000) >= 1000  # Both in whole milliseconds.
+    assert (await hub.api.page())[0]["at_ms"] - int(start * 1000) >= 20 + 3 * 250  # for three more hops
     assert [(hops, each) for hops, raws in onward.peers[0].messages(wire.STEM) for each in raws] == [(3, raw)] * 2
 
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::size_t kBacklogSteps = 600;
 // A stem swallowed sooner shows no walk, and one swallowed later shows no wait for the embargo.
-constexpr std::size_t kSwallowedFromHop = 3;
+constexpr std::size_t kSwallowedFromHop = 2;
 constexpr std::size_t kSwallowedByHop = 6;
 
 // By transaction: when it was first acknowledged, or kForever.
