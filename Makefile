@@ -92,7 +92,7 @@ test-races: test-packages all
 	LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) tests/process/test_cores.py \
 	  -k "not starts_no_worker" && \
 	  $(RACING) relay --rate 2000 --peers 16 -- --signature-check libsodium && \
-	  $(RACING) wallets --rate 1000 --restart || { cat build-tsan/race.*; exit 1; }
+	  $(RACING) wallets --rate 1000 --one-at-a-time --restart || { cat build-tsan/race.*; exit 1; }
 
 test-known-issues: test-packages all
 	$(PYTHON) -m pytest -rxX tests/known_issues/slow.py

@@ -10,7 +10,7 @@ import subprocess
 import time
 from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from payments import ids, tx_id
@@ -108,6 +108,9 @@ class Node:
 
     def pause(self):
         self.process.send_signal(signal.SIGSTOP)
+        # Its other threads run on until one has taken the signal.
+        with suppress(ChildProcessError):
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

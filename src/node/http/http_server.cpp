@@ -28,7 +28,7 @@ constexpr std::size_t kReadSize = 1536;
 // A connection keeps the memory of a wallet's usual answer.
 constexpr std::size_t kKeptOutput = 512;
 constexpr std::size_t kLargeReadSize = 64 << 10;
-// Among thousands of wallets a turn is long, and a block that got one read in each took seconds to come in.
+// Among thousands of wallets a turn is long, and a block needs hundreds of reads.
 constexpr std::size_t kLargeReadsPerTurn = 32;
 // The buffer that a large body passes through.
 constexpr std::size_t kLargeInput = 2 * kLargeReadSize;
