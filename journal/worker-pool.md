@@ -63,3 +63,4 @@ The walk for each peer is six times its floor. Peers could share one compact lis
 ## Races
 
 `make test-races` is part of CI. It builds the node with the thread sanitizer, and the plain lab loads it for about 25 s.
+Two races were planted, by letting the workers share their buffer for sealing, and then the one for opening. It caught both.
