@@ -100,8 +100,10 @@ class Policy {
   // Judges a transaction that is not in the pool and that no block has confirmed. Its signature may not have
   // been checked yet. This is called for whatever any peer sends, so it should cost a few lookups.
   virtual Verdict judge(const Header& header) const;
-  // The same for a wallet's transaction, and at least as strict. A conflict with one that is `in_flight` must
-  // not be refused, or the answer would reveal a stem.
+  // A hint that it will soon be asked that.
+  virtual void prefetch(const Header& header) const { pool().prefetch_conflicts(header); }
+  // As `judge`, for a wallet's transaction, and at least as strict. A conflict with one that is `in_flight`
+  // must not be refused, or the answer would reveal a stem.
   virtual std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const;
   // These were deferred, and each would now be accepted. They have one sender, and are in order of conflict
   // key. Says which of them would fit together, so that the rest need not be fetched.

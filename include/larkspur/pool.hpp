@@ -83,18 +83,31 @@ class Pool {
   virtual std::size_t count() const = 0;
   virtual std::size_t bytes() const = 0;
 
-  // Fills `out` from memory with the entries from `from` on. All lie before `end`, but maybe before `begin`.
+  // Fills `out` with the entries from `from` on. All lie before `end`, but maybe before `begin`.
   virtual void read(Position from, std::span<PoolEntry> out) const = 0;
 
   // These see present entries, settled or not and synced or not. Of several with one short id, `find` gives
   // the oldest.
   virtual std::optional<Position> find(const TxId& id) const = 0;
   virtual std::optional<PoolMatch> find(ShortId id) const = 0;
+  // The same, but it may leave out what was confirmed a while ago. Among the millions of those, a new
+  // transaction's short id often has a twin.
+  virtual std::optional<PoolMatch> find_recent(ShortId id) const { return find(id); }
   virtual std::vector<Position> find_all(ShortId id) const = 0;
   // Nothing if the entry has expired, or if its record turns out to be damaged.
   virtual std::optional<RawTx> body(Position position) const = 0;
-  // The other entries with this one's sender and conflict key.
+  // The other entries with this one's sender and conflict key. With the chain's ledger, it may leave out one
+  // that was confirmed a while ago and had no rival, since the sender's account says as much.
   virtual std::vector<Position> conflicts(const Header& header) const = 0;
+
+  // These only save time. The first is false only if this present entry has no conflicts.
+  virtual bool contested(Position /*position*/) const { return true; }
+  // Each present entry from `from` up to the position that it returns is confirmed.
+  virtual Position skip_confirmed(Position from) const { return from; }
+  // Hints that `read`, `find` or `conflicts` will be asked for this soon.
+  virtual void prefetch(Position /*position*/) const {}
+  virtual void prefetch(const TxId& /*id*/) const {}
+  virtual void prefetch_conflicts(const Header& /*header*/) const {}
 
   // Delivers a transaction that is not present and that expires after `expired_through`.
   virtual void append(const Transaction& transaction, bool backlog) = 0;

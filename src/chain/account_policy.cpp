@@ -16,18 +16,18 @@ AccountPolicy::AccountPolicy(const Context& context)
     : Policy(context),
       first_of_this_run_(context.pool.end()),
       heard_(context.secret),
-      payers_(HashOfTag{{context.secret}}),
+      payers_(context.secret),
       rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
-  for (const auto& shard : payers_.shards()) {
-    for (const auto& [key, payer] : shard) {
-      if (payer.doubt != kNoDoubt) doubts_.push({key});
-    }
+  for (PayerTable::Place place = 0; place < payers_.places(); ++place) {
+    const Payer* payer = payers_.at(place);
+    if (payer != nullptr && payer->doubt != kNoDoubt) doubts_.push({payer->key});
   }
   payers_.clear();
+  queue_.clear();
   previews_.clear();
-  next_shard_.reset();
+  next_place_.reset();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
 }
 
@@ -37,7 +37,7 @@ void AccountPolicy::start() {
 }
 
 std::size_t AccountPolicy::load_next() {
-  const Position position = loading_.next++;
+  const Position position = std::exchange(loading_.next, pool().skip_confirmed(loading_.next + 1));
   const PoolEntry entry = entry_at(pool(), position);
   const auto raw = entry.present && !is_settled(entry.fate) ? pool().body(position) : std::nullopt;
   if (!raw) return 1;
@@ -56,7 +56,7 @@ PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
 
 AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
   Payer* payer = payers_.find(key);
-  return payer != nullptr ? *payer : payers_.insert(key, Payer{nothing_pending(key)});
+  return payer != nullptr ? *payer : payers_.insert(key, account(key), settings().sender_cap);
 }
 
 void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
@@ -97,6 +97,13 @@ Verdict AccountPolicy::judge(const Header& header) const {
   // A third spend too: it may be a covered payment's rival, behind two decoys that expire sooner.
   if (found != SpendVerdict::kTake && !would_be_shown(terms)) return Verdict::kDefer;
   return any_settled(pool().conflicts(header)) ? Verdict::kReject : Verdict::kAccept;
+}
+
+void AccountPolicy::prefetch(const Header& header) const {
+  Policy::prefetch(header);
+  if (!started_) return;
+  ledger().prefetch(header.sender);
+  payers_.prefetch_place(header.sender);
 }
 
 SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_flight,
@@ -145,9 +152,8 @@ SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_f
 
 const PendingSpends& AccountPolicy::preview(const PublicKey& key, const Payer& payer) const {
   if (const auto known = previews_.find(key); known != previews_.end()) return known->second;
-  Payer copy = payer;
   PendingSpends reviewed = nothing_pending(key);
-  for (const SpendsByNonce::Entry& each : take_in_review_order(copy)) {
+  for (const SpendsByNonce::Entry& each : in_review_order(payer)) {
     const PoolEntry entry = entry_at(pool(), each.handle);
     if (!entry.present || each.spend.nonce < reviewed.next_nonce()) continue;
     const Fate fate = fate_after_review(entry.fate, each.spend, reviewed);
@@ -289,7 +295,7 @@ std::vector<Prerequisite> AccountPolicy::rests_on(const Header& header) const {
 
 std::vector<KeyedEntry> AccountPolicy::entries_of(const wire::SenderTag& sender) const {
   std::vector<KeyedEntry> entries;
-  if (const Payer* payer = payers_.find_like(sender)) {
+  if (const Payer* payer = payers_.find(sender)) {
     for (const auto& [nonce, entry] : payer->pending.spends().entries())
       entries.push_back({nonce, entry.handle});
   }
@@ -307,12 +313,12 @@ std::optional<Position> AccountPolicy::poll_coverage_change() {
     naming_ = whole_pool();
   }
   if (!coverage_changes_->empty()) return coverage_changes_->extract(coverage_changes_->begin()).value();
-  std::optional<Position> unsettled;
-  naming_.next = scan(pool(), naming_.next, naming_.end, [&](Position position, const PoolEntry& entry) {
-    if (!is_settled(entry.fate)) unsettled = position;
-    return !unsettled;
-  });
-  return unsettled;
+  while (!naming_.done()) {
+    const Position position = std::exchange(naming_.next, pool().skip_confirmed(naming_.next + 1));
+    if (const PoolEntry entry = entry_at(pool(), position); entry.present && !is_settled(entry.fate))
+      return position;
+  }
+  return std::nullopt;
 }
 
 void AccountPolicy::change_fate(Position position, Fate fate) {
@@ -365,9 +371,12 @@ Fate AccountPolicy::fate_after_review(Fate fate, const Spend& spend, const Pendi
   return found == SpendVerdict::kOverCap ? fate : Fate::kDeferred;
 }
 
-std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& payer) const {
-  std::vector<SpendsByNonce::Entry> all = std::move(payer.others);
+AccountPolicy::Spends AccountPolicy::in_review_order(const Payer& payer) const {
+  Spends all(payer.others.begin(), payer.others.end());
+  all.reserve(all.size() + payer.pending.spends().entries().size());
   for (const auto& [nonce, entry] : payer.pending.spends().entries()) all.push_back(entry);
+  const auto nonce_of = [](const SpendsByNonce::Entry& entry) { return entry.spend.nonce; };
+  if (std::ranges::adjacent_find(all, std::greater_equal(), nonce_of) == all.end()) return all;
   // Within a nonce, what is open keeps its place. An entry that was reopened may be here twice, and has had a
   // break in its cover.
   const auto rank = [&](const SpendsByNonce::Entry& entry) {
@@ -384,8 +393,10 @@ std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& pay
 void AccountPolicy::review(const PublicKey& key) {
   previews_.erase(key);
   Payer& payer = *payers_.find(key);
-  const std::vector<SpendsByNonce::Entry> all = take_in_review_order(payer);
-  payer = Payer{.pending = nothing_pending(key), .passed = std::move(payer.passed), .doubt = payer.doubt};
+  const Spends all = in_review_order(payer);
+  for (const SpendsByNonce::Entry& each : all) pool().prefetch(each.handle);
+  static_cast<PayerSpends&>(payer) = {
+      .pending = nothing_pending(key), .passed = std::move(payer.passed), .doubt = payer.doubt};
   const std::uint64_t next_nonce = payer.pending.next_nonce();
   for (const auto& [spend, position, covered_since] : all) {
     if (spend.nonce < next_nonce && covered_since != kNever) payer.passed.push_back({position, now().time});
@@ -410,7 +421,15 @@ void AccountPolicy::review(const PublicKey& key) {
     set_covered(each->second, false);
   const Time oldest_cover = kept.empty() ? kNever : kept.begin()->second.covered_since;
   std::erase_if(payer.passed, [&](const Prerequisite& each) { return each.until <= oldest_cover; });
-  if (kept.empty() && payer.others.empty()) payers_.erase(key);
+  if (kept.empty() && payer.others.empty()) payers_.erase(payer);
+}
+
+bool AccountPolicy::is_done(const Payer& payer, const Account& account) const {
+  const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
+  return payer.others.empty() && payer.doubt == kNoDoubt && !payer.queued &&
+         entries.lower_bound(account.next_nonce) == entries.end() &&
+         std::ranges::all_of(entries,
+                             [&](const auto& each) { return is_settled(fate_of(each.second.handle)); });
 }
 
 void AccountPolicy::block_added(const Block& block) {
@@ -425,7 +444,14 @@ void AccountPolicy::block_added(const Block& block) {
   }
   previews_.clear();
   Policy::block_added(block);
-  for (const AccountUpdate& update : block.accounts) review_later(update.key);
+  for (const AccountUpdate& update : block.accounts) {
+    const AccountUpdate& next = some_way_after(update, block.accounts);
+    payers_.prefetch_place(some_way_after(next, block.accounts).key);
+    payers_.prefetch(next.key);
+    const Payer* payer = find(update.key);
+    if (payer == nullptr) continue;
+    is_done(*payer, account(update.key)) ? payers_.erase(*payer) : review_later(update.key);
+  }
   if (!block.partial) work();
 }
 
@@ -475,6 +501,7 @@ void AccountPolicy::reopen_if_replaced_by_dropped(Position position, bool named)
 
 std::size_t AccountPolicy::reopen_next() {
   std::size_t cost = 1;
+  reopening_.next = pool().skip_confirmed(reopening_.next);
   const Position to = std::min<Position>(reopening_.end, reopening_.next + kLooksForOne);
   reopening_.next = scan(pool(), reopening_.next, to, [&](Position position, const PoolEntry& entry) {
     if (entry.fate != Fate::kReplaced) return true;
@@ -488,43 +515,47 @@ std::size_t AccountPolicy::reopen_next() {
 void AccountPolicy::review_later(const PublicKey& key) {
   previews_.erase(key);
   Payer* payer = payers_.find(key);
-  if (payer != nullptr && !std::exchange(payer->queued, true)) queue_.push_back(key);
+  if (payer != nullptr && !std::exchange(payer->queued, true)) queue_.push_back(payer->place);
 }
 
 std::size_t AccountPolicy::review_next() {
-  const PublicKey key = queue_.front();
+  const Payer* payer = payers_.at(queue_.front());
   queue_.pop_front();
-  const Payer* payer = find(key);
+  if (queue_.size() > 2) payers_.prefetch(queue_[2]);
+  if (const Payer* next = queue_.empty() ? nullptr : payers_.at(queue_.front())) ledger().prefetch(next->key);
   if (payer == nullptr || !payer->queued) return 1;
   const std::size_t spends = payer->pending.spends().entries().size() + payer->others.size();
-  review(key);
+  review(payer->key);
   return kCostOfPayer + spends;
 }
 
 void AccountPolicy::review_due(Minute minute) {
   if (payers_.empty()) return;
   due_by_ = has_work() ? std::max(due_by_, minute) : minute;
-  next_shard_ = 0;
+  next_place_ = 0;
   work();
 }
 
 std::size_t AccountPolicy::sweep_next() {
-  const std::size_t number = next_shard_.value();
-  next_shard_ = number + 1 < payers_.shards().size() ? std::optional(number + 1) : std::nullopt;
-  const auto& shard = payers_.shards()[number];
+  const PayerTable::Place from = next_place_.value();
+  const auto to =
+      static_cast<PayerTable::Place>(std::min<std::size_t>(from + kLooksForOne, payers_.places()));
+  next_place_ = to < payers_.places() ? std::optional(to) : std::nullopt;
   const std::size_t queued_before = queue_.size();
-  for (const auto& [key, payer] : shard) {
+  for (PayerTable::Place place = from; place < to; ++place) {
+    const Payer* payer = payers_.at(place);
     // Only a review forgets what the pool has dropped.
-    if (payer.review_at <= due_by_ || (!payer.others.empty() && pool().dropped(key) != nullptr))
-      review_later(key);
+    if (payer != nullptr &&
+        (payer->review_at <= due_by_ || (!payer->others.empty() && pool().dropped(payer->key) != nullptr)))
+      review_later(payer->key);
   }
-  return shard.size() / kLooksForOne + queue_.size() - queued_before;
+  return 1 + queue_.size() - queued_before;
 }
 
 bool AccountPolicy::is_overdue(const Payer& payer) const { return has_work() && payer.review_at <= due_by_; }
 
 bool AccountPolicy::has_work() const {
-  return !loading_.done() || !reopening_.done() || next_shard_ || !queue_.empty() || block_is_overdue();
+  return !loading_.done() || !reopening_.done() || next_place_ || !queue_.empty() || block_is_overdue();
 }
 
 // Reviews come after the passes over the pool, which may give one payer more to review again and again.

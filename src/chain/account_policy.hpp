@@ -47,7 +47,7 @@
 #include <set>
 
 #include "chain/heard_spends.hpp"
-#include "chain/payer_spends.hpp"
+#include "chain/payer_table.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tx/sharded_map.hpp"
@@ -84,6 +84,7 @@ class AccountPolicy final : public Policy {
   std::uint64_t min_fee() const;
 
   Verdict judge(const Header& header) const override;
+  void prefetch(const Header& header) const override;
   // It must fit its payer's limits together with the pool's spends and those in flight. A nonce that the
   // chain has spent is a conflict, and a payer at its cap finds the queue full. So does one that lacks
   // money only for its higher nonces: it may have signed those on a block that the ledger has yet to get.
@@ -101,30 +102,11 @@ class AccountPolicy final : public Policy {
   void work() override;
 
  private:
-  using Payer = PayerSpends;
+  using Payer = PayerTable::Payer;
 
   // An open ledger sets a payer no limit, and a spend that comes out of order moves all the higher ones. So
   // past this many, new ones wait for a review to sort them.
   static constexpr std::size_t kMostSortedOnArrival = 10'000;
-
-  // A payer can be found by its key, or by the tag that a doubt names it by.
-  struct HashOfTag {
-    using is_avalanching = void;
-    using is_transparent = void;
-    SaltedHasher hash;
-
-    std::size_t operator()(const wire::SenderTag& tag) const { return hash(tag); }
-    std::size_t operator()(const PublicKey& key) const { return hash(wire::tag_of(key)); }
-  };
-  struct SamePayer {
-    using is_transparent = void;
-
-    bool operator()(const PublicKey& one, const PublicKey& other) const { return one == other; }
-    bool operator()(const wire::SenderTag& tag, const PublicKey& key) const {
-      return tag == wire::tag_of(key);
-    }
-    bool operator()(const PublicKey& key, const wire::SenderTag& tag) const { return (*this)(tag, key); }
-  };
 
   // What is left of a pass over the pool's log.
   struct Pass {
@@ -169,7 +151,10 @@ class AccountPolicy final : public Policy {
   void reopen(Position position, const Terms& terms);
   // It is `named` if the dropped blocks replaced it or confirmed its rival.
   void reopen_if_replaced_by_dropped(Position position, bool named);
-  std::vector<SpendsByNonce::Entry> take_in_review_order(Payer& payer) const;
+  using Spends = boost::container::small_vector<SpendsByNonce::Entry, 8>;
+  Spends in_review_order(const Payer& payer) const;
+  // Whether the chain has settled all its spends, so that a review would only forget it.
+  bool is_done(const Payer& payer, const Account& account) const;
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
   void update_cover(const PublicKey& key, Payer& payer);
@@ -190,14 +175,14 @@ class AccountPolicy final : public Policy {
   Position first_of_this_run_;
   Fifo<Doubt> doubts_;
   HeardSpends heard_;
-  ShardedMap<PublicKey, Payer, HashOfTag, SamePayer> payers_;
+  PayerTable payers_;
   Pass loading_;                                           // entries that `payers_` has yet to hear of
   Pass reopening_;                                         // entries that a dropped block may have replaced
   ShardedMap<PublicKey, bool, SaltedHasher> rolled_back_;  // the payers that such blocks named
   // A pass over the payers queues those that are due by this minute.
   Minute due_by_ = 0;
-  std::optional<std::size_t> next_shard_;
-  std::deque<PublicKey> queue_;
+  std::optional<PayerTable::Place> next_place_;
+  std::deque<PayerTable::Place> queue_;
   // What the reviews of some of those will find, so that a batch of refusals works it out only once.
   mutable std::map<PublicKey, PendingSpends> previews_;
   Pass naming_;                                         // entries that `poll_coverage_change` has yet to name

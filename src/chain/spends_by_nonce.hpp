@@ -4,6 +4,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "chain/larkspur_chain.hpp"
 #include "larkspur/protocol/time.hpp"
@@ -48,7 +49,10 @@ class SpendsByNonce {
     std::uint64_t handle = 0;             // the owner's name for it
     mutable Time covered_since = kNever;  // the owner's note, which nothing here reads
   };
-  using Entries = boost::container::flat_multimap<std::uint64_t, Entry>;  // by nonce
+  // By nonce. Most payers have one.
+  using Entries =
+      boost::container::flat_multimap<std::uint64_t, Entry, std::less<>,
+                                      boost::container::small_vector<std::pair<std::uint64_t, Entry>, 1>>;
 
   // It moves the entries with higher nonces. The reference lasts until the next call.
   const Entry& add(const Spend& spend, std::uint64_t handle);

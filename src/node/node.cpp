@@ -358,6 +358,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
         std::max(kRecentBytesWhenPublic, config.settings.pool_bytes / kPoolBytesPerRecentByte);
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.most_expired = config.settings.pool_bytes;
+  if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
   options.pool_repaired = [](std::string_view damage) {
     log_event(
         spdlog::level::err, "pool-repaired", {},

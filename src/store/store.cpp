@@ -64,13 +64,13 @@ struct Store::Parts final : store::PoolListener {
               .recent_bytes = options.recent_bytes,
               .segment_bytes = options.segment_bytes,
               .most_set_aside = options.most_set_aside,
-              .most_expired = options.most_expired},
+              .most_expired = options.most_expired,
+              .warm_segments = options.warm_segments},
              options.wall_ms, this),
         ledger(*folder, pool, alarm, options.wake,
                {.most_strays = options.most_strays,
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
                 .lowest_unread = [this] { return std::min(missed.lowest_needed(), records.notes().fork); }}) {
-    pool.doubt_spent(ledger);
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
@@ -91,6 +91,9 @@ struct Store::Parts final : store::PoolListener {
 
   void recovered(Position position, const Transaction& transaction, store::PoolLog::Age age) override {
     events.recovered(position, transaction, age);
+  }
+  bool needs_bodies(Position end, bool some_expired) const override {
+    return events.needs_bodies(end, some_expired);
   }
   void recovered_all(Position end) override { events.pool_recovered(end); }
   void appended(const Transaction& transaction) override {

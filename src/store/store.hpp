@@ -30,6 +30,9 @@ std::int64_t system_wall_ms();
 Time system_monotonic_time();
 
 struct StoreOptions {
+  // Some 200,000 entries, in 13 MB. Peers are done with older ones, even at 30,000 a second.
+  static constexpr std::size_t kWarmSegments = 16;
+
   std::filesystem::path folder;  // made, for its owner only, if it is missing
   // Called from any thread, from the end of `open` until the destructor returns. It must not call the store.
   std::function<void()> wake = [] {};
@@ -47,6 +50,9 @@ struct StoreOptions {
   std::size_t kept_event_bytes = std::size_t{256} << 20;
   // Of one of the pool's files. Only tests want them smaller.
   std::size_t segment_bytes = store::PoolLogOptions::kMostSegmentBytes;
+  // Memory forgets most of the confirmed entries, but for those in this many of the newest files. Set it only
+  // if the policy holds senders to their accounts: pool_index.hpp.
+  std::size_t warm_segments = SIZE_MAX;
   // Called by `open` with what was damaged, if it had to mend the pool: pool_repair.hpp.
   std::function<void(std::string_view)> pool_repaired = [](std::string_view) {};
   // Likewise, if an older version had left own payments damaged.

@@ -32,7 +32,7 @@ std::vector<bool> Policy::fit_together(std::span<const Header> headers) const {
 
 void Policy::confirm(Position position) {
   set_fate(position, Fate::kConfirmed);
-  const auto raw = pool().body(position);
+  const auto raw = pool().contested(position) ? pool().body(position) : std::nullopt;
   if (!raw) return;
   for (const Position rival : pool().conflicts(raw->header())) {
     if (is_settled(fate_of(rival))) continue;
@@ -51,6 +51,7 @@ void Policy::reload() {
 
 void Policy::appended(Position position, const Header& header) {
   if (ledger().confirmed(header.id)) return confirm(position);
+  if (!pool().contested(position)) return;
   const std::vector<Position> rivals = pool().conflicts(header);
   if (any_settled(rivals)) return set_fate(position, Fate::kReplaced);
   if (!rivals.empty()) context_.fates.contested(header);

@@ -448,7 +448,7 @@ TEST(ExpiredIds, OnlyTheLatestAreRemembered) {
 }
 
 TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
-  PoolIndex index([](const PoolIndex::Entry&) {});
+  PoolIndex index([](const PoolIndex::Row&) {});
   const Position first = (Position{1} << 32) - 2000;
   for (std::uint64_t serial = 0; serial < 4000; ++serial)
     index.add(first + serial, make({serial}).header(), std::nullopt, 0, false);
@@ -462,7 +462,7 @@ TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
 TEST(PoolIndex, OneLastingEntryInAHundredKeepsNoMemoryOfThoseThatExpiredOrWereDropped) {
   constexpr Position kCount = 10 * 1024 + 1;
   for (const bool dropped : {false, true}) {
-    PoolIndex index([](const PoolIndex::Entry&) {});
+    PoolIndex index([](const PoolIndex::Row&) {});
     const auto sample = [](Position position) {
       return make({.serial = position,
                    .expiry = position % 100 == 0 ? 160U : 100U,
@@ -487,7 +487,7 @@ TEST(PoolIndex, OneLastingEntryInAHundredKeepsNoMemoryOfThoseThatExpiredOrWereDr
       ASSERT_EQ(index.next_present(position, kCount), std::min(kCount, (position + 99) / 100 * 100));
       if (position % 100 != 0) continue;
       EXPECT_EQ(index.at(position).offset, position);
-      EXPECT_EQ(index.size_at(position), sample(position).size());
+      EXPECT_EQ(index.at(position).size(), sample(position).size());
       EXPECT_EQ(index.height_at(position), position);
       EXPECT_THAT(index.likely_spends(sample(position).header()), testing::Contains(position));
     }

@@ -9,14 +9,15 @@ namespace larkspur::store {
 struct RunningPool {
   explicit RunningPool(Folder& folder, std::size_t segment_bytes = 2000,
                        std::size_t most_set_aside = SIZE_MAX, std::size_t most_expired = SIZE_MAX,
-                       Minute started_at = 0)
+                       Minute started_at = 0, std::size_t warm_segments = SIZE_MAX)
       : wall_ms(started_at * std::int64_t{60'000}),
         pool(larkspur_chain(), folder, alarm,
              {.wake = [] {},
               .recent_bytes = 1000,
               .segment_bytes = segment_bytes,
               .most_set_aside = most_set_aside,
-              .most_expired = most_expired},
+              .most_expired = most_expired,
+              .warm_segments = warm_segments},
              [this] { return wall_ms; }),
         ledger(folder, pool, alarm, [] {}) {}
 

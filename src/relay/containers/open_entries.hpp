@@ -43,10 +43,12 @@ class OpenEntries {
   void load(std::size_t most) {
     const Position from = unread_from_;
     unread_from_ += std::min<Position>(most, unread_to_ - from);
-    larkspur::scan(*pool_, from, unread_from_, [&](Position position, const PoolEntry& entry) {
-      entry.fate == Fate::kOpen ? add(position, entry) : closed_.insert(position);
-      return true;
-    });
+    for (Position position = from; position < unread_from_; ++position) {
+      const Position next = std::min(pool_->skip_confirmed(position), unread_from_ - 1);
+      for (; position < next; ++position) closed_.insert(position);
+      const PoolEntry entry = entry_at(*pool_, position);
+      entry.present&& entry.fate == Fate::kOpen ? add(position, entry) : closed_.insert(position);
+    }
   }
 
   void add(Position position, const PoolEntry& entry) {

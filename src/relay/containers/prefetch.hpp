@@ -1,8 +1,10 @@
 // Hints that memory will be used soon. They change no result; journal/simulator.md has what they save.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <vector>
 
 namespace larkspur {
 
@@ -17,5 +19,12 @@ inline constexpr std::size_t kCacheLine = 64;
 }
 
 void prefetch_one(const auto& object) { prefetch_bytes(&object, sizeof object); }
+
+// The element that a loop over `all` should prefetch for, while it is at `one`.
+template <typename T>
+const T& some_way_after(const T& one, const std::vector<T>& all) {
+  constexpr std::ptrdiff_t kAhead = 8;  // about as many misses as a core can have under way
+  return (&one)[std::min(kAhead, &all.back() - &one)];
+}
 
 }  // namespace larkspur

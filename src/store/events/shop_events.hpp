@@ -34,6 +34,9 @@ class ShopEvents {
   ShopEvents(const Chain& chain, PaymentRecords& records, Settlements& settlements, DurablePool& pool,
              const DurableLedger& ledger, Options options);
   // The pool has recovered, and ends at this position.
+  bool needs_bodies(Position end, bool some_expired) const {
+    return follows_any() && (some_expired || end > log_.notes().looked_through);
+  }
   void pool_recovered(Position end);
   // So have the ledger and the settlements. A reset of the ledger is a gap, which is on disk on return.
   void start();

@@ -11,6 +11,12 @@ std::vector<T> take(const std::vector<T>& all, std::size_t& taken, std::size_t m
   return {part.begin(), part.end()};
 }
 
+void prefetch_after(const TxId& id, const std::vector<TxId>& ids, const DurablePool& pool) {
+  const TxId& next = some_way_after(id, ids);
+  pool.prefetch(some_way_after(next, ids));
+  pool.prefetch_entry(next);
+}
+
 }  // namespace
 
 DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
@@ -32,6 +38,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   }
   std::erase_if(missed_, [&](const MissedPayment& missed) { return came_late(missed.id.fingerprint()); });
   pool_.keep_confirmations(strays_.forget_beyond(options_.most_strays));
+  pool_.restored_all(*this);
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) { strays_.add(id.fingerprint(), height); });
 }
@@ -97,7 +104,12 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   for (std::size_t index = 0; index < record.reached.size(); ++index)
     incomplete_.add_account(record.earlier[index], record.reached[index]);
   for (const Confirmation& one : record.confirmed) {
+    pool_.prefetch(some_way_after(one, record.confirmed).id);
     const Fingerprint id = one.id.fingerprint();
+    if (const Minute expiry = pool_.restore_cold(id, record.height)) {
+      if (expiry != one.expiry) keep_block_for(record.height, expiry);
+      continue;
+    }
     if (!pool_.has_confirmed(id)) pool_.note_height(id, record.height);  // a snapshot may list it again
     if (pool_.is_unreported(id, one.expiry)) pool_.note_missed({record.height, one.id});
     if (const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt)
@@ -298,7 +310,9 @@ void DurableLedger::prepare_record() {
   if (writes_done() < joined_at_) return;
   const Block& block = incoming_->change;
   record_->confirmed.reserve(block.confirmed.size());
-  for (const TxId& id : take(block.confirmed, ids_looked_up_, kLookupsAtOnce)) {
+  const std::vector<TxId> ids = take(block.confirmed, ids_looked_up_, kLookupsAtOnce);
+  for (const TxId& id : ids) {
+    prefetch_after(id, ids, pool_);
     // A snapshot may list an id again, and dropping the snapshot must leave that one confirmed.
     const auto position = pool_.find(id.fingerprint());
     const PoolEntry entry = position ? entry_at(pool_, *position) : PoolEntry{};
@@ -327,6 +341,7 @@ std::optional<Block> DurableLedger::take_piece() {
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
   for (const AccountUpdate& update : piece.accounts) prefetch(update.key);
   for (const TxId& id : piece.confirmed) {
+    prefetch_after(id, piece.confirmed, pool_);
     if (pool_.has_confirmed(id.fingerprint())) continue;
     strays_.add(id.fingerprint(), block.height);
     if (!pool_.find(id.fingerprint())) pool_.note_height(id.fingerprint(), block.height);

@@ -14,30 +14,34 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
       listener_(listener),
       most_set_aside_(options.most_set_aside),
       most_expired_(options.most_expired),
-      log_(chain, folder, alarm, options, minute(),
-           [this](Position position, const Transaction& transaction, std::size_t offset, PoolLog::Age age,
-                  bool own) {
-             if (listener_ != nullptr) listener_->recovered(position, transaction, age);
-             if (age != PoolLog::Age::kLive) {
-               const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
-               // An earlier start may have expired it, and found no room to report it.
-               const bool followed = listener_ != nullptr && listener_->follows(transaction);
-               transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
-                   ? expired_.add_doubtful(transaction.id().fingerprint(), lately && !followed)
-                   : expired_.add_recovered(transaction.header(), lately && !followed);
-               index_.add_expired(transaction.sender(), transaction.conflict_key(), transaction.expiry());
-               if (listener_ != nullptr && !followed &&
-                   listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))
-                 unfollowed_.push_back(transaction.id().fingerprint());
-             } else {
-               // It came again, and a crash then undid the drop.
-               if (const auto first = find(transaction.id().fingerprint())) index_.drop(*first);
-               index_.add(position, transaction.header(), chain_.recipient(transaction.raw()), offset,
-                          /*backlog=*/false);
-               if (own) index_.mark_own(position);
-               if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
-             }
-           }) {
+      warm_segments_(options.warm_segments),
+      files_(folder, alarm),
+      log_(
+          chain, folder, alarm, options, minute(),
+          [this](Position position, const Transaction& transaction, std::size_t offset, PoolLog::Age age,
+                 bool own) {
+            if (listener_ != nullptr) listener_->recovered(position, transaction, age);
+            if (age != PoolLog::Age::kLive) {
+              const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
+              // An earlier start may have expired it, and found no room to report it.
+              const bool followed = listener_ != nullptr && listener_->follows(transaction);
+              transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
+                  ? expired_.add_doubtful(transaction.id().fingerprint(), lately && !followed)
+                  : expired_.add_recovered(transaction.header(), lately && !followed);
+              index_.add_expired(transaction.sender(), transaction.conflict_key(), transaction.expiry());
+              if (listener_ != nullptr && !followed &&
+                  listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))
+                unfollowed_.push_back(transaction.id().fingerprint());
+            } else {
+              // It came again, and a crash then undid the drop.
+              if (const auto first = find(transaction.id().fingerprint())) index_.drop(*first);
+              index_.add(position, transaction.header(), chain_.recipient(transaction.raw()), offset,
+                         /*backlog=*/false);
+              if (own) index_.mark_own(position);
+              if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
+            }
+          },
+          std::bind_front(&DurablePool::skim, this)) {
   if (log_.clock_memory().dated)
     expiry_minute_ = log_.clock_memory().minute;  // even if the wall clock is behind
   std::ranges::sort(unfollowed_);
@@ -48,9 +52,37 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
     index_.add_expired(rival.sender, rival.conflict_key, static_cast<Minute>(rival.expiry));
 }
 
+// The bodies of open entries are read in any case, and damage to them is better found now.
+std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expired_through) {
+  const auto rows = warm_segments_ != SIZE_MAX ? files_.load(segment) : std::nullopt;
+  if (!rows || 2 * std::ranges::count(*rows, Fate::kConfirmed, &PoolIndex::Row::fate) <= std::ssize(*rows))
+    return std::nullopt;
+  const auto is_gone = [&](const PoolIndex::Row& row) { return row.expiry <= expired_through; };
+  if (listener_ != nullptr && listener_->needs_bodies(segment.end, std::ranges::any_of(*rows, is_gone)))
+    return std::nullopt;
+  files_.add(segment);
+  SegmentUse use;
+  const Minute now = minute();
+  for (std::size_t each = 0; each < rows->size(); ++each) {
+    const PoolIndex::Row& row = (*rows)[each];
+    index_.prefetch(some_way_after(row, *rows).id);
+    const Minute expiry = row.expiry;
+    use.add_entry(expiry, sizeof(Stamp) + row.size());
+    if (is_gone(row)) {
+      expired_.add_doubtful(row.id, /*delivered=*/expiry + ExpiredIds::kMinutesFollowed > now);
+      if (counts_as_rival(expiry, expired_through)) index_.add_expired(row);
+      continue;
+    }
+    if (const auto first = find(row.id)) index_.drop(*first);
+    index_.add_filed(segment.first + each, row);
+    if (!row.own) latest_recovered_ = std::max(latest_recovered_, expiry);
+  }
+  return use;
+}
+
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
   for (PoolEntry& copy : out) {
-    const PoolIndex::Entry& entry = index_.at(from++);
+    const PoolIndex::Row& entry = index_.at(from++);
     copy = {.id = entry.id,
             .expiry = static_cast<Minute>(entry.expiry),
             .present = entry.present != 0,
@@ -61,8 +93,12 @@ void DurablePool::read(Position from, std::span<PoolEntry> out) const {
 
 std::optional<Position> DurablePool::find(const TxId& id) const {
   const auto position = find(id.fingerprint());
+  if (!position) return std::nullopt;
+  if (const std::size_t age = end() - *position; age <= id_checks_.size())
+    return id_checks_[id_checks_.size() - age] == static_cast<std::uint32_t>(id_hasher_(id)) ? position
+                                                                                             : std::nullopt;
   // An unreadable record counts as a match, since the other mistake would be a second delivery.
-  const auto raw = position ? body(*position) : std::nullopt;
+  const auto raw = body(*position);
   return !raw || raw->id() == id ? position : std::nullopt;
 }
 
@@ -76,13 +112,14 @@ bool DurablePool::has_confirmed(Fingerprint id) const {
   return position && index_.stored_at(*position).fate() == Fate::kConfirmed;
 }
 
-std::optional<PoolMatch> DurablePool::find(ShortId id) const {
+std::optional<PoolMatch> DurablePool::oldest_with(ShortId id, bool cold_too) const {
   std::optional<PoolMatch> oldest;
   std::size_t count = 0;
-  index_.each_with(id, [&](Position position) {
+  const auto note = [&](Position position) {
     if (!oldest || position < oldest->position) oldest = PoolMatch{position, index_.at(position).id};
     oldest->count = ++count;
-  });
+  };
+  index_.each_with(id, note, cold_too);
   return oldest;
 }
 
@@ -94,9 +131,9 @@ std::vector<Position> DurablePool::find_all(ShortId id) const {
 }
 
 std::optional<Delivery> DurablePool::delivery(Position position) const {
-  const PoolIndex::Entry& entry = index_.stored_at(position);
+  const PoolIndex::Row entry = index_.stored_at(position);
   if (!entry.present) return std::nullopt;
-  return log_.read(position, entry.offset, index_.size_at(position));
+  return log_.read(position, entry.offset, entry.size());
 }
 
 std::optional<RawTx> DurablePool::body(Position position) const {
@@ -132,17 +169,19 @@ std::vector<TxId> DurablePool::conflicting_ids(const RawTx& raw) const {
 }
 
 bool DurablePool::give_fate(Position position, Fate fate) {
-  const PoolIndex::Entry& entry = index_.at(position);
+  const PoolIndex::Row entry = index_.at(position);
   if (!entry.present || entry.fate() == fate) return false;
   if (entry.fate() == Fate::kConfirmed && fate != Fate::kOpen) return false;
   index_.settle(position, fate);
   if (listener_ != nullptr) listener_->changed(entry.id);
+  if (entry.fate() == Fate::kConfirmed && !entry.contested())
+    tell_of_rivals(position);  // it may have been cold
   return true;
 }
 
 void DurablePool::settle(Position position, Fate fate) {
   if (!give_fate(position, fate) || !settled_) return;
-  const PoolIndex::Entry& entry = index_.at(position);
+  const PoolIndex::Row entry = index_.at(position);
   settled_({.id = entry.id, .expiry = static_cast<Minute>(entry.expiry), .fate = fate});
 }
 
@@ -170,17 +209,23 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
   }
 }
 
-void DurablePool::doubt_spent(const Ledger& ledger) {
-  const auto is_spent = [&](const Header& each) {
-    return chain_.is_spent(each, ledger.account(each.sender));
-  };
+Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
+  const Minute expiry = index_.claim(id, height);
+  if (expiry != 0 && listener_ != nullptr) listener_->confirmed(id, height);
+  return expiry;
+}
+
+void DurablePool::restored_all(const Ledger& ledger) {
+  index_.thaw_unclaimed();
+  const auto is_spent = [&](const Header& one) { return chain_.is_spent(one, ledger.account(one.sender)); };
   expired_.doubt_recovered(is_spent);
-  if (ledger.height() == 0) return;
-  scan(*this, begin(), end(), [&, soon = minute() + 1](Position position, const PoolEntry& entry) {
-    const auto raw = entry.expiry <= soon && !is_settled(entry.fate) ? body(position) : std::nullopt;
-    if (raw && is_spent(raw->header())) doubt_expired(entry.id);
-    return true;
-  });
+  const Minute soon = ledger.height() > 0 ? minute() + 1 : 0;
+  for (Position position = skip_confirmed(begin()); position < end();
+       position = skip_confirmed(position + 1)) {
+    const PoolIndex::Row row = index_.at(position);
+    const auto raw = row.expiry <= soon && !is_settled(row.fate()) ? body(position) : std::nullopt;
+    if (raw && is_spent(raw->header())) doubt_expired(row.id);
+  }
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
@@ -190,10 +235,16 @@ void DurablePool::append(const Transaction& transaction, bool backlog) {
   index_.add(position, transaction.header(), chain_.recipient(transaction.raw()),
              log_.append(transaction.raw(), wall_ms_(), own, again), backlog);
   if (own) index_.mark_own(position);
+  if (id_checks_.size() == kMostIdChecks) id_checks_.pop_front();
+  id_checks_.push_back(static_cast<std::uint32_t>(id_hasher_(transaction.id())));
   if (listener_ != nullptr) listener_->appended(transaction);
-  if (listener_ == nullptr || !index_.contested(position)) return;
-  for (const Position spend : index_.likely_spends(transaction.header()))
-    listener_->changed(index_.at(spend).id);
+  tell_of_rivals(position);
+}
+
+void DurablePool::tell_of_rivals(Position position) {
+  const PoolIndex::Row row = index_.at(position);
+  if (listener_ == nullptr || !row.contested()) return;
+  for (const Position spend : index_.likely_spends(row.spend_tag)) listener_->changed(index_.at(spend).id);
 }
 
 void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
@@ -206,16 +257,49 @@ void DurablePool::note_replaced(Fingerprint id, std::uint64_t height) {
   if (position && index_.at(*position).fate() == Fate::kReplaced) index_.set_height(*position, height);
 }
 
+void DurablePool::file_old_segment() {
+  const std::span closed = log_.segments().first(log_.segments().size() - 1);
+  if (tidying() || closed.size() - files_.count() <= warm_segments_ || short_of_disk()) return;
+  const Segment segment = *std::ranges::find_if_not(closed, std::bind_front(&SegmentIndexes::has, &files_));
+  SegmentIndexes::Rows rows;
+  rows.reserve(segment.end - segment.first);
+  for (Position position = segment.first; position < segment.end; ++position)
+    rows.push_back(index_.stored_at(position));
+  filing_ = segment;
+  log_.run_on_writer([this, segment, rows = std::move(rows)] {
+    files_.write(segment, rows);
+    filed_ = true;
+  });
+}
+
+std::optional<Segment> DurablePool::rewritable(Position position) {
+  const auto segment = filing_ ? std::nullopt : log_.rewritable(position);
+  if (segment && files_.has(*segment)) {
+    index_.unfile(segment->first, segment->end);
+    files_.forget_if([&](const Segment& each) { return each.first == segment->first; });
+  }
+  return segment;
+}
+
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
-  if (index_.sweeping()) return;
+  if (filed_.exchange(false)) {
+    const Segment filed = std::exchange(filing_, std::nullopt).value();
+    if (log_.has(filed)) files_.add(filed);
+    if (log_.has(filed)) index_.file(filed.first, filed.end);
+  }
+  if (!index_.sweeping()) rewrite_if_over_limits();
+  file_old_segment();
+}
+
+void DurablePool::rewrite_if_over_limits() {
   if (!dropping_) {
-    if (const auto position = log_.among_most_expired()) {
-      if (const auto segment = log_.rewritable(*position)) log_.rewrite(*segment, {}, {}, {});
+    if (const auto position = log_.among_most_expired(index_.paid_bytes())) {
+      if (const auto segment = rewritable(*position)) log_.rewrite(*segment, {}, {}, {});
       return;
     }
     if (index_.spare_bytes() <= most_set_aside_) return;
-    const auto segment = log_.rewritable(index_.among_most_spare());
+    const auto segment = rewritable(index_.among_most_spare());
     if (!segment) return;
     dropping_ = Dropping{*segment, segment->first};
   }
@@ -268,6 +352,18 @@ void DurablePool::set_aside(Minute minute) {
   hide_expired(minute);
 }
 
+// Only the last few are read, since `expired_` would forget the others at once.
+void DurablePool::unfile_expired(Minute minute) {
+  const auto is_over = [&](const Segment& segment) { return !log_.has_rivals(segment, minute); };
+  std::size_t left = 0;
+  for (const Segment& segment : log_.segments()) left += is_over(segment) ? segment.end - segment.first : 0;
+  for (const Segment& segment : log_.segments() | std::views::filter(is_over)) {
+    left -= segment.end - segment.first;
+    if (files_.has(segment)) index_.unfile(segment.first, segment.end, /*read=*/left < ExpiredIds::kCapacity);
+  }
+  files_.forget_if(is_over);
+}
+
 void DurablePool::expire(Minute minute) {
   hide_expired(minute);
   hidden_minute_ = std::max(hidden_minute_, minute);
@@ -275,8 +371,9 @@ void DurablePool::expire(Minute minute) {
   dropped_ids_.expire(log_.expired_through());
   index_.forget_expired(minute);
   index_.discard(minute);
+  unfile_expired(minute);
   log_.release(std::max(log_.expired_through(), index_.gone_through()), minute);
-  if (sweep() || log_.among_most_expired()) wake_();
+  if (sweep() || log_.among_most_expired(index_.paid_bytes())) wake_();
 }
 
 std::vector<MissedPayment> DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
@@ -305,7 +402,7 @@ std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter&
   const Position position = delivery.seq - 1;
   PageEntry entry{std::move(delivery), index_.stored_at(position).fate(), !index_.at(position).present};
   bool wanted = !filter.payee || chain_.recipient(entry.raw) == filter.payee;
-  if (index_.contested(position)) {
+  if (contested(position)) {
     for (const Rival& rival : rivals(entry.raw.header())) {
       entry.conflicts.push_back(rival.transaction.id());
       wanted |= rival.position < position && chain_.recipient(rival.transaction.raw()) == filter.payee;

@@ -13,13 +13,18 @@
 // too: once more than the limit has both come and expired since the start or the last leap, peers evidently
 // agree with our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space,
 // unless the chain is about to give its time.
+//
+// With `warm_segments`, the older segments get indexes, and their confirmed entries go cold. A pool that busy
+// may keep as many more expired bytes as it has confirmed ones, or it would be rewriting all the time.
 #pragma once
 
+#include "store/disk/fresh_hasher.hpp"
 #include "store/pool/dropped_ids.hpp"
 #include "store/pool/expired_ids.hpp"
 #include "store/pool/fate_record.hpp"
 #include "store/pool/pool_index.hpp"
 #include "store/pool/pool_log.hpp"
+#include "store/pool/segment_indexes.hpp"
 
 namespace larkspur::store {
 
@@ -29,6 +34,8 @@ class PoolListener {
   virtual ~PoolListener() = default;
 
   virtual void recovered(Position position, const Transaction& transaction, PoolLog::Age age) = 0;
+  // Whether `recovered` must be called for a segment that ends there.
+  virtual bool needs_bodies(Position /*end*/, bool /*some_expired*/) const { return true; }
   virtual void recovered_all(Position end) = 0;
   virtual void appended(const Transaction& transaction) = 0;
   // Whether it would have had to report that.
@@ -75,10 +82,18 @@ class DurablePool final : public Pool {
   std::size_t bytes() const override { return index_.bytes(); }
   void read(Position from, std::span<PoolEntry> out) const override;
   std::optional<Position> find(const TxId& id) const override;
-  std::optional<PoolMatch> find(ShortId id) const override;
+  std::optional<PoolMatch> find(ShortId id) const override { return oldest_with(id, /*cold_too=*/true); }
+  std::optional<PoolMatch> find_recent(ShortId id) const override {
+    return oldest_with(id, /*cold_too=*/false);
+  }
   std::vector<Position> find_all(ShortId id) const override;
   std::optional<RawTx> body(Position position) const override;
   std::vector<Position> conflicts(const Header& header) const override;
+  bool contested(Position position) const override { return index_.stored_at(position).contested(); }
+  Position skip_confirmed(Position from) const override { return std::min(index_.next_warm(from), end()); }
+  void prefetch(Position position) const override { index_.prefetch(position); }
+  void prefetch(const TxId& id) const override { index_.prefetch(id.fingerprint()); }
+  void prefetch_conflicts(const Header& header) const override { index_.prefetch_spends(header); }
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   bool takes_more() const override { return log_.takes_more(); }
@@ -117,9 +132,11 @@ class DurablePool final : public Pool {
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
-  // Takes a step towards `most_expired` and `most_set_aside`. Call it after fates have changed, and after
-  // each `wake`.
+  // Takes a step towards `most_expired`, `most_set_aside` and `warm_segments`. Call it after fates have
+  // changed, and after each `wake`.
   void limit_set_aside();
+  // Whether one of those steps is under way.
+  bool tidying() const { return filing_ || dropping_ || log_.rewriting(); }
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height);
   // The ledger's record of this entry's replacement goes with the block at this height. 0 if it keeps none.
@@ -137,21 +154,18 @@ class DurablePool final : public Pool {
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
   TxHistory history(const TxId& id) const;
-  // False only if this present entry has no conflicts. It answers from memory.
-  bool contested(Position position) const { return index_.contested(position); }
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
   void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
-  // The same, at a start, for each expired entry that has no fate though the chain has spent its nonce.
-  void doubt_spent(const Ledger& ledger);
   // It is to know nothing more of these, which have expired.
   void forget_expired_ids(std::span<const Fingerprint> ids) {
     expired_.doubt(ids, ExpiredIds::kFate | ExpiredIds::kDelivered);
   }
 
-  // These two answer from memory.
   std::optional<Position> find(Fingerprint id) const;
+  // A hint, for some time after `prefetch`.
+  void prefetch_entry(const TxId& id) const { index_.prefetch_row(id.fingerprint()); }
   bool has_confirmed(Fingerprint id) const;
   // `listener` is told of each fate that `settle` gives.
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
@@ -164,6 +178,11 @@ class DurablePool final : public Pool {
   }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
+  // The same for a confirmation, in place of `note_height` too. It returns the expiry, or 0 if it can't do
+  // that.
+  Minute restore_cold(Fingerprint id, std::uint64_t height);
+  // All fates are back. An expired entry that has none is doubtful, if the chain has spent its nonce.
+  void restored_all(const Ledger& ledger);
   // During recovery: whether this has expired, and may be a sale that the listener never heard of.
   bool is_unreported(Fingerprint id, Minute expiry) const;
   void note_missed(const MissedPayment& payment) { listener_->missed_by_shops(payment); }
@@ -179,8 +198,6 @@ class DurablePool final : public Pool {
   Minute lapsed_through() const {
     return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
   }
-  // Of the entries that are present, or only hidden.
-  Minute earliest_expiry() const { return index_.earliest(); }
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
   // That of the last `expire`: the one to forget things by.
@@ -205,6 +222,14 @@ class DurablePool final : public Pool {
     DroppedIdNotes ids;
   };
 
+  std::optional<SegmentUse> skim(const Segment& segment, Minute expired_through);
+  void rewrite_if_over_limits();
+  void file_old_segment();
+  void unfile_expired(Minute minute);
+  // As `PoolLog::rewritable`. No entry of such a segment is cold.
+  std::optional<Segment> rewritable(Position position);
+  std::optional<PoolMatch> oldest_with(ShortId id, bool cold_too) const;
+  void tell_of_rivals(Position position);
   std::optional<Delivery> delivery(Position position) const;
   bool is_stale() const;
   std::vector<Rival> rivals(const Header& spend) const;
@@ -228,7 +253,16 @@ class DurablePool final : public Pool {
   ExpiredIds expired_;
   // Until the first expiry: of those that the listener may have missed, the ones that it does not follow.
   std::vector<Fingerprint> unfollowed_;
-  PoolIndex index_{[this](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); }};
+  // The index has half of each id. A hash of the whole, for the newest entries, spares `find` their bodies.
+  static constexpr std::size_t kMostIdChecks = std::size_t{1} << 19;
+  FreshHasher id_hasher_;
+  std::deque<std::uint32_t> id_checks_;
+  std::size_t warm_segments_;
+  SegmentIndexes files_;
+  std::optional<Segment> filing_;  // its index is being written, until `filed_`
+  std::atomic<bool> filed_ = false;
+  PoolIndex index_{[this](const PoolIndex::Row& row) { expired_.add(row.id, row.fate()); }, files_.key(),
+                   [this](Position position) { return files_.row(position); }};
   DroppedIds dropped_ids_{most_set_aside_};
   std::optional<Dropping> dropping_;
   PoolLog log_;

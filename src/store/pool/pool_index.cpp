@@ -1,10 +1,10 @@
 #include "store/pool/pool_index.hpp"
 
 #include <sodium.h>
-#define XXH_INLINE_ALL
-#include <xxhash.h>
 
 #include <algorithm>
+
+#include "relay/containers/salted_hash.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -19,15 +19,16 @@ std::uint32_t low_half(Position position) { return static_cast<std::uint32_t>(po
 
 }  // namespace
 
-const PoolIndex::Entry PoolIndex::kAbsent{};
+const PoolIndex::Row PoolIndex::kAbsent{};
 
-PoolIndex::PoolIndex(std::function<void(const Entry&)> swept) : swept_(std::move(swept)) {
-  randombytes_buf(key_.data(), key_.size());
-}
-
-// On four bytes XXH3 is a permutation, so no two values collide under every key.
-std::uint64_t PoolIndex::spread(std::uint32_t value) const {
-  return XXH3_64bits_withSeed(&value, sizeof value, load<std::uint64_t>(key_, 0));
+// Each step can be undone, so no two short ids collide.
+std::uint64_t PoolIndex::hash(ShortId id) const {
+  auto mixed = static_cast<std::uint32_t>(id);
+  for (std::size_t at = 0; at < key_.size(); at += sizeof mixed) {
+    mixed = (mixed + load<std::uint32_t>(key_, at)) * 0x9e3779b1;
+    mixed ^= mixed >> 15;
+  }
+  return std::uint64_t{mixed} << 32;
 }
 
 std::uint64_t PoolIndex::spend_tag(const Sender& sender, std::uint64_t conflict_key) const {
@@ -37,27 +38,22 @@ std::uint64_t PoolIndex::spend_tag(const Sender& sender, std::uint64_t conflict_
   return siphash(spend, key_);
 }
 
-std::uint64_t PoolIndex::spend_tag_at(Position position) const {
-  Chunk* chunk = chunk_of(position);
-  return chunk != nullptr && chunk->find(position) != nullptr ? chunk->spend_tags[chunk->row_of(position)]
-                                                              : 0;
-}
-
 std::uint8_t PoolIndex::payee_tag(const Recipient& payee) const {
-  return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
+  const auto tag = static_cast<std::uint8_t>(SaltedHasher{hash(ShortId{})}(payee));
+  return std::max<std::uint8_t>(tag, kLeastPayeeTag);
 }
 
 std::vector<Position> PoolIndex::spends(std::uint64_t tag) const {
   std::vector<Position> positions;
   by_spend_.candidates(tag, [&](std::uint32_t low) {
-    const Position position = widen(low);
-    if (spend_tag_at(position) == tag) positions.push_back(position);
+    const Row* row = warm_row(widen(low));
+    if (row != nullptr && row->spend_tag == tag) positions.push_back(widen(low));
   });
   return positions;
 }
 
-std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
-  std::vector<Position> positions = spends(spend_tag(header));
+std::vector<Position> PoolIndex::likely_spends(std::uint64_t tag) const {
+  std::vector<Position> positions = spends(tag);
   std::erase_if(positions, [&](Position position) { return !at(position).present; });
   std::ranges::sort(positions);
   return positions;
@@ -68,7 +64,7 @@ Minute PoolIndex::last_expired(const Sender& sender, std::uint64_t conflict_key)
   Minute latest = expired_.latest(tag);
   if (!sweeping() && hidden_through_ == gone_through_) return latest;
   for (const Position position : spends(tag)) {
-    if (const Entry& entry = stored_at(position); is_hidden(entry))
+    if (const Row entry = stored_at(position); is_hidden(entry))
       latest = std::max<Minute>(latest, entry.expiry);
   }
   return latest;
@@ -76,72 +72,79 @@ Minute PoolIndex::last_expired(const Sender& sender, std::uint64_t conflict_key)
 
 std::optional<Position> PoolIndex::find_stored(Fingerprint id) const {
   std::optional<Position> found;
-  by_short_id_.candidates(hash(id.short_id()), [&](std::uint32_t low) {
-    const Entry& entry = stored_at(widen(low));
-    if (entry.present && entry.id == id) found = widen(low);
+  by_id_.candidates(hash(id), [&](std::uint32_t low) {
+    if (const Row& row = stored_at(widen(low)); row.present && row.id == id) found = widen(low);
   });
   return found;
 }
 
-std::size_t PoolIndex::size_at(Position position) const {
-  const Chunk& chunk = *chunk_of(position);
-  const std::size_t row = chunk.row_of(position);
-  const std::size_t high = chunk.high_sizes.empty() ? 0 : chunk.high_sizes[row];
-  return 1 + chunk.entries[row].low_size + (high << kLowSizeBits);
-}
-
-bool PoolIndex::contested(Position position) const {
-  const Chunk& chunk = *chunk_of(position);
-  return chunk.rival_tags[chunk.row_of(position)] != kNoRival;
+const PoolIndex::Row& PoolIndex::cold_row(Position position) const {
+  const Chunk* chunk = chunk_of(position);
+  const Mark mark = chunk != nullptr ? chunk->mark_at(position) : kUnfiled;
+  if (mark < kUnclaimed) return kAbsent;
+  Row& row = last_cold_ = filed_(position);
+  row.fate_bits = static_cast<std::uint8_t>(mark == kUnclaimed ? Fate::kOpen : Fate::kConfirmed);
+  row.low_height = mark == kUnclaimed ? 0 : low_half(chunk->least_height + mark - kCold);
+  return row;
 }
 
 Position PoolIndex::next_match(Position from, Position to, const PoolFilter& filter) const {
   const std::uint8_t tag = filter.payee ? payee_tag(*filter.payee) : 0;
   const Position last = empty() ? 0 : std::min(to, newest_ + 1);
   const Minute left_out = filter.hidden ? gone_through_ : hidden_through_;
+  const auto matches = [&](const Row& row) {
+    return (!filter.payee || row.payee_tag == tag || row.rival_tag == tag ||
+            row.rival_tag == kEarlierRivals) &&
+           row.present && row.expiry > left_out && (filter.settled || row.fate() == Fate::kOpen);
+  };
   for (Position position = std::max(from, filter.hidden ? first_chunk_ * kChunkSize : begin_);
        position < last;) {
     const Chunk* chunk = chunk_of(position);
     const Position first = position - position % kChunkSize;
-    const std::size_t rows = chunk != nullptr ? chunk->rows() : 0;
-    for (std::size_t row = rows > 0 ? chunk->row_of(position) : 0; row < rows; ++row) {
-      const std::uint8_t rival = chunk->rival_tags[row];
-      if (filter.payee && chunk->payee_tags[row] != tag && rival != tag && rival != kEarlierRivals) continue;
-      const Entry& entry = chunk->entries[row];
-      if (entry.present && entry.expiry > left_out && (filter.settled || entry.fate() == Fate::kOpen))
-        return std::min(first + chunk->slot_of(row), to);
+    if (chunk != nullptr && filter.settled && chunk->latest_cold > left_out) {
+      for (; position < first + kChunkSize; ++position) {
+        if (matches(stored_at(position))) return std::min(position, to);
+      }
+    } else if (chunk != nullptr) {
+      for (std::size_t row = chunk->row_of(position); row < chunk->rows.size(); ++row) {
+        if (matches(chunk->rows[row])) return std::min(first + chunk->slot_of(row), to);
+      }
     }
     position = first + kChunkSize;
   }
   return to;
 }
 
-PoolIndex::Chunk& PoolIndex::make_chunk(Position position) {
+Position PoolIndex::next_warm(Position from) const {
+  for (; from <= newest_; from += kChunkSize - from % kChunkSize) {
+    const Chunk* chunk = chunk_of(from);
+    if (chunk == nullptr) continue;
+    for (std::size_t row = chunk->row_of(from); row < chunk->rows.size(); ++row) {
+      if (chunk->rows[row].present) return from - from % kChunkSize + chunk->slot_of(row);
+    }
+  }
+  return from;
+}
+
+PoolIndex::Chunk& PoolIndex::extend_to(Position position, std::size_t rows) {
   if (chunks_.empty()) first_chunk_ = position / kChunkSize;
   chunks_.resize(position / kChunkSize - first_chunk_ + 1);
-  if (!chunks_.back()) chunks_.back() = std::make_unique<Chunk>();
+  if (!chunks_.back()) chunks_.back() = std::make_unique<Chunk>(std::vector<Row>(rows));
+  newest_ = position;
+  if (empty()) begin_ = position;
   return *chunks_.back();
 }
 
 void PoolIndex::Chunk::pack() {
-  std::vector<std::size_t> kept;
+  std::vector<Row> kept;
   std::vector<std::uint16_t> slots;
-  for (std::size_t row = 0; row < rows(); ++row) {
-    if (!entries[row].present) continue;
-    kept.push_back(row);
+  kept.reserve(present);
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (!rows[row].present) continue;
+    kept.push_back(rows[row]);
     slots.push_back(static_cast<std::uint16_t>(slot_of(row)));
   }
-  const auto keep = [&]<typename T>(std::vector<T>& column) {
-    std::vector<T> packed(column.empty() ? 0 : kept.size());
-    for (std::size_t row = 0; row < packed.size(); ++row) packed[row] = column[kept[row]];
-    column = std::move(packed);
-  };
-  keep(entries);
-  keep(spend_tags);
-  keep(payee_tags);
-  keep(rival_tags);
-  keep(high_sizes);
-  keep(low_heights);
+  rows = std::move(kept);
   packed_slots = std::move(slots);
 }
 
@@ -149,62 +152,163 @@ void PoolIndex::Chunk::pack() {
 void PoolIndex::pack_if_half_empty(std::uint64_t number) {
   Chunk* chunk = chunks_[number - first_chunk_].get();
   if (chunk == nullptr || number == newest_ / kChunkSize) return;
-  if (2 * chunk->present < chunk->rows()) chunk->pack();
+  if (2 * chunk->present < chunk->rows.size()) chunk->pack();
 }
 
 std::size_t PoolIndex::rows() const {
   std::size_t count = 0;
-  for (const auto& chunk : chunks_) count += chunk ? chunk->rows() : 0;
+  for (const auto& chunk : chunks_) count += chunk ? chunk->rows.size() : 0;
   return count;
 }
 
 void PoolIndex::add(Position position, const Header& header, const std::optional<Recipient>& payee,
                     std::size_t offset, bool backlog) {
-  Chunk& chunk = make_chunk(position);
-  const std::size_t slot = position % kChunkSize;
-  chunk.entries[slot] = {.id = header.id.fingerprint(),
-                         .offset = offset,
-                         .low_size = (header.size - 1) % (1U << kLowSizeBits),
-                         .expiry = header.expiry,
-                         .present = true,
-                         .backlog = backlog};
-  if (const auto high = static_cast<std::uint8_t>((header.size - 1) >> kLowSizeBits)) {
-    chunk.high_sizes.resize(kChunkSize);
-    chunk.high_sizes[slot] = high;
-  }
-  chunk.spend_tags[slot] = spend_tag(header);
-  chunk.payee_tags[slot] = payee_tag(payee.value_or(Recipient{}));
-  newest_ = position;
-  ++chunk.present;
-  chunk.earliest = std::min(chunk.earliest, header.expiry);
-  if (empty()) begin_ = position;
-  count_in(position, +1);
-
-  by_short_id_.insert(hash(header.id.short_id()), low_half(position),
-                      std::bind_front(&PoolIndex::id_hash_of, this));
-  add_spend(position);
+  const Row row{.id = header.id.fingerprint(),
+                .offset = offset,
+                .low_size = header.size % (1U << kLowSizeBits),
+                .expiry = header.expiry,
+                .present = true,
+                .backlog = backlog,
+                .spend_tag = spend_tag(header),
+                .high_size = static_cast<std::uint16_t>(header.size >> kLowSizeBits),
+                .payee_tag = payee_tag(payee.value_or(Recipient{}))};
+  extend_to(position, kChunkSize);
+  count_in(position, row, +1);
+  by_id_.insert(hash(row.id), low_half(position), is_in_a_chunk());
+  put(position, row);
 }
 
-void PoolIndex::add_spend(Position position) {
-  const std::uint64_t tag = spend_tag_at(position);
-  const std::vector<Position> others = spends(tag);
-  if (!others.empty()) mark_rivals(position, others);
+void PoolIndex::put(Position position, const Row& row) {
+  Chunk& chunk = *chunk_of(position);
+  const auto place = static_cast<std::ptrdiff_t>(chunk.row_of(position));
+  if (place == std::ssize(chunk.rows) || chunk.slot_of(place) != position % kChunkSize) {
+    chunk.rows.emplace(chunk.rows.begin() + place);
+    chunk.packed_slots.insert(chunk.packed_slots.begin() + place, position % kChunkSize);
+  }
+  ++chunk.present;
+  chunk.earliest = std::min<Minute>(chunk.earliest, row.expiry);
+  add_spend(position, chunk.rows[place] = row);
+}
+
+void PoolIndex::add_spend(Position position, Row& row) {
+  const std::vector<Position> others = spends(row.spend_tag);
+  for (const Position other : others) {
+    Row& rival = *warm_row(other);
+    // Only a row that is thawed can be the earlier one.
+    if (other > position || !rival.contested())
+      rival.rival_tag = other > position ? kEarlierRivals : kLaterRivals;
+    row.rival_tag = others.size() == 1 ? rival.payee_tag : std::uint8_t{kEarlierRivals};
+  }
   if (others.size() >= kMostSpends) {
     const Position soonest =
         std::ranges::min(others, {}, [&](Position other) -> Minute { return stored_at(other).expiry; });
     if (stored_at(soonest).expiry >= at(position).expiry) return;
-    by_spend_.erase(tag, low_half(soonest));
+    by_spend_.erase(row.spend_tag, low_half(soonest));
   }
-  by_spend_.insert(tag, low_half(position), std::bind_front(&PoolIndex::spend_hash_of, this));
+  by_spend_.insert(row.spend_tag, low_half(position), is_in_a_chunk());
 }
 
-void PoolIndex::mark_rivals(Position position, std::span<const Position> others) {
-  std::uint8_t& own_tag = chunk_of(position)->rival_tags[chunk_of(position)->row_of(position)];
-  for (const Position other : others) {
-    Chunk& chunk = *chunk_of(other);
-    const std::size_t row = chunk.row_of(other);
-    if (chunk.rival_tags[row] == kNoRival) chunk.rival_tags[row] = kLaterRivals;
-    own_tag = others.size() == 1 ? chunk.payee_tags[row] : std::uint8_t{kEarlierRivals};
+bool PoolIndex::Chunk::mark_cold(std::size_t slot, std::uint64_t height) {
+  constexpr std::uint64_t kHeights = std::numeric_limits<Mark>::max() - kCold;
+  if (least_height == 0) least_height = std::max(height, kHeights / 2 + 1) - kHeights / 2;
+  if (height - least_height > kHeights) return false;
+  marks[slot] = static_cast<Mark>(kCold + height - least_height);
+  return true;
+}
+
+void PoolIndex::cool(std::uint64_t number) {
+  Chunk& chunk = *chunks_[number - first_chunk_];
+  for (std::size_t each = 0; each < chunk.rows.size() && !chunk.marks.empty(); ++each) {
+    Row& row = chunk.rows[each];
+    by_spend_.prefetch(some_way_after(row, chunk.rows).spend_tag);
+    const Position position = number * kChunkSize + chunk.slot_of(each);
+    if (!row.present || row.fate() != Fate::kConfirmed || row.contested() ||
+        chunk.mark_at(position) != kFiled || !chunk.mark_cold(position % kChunkSize, height_at(position)))
+      continue;
+    by_spend_.erase(row.spend_tag, low_half(position));
+    chunk.note_cold(row.expiry);
+    row.present = false;
+    --chunk.present;
+  }
+  pack_if_half_empty(number);
+}
+
+void PoolIndex::file(Position from, Position to) {
+  has_filed_ = true;
+  for (Position position = from; position < to; ++position) {
+    Chunk* chunk = chunk_of(position);
+    if (chunk == nullptr) continue;
+    chunk->marks.resize(kChunkSize);
+    chunk->marks[position % kChunkSize] = kFiled;
+    if (position + 1 == to || (position + 1) % kChunkSize == 0) cool(position / kChunkSize);
+  }
+}
+
+void PoolIndex::unfile(Position from, Position to, bool read) {
+  for (Position position = from; read && position < to; ++position) {
+    const Row row = cold_row(position);
+    if (row.present) row.expiry > gone_through_ ? void(thaw(position)) : swept_(row);
+    if (row.present && row.expiry <= gone_through_ && counts_as_rival(row.expiry, discarded_at_))
+      add_expired(row);
+  }
+  for (Position first = from - from % kChunkSize; first < to; first += kChunkSize) {
+    Chunk* chunk = chunk_of(first);
+    if (chunk == nullptr || chunk->marks.empty()) continue;
+    std::ranges::fill(std::span(chunk->marks)
+                          .first(std::min(to - first, kChunkSize))
+                          .subspan(std::max(from, first) - first),
+                      kUnfiled);
+    if (std::ranges::max(chunk->marks) < kUnclaimed) chunk->latest_cold = 0;
+  }
+}
+
+// The totals have a cold entry as confirmed, even if it is unclaimed.
+PoolIndex::Row* PoolIndex::thaw(Position position) {
+  if (Row* warm = warm_row(position)) return warm;
+  Row row = cold_row(position);
+  if (!row.present) return nullptr;
+  chunk_of(position)->marks[position % kChunkSize] = kFiled;
+  put(position, row);
+  if (row.expiry <= gone_through_) add_expired(row);
+  count_in(position, row, +1);
+  row.fate_bits = static_cast<std::uint8_t>(Fate::kConfirmed);
+  count_in(position, row, -1);
+  return warm_row(position);
+}
+
+void PoolIndex::add_filed(Position position, Row row) {
+  has_filed_ = true;
+  Chunk& chunk = extend_to(position, 0);
+  chunk.marks.resize(kChunkSize);
+  chunk.marks[position % kChunkSize] = kUnclaimed;
+  chunk.note_cold(row.expiry);
+  row.fate_bits = static_cast<std::uint8_t>(Fate::kConfirmed);
+  count_in(position, row, +1);
+  by_id_.insert(hash(row.id), low_half(position), is_in_a_chunk());
+  if (row.contested()) thaw(position);
+}
+
+// Its rival may have come after its file was written.
+Minute PoolIndex::claim(Fingerprint id, std::uint64_t height) {
+  Minute expiry = 0;
+  by_id_.candidates(hash(id), [&](std::uint32_t low) {
+    const Position position = widen(low);
+    Chunk* chunk = chunk_of(position);
+    if (chunk == nullptr || chunk->mark_at(position) != kUnclaimed) return;
+    const Row row = filed_(position);
+    if (row.id == id && spends(row.spend_tag).empty() && chunk->mark_cold(position % kChunkSize, height))
+      expiry = row.expiry;
+  });
+  greatest_height_ = std::max(greatest_height_, height);
+  return expiry;
+}
+
+void PoolIndex::thaw_unclaimed() {
+  for (std::uint64_t number = first_chunk_; number < first_chunk_ + chunks_.size(); ++number) {
+    const Chunk* chunk = chunks_[number - first_chunk_].get();
+    for (std::size_t slot = 0; chunk != nullptr && slot < chunk->marks.size(); ++slot) {
+      if (chunk->marks[slot] == kUnclaimed) thaw(number * kChunkSize + slot);
+    }
   }
 }
 
@@ -213,49 +317,50 @@ void PoolIndex::Totals::add(const Totals& other, int sign) {
   present += one * other.present;
   open += one * other.open;
   open_bytes += one * other.open_bytes;
+  confirmed_bytes += one * other.confirmed_bytes;
   end = std::max(end, other.end);
 }
 
-void PoolIndex::count_in(Position position, int sign) {
-  const Entry& entry = stored_at(position);
-  const std::size_t spare = is_spare(position) ? static_cast<std::size_t>(sign) * size_at(position) : 0;
-  chunk_of(position)->spare_bytes += spare;
-  spare_bytes_ += spare;
-  if (entry.expiry <= gone_through_) return;
-  const std::size_t open = entry.fate() == Fate::kOpen ? 1 : 0;
-  const Totals own{1, open, open * size_at(position), position + 1};
-  if (!is_hidden(entry)) totals_.add(own, sign);
-  by_expiry_[entry.expiry].add(own, sign);
+void PoolIndex::count_in(Position position, const Row& row, int sign) {
+  if (is_spare(position, row)) {
+    chunk_of(position)->spare_bytes += static_cast<std::size_t>(sign) * row.size();
+    spare_bytes_ += static_cast<std::size_t>(sign) * row.size();
+  }
+  if (row.expiry <= gone_through_) return;
+  const std::size_t open = row.fate() == Fate::kOpen ? 1 : 0;
+  const Totals own{1, open, open * row.size(), row.fate() == Fate::kConfirmed ? row.size() : 0, position + 1};
+  if (!is_hidden(row)) totals_.add(own, sign);
+  by_expiry_[static_cast<Minute>(row.expiry)].add(own, sign);
 }
 
 void PoolIndex::settle(Position position, Fate fate) {
-  count_in(position, -1);
-  chunk_of(position)->find(position)->fate_bits = static_cast<std::uint8_t>(fate);
-  count_in(position, +1);
+  Row* row = thaw(position);
+  if (row == nullptr) return;
+  count_in(position, *row, -1);
+  row->fate_bits = static_cast<std::uint8_t>(fate);
+  count_in(position, *row, +1);
 }
 
 void PoolIndex::mark_own(Position position) {
-  count_in(position, -1);
-  chunk_of(position)->own.set(position % kChunkSize);
-  count_in(position, +1);
+  Row* row = stored_at(position).own ? nullptr : thaw(position);
+  if (row == nullptr) return;
+  count_in(position, *row, -1);
+  row->own = true;
+  count_in(position, *row, +1);
 }
 
 void PoolIndex::set_height(Position position, std::uint64_t height) {
-  Chunk& chunk = *chunk_of(position);
-  chunk.low_heights.resize(chunk.rows());
-  chunk.low_heights[chunk.row_of(position)] = low_half(height);
+  if (Row* row = thaw(position)) row->low_height = low_half(height);
   greatest_height_ = std::max(greatest_height_, height);
 }
 
 std::uint64_t PoolIndex::height_at(Position position) const {
-  const Chunk& chunk = *chunk_of(position);
-  if (chunk.low_heights.empty()) return 0;
-  return greatest_height_ - low_half(greatest_height_ - chunk.low_heights[chunk.row_of(position)]);
+  return greatest_height_ - low_half(greatest_height_ - stored_at(position).low_height);
 }
 
 bool PoolIndex::is_spare(Position position) const {
-  const Entry& entry = stored_at(position);
-  return entry.present && entry.fate() == Fate::kDeferred && may_drop(position);
+  const Row* row = warm_row(position);
+  return row != nullptr && is_spare(position, *row);
 }
 
 Position PoolIndex::among_most_spare() const {
@@ -267,24 +372,22 @@ Position PoolIndex::among_most_spare() const {
 }
 
 void PoolIndex::drop(Position position) {
-  remove(position);
+  if (thaw(position) != nullptr) remove(position);
   pack_if_half_empty(position / kChunkSize);
   if (position == begin_) begin_ = next_present(begin_, newest_ + 1);
 }
 
 void PoolIndex::set_offset(Position position, std::size_t offset) {
-  Chunk* chunk = chunk_of(position);
-  if (Entry* entry = chunk != nullptr ? chunk->find(position) : nullptr) entry->offset = offset;
+  if (Row* row = warm_row(position)) row->offset = offset;
 }
 
 void PoolIndex::remove(Position position) {
-  count_in(position, -1);
-  Chunk& chunk = *chunk_of(position);
-  Entry& entry = *chunk.find(position);
-  by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
-  by_spend_.erase(spend_tag_at(position), low_half(position));
-  entry.present = false;
-  --chunk.present;
+  Row& row = *warm_row(position);
+  count_in(position, row, -1);
+  by_id_.erase(hash(row.id), low_half(position));
+  by_spend_.erase(row.spend_tag, low_half(position));
+  row.present = false;
+  --chunk_of(position)->present;
 }
 
 void PoolIndex::hide_through(Minute minute) {
@@ -299,6 +402,8 @@ void PoolIndex::hide_through(Minute minute) {
 }
 
 void PoolIndex::discard(Minute minute) {
+  // The sweep also cools what was confirmed after it was filed.
+  if (std::exchange(discarded_at_, minute) != minute && has_filed_) next_to_sweep_ = first_chunk_;
   for (; !by_expiry_.empty() && by_expiry_.begin()->first <= minute; by_expiry_.erase(by_expiry_.begin())) {
     if (by_expiry_.begin()->second.present == 0) continue;
     gone_through_ = by_expiry_.begin()->first;
@@ -312,39 +417,44 @@ std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
   const std::size_t before = chunk->present;
   if (chunk->earliest <= gone_through_) {
     chunk->earliest = kNoExpiry;
-    for (std::size_t row = 0; row < chunk->rows(); ++row) {
-      const Entry& entry = chunk->entries[row];
-      if (!entry.present) continue;
-      if (entry.expiry > gone_through_) {
-        chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
+    for (std::size_t each = 0; each < chunk->rows.size(); ++each) {
+      const Row& row = chunk->rows[each];
+      if (!row.present) continue;
+      if (row.expiry > gone_through_) {
+        chunk->earliest = std::min<Minute>(chunk->earliest, row.expiry);
         continue;
       }
-      swept_(entry);
-      expired_.add(chunk->spend_tags[row], entry.expiry);
-      remove(number * kChunkSize + chunk->slot_of(row));
+      swept_(row);
+      add_expired(row);
+      remove(number * kChunkSize + chunk->slot_of(each));
     }
   }
+  cool(number);
   const std::size_t removed = before - chunk->present;
-  if (chunk->present == 0) chunk.reset();
-  pack_if_half_empty(number);
+  if (chunk->present == 0 && chunk->latest_cold == 0) chunk.reset();
   return removed;
 }
 
 bool PoolIndex::sweep() {
   std::size_t cost = 0;
   if (next_to_sweep_) {
-    for (; *next_to_sweep_ < first_chunk_ + chunks_.size(); cost += sweep_chunk((*next_to_sweep_)++)) {
+    for (; *next_to_sweep_ < first_chunk_ + chunks_.size(); cost += 1 + sweep_chunk((*next_to_sweep_)++)) {
       if (cost >= kSweptAtOnce) return true;
     }
     next_to_sweep_.reset();
-    if (hidden_through_ == std::exchange(gone_through_, 0)) hidden_through_ = 0;
-    shards_to_shrink_ = PositionTable::kShards;
-    for (; !chunks_.empty() && !chunks_.front(); ++first_chunk_) chunks_.pop_front();
+    // Cold entries outlast the sweep, and only these two hide them.
+    if (!has_filed_ && hidden_through_ == std::exchange(gone_through_, 0)) hidden_through_ = 0;
+    const auto first = std::ranges::find_if(chunks_, [](const auto& chunk) { return chunk != nullptr; });
+    first_chunk_ += static_cast<std::size_t>(first - chunks_.begin());
+    chunks_.erase(chunks_.begin(), first);
+    const std::size_t held = std::min(by_id_.size(), chunks_.size() * kChunkSize);
+    if (by_id_.is_too_large_for(held)) shards_to_shrink_ = decltype(by_id_)::kShards;
   }
   while (shards_to_shrink_ > 0 && cost < kSweptAtOnce) {
     const std::size_t shard = --shards_to_shrink_;
-    cost += by_short_id_.shrink(shard, std::bind_front(&PoolIndex::id_hash_of, this));
-    cost += by_spend_.shrink(shard, std::bind_front(&PoolIndex::spend_hash_of, this));
+    // Moving a slot is far cheaper than removing an entry.
+    cost += by_id_.rebuild(shard, is_in_a_chunk()) / 32;
+    if (shard < decltype(by_spend_)::kShards) cost += by_spend_.rebuild(shard, is_in_a_chunk()) / 32;
   }
   return shards_to_shrink_ > 0;
 }
@@ -354,9 +464,9 @@ std::optional<Position> PoolIndex::first_hidden(Position from, Position to) cons
   for (Position position = std::max(from, first_chunk_ * kChunkSize); position < std::min(to, newest_ + 1);
        ++position) {
     const Chunk* chunk = chunk_of(position);
-    if (chunk == nullptr || chunk->earliest > hidden_through_) {
+    if (chunk == nullptr || std::min(chunk->earliest, chunk->earliest_cold) > hidden_through_) {
       position += kChunkSize - 1 - position % kChunkSize;
-    } else if (const Entry& entry = stored_at(position); is_hidden(entry) && entry.expiry > gone_through_) {
+    } else if (const Row row = stored_at(position); is_hidden(row) && row.expiry > gone_through_) {
       return position;
     }
   }

@@ -1,9 +1,14 @@
-// What the pool keeps in memory: 34 bytes for each position, and two tables that lead to it by short id and
-// by sender and conflict key. Positions are held in chunks, each freed when its last entry leaves. One
+// What the pool keeps in memory: a row of 40 bytes for each position, and two tables that lead to it by id
+// and by sender and conflict key. Positions are held in chunks, each freed when its last entry leaves. One
 // lasting entry must not keep the memory of a thousand that are gone, so a chunk that is half empty is
 // packed.
 //
-// Every hash is keyed afresh at each start. A sender can still make any number of spends of one key, so
+// A confirmed entry that never had a rival goes *cold* once its row is in a file. Memory then keeps its
+// height and its slot in the table of ids, 12 bytes in all. Asking for it reads the file, but asking for an
+// id that the pool lacks does not. It is not found by its conflict key, so the sender's account must keep
+// rivals out. Any change *thaws* it.
+//
+// Every hash is keyed with a secret. A sender can still make any number of spends of one key, so
 // only the `kMostSpends` that expire last are found by it: enough to know of a conflict while there is one.
 // The tables hold the low half of a position, so they lose sight of an entry 2^32 deliveries after it.
 //
@@ -12,16 +17,15 @@
 // it back takes no work either. `sweep` takes out those that are gone for good, in steps.
 #pragma once
 
-#include <bitset>
-#include <deque>
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 
 #include "larkspur/chain.hpp"
 #include "larkspur/pool.hpp"
+#include "relay/containers/position_table.hpp"
 #include "store/pool/expired_spends.hpp"
 #include "store/pool/pool_page.hpp"
-#include "store/pool/position_table.hpp"
 
 namespace larkspur::store {
 
@@ -32,55 +36,78 @@ class PoolIndex {
   static constexpr unsigned kLowSizeBits = 10;
   static constexpr std::size_t kSweptAtOnce = 8192;  // entries, which takes a few milliseconds
 
-  struct Entry {
+  using Key = std::array<std::uint8_t, 16>;
+
+  // It goes to disk as it is.
+  struct Row {
     Fingerprint id;
     std::uint64_t offset : kOffsetBits = 0;     // of its record, in its segment
-    std::uint64_t low_size : kLowSizeBits = 0;  // see `size_at`
+    std::uint64_t low_size : kLowSizeBits = 0;  // see `size`
     std::uint64_t expiry : 27 = 0;              // enough until the year 2225
     std::uint64_t fate_bits : 2 = 0;
     std::uint64_t present : 1 = 0;  // or hidden, which `at` never shows
     std::uint64_t backlog : 1 = 0;
+    std::uint64_t own : 1 = 0;
+    std::uint64_t spend_tag = 0;
+    std::uint32_t low_height = 0;
+    std::uint16_t high_size = 0;
+    std::uint8_t payee_tag = 0;
+    std::uint8_t rival_tag = 0;
 
     Fate fate() const { return static_cast<Fate>(fate_bits); }
+    // The bytes of its transaction.
+    std::size_t size() const { return low_size + (std::size_t{high_size} << kLowSizeBits); }
+    // False only if no other entry has ever shared its sender and conflict key.
+    bool contested() const { return rival_tag != kNoRival; }
   };
-  static_assert(sizeof(Entry) == 24);
+  static_assert(sizeof(Row) == 40 && std::has_unique_object_representations_v<Row>);
 
-  // `sweep` shows `swept` each entry that is gone.
-  explicit PoolIndex(std::function<void(const Entry&)> swept);
+  // `sweep` shows `swept` each entry that is gone. `filed` reads a cold entry's row.
+  explicit PoolIndex(std::function<void(const Row&)> swept, const Key& key = {},
+                     std::function<Row(Position)> filed = {})
+      : swept_(std::move(swept)), filed_(std::move(filed)), key_(key) {}
 
   bool empty() const { return totals_.present == 0; }
   Position begin() const { return begin_; }
   // Of the open entries.
   std::size_t count() const { return totals_.open; }
   std::size_t bytes() const { return totals_.open_bytes; }
+  // Of the confirmed ones, once there have been enough to go cold.
+  std::size_t paid_bytes() const { return has_filed_ ? totals_.confirmed_bytes : 0; }
 
   // How many entries it has memory for.
   std::size_t rows() const;
 
-  // For any position at all; one that holds nothing gives an entry that is not present.
-  const Entry& at(Position position) const {
-    const Entry& entry = stored_at(position);
-    return is_hidden(entry) ? kAbsent : entry;
+  // For any position at all; one that holds nothing gives a row that is not present. The reference is good
+  // only until the next call.
+  const Row& at(Position position) const {
+    const Row& row = stored_at(position);
+    return is_hidden(row) ? kAbsent : row;
   }
   // The same, but a hidden entry is present.
-  const Entry& stored_at(Position position) const {
-    Chunk* chunk = chunk_of(position);
-    const Entry* entry = chunk != nullptr ? chunk->find(position) : nullptr;
-    return entry != nullptr ? *entry : kAbsent;
+  const Row& stored_at(Position position) const {
+    const Row* row = warm_row(position);
+    return row != nullptr ? *row : cold_row(position);
   }
-
-  // The bytes of a present entry's transaction.
-  std::size_t size_at(Position position) const;
 
   // Visits the position of every present entry with this short id, in no order.
-  template <typename Visit>
-  void each_with(ShortId id, const Visit& visit) const {
-    by_short_id_.candidates(hash(id), [&](std::uint32_t low) {
-      const Position position = widen(low);
-      const Entry& entry = at(position);
-      if (entry.present && entry.id.short_id() == id) visit(position);
-    });
+  void each_with(ShortId id, const auto& visit, bool cold_too = true) const {
+    const auto check = [&](std::uint32_t low) {
+      const Row row = cold_too || warm_row(widen(low)) != nullptr ? at(widen(low)) : Row{};
+      if (row.present && row.id.short_id() == id) visit(widen(low));
+    };
+    by_id_.candidates(hash(id), check, 32);
   }
+  void prefetch(Fingerprint id) const { by_id_.prefetch(hash(id)); }
+  void prefetch(Position position) const {
+    const Chunk* chunk = chunk_of(position);
+    if (chunk != nullptr && chunk->rows.size() == kChunkSize)
+      prefetch_one(chunk->rows[position % kChunkSize]);
+  }
+  void prefetch_row(Fingerprint id) const {
+    by_id_.candidates(hash(id), [this](std::uint32_t low) { prefetch(widen(low)); });
+  }
+  void prefetch_spends(const Header& header) const { by_spend_.prefetch(spend_tag(header)); }
 
   // It is present or hidden.
   std::optional<Position> find_stored(Fingerprint id) const;
@@ -90,9 +117,8 @@ class PoolIndex {
   }
 
   // Entries that very probably have this transaction's sender and conflict key, itself included.
-  std::vector<Position> likely_spends(const Header& header) const;
-  // False for a present entry only if no other has ever shared its sender and conflict key.
-  bool contested(Position position) const;
+  std::vector<Position> likely_spends(const Header& header) const { return likely_spends(spend_tag(header)); }
+  std::vector<Position> likely_spends(std::uint64_t tag) const;
   // The first present entry in [from, to), or `to`.
   Position next_present(Position from, Position to) const { return next_match(from, to, {.settled = true}); }
   // The same, of those that may pass the filter. With a payee, about one in 256 others is a false match.
@@ -103,12 +129,24 @@ class PoolIndex {
            bool backlog);
   // This present entry is one that the node acknowledged.
   void mark_own(Position position);
-  bool is_own(Position position) const { return chunk_of(position)->own[position % kChunkSize]; }
   // Call it while no entry has the fate `kDeferred`.
   void drop_nothing_before(Position position) { droppable_from_ = position; }
-  // Of the block that settled the entry. It costs four more bytes a position.
+  // Of the block that settled the entry.
   void set_height(Position position, std::uint64_t height);
   std::uint64_t height_at(Position position) const;
+
+  // A file now has the rows of these positions, so they may go cold.
+  void file(Position from, Position to);
+  // That file is about to go. Its cold entries are thawed or swept, or unless they are `read`, just
+  // forgotten.
+  void unfile(Position from, Position to, bool read = true);
+  // All the present entries from `from` up to this position are cold.
+  Position next_warm(Position from) const;
+  // A start adds a file's rows as *unclaimed*: open, and yet cold, since the ledger will confirm nearly all.
+  void add_filed(Position position, Row row);
+  // Confirms such an entry, and returns its expiry. Or it returns 0, if that takes `settle`.
+  Minute claim(Fingerprint id, std::uint64_t height);
+  void thaw_unclaimed();
 
   // An entry is *spare* if it is present or hidden, has the fate `kDeferred`, and neither of those protects
   // it.
@@ -126,10 +164,9 @@ class PoolIndex {
   void settle(Position position, Fate fate);
   // Hides the entries whose expiry is `minute` or earlier, and no others but those that are gone.
   void hide_through(Minute minute);
-  // The latest expiry of those that are hidden, and of those of them that only await the sweep. Or 0.
+  // The latest expiry of those that are hidden or gone, and of those that are gone. Or 0.
   Minute hidden_through() const { return hidden_through_; }
   Minute gone_through() const { return gone_through_; }
-  Minute earliest() const { return by_expiry_.empty() ? kNoExpiry : by_expiry_.begin()->first; }
   // Those up to this minute are gone for good. They are hidden already.
   void discard(Minute minute);
   // Takes a step of the work that `discard` leaves. Returns whether there is more.
@@ -144,43 +181,54 @@ class PoolIndex {
   void add_expired(const Sender& sender, std::uint64_t conflict_key, Minute expiry) {
     expired_.add(spend_tag(sender, conflict_key), expiry);
   }
+  void add_expired(const Row& row) { expired_.add(row.spend_tag, row.expiry); }
   void forget_expired(Minute minute) { expired_.expire(minute); }
 
  private:
   static constexpr std::size_t kChunkSize = 1024;
   static constexpr Minute kNoExpiry = ~Minute{0};
-  static const Entry kAbsent;
+  static const Row kAbsent;
   // An entry's rival tag is one of these, or else the payee tag of the one earlier spend of its key.
   enum : std::uint8_t { kNoRival, kLaterRivals, kEarlierRivals, kLeastPayeeTag };
 
-  struct Chunk {
-    // The vectors have a row for each slot, or once it is packed, for each of these. The bitsets go by slot.
-    std::vector<std::uint16_t> packed_slots;
-    std::vector<Entry> entries = std::vector<Entry>(kChunkSize);
-    std::vector<std::uint64_t> spend_tags = std::vector<std::uint64_t>(kChunkSize);
-    std::vector<std::uint8_t> payee_tags = std::vector<std::uint8_t>(kChunkSize);
-    std::vector<std::uint8_t> rival_tags = std::vector<std::uint8_t>(kChunkSize);
-    // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
-    std::vector<std::uint8_t> high_sizes;
-    std::vector<std::uint32_t> low_heights;  // empty until one is set
-    std::size_t present = 0;                 // these two count those that are hidden, too
-    std::size_t spare_bytes = 0;
-    std::bitset<kChunkSize> own;
-    Minute earliest = kNoExpiry;  // none of its entries expires sooner
+  // Where a position's row is. `kCold` and above also give its height, from the chunk's `least_height` on.
+  using Mark = std::uint16_t;
+  static constexpr Mark kUnfiled = 0;
+  static constexpr Mark kFiled = 1;  // and in memory too, if it is present
+  static constexpr Mark kUnclaimed = 2;
+  static constexpr Mark kCold = 3;
 
-    std::size_t rows() const { return entries.size(); }
-    std::size_t slot_of(std::size_t row) const { return rows() == kChunkSize ? row : packed_slots[row]; }
-    // The position's row. If it has none, the next one's, or `rows`.
+  struct Chunk {
+    std::vector<Row> rows;  // for each slot, or once it is packed, for each of `packed_slots`
+    std::vector<std::uint16_t> packed_slots;
+    std::vector<Mark> marks;  // for each slot; empty until one is filed
+    std::size_t present = 0;  // of `rows`; these two count those that are hidden, too
+    std::size_t spare_bytes = 0;
+    std::uint64_t least_height = 0;
+    Minute earliest = kNoExpiry;  // none of `rows` expires sooner
+    Minute earliest_cold = kNoExpiry;
+    Minute latest_cold = 0;
+
+    void note_cold(Minute expiry) {
+      earliest_cold = std::min(earliest_cold, expiry);
+      latest_cold = std::max(latest_cold, expiry);
+    }
+    std::size_t slot_of(std::size_t row) const { return rows.size() == kChunkSize ? row : packed_slots[row]; }
+    // The position's row. If it has none, the next one's, or the number of rows.
     std::size_t row_of(Position position) const {
       const std::size_t slot = position % kChunkSize;
-      return rows() == kChunkSize ? slot
-                                  : std::ranges::lower_bound(packed_slots, slot) - packed_slots.begin();
+      return rows.size() == kChunkSize ? slot
+                                       : std::ranges::lower_bound(packed_slots, slot) - packed_slots.begin();
     }
-    // Null if it has no row.
-    Entry* find(Position position) {
+    // Null unless it has a row that is present or hidden.
+    Row* find(Position position) {
       const std::size_t row = row_of(position);
-      return row < rows() && slot_of(row) == position % kChunkSize ? &entries[row] : nullptr;
+      const bool has = row < rows.size() && slot_of(row) == position % kChunkSize && rows[row].present;
+      return has ? &rows[row] : nullptr;
     }
+    Mark mark_at(Position position) const { return marks.empty() ? kUnfiled : marks[position % kChunkSize]; }
+    // False if the height is too far from the others.
+    bool mark_cold(std::size_t slot, std::uint64_t height);
     // Keeps only the rows of entries that are present or hidden.
     void pack();
   };
@@ -190,58 +238,77 @@ class PoolIndex {
     std::size_t present = 0;
     std::size_t open = 0;
     std::size_t open_bytes = 0;
+    std::size_t confirmed_bytes = 0;
     Position end = 0;  // after the last that it has counted
 
     void add(const Totals& other, int sign);
   };
 
-  bool is_hidden(const Entry& entry) const { return entry.expiry <= hidden_through_ && entry.present; }
+  bool is_hidden(const Row& row) const { return row.expiry <= hidden_through_ && row.present; }
   Chunk* chunk_of(Position position) const {
     const std::uint64_t number = position / kChunkSize - first_chunk_;
     return number < chunks_.size() ? chunks_[number].get() : nullptr;
   }
   Position widen(std::uint32_t low) const { return newest_ - static_cast<std::uint32_t>(newest_ - low); }
 
-  std::uint64_t hash(ShortId id) const { return spread(static_cast<std::uint32_t>(id)); }
-  std::uint64_t spread(std::uint32_t value) const;
+  Row* warm_row(Position position) const {
+    Chunk* chunk = chunk_of(position);
+    return chunk != nullptr ? chunk->find(position) : nullptr;
+  }
+  const Row& cold_row(Position position) const;
+  // Cold entries leave without being read, so the tables drop theirs by position.
+  auto is_in_a_chunk() const {
+    return [this](std::uint32_t low) { return chunk_of(widen(low)) != nullptr; };
+  }
+
+  // A short id decides the first 32 bits.
+  std::uint64_t hash(ShortId id) const;
+  std::uint64_t hash(Fingerprint id) const { return hash(id.short_id()) | id.low >> 32; }
   std::uint64_t spend_tag(const Sender& sender, std::uint64_t conflict_key) const;
   std::uint64_t spend_tag(const Header& header) const {
     return spend_tag(header.sender, header.conflict_key);
   }
-  std::uint64_t spend_tag_at(Position position) const;
   std::uint8_t payee_tag(const Recipient& payee) const;
   // Present or hidden.
   std::vector<Position> spends(std::uint64_t tag) const;
-  // For rebuilding the tables.
-  std::uint64_t id_hash_of(std::uint32_t low) const { return hash(stored_at(widen(low)).id.short_id()); }
-  std::uint64_t spend_hash_of(std::uint32_t low) const { return spend_tag_at(widen(low)); }
 
-  bool may_drop(Position position) const { return position >= droppable_from_ && !is_own(position); }
-  Chunk& make_chunk(Position position);
+  bool is_spare(Position position, const Row& row) const {
+    return row.fate() == Fate::kDeferred && position >= droppable_from_ && !row.own;
+  }
+  // For a position that is later than any before. A new chunk gets this many rows.
+  Chunk& extend_to(Position position, std::size_t rows);
+  void put(Position position, const Row& row);
+  // Null if it is neither present nor hidden.
+  Row* thaw(Position position);
+  // Makes cold what may be, in this chunk.
+  void cool(std::uint64_t number);
   void pack_if_half_empty(std::uint64_t number);
-  void add_spend(Position position);
-  void mark_rivals(Position position, std::span<const Position> others);
+  void add_spend(Position position, Row& row);
   void remove(Position position);
   // Returns the entries that it has removed.
   std::size_t sweep_chunk(std::uint64_t number);
   // Adds an entry to the totals for its fate, or takes it out of them.
-  void count_in(Position position, int sign);
+  void count_in(Position position, const Row& row, int sign);
 
-  std::function<void(const Entry&)> swept_;
-  std::array<std::uint8_t, 16> key_{};
-  std::deque<std::unique_ptr<Chunk>> chunks_;
+  std::function<void(const Row&)> swept_;
+  std::function<Row(Position)> filed_;
+  mutable Row last_cold_;
+  Key key_;
+  std::vector<std::unique_ptr<Chunk>> chunks_;
   std::uint64_t first_chunk_ = 0;
-  PositionTable by_short_id_;
-  PositionTable by_spend_;
+  PositionTable<10> by_id_;
+  PositionTable<6> by_spend_;
   ExpiredSpends expired_;
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
   Position droppable_from_ = 0;
   Totals totals_;
-  std::map<Minute, Totals> by_expiry_;  // of those that are hidden too, but not of those that are gone
+  boost::container::flat_map<Minute, Totals> by_expiry_;  // of the hidden too, but not of those that are gone
   std::size_t spare_bytes_ = 0;
   Minute hidden_through_ = 0;
   Minute gone_through_ = 0;
+  Minute discarded_at_ = 0;
+  bool has_filed_ = false;
   std::optional<std::uint64_t> next_to_sweep_;  // a chunk's number
   std::size_t shards_to_shrink_ = 0;
   std::uint64_t greatest_height_ = 0;

@@ -18,7 +18,7 @@ std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
 }  // namespace
 
 PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options, Minute now,
-                 const Visitor& visit)
+                 const Visitor& visit, const Skimmer& skim)
     : chain_(chain), folder_(folder), alarm_(alarm), options_(options) {
   try {
     // Asked first, since the manifest's recovery finishes a part of what an interrupted start began.
@@ -26,7 +26,12 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
     manifest_ = PoolManifest::recover(folder);
     recovered_expiry_ = manifest_.expired_through;
     std::optional<RecordFile> last;
-    for (Segment& segment : manifest_.segments) last = recover(segment, is_full ? now : 0, visit);
+    for (Segment& segment : manifest_.segments) {
+      auto use =
+          is_full || &segment == &manifest_.segments.back() ? std::nullopt : skim(segment, recovered_expiry_);
+      if (use) note_expiry(segment, (use_[segment.first] = std::move(*use)).live.rbegin()->first);
+      if (!use) last = recover(segment, is_full ? now : 0, visit);
+    }
     if (!manifest_.expires_by) {
       manifest_.expires_by = latest_expiry_;
       for (const auto& [first, expiry] : dropped_through_)
@@ -159,8 +164,13 @@ std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std
     return Delivery{position + 1, at_ms_of(stamp), body_of(chain_, record), /*own=*/false, is_again(stamp)};
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
-    return std::nullopt;
   }
+  try {
+    segment.remove_index(folder_);  // so that the next start finds the damage, and mends it
+  } catch (const DiskError& error) {
+    alarm_.raise(error.what());
+  }
+  return std::nullopt;
 }
 
 const Segment& PoolLog::segment_of(Position position) const {
@@ -208,9 +218,7 @@ void PoolLog::release(Minute expired_through, Minute minute) {
 }
 
 void PoolLog::count_expired() {
-  const auto is_gone = [&](const auto& each) {
-    return !std::ranges::binary_search(manifest_.segments, each.first, {}, &Segment::first);
-  };
+  const auto is_gone = [&](const auto& each) { return !has({each.first}); };
   std::erase_if(use_, is_gone);
   std::erase_if(manifest_.expires_by.value(), is_gone);
   dead_bytes_ = 0;
@@ -226,8 +234,8 @@ std::size_t PoolLog::expired_bytes(Minute minute) const {
   return bytes;
 }
 
-std::optional<Position> PoolLog::among_most_expired() const {
-  const bool too_many = dead_bytes_ > options_.most_expired;
+std::optional<Position> PoolLog::among_most_expired(std::size_t allowed) const {
+  const bool too_many = dead_bytes_ - std::min(dead_bytes_, allowed) > options_.most_expired;
   if (!too_many && (dead_bytes_ == 0 || !short_of_disk())) return std::nullopt;
   const auto& [first, use] =
       *std::ranges::max_element(use_, {}, [](const auto& each) { return each.second.dead; });
@@ -271,8 +279,7 @@ void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
   }
   before_rewrite_ = std::move(readers_.extract(segment.first).mapped());
   rewrite_ = rewrite;
-  writer_->enqueue(rewrite);
-  hurry();
+  run_on_writer([this, rewrite] { rewrite->perform(folder_); });
 }
 
 std::vector<std::pair<Position, std::size_t>> PoolLog::poll_moved() {

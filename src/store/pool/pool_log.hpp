@@ -22,19 +22,33 @@ struct PoolLogOptions {
   std::size_t segment_bytes = kMostSegmentBytes;
   std::size_t most_set_aside = SIZE_MAX;  // bytes of transactions, the node's own aside
   std::size_t most_expired = SIZE_MAX;    // bytes of records
+  // Confirmed entries go cold, but for those of this many of the newest segments: pool_index.hpp.
+  std::size_t warm_segments = SIZE_MAX;
 };
 
 class PoolLog {
  public:
   enum class Age : std::uint8_t { kLive, kExpiredByThisStart, kExpired };
   using Visitor = std::function<void(Position, const Transaction&, std::size_t offset, Age age, bool own)>;
+  // May take a closed segment's entries from elsewhere, in place of the visits.
+  using Skimmer = std::function<std::optional<SegmentUse>(const Segment&, Minute expired_through)>;
 
   // Recovers what the folder holds, and visits it in order. If the disk is all but full, what has expired
   // by `now` goes for good, before anything else is written.
   PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options, Minute now,
-          const Visitor& visit);
+          const Visitor& visit, const Skimmer& skim);
 
   Position end() const { return manifest_.segments.back().end; }
+  std::span<const Segment> segments() const { return manifest_.segments; }
+  bool has(const Segment& one) const {
+    return std::ranges::binary_search(manifest_.segments, one.first, {}, &Segment::first);
+  }
+  // If not, a `release` for this minute may delete it.
+  bool has_rivals(const Segment& segment, Minute minute) const {
+    const auto latest = latest_expiry_.find(segment.first);
+    return latest != latest_expiry_.end() && counts_as_rival(latest->second, minute);
+  }
+  bool rewriting() const { return rewrite_ != nullptr; }
   Position synced() const { return writer_->synced(); }
   Minute expired_through() const { return manifest_.expired_through; }
   // The same, as the disk has it.
@@ -48,6 +62,11 @@ class PoolLog {
   bool short_of_disk() const { return writer_->space().is_short(); }
 
   void hurry() { writer_->hurry(); }
+  // It runs once all that has been appended is on disk, and `wake` follows.
+  void run_on_writer(std::function<void()> chore) {
+    writer_->enqueue(std::move(chore));
+    hurry();
+  }
   void measure_disk_soon() { writer_->measure_soon(); }
   void set_watched(bool watched) { writer_->set_watched(watched); }
   // The `at_ms` of the oldest entry that a sync will yet show.
@@ -65,8 +84,9 @@ class PoolLog {
 
   // The bytes of records that would be of no more use if the horizon were `minute`.
   std::size_t expired_bytes(Minute minute) const;
-  // A position in the segment that should be rewritten for its expired entries, if any should.
-  std::optional<Position> among_most_expired() const;
+  // A position in the segment that should be rewritten for its expired entries, if any should. This
+  // many bytes are `allowed` beyond `most_expired`.
+  std::optional<Position> among_most_expired(std::size_t allowed) const;
   // What recovery found of expired entries whose records are gone. It hands them over once.
   std::vector<ExpiredRival> take_expired_rivals() { return std::exchange(expired_rivals_, {}); }
   // The same, of the ids that were dropped.

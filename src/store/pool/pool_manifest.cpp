@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "store/disk/numbered_name.hpp"
 #include "store/disk/record_file.hpp"
 #include "tx/decimal.hpp"
 
@@ -123,6 +122,12 @@ bool remove_expired_segments(Folder& folder, PoolManifest& manifest) {
 
 std::string Segment::file_name() const { return kSegmentName.of(first); }
 
+void Segment::remove_index(Folder& folder) const {
+  if (!folder.open(index_name())) return;
+  folder.remove(index_name());
+  folder.sync();
+}
+
 PoolManifest PoolManifest::recover(Folder& folder) {
   if (const auto records = read_records(folder, kFileName)) {
     PoolManifest manifest = decode_manifest(*records);
@@ -131,6 +136,7 @@ PoolManifest PoolManifest::recover(Folder& folder) {
     return manifest;
   }
   if (folder.open(kSpareName) || has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
+  PoolManifest{}.remove_other_segments(folder);  // an operator may have left the indexes of a removed pool
   PoolManifest manifest{.segments = {Segment{}}};
   manifest.expires_by.emplace();
   RecordFile::draft(folder, manifest.segments.back().file_name()).sync();
@@ -176,9 +182,10 @@ void PoolManifest::commit_without(Folder& folder, std::span<const Segment> expir
 
 void PoolManifest::remove_other_segments(Folder& folder) const {
   std::set<std::string> named;
-  for (const Segment& segment : segments) named.insert(segment.file_name());
+  for (const Segment& segment : segments) named.insert({segment.file_name(), segment.index_name()});
   for (const std::string& name : folder.list()) {
-    if (kSegmentName.number_in(name) && !named.contains(name)) folder.remove(name);
+    if ((kSegmentName.number_in(name) || Segment::kIndexName.number_in(name)) && !named.contains(name))
+      folder.remove(name);
   }
 }
 

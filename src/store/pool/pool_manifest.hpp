@@ -11,14 +11,21 @@
 
 #include "larkspur/pool.hpp"
 #include "store/disk/disk.hpp"
+#include "store/disk/numbered_name.hpp"
 
 namespace larkspur::store {
 
 struct Segment {
+  static constexpr NumberedName kIndexName{"pool-index-", 20};
+
   Position first = 0;
   Position end = 0;
 
   std::string file_name() const;
+  // Of the file in segment_indexes.hpp.
+  std::string index_name() const { return kIndexName.of(first); }
+  // For good, so that the next start reads the segment itself.
+  void remove_index(Folder& folder) const;
 };
 
 struct PoolManifest {

@@ -83,6 +83,7 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
   }
 
   rescue_strays(remains.strays);
+  segment.remove_index(folder);
   RecordFile file = RecordFile::draft(folder, segment.file_name());
   for (const Bytes& record : remains.head) file.add(record, {});
   const Minute unnoted = is_last_found ? kClosedForGood : ExpiryRange::from_peer(lost_came_by).latest;

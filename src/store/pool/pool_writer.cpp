@@ -131,9 +131,9 @@ void PoolWriter::perform(const PoolManifest& manifest) {
   synced_expiry_ = manifest.expired_through;
 }
 
-void PoolWriter::perform(const std::shared_ptr<SegmentRewrite>& rewrite) {
+void PoolWriter::perform(const std::function<void()>& chore) {
   sync();  // readers needn't wait for this either
-  rewrite->perform(folder_);
+  chore();
   wake_();
 }
 

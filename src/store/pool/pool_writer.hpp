@@ -30,13 +30,13 @@ class PoolWriter {
   static constexpr std::chrono::seconds kPatience{20};
 
   // `file` is that of the `open` segment, and is synced. `wake` is called whenever `synced` has grown, or a
-  // rewrite is done.
+  // function has been run.
   PoolWriter(Folder& folder, RecordFile file, Segment open, Alarm& alarm, std::function<void()> wake);
   ~PoolWriter();
 
   // A delivery goes to the open segment. A manifest whose open segment is a new one starts it. A file is
   // closed: if it has been replaced, that frees its blocks, and may wait for the disk.
-  using Job = std::variant<Delivery, PoolManifest, std::shared_ptr<SegmentRewrite>, std::unique_ptr<File>>;
+  using Job = std::variant<Delivery, PoolManifest, std::function<void()>, std::unique_ptr<File>>;
   void enqueue(Job job);
   // Somebody waits for what has been enqueued so far.
   void hurry();
@@ -58,7 +58,7 @@ class PoolWriter {
   void run();
   void perform(const Delivery& delivery);
   void perform(const PoolManifest& manifest);
-  void perform(const std::shared_ptr<SegmentRewrite>& rewrite);
+  void perform(const std::function<void()>& chore);
   void perform(std::unique_ptr<File>& file) { file.reset(); }
   void sync();
   void measure_space() { available_ = folder_.space().available; }

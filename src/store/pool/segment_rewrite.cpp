@@ -70,6 +70,7 @@ std::optional<SegmentGap> SegmentGap::read(ByteView record) {
 
 void SegmentRewrite::perform(Folder& folder) {
   const std::string name = segment.file_name();
+  segment.remove_index(folder);
   RecordFile file = RecordFile::draft(folder, name);
   Position position = segment.first;
   std::uint64_t missing = 0;  // since the last entry that was kept

@@ -1,0 +1,79 @@
+// The payers that have unsettled spends, by key or by the tag that a doubt names one by.
+//
+// Most payers come with one payment, and go with the next block. So a payer's memory is handed on to the
+// next, and the table that leads to it is small enough to stay in the cache. It keeps as much memory as it
+// has ever needed.
+#pragma once
+
+#include "chain/payer_spends.hpp"
+#include "relay/containers/position_table.hpp"
+#include "relay/containers/salted_hash.hpp"
+
+namespace larkspur {
+
+class PayerTable {
+ public:
+  // From 0 up to `places`. A payer keeps its own until it is erased.
+  using Place = std::uint32_t;
+  struct Payer : PayerSpends {
+    Payer(const PublicKey& its_key, Place its_place, const Account& account, std::size_t cap)
+        : PayerSpends{{account, cap}}, key(its_key), place(its_place) {}
+
+    PublicKey key;
+    Place place;
+  };
+
+  explicit PayerTable(std::uint64_t salt) : hasher_{salt} {}
+
+  bool empty() const { return by_tag_.size() == 0; }
+  Place places() const { return static_cast<Place>(payers_.size()); }
+  // These give null if there is none.
+  Payer* at(Place place) const { return *payers_[place] ? &**payers_[place] : nullptr; }
+  Payer* find(const PublicKey& key) const {
+    return find_if(wire::tag_of(key), [&](const Payer& payer) { return payer.key == key; });
+  }
+  Payer* find(const wire::SenderTag& tag) const {
+    return find_if(tag, [&](const Payer& payer) { return wire::tag_of(payer.key) == tag; });
+  }
+
+  // It has no such payer.
+  Payer& insert(const PublicKey& key, const Account& account, std::size_t cap) {
+    if (vacant_.empty()) {
+      vacant_.push_back(places());
+      payers_.push_back(std::make_unique<std::optional<Payer>>());
+    }
+    const Place place = vacant_.back();
+    vacant_.pop_back();
+    if (vacant_.size() > 1) prefetch(vacant_[vacant_.size() - 2]);
+    by_tag_.insert(hash(key), place, [](Place) { return true; });
+    return payers_[place]->emplace(key, place, account, cap);
+  }
+  void erase(const Payer& payer) {
+    by_tag_.erase(hash(payer.key), payer.place);
+    vacant_.push_back(payer.place);
+    payers_[payer.place]->reset();
+  }
+  void clear() { *this = PayerTable(hasher_.salt); }
+
+  // The two steps of a lookup, as hints.
+  void prefetch_place(const PublicKey& key) const { by_tag_.prefetch(hash(key)); }
+  void prefetch(const PublicKey& key) const {
+    by_tag_.candidates(hash(key), [this](Place place) { prefetch(place); });
+  }
+  void prefetch(Place place) const { prefetch_one(*payers_[place]); }
+
+ private:
+  std::uint64_t hash(const PublicKey& key) const { return hasher_(wire::tag_of(key)); }
+  Payer* find_if(const wire::SenderTag& tag, const auto& is_wanted) const {
+    Payer* found = nullptr;
+    by_tag_.candidates(hasher_(tag), [&](Place place) { found = is_wanted(*at(place)) ? at(place) : found; });
+    return found;
+  }
+
+  SaltedHasher hasher_;
+  PositionTable<4> by_tag_;
+  std::vector<std::unique_ptr<std::optional<Payer>>> payers_;
+  std::vector<Place> vacant_;
+};
+
+}  // namespace larkspur
