@@ -206,8 +206,9 @@ void Outbox::expiring(Minute now) {
   wake_();
 }
 
-void Outbox::give_up_old(Minute now) {
+Minute Outbox::give_up_old(Minute now) {
   records_.set_minute(now);
+  Minute unneeded = now;
   const auto has_lapsed = [&](const PaymentRecord& record) {
     return record.own && !record.own->in_outbox && record.expiry < now;
   };
@@ -217,11 +218,17 @@ void Outbox::give_up_old(Minute now) {
          return record.own && (records_.is_over(record) || (crowded && has_lapsed(record)));
        })) {
     PaymentRecord record = *records_.active(id);
+    // What the relay or the pool still holds is live again if the clock goes back.
+    if (record.expiry > pool_.final_minute() && (is_in_outbox(record) || pool_.find(id))) {
+      unneeded = std::min(unneeded, record.expiry - 1);
+      continue;
+    }
     if (!record.is_confirmed()) pool_.doubt_expired(id);
     size_ -= is_in_outbox(record) ? 1 : 0;
     record.give_up_own();
     records_.update(record);
   }
+  return unneeded;
 }
 
 void Outbox::remove_old_files(Minute now) {
@@ -258,13 +265,10 @@ void Outbox::remove_old_files(Minute now) {
 Outbox::News Outbox::poll() {
   if (const auto now = std::exchange(new_minute_, std::nullopt)) {
     const bool went_back = std::exchange(went_back_, false);
-    // What the pool or the relay still holds is live again if the clock goes back, and needs its record then.
-    Minute held = pool_.earliest_expiry();
-    for (const Fingerprint id : records_.select(is_in_outbox))
-      held = std::min(held, records_.active(id)->expiry);
-    const Minute gone = std::min(*now, std::max(pool_.final_minute(), held - 1));
-    give_up_old(gone);
-    remove_old_files(gone);
+    // What the pool only hides may come back, and needs its record then.
+    const Minute gone =
+        pool_.expired_through() > pool_.gone_through() ? std::min(*now, pool_.gone_through()) : *now;
+    remove_old_files(give_up_old(gone));
     records_.running_time().save();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
     if (went_back || some_wait_) look_for_missing();

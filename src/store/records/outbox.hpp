@@ -78,7 +78,8 @@ class Outbox final : private PoolOwner {
   void look_at(Fingerprint id, News& news);
   void recall(const Item& item);
   void look_for_missing();
-  void give_up_old(Minute now);
+  // Returns the minute through which their files are no longer needed.
+  Minute give_up_old(Minute now);
   void remove_old_files(Minute now);
 
   Folder& folder_;

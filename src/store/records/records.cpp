@@ -78,6 +78,12 @@ PaymentRecords::~PaymentRecords() {
   own_log_.write(/*urgent=*/false);
 }
 
+bool PaymentRecords::may_be_stale(const Item& own) const {
+  const Place body = own.as<OwnValue>().body;
+  const auto file = own_log_.files().find(body == Place{} ? own.place.file : body.file);
+  return file != own_log_.files().end() && has_outlasted(file->first) && own.expiry < file->second.expiry;
+}
+
 // A crash may have let only one of the logs have a settlement.
 void PaymentRecords::recover(const Item& pinned) {
   if (active(pinned.id) != nullptr) return;
@@ -86,12 +92,9 @@ void PaymentRecords::recover(const Item& pinned) {
   const auto sale = is_own ? shop_log_.get(ItemKind::kSale, pinned.id, pinned.expiry) : pinned;
   auto record = merge(own, sale);
   if (!record) return;
-  // Its settlement may have gone with a later file, if a neighbour has kept this one.
-  const bool may_be_stale =
-      own && has_outlasted(own->place.file) && own->expiry < own_log_.files().at(own->place.file).expiry;
-  if (record->settlement.kind == Settlement::Kind::kNone && record->own && !record->sale &&
-      (own_log_.loss() || may_be_stale))
-    record->settlement.kind = Settlement::Kind::kUnjudged;
+  if (record->own && !record->sale &&
+      (may_be_stale(*own) || (own_log_.loss() && record->settlement.kind == Settlement::Kind::kNone)))
+    record->settlement = {.kind = Settlement::Kind::kUnjudged};
   const Settlement& settled = record->settlement;
   if (record->own && settled.kind > Settlement::Kind::kUnjudged &&
       (own->as<OwnValue>().kind != settled.kind || own->height != settled.height))
@@ -142,7 +145,9 @@ const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
 
 std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry) const {
   if (const PaymentRecord* record = active(id)) return *record;
-  auto record = merge(own_log_.get(ItemKind::kOwn, id, expiry), shop_log_.get(ItemKind::kSale, id, expiry));
+  auto own = own_log_.get(ItemKind::kOwn, id, expiry);
+  if (own && may_be_stale(*own)) own.reset();
+  auto record = merge(own, shop_log_.get(ItemKind::kSale, id, expiry));
   // Any other is an old version that damage or a clock has brought to light. No block has reached it since.
   return record && record->is_confirmed() ? record : std::nullopt;
 }
