@@ -31,6 +31,7 @@ class FlatTable {
     const std::size_t home = shard.home_of(hash);
     for (const std::size_t index : {home, std::min(home + kSlotsInLine, shard.slots.size() - 1)})
       __builtin_prefetch(&shard.slots[index]);
+    asm volatile("");  // or g++ sees no effect, and drops the call
   }
 
   // Null if there is none. It is good until the next change.

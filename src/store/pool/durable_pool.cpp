@@ -83,11 +83,12 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
   for (PoolEntry& copy : out) {
     const PoolIndex::Row& entry = index_.at(from++);
-    copy = {.id = entry.id,
-            .expiry = static_cast<Minute>(entry.expiry),
-            .present = entry.present != 0,
-            .backlog = entry.backlog != 0,
-            .fate = entry.fate()};
+    // One by one, since a temporary would stall the processor.
+    copy.id = entry.id;
+    copy.expiry = static_cast<Minute>(entry.expiry);
+    copy.present = entry.present != 0;
+    copy.backlog = entry.backlog != 0;
+    copy.fate = entry.fate();
   }
 }
 

@@ -295,6 +295,7 @@ Minute PoolIndex::claim(Fingerprint id, std::uint64_t height) {
     const Position position = widen(low);
     Chunk* chunk = chunk_of(position);
     if (chunk == nullptr || chunk->mark_at(position) != kUnclaimed) return;
+    by_spend_.prefetch(filed_(position + 8).spend_tag);  // blocks mostly list entries in the order they came
     const Row row = filed_(position);
     if (row.id == id && spends(row.spend_tag).empty() && chunk->mark_cold(position % kChunkSize, height))
       expiry = row.expiry;
