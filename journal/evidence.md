@@ -98,7 +98,7 @@ The first 11,000 ran on the relay of `bd1e9b4d`, and the rest on that of `476c97
 | seeds, less 48,000,000 | failure | cause |
 | --- | --- | --- |
 | 6907 | a needless gap | A wiped node reported one while it had no peer. `f639a43d` has since cured it.* |
-| 8513 | a gap after over 30 s | A shop seeks a sale among traitors, and all public nodes but the bridge go down. It needs both.* [It is open.](../docs/known-issues.md) |
+| 8513 | a gap after over 30 s | A shop seeks a sale among traitors, and all public nodes but the bridge go down. It needs both.* [It is open.](bugs/gap-after-a-moment-alone.md) |
 | 55, 862, 6822, 9542, 14470, 15273 | late | A wipe, and the chain's software [starts over 10 s late](bugs/late-chain.md) |
 | 4653, 5521, 6658, 6968, 9176, 16090 | late, lost, or a stem sent again and again | Pools of 0.11 to 0.22 MiB, a known issue |
 | 2007, 12795 | a seed node dropped "for silence" | It is [replaced on an old count](bugs/replaced-on-an-old-count.md) while the network forms. |

@@ -39,6 +39,8 @@ struct PeerStatus {
 struct RelayStatus {
   bool ready = false;   // as `Relay::ready` says
   bool behind = false;  // has peers, and is over 5 s behind most of them
+  // It has shown that it holds all that half of its peers held this long ago. Or it started then.
+  Duration behind_by{};
   std::vector<PeerStatus> peers;
   std::size_t missed = 0;  // confirmed payments that are still being fetched
   std::size_t declined =
@@ -115,7 +117,10 @@ class Relay final : public Endpoint {
   // Whether it is ready, and is at most 5 s behind most of its outbound peers. If it was told to dial
   // several, it must once have had half of them. `ready` waits ten seconds for that.
   bool keeps_up(Now now) const;
-  // Since when most of those peers have vouched for this covered entry, or `kNever`. A peer vouches if it
+  // Whether this is a home node that can't take transactions in as fast as the network makes them. It then
+  // does not keep up.
+  bool line_too_thin() const;
+  // Since when most of its peers have vouched for this covered entry, or `kNever`. A peer vouches if it
   // holds the entry and all that it rests on, would hear of a rival, and knows of none.
   Time vouched_since(const TxId& id) const;
   VouchChanges vouch_changes() const;

@@ -221,6 +221,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 - [A fresh payment waited 20 s behind a backlog](fresh-behind-a-backlog.md)
 - [A payment that is due in ten seconds waits in a backlog](due-payment-in-a-backlog.md)
+- [A moment without peers puts a gap off](gap-after-a-moment-alone.md)
 - [A whole tally left out all but the oldest 128 minutes](more-minutes-than-rows.md)
 - [A request or a round could stay open for the life of its link](answers-without-a-deadline.md)
 - [A home node stopped answering its only peer](lane-never-woken.md)

@@ -1,6 +1,6 @@
 # A payment that is due in ten seconds waits in a backlog
 
-This is open. The promises hold in a spike too (R5).
+This is open at three times the peak. [Listing the newest first](../newest-first.md) has since cured it at the peak. The promises hold in a spike too (R5).
 
 **Found by.** A developer, who ran the plans of `scripts/fault-runs` in the simulator with 150 ms on every link.
 

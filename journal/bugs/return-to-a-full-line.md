@@ -24,6 +24,6 @@ Resting whatever the window's size left links idle, and slowed catch-ups that ha
 The simulator's line takes one message from each connection in turn, which is hard on pushers. With equal bytes for each, the old code failed 5 of 12 runs, and with one queue for all, none.
 
 **What is left.** On real TCP and a line of 1.3 Mbit/s, fresh payments take up to 19 s during the catch-up. The cause is not traced. No route changes there, so the fix for longer routes does not help.
-`test_a_home_node_that_returns_to_a_thin_line…` in tests/known_issues/slow.py shows it.
+`test_a_home_node_that_returns_to_a_thin_line…` in tests/known_issues/slow.py showed it. [One rate for the backlog](../full-download.md) has since replaced the rests.
 
 **Test.** `ThinDownloads.ThatFreshPaymentsNearlyFill…` and `OneTraitor.CannotCauseAFalseGapOnASaturatedLine`.

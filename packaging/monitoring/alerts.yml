@@ -38,6 +38,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has peers, but does not keep up with them."}
 
+      - alert: LarkspurLineTooThin
+        expr: avg_over_time(larkspur_line_too_thin[5m]) > 0.5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} can't take payments in as fast as they are made."}
+
       - alert: LarkspurHearsNothing
         expr: rate(larkspur_deliveries_total[10m]) == 0 and on (job, instance) larkspur_info{network="lark"}
         for: 5m

@@ -14,6 +14,7 @@
 #include "node/http/http_server.hpp"
 #include "node/http/loop_thread.hpp"
 #include "node/service/clock_log.hpp"
+#include "node/service/line_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
 #include "program/version.hpp"
@@ -90,6 +91,7 @@ class Node {
              FeedReaders(descriptors_.readers)},
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_, store.pool()),
+        line_log_(io, relay_),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
@@ -295,6 +297,7 @@ class Node {
   std::optional<LoopThread> api_thread_;
   std::shared_ptr<LineHold> api_address_;
   ClockLog clock_log_;
+  LineLog line_log_;
   Alarm stop_alarm_;
   Outcome outcome_;
   Time polled_at_ = monotonic_time();

@@ -73,6 +73,18 @@ tests:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: "a has peers, but does not keep up with them."}
 
+  - name: a line that is mostly too thin alerts, and one that was so in one spike does not
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_line_too_thin{instance="a"}', values: 0 0 1 1 0 1 1}
+      - {series: 'larkspur_line_too_thin{instance="b"}', values: 0 0 0 0 0 1 0}
+    alert_rule_test:
+      - alertname: LarkspurLineTooThin
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a can't take payments in as fast as they are made."}
+
   - name: silence alerts on the main network only
     interval: 1m
     input_series:

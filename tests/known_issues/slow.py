@@ -14,13 +14,17 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
 
-@always_fails
+# Fixed. It and the next are here because they are slow.
 def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_time():
     simulate("wiped-sender")
 
 
+def test_nodes_that_return_in_a_spike_on_long_links_get_what_is_due_in_time():
+    simulate("far-return-in-a-spike")
+
+
 @always_fails
-@pytest.mark.parametrize("scenario", ["far-return-in-a-spike", "far-heal-in-an-overload", "far-return-in-an-overload"])
+@pytest.mark.parametrize("scenario", ["far-heal-in-an-overload", "far-return-in-an-overload"])
 def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog(scenario):
     simulate(scenario)
 
@@ -100,7 +104,7 @@ def test_a_senders_own_backlog_holds_up_no_fresh_payment_on_a_fast_line():
     script("own_backlog")
 
 
-@usually_fails
+# Fixed. It takes two minutes on real processes.
 def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 

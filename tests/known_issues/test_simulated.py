@@ -72,7 +72,3 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered()
 @pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")
-
-
-def test_a_gap_is_in_time_at_a_shop_that_loses_its_peers_among_traitors():
-    simulate("gap-after-losing-peers")

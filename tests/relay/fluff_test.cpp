@@ -160,11 +160,26 @@ TEST_F(Feeding, APeerIsNotToldOfWhatItHasJustOffered) {
   EXPECT_TRUE(link.out.fluffed(payment(1)));
 }
 
+TEST_F(Feeding, APeerThatLagsIsStillPushedToUnlessItSubscribesAgain) {
+  network.say(link, wire::Subscribe{.push = wire::kAllSlices});
+  for (const bool again : {false, true}) {
+    const RawTx raw = payment(again ? 1 : 0);
+    link.out.frozen = true;
+    network.inject(node, {raw});
+    network.run(3s);
+    if (again) network.say(link, wire::Subscribe{.push = wire::kAllSlices});
+    link.out.frozen = false;
+    network.run(10ms);
+    EXPECT_EQ(link.out.carried<wire::Offer>(raw).has_value(), again);
+    EXPECT_EQ(link.out.carried<wire::Bodies>(raw).has_value(), !again);
+  }
+}
+
 TEST_F(Feeding, APeerWhoseLinkIsFarBehindIsOfferedWhatItWouldBePushed) {
   network.say(link, wire::Subscribe{.push = wire::kAllSlices});
   link.out.frozen = true;
   network.inject(node, {payment(1)});
-  network.run(2s);
+  network.run(tuning::kKeepingUp + 1s);
   link.out.frozen = false;
   network.run(10ms);
   EXPECT_TRUE(link.out.carried<wire::Offer>(payment(1)));

@@ -47,6 +47,27 @@ TEST(Gaps, ANodeWithNoPeerReportsNoneUntilItHasOneHoweverLongThatTakes) {
   }
 }
 
+// Its first peers afterwards may not be the holders, so all the waits begin again:
+// journal/bugs/gap-after-a-moment-alone.md.
+TEST(KnownIssue, AGapIsInTimeThoughAllPeersAreLostJustBeforeIt) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestNode& honest = *holders(network, 1, {})[0];
+  confirm(network, {&shop}, {payment(1)});
+  const auto join = [&] {
+    return std::array{&network.dial(shop, honest), &network.script(shop, Direction::kOutbound)};
+  };
+  const auto links = join();
+  network.run(19s);
+  for (TestLink* link : links) network.hang_up(*link);
+  network.run(1s);
+  join();
+  network.run(kReturn - 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 1U), "shop.gaps");
+  network.run(11s);
+  EXPECT_EQ(shop.gaps.size(), 1U);
+}
+
 TEST(Gaps, ANewcomerWhoseFirstPeerComesLateReportsInTimeWhatThatPeerLacksAndNothingElse) {
   for (const Duration alone : {5'000ms, 20'000ms, 25'000ms, 28'500ms}) {
     TestNetwork network;
@@ -201,15 +222,14 @@ TEST(Gaps, OldOnesAreFilledInTimeByAnInboundPeerThatHadMissedThePaymentsToo) {
 }
 
 // A peer that brings nothing is asked for 2,560 ids a second, the newest first.
-TEST(KnownIssue, ASaleIsFetchedInTimeBehindAHundredThousandIdsThatNobodyHolds) {
+TEST(Gaps, ASaleIsFetchedInTimeBehindAHundredThousandIdsThatNobodyHolds) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   network.dial(shop, *holders(network, 1, {payment(1)})[0]);
   confirm(network, {&shop}, {payment(1)});
   network.settle(shop, of_unknown_ids(2, 100'000));
   network.run(kReturn);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shop.has(payment(1))), "shop.has");
-  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, 5min));
+  EXPECT_TRUE(shop.has(payment(1)));
   EXPECT_EQ(std::ranges::count(gaps_of(shop), payment(1).id()), 0);
 }
 
@@ -626,10 +646,10 @@ TEST(Gaps, APeerThatBringsNothingIsAskedOnlyAFewTimesASecond) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
-  confirm(network, {&shop}, payments(0, 20'000));
+  network.settle(shop, of_unknown_ids(1, 100'000));
   deny(network, {&link}, tuning::kUsualSpread + 1s);
   EXPECT_GT(ids_in<wire::Request>(link.out), 0U);
-  EXPECT_LE(ids_in<wire::Request>(link.out), (1s / tuning::kReviewInterval + 3) * tuning::kMissedIdsAtOnce);
+  EXPECT_LE(ids_in<wire::Request>(link.out), (1s / tuning::kReviewInterval + 3) * wire::kMaxIds);
 }
 
 TEST(Gaps, APeerThatOnceStalledIsWaitedForAgainWhenItHasAnswered) {

@@ -193,6 +193,7 @@ TEST(HostilePeer, AFrozenOneHasABoundedAmountWaitingHoweverMuchItIsSent) {
     network.inject(node, payments(round * 10'000 + 200, 200));
     network.run(20ms);
   }
+  network.run(tuning::kKeepingUp);
   frozen.out.frozen = false;
   network.run(1s);
   // What it asked for, 1 MiB out of 6 MB of stems, and the ids of another 6 MB.

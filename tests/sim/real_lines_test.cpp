@@ -1,6 +1,5 @@
 // Whole networks on simulated TCP.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "lab/scenario/random_lines.hpp"
 #include "lab/scenario/random_scenario.hpp"
@@ -48,7 +47,7 @@ TEST_P(RealLinesSwarm, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(FiveSeedsFrom, RealLinesSwarm, testing::Range<std::uint64_t>(1, 41, 5));
 
 // Its twin on the kernel's TCP is `test_a_home_node_that_returns_to_a_thin…`.
-TEST(KnownIssue, OnSimulatedTcpAHomeNodeThatReturnsToAThinLineGetsFreshPaymentsInTime) {
+TEST(RealLines, AHomeNodeThatReturnsToAThinLineGetsFreshPaymentsInTime) {
   const WatchedRun run(
       make_plan(read_scenario(LARKSPUR_SOURCE_DIR "/scenarios/lines/return-to-a-thin-line.toml").value()));
   constexpr Duration kBack = 40s;
@@ -61,7 +60,18 @@ TEST(KnownIssue, OnSimulatedTcpAHomeNodeThatReturnsToAThinLineGetsFreshPaymentsI
   }
   ASSERT_GT(delays.size(), 30'000);
   const double slowest = to_seconds(std::ranges::max(delays));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowest, 10), "slowest");
+  EXPECT_LE(slowest, 10);
+}
+
+TEST(RealLines, HomeNodesWhoseLinesAreFarTooThinKeepTheirLinksAndPayInTime) {
+  const WatchedRun run(
+      make_plan(read_scenario(LARKSPUR_SOURCE_DIR "/scenarios/lines/too-thin.toml").value()));
+  const Record& record = run.stage.record;
+  for (const NodeIndex home : {8, 9}) EXPECT_EQ(record.outbound[home].size(), 8);
+  const std::vector<Delivery> deliveries = run.deliveries(0);
+  EXPECT_EQ(deliveries.size(), record.answers.size());
+  for (const Delivery& delivery : deliveries)
+    ASSERT_LE(delivery.at - record.answers[delivery.tx].answered, 10s);
 }
 
 }  // namespace

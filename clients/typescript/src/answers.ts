@@ -4,6 +4,10 @@ export interface Status {
   ready: boolean;
   /** Whether the node would hear of a double spend. */
   watching: boolean;
+  /** It holds all that half of its peers held this long ago. Up to 3,000 is normal. Older nodes don't say. */
+  behind_ms?: number;
+  /** It can't take payments in as fast as they are made, and so is not `watching`. Older nodes don't say. */
+  line_too_thin?: boolean;
   /** How many confirmed payments it lacks, and is still fetching. */
   missed_payments: number;
   network: string;

@@ -56,6 +56,8 @@ HttpResponse Health::status() const {
       {"ready", now.ready},
       {"watching", watch.watching(read_clocks())},
       {"behind", now.behind},
+      {"behind_ms", now.behind_by / 1ms},
+      {"line_too_thin", relay.line_too_thin()},
       {"missed_payments", now.missed},
       {"closed_minutes", relay.closed_minutes(read_clocks())},
       {"network", config.network},
@@ -105,6 +107,8 @@ HttpResponse Health::readiness(const HttpRequest& request) const {
     return HttpResponse::problem(503, code(Refusal(Busy::kProxyDown)), send_proxy->problem().value_or(""));
   const auto not_ready = [](std::string_view why) { return HttpResponse::problem(503, "not-ready", why); };
   if (disk_failed || (now.ready && (must_watch == "false" || watch.watching(clocks)))) return liveness();
+  if (relay.line_too_thin())
+    return not_ready("Payments are made faster than the node can take them in. Its line may be too thin.");
   if (now.ready && relay.keeps_up(clocks))
     return not_ready("The node is not watching, since its ledger may lack the chain's newest block.");
   if (now.ready)
@@ -137,6 +141,10 @@ HttpResponse Health::metrics() const {
                 {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
+  out.add("behind_seconds", "The node holds all that half of its peers held this long ago.",
+          static_cast<std::uint64_t>(now.behind_by / 1s));
+  out.add("line_too_thin", "1 if a home node cannot take payments in as fast as they are made.",
+          relay.line_too_thin());
   out.add("pool_closed_seconds", "How long until the pool takes all payments again, after a wrong clock.",
           std::uint64_t{60} * relay.closed_minutes(read_clocks()));
   out.add("clock_wrong", "1 if the node goes by chain time, since its own clock is over a minute away.",

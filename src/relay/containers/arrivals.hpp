@@ -21,6 +21,11 @@ class Arrivals {
     const auto later = std::ranges::upper_bound(marks_, time, {}, &Mark::at);
     return (later == marks_.begin() ? later : std::prev(later))->end;
   }
+  // How many entries come in this time, at the rate of the marks that are remembered.
+  std::size_t in(Duration time) const {
+    return static_cast<std::size_t>((std::prev(marks_.end())->end - marks_.front().end) * time /
+                                    tuning::kDeadAfter);
+  }
 
  private:
   struct Mark {

@@ -95,10 +95,7 @@ class OpenEntries {
   template <typename Wanted, typename Visit>
   std::size_t scan(const Wanted& wanted, Position& cursor, Position end, std::size_t most,
                    const Visit& visit) const {
-    PositionSet runs;
-    for (const auto& [expiry, minute] : minutes_) {
-      if (wanted(expiry)) runs.insert(minute.runs);
-    }
+    const PositionSet runs = runs_of(wanted);
     std::size_t read = 0;
     for (cursor = std::max(cursor, pool_->begin()); cursor < end; cursor += kRun - cursor % kRun) {
       std::uint64_t open = runs.contains(cursor / kRun) ? ~closed_.word(cursor / kRun) >> cursor % kRun : 0;
@@ -115,6 +112,24 @@ class OpenEntries {
     cursor = end;
     return read;
   }
+  // The same from the newest to the oldest. The entries before `cursor`, down to `begin`, are still to come.
+  std::size_t scan_back(const auto& wanted, Position begin, Position& cursor, std::size_t most,
+                        const auto& visit) const {
+    const PositionSet runs = runs_of(wanted);
+    std::size_t read = 0;
+    while (cursor > std::max(begin, pool_->begin())) {
+      const Position run = (cursor - 1) / kRun;
+      if (!runs.contains(run) || ~closed_.word(run) == 0) {
+        cursor = run * kRun;
+      } else if (!closed_.contains(--cursor)) {
+        const PoolEntry entry = entry_at(*pool_, cursor);
+        const bool goes_on = !entry.present || visit(cursor, entry);
+        if (++read == most || !goes_on) return read;
+      }
+    }
+    cursor = begin;
+    return read;
+  }
   void prefetch() const {
     if (!minutes_.empty()) prefetch_bytes(&*minutes_.rbegin(), kCacheLine);
   }
@@ -122,6 +137,13 @@ class OpenEntries {
  private:
   static constexpr Position kRun = std::numeric_limits<std::uint64_t>::digits;  // a word of a `PositionSet`
 
+  PositionSet runs_of(const auto& wanted) const {
+    PositionSet runs;
+    for (const auto& [expiry, minute] : minutes_) {
+      if (wanted(expiry)) runs.insert(minute.runs);
+    }
+    return runs;
+  }
   bool is_unread(Position position) const { return position >= unread_from_ && position < unread_to_; }
 
   const Pool* pool_;

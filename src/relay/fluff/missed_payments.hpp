@@ -112,6 +112,8 @@ class MissedPayments {
     std::optional<Asked> out_of_turn;
     Duration brought_at{};  // its 10 s count from here
     bool may_have_more = false;
+    Time asked_at = kLongAgo;
+    std::size_t batch = tuning::kMissedIdsAtOnce;  // ids
   };
 
   Group* asked_for(PeerId peer, const TxId& id);

@@ -16,6 +16,8 @@ struct Context {
 
   // How much later than other peers an honest one may be with a transaction, as things stand.
   Duration grace() const { return settings.grace + 2 * links.extra_distance() + links.queueing(); }
+  // The size of a buffer for this much of the present traffic, or of the designed peak if that is more.
+  std::size_t room_for(Duration time) const { return std::max(tuning::at_peak(time), arrivals.in(time)); }
   // How long what is offered is left to its pusher.
   Duration offer_wait() const {
     return (settings.listens ? settings.public_offer_wait : settings.home_offer_wait) +

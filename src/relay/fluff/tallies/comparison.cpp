@@ -9,20 +9,23 @@ Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, s
     : layout_(std::move(layout)),
       rest_(std::move(buckets)),
       itemized_(rest_.size()),
+      explained_(rest_.size()),
       older_(rest_.size()),
       salt_(salt),
       stretch_(stretch),
       first_bucket_(layout_.first_bucket_from(wanted.earliest)),
       end_bucket_(layout_.end_of_buckets_through(wanted.latest)) {}
 
-void Comparison::subtract(Position position, const PoolEntry& entry) {
+void Comparison::subtract(Position position, const PoolEntry& entry, bool requested) {
   const auto bucket = layout_.bucket_of(entry);
   if (!bucket || *bucket >= end_bucket_) {
     shows_all_sure_ &= !layout_.covers(entry);
+  } else if (explained_[*bucket]) {
+    left_out_.insert(position);
   } else if (is_sure(position, entry)) {
     rest_[*bucket] ^= salted_hash(entry.id, salt_);
     older_[*bucket] += position < stretch_.sure_end ? 1 : 0;
-  } else if (position < stretch_.doubtful_end && doubts_.size() < stretch_.most_doubts) {
+  } else if ((position < stretch_.doubtful_end || requested) && doubts_.size() < stretch_.most_doubts) {
     doubts_.push_back({*bucket, salted_hash(entry.id, salt_), position});
   }
 }
@@ -40,12 +43,12 @@ std::vector<std::uint16_t> Comparison::unexplained() {
     positions[place] = doubt.position;
   }
 
-  included_ = {};
   std::vector<std::uint16_t> buckets;
   for (std::size_t bucket = first_bucket_; bucket < end_bucket_; ++bucket) {
-    if (itemized_[bucket]) continue;
+    if (itemized_[bucket] || explained_[bucket]) continue;
     const std::span unknowns = std::span(hashes).subspan(starts[bucket], starts[bucket + 1] - starts[bucket]);
     const auto solution = solve_xor(unknowns, rest_[bucket]);
+    explained_[bucket] = solution.has_value();
     if (!solution) buckets.push_back(static_cast<std::uint16_t>(bucket));
     for (std::uint64_t bits = solution.value_or(0); bits != 0; bits &= bits - 1)
       included_.insert(positions[starts[bucket] + static_cast<std::size_t>(std::countr_zero(bits))]);
@@ -65,7 +68,7 @@ std::ptrdiff_t Comparison::itemized(std::span<const std::uint16_t> buckets) {
 
 bool Comparison::shows(Position position, const PoolEntry& entry) const {
   const auto bucket = layout_.bucket_of(entry);
-  return bucket && *bucket < end_bucket_ && !itemized_[*bucket] &&
+  return bucket && *bucket < end_bucket_ && !itemized_[*bucket] && !left_out_.contains(position) &&
          (is_sure(position, entry) || included_.contains(position));
 }
 

@@ -62,6 +62,19 @@ class TallyLayout {
         std::exchange(cursor, scan(context.pool, cursor, std::min(end, cursor + most), visit));
     return cursor - from;
   }
+  // The same from the newest to the oldest. The entries before `cursor`, down to `begin`, are still to come.
+  std::size_t step_back(const Context& context, const OpenEntries& open, Position begin, Position& cursor,
+                        auto&& visit) const {
+    const std::uint64_t most = context.settings.scanned_at_once;
+    if (whole_)
+      return open.scan_back([this](Minute expiry) { return !agreed(expiry); }, begin, cursor, most, visit);
+    const Position from = cursor;
+    while (cursor > begin && from - cursor < most) {
+      const PoolEntry entry = entry_at(context.pool, --cursor);
+      if (entry.present && !visit(cursor, entry)) break;
+    }
+    return from - cursor;
+  }
 
  private:
   struct Row {

@@ -13,9 +13,10 @@
 // and it can't be stale, since the question dates it.
 //
 // Rounds with different peers share no state, so none can hold up another. They are spread over the period,
-// so that some tally is always due. Much that is missing is listed an eighth at a time. Each peer takes a
-// different eighth, and skips those that others have supplied meanwhile. A large pool is cut into no more
-// parts than there are outbound peers.
+// so that some tally is always due. Much that is missing is listed in as many parts as there are outbound
+// peers. Each takes a different part, and skips those that others have supplied meanwhile. A list begins with
+// the newest entries, which are the likeliest to be due or missing. It ends once what has come explains the
+// rest.
 //
 // A hint takes many seconds to work, since a home node lists its pool slowly. So a sample of the fresh ones
 // is named all the same, and another sample whenever the peer requests any. An echo leaves such entries. What
@@ -28,7 +29,8 @@
 // entries of our own. We hint, and the peer goes by its own clock.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
-// A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.
+// A round costs 48 KiB for the tally, 32 KiB for a page, and 24 bytes for each doubtful entry. Those are
+// two seconds of traffic at most, or ten with an outbound peer.
 // The peer's budget pays for each pass over the pool.
 //
 // Our budget at the peer pays for its passes, and if that ran out it would push us nothing. A sender with
@@ -86,11 +88,15 @@ class TallyChecker {
   void review(Now now);
   // The peer has requested this many transactions.
   void was_asked(PeerId peer, std::size_t ids);
+  // The pool has taken this entry in answer to a request.
+  void came_by_request(Position position) { requested_.insert(position); }
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
   // The sources of which the node holds all that they held at this time, or at a later one.
   std::size_t sources_level_since(Time time) const;
-  // Whether the node holds all that half of its sources held this long ago.
+  // The node holds all that half of its sources held at this time. `kLongAgo` if it knows of no such time.
+  Time level_at() const;
+  // Whether it holds all that half of them held this long ago, and has not been deaf since.
   bool level(Time now, Duration within) const;
   // The same of one peer.
   bool level_with(Time now, PeerId peer, Duration within) const {
@@ -122,9 +128,6 @@ class TallyChecker {
   }
   // The entries that it lacked at its last round. Only with the chain's ledger.
   const PositionSet& lacks(PeerId peer) const { return peers_[peer].holdings->lacks(); }
-  // The share of our fresh entries that were news to the outbound peers too, by their latest ordinary rounds.
-  // It is the median, so no few can move it.
-  double share_new_to_peers() const;
   // How many rounds have finished. Only a whole one can take back what an earlier one showed.
   std::uint64_t rounds() const { return rounds_; }
   std::uint64_t whole_rounds() const { return whole_rounds_; }
@@ -148,13 +151,17 @@ class TallyChecker {
     Position subtracted = 0;               // our entries before this have been taken from the buckets
     Position closed = 0;                   // those before this are known to be held by the peer, or not
     std::vector<wire::LongId> missing;     // from the latest pages
+    PositionSet shown_before;              // by earlier rounds
+    std::vector<std::uint16_t> listing;    // the buckets whose pages are coming
+    std::size_t in_vain = 0;               // ids in those that we held, since the buckets were last solved
+    std::size_t pushed = 0;                // our entries in its stretch that came unasked
+    std::size_t parts = 0;                 // like that one, in all that was unexplained
     bool listed = false;                   // every bucket that had to be
     bool more_pages = false;
+    bool lists_backlog = false;
     bool trickles = false;  // the last page brought no backlog, so the next is left to the pushers at first
     // Our older entries in itemized buckets, less those that the peer has listed.
     std::ptrdiff_t unlisted = 0;
-    std::size_t fresh = 0;  // our older entries that came in no backlog, if some were not shown
-    std::size_t fresh_unshown = 0;
     std::vector<wire::LongId> to_tell;  // ours that the peer turns out to lack
     std::vector<wire::LongId> news;     // the fresh ones, which may be told even if those are too many
     Minute latest = 0;                  // the latest expiry that it deals with
@@ -181,7 +188,6 @@ class TallyChecker {
     PositionSet lacks;             // earlier entries that they have not
     PositionSet relisted;          // reopened entries that it has listed since
     std::uint64_t reopenings = 0;  // the pool's, at its last whole round
-    double share_shown = 1;        // of our fresh entries, by its last ordinary round
     std::optional<Minute> left_out_from;
     std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
@@ -195,13 +201,19 @@ class TallyChecker {
   bool may_resync(Time now, PeerId peer) const;
   bool may_begin(Time now, PeerId peer) const;
   void begin(Time now, PeerId peer);
+  // By how much longer than the grace its round waits for pushes.
+  Duration awaited_lag(PeerId peer) const { return peers_[peer].whole ? Duration{} : fetcher_.push_lag(); }
   void compare(Now now, PeerId peer);
   // These two take one step of a pass over the pool, and return whether that has finished it.
   bool subtract(PeerId peer);
   bool close(PeerId peer);
+  // Whether much that this round finds missing is a backlog, which is fetched last and not pushed on.
+  bool lists_old_news(Time now, PeerId peer) const;
   // Moves on from a page whose missing entries have been fetched.
   void turn_page(Time now, PeerId peer);
-  void itemize_next(PeerId peer);
+  void itemize_next(Time now, PeerId peer);
+  // Leaves only those that this peer is to list next.
+  void keep_one_part(PeerId peer, std::vector<std::uint16_t>& buckets);
   // Notes those that the pool has as held by the peer, and returns the rest.
   std::vector<wire::LongId> account_for(PeerId peer, std::span<const wire::LongId> ids);
   // Names the last of these to the peer, and takes them out.
@@ -213,6 +225,7 @@ class TallyChecker {
   const Admission& admission_;
   Fetcher& fetcher_;
   PerPeer<Peer> peers_;
+  PositionSet requested_;
   std::uint64_t salt_;
   Position started_with_;  // the pool's end
   Duration phase_;         // so that nodes don't all ask at the same moments

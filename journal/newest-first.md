@@ -1,0 +1,42 @@
+# A node catches up newest first
+
+## The problem
+
+A peer listed its pool from the oldest entry on. But what a returning node lacks is the newest, and so is [what is due in 10 s](bugs/due-payment-in-a-backlog.md).
+It also listed far too much. Each bucket of the newest minute differed, so that whole minute was listed. And what the node had requested after a new link's first offers
+counted as too new to be in any tally. So those buckets were never explained, and every peer listed them again.
+
+## What changed
+
+| change | why |
+| --- | --- |
+| Pages begin with the newest | It needs no change to the wire. |
+| As many parts as outbound peers, and not eight | With six peers, the newest of two parts waited for the oldest of the others. |
+| After 1,024 ids in vain the tally is solved again, and the list ends if it is explained | The rest of the minute is then never listed. |
+| What came by request is doubtful, and an explained bucket stays so | Other peers' parts need no second list. |
+| The next page is asked for while this one is fetched | The line stood idle for a round trip. |
+| A peer that answers promptly is asked for up to 4,096 confirmed ids at once, and not 512 | A sale waited a second for each 2,560 newer ids. |
+| Doubts and offered ids have room for seconds of the present traffic | They were fixed for 3,000 payments a second. |
+| A public node pushes on what an ordinary tally shows, if that is a part of the last seconds' traffic | At 10,000 a second, a hiccup of 13 ms made a backlog, which its subscribers never got from it. |
+
+These were made together, so we can't say what each gains alone. [The study](study-thin-lines.md) tried the first two with longer pages.
+
+## Results
+
+These are simulated, with each file's own seed. A simulated node could check 19,000 signatures a second, which limits the last three.
+
+| scenario | late, before | after | slowest catch-up, before | after |
+| --- | --- | --- | --- | --- |
+| `far-return-in-a-spike` | 123 | 0 | 15.6 s | 8.2 s |
+| `crash-among-slow-links` | 121 | 175 | 25.0 s | 23.7 s |
+| `return-beside-a-backlog` | 1 | 1 | 11.5 s | 17.1 s |
+| `wiped-sender` | 0 | 0 | 12.9 s | 11.6 s |
+| `far-return-in-an-overload` | 1,460 | 697 | 24.6 s | 16.7 s |
+| `far-heal-in-an-overload` | 481 | 545 | 18.4 s | 16.5 s |
+
+## What it does not cure
+
+The late payments that we looked at in those runs are *old* ones, whose senders had crashed or been cut off. Their 10 s start again when the sender is back.
+[Only the sender knows which they are](bugs/old-payment-timed-as-new.md), and newest first puts them last.
+
+Offering a whole backlog on was not built. For 100,000 entries and 120 peers that is 48 MB, nearly all to peers that have them.

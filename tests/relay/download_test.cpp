@@ -1,0 +1,124 @@
+// A home node whose download is full, and the order in which a node catches up.
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+// The leaf's line brings about 400 payments a second.
+struct ThinStar : Star {
+  ThinStar() {
+    for (TestLink* feed : feeds) feed->back.line = &download;
+    load(2s, 100);
+  }
+  bool too_thin() const { return leaf.relay->line_too_thin(); }
+
+  Line download{.bytes_per_second = 125'000};
+};
+
+TEST(ThinDownload, IsOwnedUpToAndIsOverWhenTheLoadFalls) {
+  ThinStar star;
+  EXPECT_LT(star.network.status(star.leaf).behind_by, 3s);
+  const auto spike = star.load(12s, 1000);
+  EXPECT_TRUE(star.too_thin());
+  EXPECT_FALSE(star.keeps_up());
+  EXPECT_GT(star.network.status(star.leaf).behind_by, 6s);
+
+  star.load(6s, 100);
+  EXPECT_FALSE(star.too_thin());
+  EXPECT_TRUE(star.reaches_leaf(star.load(1s, 100), 3s));
+  EXPECT_FALSE(star.leaf.has(spike));
+  EXPECT_FALSE(star.keeps_up());
+
+  EXPECT_TRUE(star.network.run_until([&] { return star.keeps_up(); }, tuning::kPromisedCatchUp));
+  EXPECT_TRUE(star.leaf.has(spike));
+  EXPECT_TRUE(star.network.nobody_was_dropped());
+}
+
+TEST(ThinDownload, IsOverWhenTheLineGrowsThoughTheLoadStays) {
+  ThinStar star;
+  star.load(8s, 1000);
+  ASSERT_TRUE(star.too_thin());
+  star.download.bytes_per_second *= 10;
+  star.load(10s, 1000);
+  EXPECT_TRUE(star.keeps_up());
+}
+
+TEST(ThinDownload, MakesNoOwnPaymentLeaveTwice) {
+  ThinStar star;
+  star.load(10s, 1000);
+  const auto own = payments(1'000'000, 20);
+  for (const RawTx& raw : own) ASSERT_TRUE(star.network.submit(star.leaf, raw));
+  star.load(8s, 1000);
+  for (const TestNode* hub : star.hubs) EXPECT_TRUE(hub->has(own));
+  for (const RawTx& raw : own) {
+    EXPECT_EQ(stemmed_to(star.feeds, raw).size(), 1);
+    for (const TestLink* feed : star.feeds) EXPECT_FALSE(feed->out.fluffed(raw));
+  }
+}
+
+TEST(ThinDownload, BringsHardlyAnyBodyTwiceInABurstThatItClearsInSeconds) {
+  ThinStar star;
+  const auto burst = star.load(3s, 700);
+  EXPECT_TRUE(star.reaches_leaf(burst, 3s));
+  std::size_t bodies = 0;
+  for (const TestLink* feed : star.feeds) bodies += bodies_in(feed->back);
+  EXPECT_LT(bodies, star.leaf.pool.count() * 11 / 10);
+}
+
+TEST(ThinDownload, ThatSevenPeersFeignMakesNoPaymentLate) {
+  Star star;
+  star.load(2s);
+  for (TestLink* feed : std::span(star.feeds).first(7)) feed->back.bytes_per_second = 10'000;
+  std::deque<std::vector<RawTx>> seconds;
+  for (int second = 0; second < 20; ++second) {
+    seconds.push_back(star.load(1s));
+    if (seconds.size() < 8) continue;
+    EXPECT_TRUE(star.leaf.has(seconds.front())) << second;
+    seconds.pop_front();
+  }
+}
+
+TEST(CatchUp, BringsTheNewestFirst) {
+  const auto all = payments(0, 20'000);
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::vector<TestNode*> peers;
+  while (peers.size() < 4) peers.push_back(&network.add(listening(), all));
+  for (TestNode* peer : peers) network.dial(node, *peer).back.bytes_per_second = 150'000;
+  ASSERT_TRUE(network.run_until([&] { return node.pool.count() > all.size() / 4; }, kPromised));
+  EXPECT_TRUE(node.has({all.end() - 1500, all.end()}));
+}
+
+TEST(CatchUp, EndsItsListsOnceTheNewestExplainTheRestOfTheirMinute) {
+  const auto all = payments(0, 60'000);
+  TestNetwork network;
+  TestNode& node = network.add(home(), {all.begin(), all.end() - 6000});
+  const TestLink& link = network.dial(node, network.add(listening(), all));
+  ASSERT_TRUE(network.run_until([&] { return network.status(node).ready; }, kPromised));
+  EXPECT_EQ(node.pool.count(), all.size());
+  EXPECT_LT(ids_in<wire::Inventory>(link.back), all.size() / 3);
+  EXPECT_TRUE(link.out.all<wire::ResyncHint>().empty());
+}
+
+TEST(CatchUp, OfAPublicNodeThatMissedAPartOfTheLastSecondsIsPushedOn) {
+  TestNetwork network;
+  TestNode& source = network.add(listening());
+  TestNode& node = network.add(listening());
+  TestLink& upstream = network.dial(node, source);
+  TestLink& subscriber = network.script(node, Direction::kInbound);
+  network.say(subscriber, wire::Subscribe{.push = wire::kAllSlices});
+  network.run(1s);
+  bool loses_pushes = false;
+  upstream.back.tamper = [&](const wire::Message& message) {
+    return !loses_pushes || !std::holds_alternative<wire::Bodies>(message);
+  };
+  for (std::uint64_t step = 0; step < 120; ++step, network.run(100ms)) {
+    loses_pushes = step >= 60 && step < 62;
+    network.inject(source, payments(step * 200, 200));
+  }
+  network.run(1s);
+  EXPECT_EQ(bodies_in(subscriber.out), source.pool.count());
+}
+
+}  // namespace
+}  // namespace larkspur::testing
