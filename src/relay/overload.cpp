@@ -35,8 +35,9 @@ double Overload::least_rate(Time now, double network_rate, bool may_rise) const 
 
 void Overload::review(Time now, const Signs& signs) {
   const Duration period = now - std::exchange(measured_at_, now);
-  const bool overloaded =
-      measure(now, period, signs.network_rate) && signs.network_lag >= tuning::kTooMuchLag;
+  // A network that has all but stopped shows no high rate, but is offered at least what we take.
+  const double rate = std::max(signs.network_rate, taken_.per_second());
+  const bool overloaded = measure(now, period, rate) && signs.network_lag >= tuning::kTooMuchLag;
   if (!overloaded && now - refused_at_ > tuning::kUsualSpread) cap_.reset();
   if (overloaded && !cap_) cap_ = Cap{taken_.per_second(), taken_.per_second()};
   if (!cap_) return spell_.reset();
@@ -51,7 +52,7 @@ void Overload::review(Time now, const Signs& signs) {
   }
   // A node that lags or is cut off sees too low a rate.
   const bool may_rise = !cut_off && signs.own_lag < tuning::kTooMuchLag;
-  cap_->allowed = std::max(cap_->rate, least_rate(now, signs.network_rate, may_rise));
+  cap_->allowed = std::max(cap_->rate, least_rate(now, rate, may_rise));
   if (!spell_) cap_->rate = cap_->allowed;
   cap_->shut = cut_off && demand_.per_second() > tuning::kSteadyWallets * cap_->allowed;
   if (begins && demand_.per_second() > cap_->allowed) {

@@ -86,6 +86,12 @@ TEST(Overload, NothingIsRefusedOnceARealOverloadIsOver) {
   EXPECT_EQ(network.refused, refused);
 }
 
+TEST(Overload, ANodeWhoseOwnWalletsSwampItsPeersCutsThoughItsPoolShowsLittle) {
+  Steady network = honest_network(1000);
+  network.nodes = 1;
+  EXPECT_LT(network.run(25'000, 5s), 3500);
+}
+
 // From here on, all peers feign lag.
 
 TEST(Overload, NothingIsRefusedAtThePeakNorInARushOfHeldBackPayments) {
