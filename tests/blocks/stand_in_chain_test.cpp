@@ -268,5 +268,12 @@ TEST(BlockHistory, AViewAgreesWithANaiveLedgerBeforeAndAfterEachRollback) {
   }
 }
 
+TEST(StandInChain, FreshFundsMakeNoKeyOfABusyWalletBusierThanItsOthers) {
+  const Plan plan = plan_with(
+      {"load.rate=500", "load.seconds=8", "load.senders=1", "chain.keys=100", "chain.fresh_funds=0.1"});
+  std::map<Payer, int> spends;
+  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) EXPECT_LT(++spends[spend_of(plan, tx).payer], 80);
+}
+
 }  // namespace
 }  // namespace larkspur::lab

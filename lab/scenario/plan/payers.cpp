@@ -7,7 +7,11 @@ namespace {
 Payer wallet_key(const Plan& plan, TxIndex tx) {
   const Submission& submission = plan.submissions[tx];
   const auto nodes = static_cast<std::uint32_t>(plan.nodes.size());
-  if (submission.fresh_funds) return {Payer::Kind::kHandToMouth, submission.node};
+  if (submission.fresh_funds) {
+    // So many that each is about as busy as a usual key.
+    const auto keys = static_cast<std::uint32_t>(plan.scenario.chain.keys * plan.scenario.chain.fresh_funds);
+    return {Payer::Kind::kHandToMouth, tx % std::max(keys, 1U) * nodes + submission.node};
+  }
   if (submission.wallet != kNoNode) return {Payer::Kind::kWallet, submission.wallet};
   if (submission.fresh_key) return {Payer::Kind::kWallet, plan.scenario.chain.keys * nodes + tx};
   return {Payer::Kind::kWallet, tx % plan.scenario.chain.keys * nodes + submission.node};
