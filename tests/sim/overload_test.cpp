@@ -13,8 +13,8 @@ Plan sudden_load(int rate, int seconds, const Overrides& limits) {
                 "network.latency=10",
                 "network.public_mbit=[1000, 1000]",
                 "network.home_mbit=[200, 100]",
-                "network.public_cpu=8",
-                "network.home_cpu=8",
+                "network.public_cpu=2",
+                "network.home_cpu=2",
                 "load.keys=fresh",
                 "load.rate=" + std::to_string(rate),
                 "load.seconds=" + std::to_string(seconds)};

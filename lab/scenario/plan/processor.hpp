@@ -5,8 +5,10 @@
 
 namespace larkspur::lab {
 
-// To check a payment and take it.
-inline constexpr Duration kPaymentTime = std::chrono::microseconds(52);
+// To take a payment, as measured on a node's deciding thread. Other threads check its signature.
+inline constexpr Duration kPaymentTime = std::chrono::microseconds(15);
+// For one signature on that thread, as evidence needs.
+inline constexpr Duration kSignatureTime = std::chrono::microseconds(52);
 // System calls and encryption, for a frame in or out.
 inline constexpr Duration kFrameTime = std::chrono::microseconds(8);
 

@@ -25,11 +25,11 @@ class ChargingChain final : public LarkspurChain {
 
  private:
   SignatureProof prove(const RawTx& raw) const override {
-    clock_.spend(kPaymentTime);
+    clock_.spend(kSignatureTime);
     return LarkspurChain::prove(raw);
   }
   bool proves(ByteView signed_bytes, const SignatureProof& proof) const override {
-    clock_.spend(5 * kPaymentTime);
+    clock_.spend(5 * kSignatureTime);
     return LarkspurChain::proves(signed_bytes, proof);
   }
 
