@@ -109,9 +109,11 @@ TEST(Simulator, NoNodeTakesMoreThanItsDownloadCarries) {
 }
 
 TEST(Simulator, NoNodeTakesMoreThanItsProcessorCanCheck) {
-  // 25,000 signatures a second are 1.3 s of work.
-  const WatchedRun run(small_plan({"network.public=4", "network.home=4", "network.home_mbit=[200, 200]",
-                                   "load.seconds=1.5", "load.rate=25000", "drain=10"}));
+  // At 52 us each, 25,000 payments a second are 1.3 s of work.
+  const std::string cpu = std::to_string(1.0 * kPaymentTime / 52us);
+  const WatchedRun run(
+      small_plan({"network.public=4", "network.home=4", "network.home_mbit=[200, 200]", "load.seconds=1.5",
+                  "load.rate=25000", "drain=10", "network.public_cpu=" + cpu, "network.home_cpu=" + cpu}));
   for (NodeIndex node = 0; node < 8; ++node) {
     const std::vector<Delivery> deliveries = run.deliveries(node);
     EXPECT_EQ(deliveries.size(), run.acknowledged());

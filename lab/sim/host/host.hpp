@@ -83,6 +83,7 @@ class Host {
   HostClock clock_;
   Duration next_due_;
   Duration endpoint_due_ = kForever;
+  Duration turn_ends_at_ = Duration::min();
   Duration resumed_at_ = Duration::min();
   std::uint64_t steps_ = 0;
   HostProcess process_;
