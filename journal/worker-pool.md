@@ -26,7 +26,9 @@ The times are threads' CPU time for each payment. The pool and the blocks took a
 | Before, `916b2b2d` | 52.6, 59.4 | |
 | Frames on the workers | 25.2 | |
 | A transaction's count on a cache line of its own | 22.8 | Counting and releasing references fell from 4.9 to 2.0. |
-| [A quicker encoder](encoding-for-many-peers.md) | the same | It saves the workers 6 µs or more. |
+| [A quicker encoder](encoding-for-many-peers.md) | the same | By its own benchmark, it saves the workers 6 µs or more. |
+
+Once the pool prefetched too, the thread took 15.2 and 16.3 µs at 30,000 a second, with `--skew 0.7 --block-every 0.5`. It was starved of cores, and offered 3 and 28% in place of pushing. The target is 12.
 
 A small node, at 400 a second with 8 peers, ran beside the old one twice, both without lanes. A public one took 110 and 107 µs, against 101 and 110. A home node took 86 and 83, against 79 and 87.
 Memory was within 1 MiB, and delays within 10 ms. **A catch-up leaves more memory behind:** 15 to 16 MiB after 100,000 payments from three peers, against 9. With one arena in the allocator it was 14. The larger reads are the likely cause.
@@ -54,7 +56,7 @@ AES-GCM in libsodium 1.0.18 would seal in 6.2 µs. It needs a new wire version, 
 - **A quarter of a core as a light load** suited slow checks. With lanes it left 20,000 signatures a second on a loop that had no time to spare. It is now a sixteenth.
 - **Filling every job to 32 checks** put slow checks in a row that could have run side by side. A worker now takes more only to fill its last lanes.
 - **Freeing messages on the workers** was the plan. But then each reference count moves between cores 60 times. The loop lets go of them, and the allocator takes about 1 µs there.
-- **Prefetching recent bodies** ahead of each peer's cursor gained 0.3 µs, which is within the noise. It is not in.
+- **Prefetching recent bodies** ahead of each peer's cursor gained 0.3 µs in the profile at 12,000 a second, and about 1 at 30,000. The thread's total showed no gain, so it is not in.
 
 ## What is left
 
