@@ -12,12 +12,15 @@ These are the records' own functions in `perf`, on a busy machine, for `larkspur
 | design | payments a second | µs for each |
 | --- | --- | --- |
 | One tree, and a batch for each version | 8,000 | 9.9 |
-| A tree for each sender in a [`FlatTable`](../src/tx/flat_table.hpp), prefetched for blocks; one buffer for all versions of a turn | 8,000 | 5.6 |
-| The same, also prefetched for each group of submissions | 20,000 | 4.2 |
+| A tree for each sender in a [`FlatTable`](../src/tx/flat_table.hpp); one buffer for all versions of a turn | 8,000 | 5.6 |
+| The same | 20,000 | 4.2 |
 | **Two lists, by sender and by spend** | 20,000 | **3.0** |
 
 A busy payer's tree still missed the cache at each level. Joining or leaving a list only writes to its neighbours, and nothing waits for a write.
-The floor is about 0.5 µs: some twenty cache lines at 20 ns each, if all their misses overlapped. The launch and the retirement of a payment are not prefetched, and are the next step.
+The floor is about 0.5 µs: some twenty cache lines at 20 ns each, if all their misses overlapped.
+
+Blocks and groups of submissions prefetch their records. None of the rows has that gain: g++ took the call for one with no effect, and dropped it, which showed only later.
+The launch and the retirement of a payment are not prefetched, and are the next step.
 
 Boost 1.81's tables can't be told of a lookup beforehand, so `FlatTable` is our own. The ledger's accounts use it too, at 60 to 77 bytes each.
 
@@ -26,7 +29,19 @@ A save that only asked for a later write failed two tests of the outbox, which e
 ## Blocks
 
 The ledger took one piece of 256 ids or accounts in each turn of the loop. Two seconds at 100,000 payments a second are 1,900 pieces, so a loop whose turns take over a millisecond could never keep up.
-Pieces now get half as much time as all else took since the last ones, up to 10 ms. This follows from the arithmetic, and was not run at that rate.
+Pieces now get as much time as all else took since the last ones, up to 20 ms. That rate was not run.
+
+A slow block matters sooner than that. At 30,000 a second the busiest payer's cap holds four seconds of its payments, and then it gets `queue-full`.
+These are the stages of three blocks of about 60,000 payments at that rate, in ms, with wallets that send batches.
+
+| stage | a home node | the wallets' node |
+| --- | --- | --- |
+| Parsing, on another thread | 82 to 93 | 57 to 106 |
+| Looking up the ids, and the sync | 83 to 111 | 123 to 168 |
+| The pieces, with half as much time as all else | 55 to 94 | 522 to 621 |
+| The policy's review | 3 to 4 | 64 to 85 |
+
+With twice as much time as all else, the pieces took 245 to 333 ms. But wallets waited three times as long in that one run, on a busier machine, so equal shares were chosen.
 
 ## A restart
 

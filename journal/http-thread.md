@@ -28,8 +28,11 @@ With more than 16 requests under way it crosses once a millisecond. The single p
 | Reading hex without branches, ns a byte. Boost's `unhex` takes 12.5 | 5.5 | 0.5 |
 | Writing it | 2.3 | 0.3 |
 
-So the thread moves work, and adds a little. At 400 posts a second a node takes 514 to 519 µs for each on all threads, where `916b2b2d` takes 518 to 537.
-That includes the signature lanes and fewer allocations. Before those it took 529 to 575. An idle node has 624 KiB of private memory, and had 604.
+So the thread moves work, and adds a little. At 400 posts a second a node takes 548 to 617 µs for each on all threads, in six runs, where `916b2b2d` takes 523 to 611.
+Without the signature lanes it takes 594 to 633. An idle node has 624 KiB of private memory, and had 604.
+
+On a quiet but slower EPYC with no lanes, `daa7c4c9` was offered 30,000 single posts a second, three times. It carried 27,400 to 27,600, at 35 to 39 µs, and told the rest `queue-full`.
+That was before the pool's index and the records were prefetched.
 
 ## The floor
 
@@ -41,4 +44,5 @@ Past that rate, wallets must send batches or use a second node. What is left on 
 - **Refusing strangers on the deciding thread.** While such a request crossed, its connection counted as being worked on. So a flood could have pushed out a wallet's idle connection. Reading the code showed that. An answer that needs no state now never crosses.
 - **One read of 64 KiB in each turn.** Among 2,000 busy connections a turn is long, and a block of 9 MB needs 140 of them. The slowest block took 2 s. A large body now gets 32 reads in a turn, and an answer is offered whole. That gain was lost in the machine's noise.
 - **Parsing a block as a stream.** Not needed. A block of 200,000 ids and 280,000 accounts takes 150 ms on a thread of its own, and 2.6 times its 43 MiB in memory.
+- **A lasting thread for the outbox's second copy**, in place of a new one for each sync. At 400 a second it gave 576 to 628 µs, against 548 to 602.
 - **Tuning `malloc`**, which takes a fifth of the new thread. With no fast bins the deciding thread took 36.3 µs against 36.5. With a far larger cache for each thread it took 33.7, and with huge pages 32.0. Those cost a quarter and three fifths more memory. Each ran once.

@@ -38,7 +38,7 @@ constexpr int kSpareHeap = 512 << 10;
 constexpr int kUsualMostMappings = 65'536;  // glibc's
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
-constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(10);
+constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(20);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
 
 std::size_t hops_to_draw(const NodeConfig& config) {
@@ -128,11 +128,11 @@ class Node {
     return announce(*api, listening);
   }
 
-  // A block's pieces get half as much time as all else took since the last ones. With one piece a turn, a
+  // A block's pieces get as much time as all else took since the last ones. With one piece a turn, a
   // busy node would fall behind the chain.
   void poll_store() {
     const Time now = monotonic_time();
-    const Time end = now + std::min((now - polled_at_) / 2, kLongestTurnOfBlock);
+    const Time end = now + std::min(now - polled_at_, kLongestTurnOfBlock);
     while (take_store_news() && monotonic_time() < end) continue;
     polled_at_ = monotonic_time();
   }

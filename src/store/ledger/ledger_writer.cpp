@@ -1,5 +1,7 @@
 #include "store/ledger/ledger_writer.hpp"
 
+#include "relay/containers/prefetch.hpp"
+
 namespace larkspur::store {
 
 LedgerWriter::LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
@@ -56,7 +58,9 @@ void LedgerWriter::run() {
 void LedgerWriter::perform(Job& job) {
   if (job.work) return job.work();
   if (job.block != nullptr) {
+    job.record.earlier.reserve(job.block->accounts.size());
     for (const AccountUpdate& update : job.block->accounts) {
+      accounts_.prefetch(some_way_after(update, job.block->accounts).key);
       job.record.earlier.push_back({update.key, accounts_.get(update.key)});
       if (job.record.is_incomplete()) job.record.reached.push_back(update.account);
     }
