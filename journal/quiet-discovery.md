@@ -55,7 +55,13 @@ These are the probes of `tests/sim/probes_test.cpp`, on one seed. Spies are told
 | free slots | 10 of 12 | 0 of 12 | 2 |
 | withdrawn addresses | 51 of 53 | 1 of 30 | 29 |
 
-A blind guess is right one time in 30 there.
+A blind guess is right one time in 30 there. These runs have discovery and probes, at small sizes and on one seed each.
+
+| scenario | public and home nodes | senders | first hop a spy | named |
+| --- | --- | --- | --- | --- |
+| poisoning-spies | 100 and 600 | 494 | 10.1% | 13.6% |
+| active-home | 300 and 900 | 694 | 9.5% | 12.4% |
+| active-public | 300 and 900 | about 260 | 11.2% | 11.3% |
 
 ## What is left
 
