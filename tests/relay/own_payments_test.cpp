@@ -60,7 +60,8 @@ TEST(OwnPayments, OnePeersWordAddsALittleToTheWaitAndBetterSignsMakeItOutlastThe
                                               : 0s;
     const Duration waited = wait_for_second_attempt(world, kSecret);
     const Duration unknown_trip = hop.open ? 0ms : 175ms;
-    const Duration expected = tuning::kOriginEmbargo + added + unknown_trip + wait_for_hops(listening());
+    const Duration expected = std::min(
+        tuning::kLongestEmbargo, tuning::kOriginEmbargo + added + unknown_trip + wait_for_hops(listening()));
     EXPECT_GE(waited, expected);
     EXPECT_LE(waited, expected + kSlack);
   }

@@ -43,6 +43,11 @@ struct OwnPayment {
     attempts.clear();
     late = false;
   }
+  // Or tens of thousands that are long overdue would keep the node busy.
+  Time next_look(Time now) const {
+    const Duration out = state == State::kStemmed || state == State::kLaunched ? now - since : Duration{};
+    return now + std::clamp(out / 8, tuning::kLookAgain, tuning::kSlowLink);
+  }
   boost::container::small_vector<AddressKey, 4> tried() const {
     boost::container::small_vector<AddressKey, 4> hops;
     for (const Attempt& attempt : attempts) hops.push_back(attempt.address);
