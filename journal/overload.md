@@ -1,5 +1,7 @@
 # Overload: three times the peak
 
+[Measured lag](admission-by-lag.md) has since replaced this cap. It remains as a floor.
+
 ## The problem
 
 Up to 3,000 tx/s nothing may be refused. Above it a node may refuse, but what it acknowledges must still be on time. At

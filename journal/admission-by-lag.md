@@ -1,0 +1,67 @@
+# Refusing wallets by measured lag
+
+## The problem
+
+[A constant](overload.md) held every network to 3,600 payments a second. With it raised, a network that was short of cores acknowledged payments and delivered them late.
+No constant can be right, since what a network carries depends on its machines and lines.
+
+## The design
+
+[lag.hpp](../src/relay/lag.hpp) measures, and [overload.hpp](../src/relay/overload.hpp) acts. The constant remains as a floor, so liars gain no more than the old cap.
+
+| a measure of lag | why, or why not |
+| --- | --- |
+| Tallies | They already show how far behind a node is, but only every 2 s. Not built. |
+| The age of own payments | One slow first hop would get a wallet refused, and it could never be told to peers. Not built. |
+| Round trips | They include the node's own upload, and so its own payments. Not built. |
+| How long the loop has had no rest | A large block, or a worker that always has a job, would look like an overload. Not built. |
+| **Dated pulses with four samples** | They count every queue from one pool to the next, whatever its cause. They are 0.2% of a home node's bytes at 10,000 a second, and none are sent at 3,000. |
+| **Waiting input, over the rate at which it is taken** | Needed as well: see the second row below. |
+
+## What was tried
+
+The simulator, with 10 public and 14 home nodes in the world's regions, and a step to 13,000 a second for 25 s. One run each, and the rules were tuned on these.
+Each cell has the seconds until half of the nodes had a cap, and the slowest payment's seconds. All three networks carry about half of that load, or less.
+
+| each change adds to the last | short cores | short home downloads | short public uploads |
+| --- | --- | --- | --- |
+| pulses alone, and a cut at 300 ms | 1.8, 11.1 | 1.9, 4.6 | 2.0, 11.5 |
+| waiting input; a cut at 240 ms; home nodes vote by themselves; a report that queued counts for more | 1.1, 8.7 | 1.5, 2.1 | 1.6, 6.9 |
+| a cut at 200 ms; stragglers don't count | 1.1, 8.1 | 1.4, 1.8 | 1.5, 6.8 |
+
+The changes of one row were not measured apart. Under TCP, a step to 30,000 a second that the network could carry showed a lag of 107 ms. So the cut can't come much sooner.
+
+Wrong guesses:
+
+- *Pulses see every queue.* When cores are short the backlog is in the stems, which are in no pool. Nodes measured under 2 s while payments took 22.
+- *The old count of the network's rate will do.* It left out whatever might be a replay. With a chain, one real node of five counted nearly nothing, and never refused.
+  Now peers report their rates, and a node takes the lesser of their median and its own pool's. That replaced three rules against replays.
+- *After a cut the cap can simply rise again.* It took 13 s to get back to what the network carried. But a network that has lagged and caught up has carried just what was let in meanwhile, so the cap now jumps to that rate.
+- *A sample that has not come is in a queue.* Some are left to the tallies. They kept the cut on for seconds after the queues were gone.
+- *A token bucket in time will do.* Debt from a rate of 20 a second blocked wallets for 3 s after the cap had risen.
+- *The 10,000 refusals of `national.toml` are the network's.* The lab gave each node one key for fresh funds, which passed the payer's cap.
+
+## What it does
+
+| case | result |
+| --- | --- |
+| `national.toml` in the simulator: seeds 201 and 202, and 301 with a tenth feigning lag | Nothing late or refused. The slowest payments took 4.3, 6.1 and 6.7 s. Until catch-up fetched the newest first, 46 to 252 were late at the nodes that returned. |
+| Nine simulated nodes, 10 ms apart, at twice what their lines or cores carry | Refusals within a second, and nothing late: [overload_test.cpp](../tests/sim/overload_test.cpp). Across the world it takes 1.1 to 1.5 s, as above. |
+| `capacity network --rate 7000`: five real nodes and the lab on three cores, for 20 s | Nothing refused, and the slowest took 0.3 s. |
+| The same at 20,000 | 11,293 a second were taken, and the slowest took 2.5 s. |
+
+Each is one run, on a machine that other work was using.
+
+## The simulator's cost
+
+`national.toml` took 222 CPU seconds, and over half of that went to its ten simulated shops, which ask about each of 390,000 payments several times.
+Asking about the waiting ones only once in a tally period saved 15% (257 to 219 s, one run each on a busy machine). The rest is mostly cache misses, spread over many functions.
+
+A simulated processor now takes 15 µs a payment, as the deciding thread does with eight peers. That showed a fault of the model: a busy node sent a frame for each one that it read, where a real one reads for a whole turn first.
+
+## What remains
+
+- **Quiet wallets are never refused.** So thousands of nodes with under 20 payments a second each can overload a network unchecked. To such a node that looks like a stranger's flood, or the rush after a fault, in which it must not refuse.
+- **The first cut is too deep.** It must drain what came before it, and near the floor that takes up to 8 s.
+- **The network runs near what its median node carries.** A node that is much slower falls behind, and one that returns has little room to catch up.
+- A network that can't carry the floor is late, and refuses nothing below it.
