@@ -41,7 +41,7 @@ struct NodeProgram {
     const Chain* chain = nullptr;  // it must outlive `run_node`
     // Whether the chain's `Policy` holds senders to the accounts that blocks state. The API then reports the
     // ledger as "chain", not "open", and says whether each transaction is `covered`. None is, unless the
-    // policy overrides `covered_since`.
+    // policy overrides `covered_since`. The account alone must keep out a confirmed transaction's rivals.
     // That gain was not measured. Off, since the default policy checks no accounts. Turn it on if yours does.
     // journal/node-for-any-chain.md
     bool checks_accounts = false;

@@ -90,9 +90,6 @@ class Pool {
   // the oldest.
   virtual std::optional<Position> find(const TxId& id) const = 0;
   virtual std::optional<PoolMatch> find(ShortId id) const = 0;
-  // The same, but it may leave out what was confirmed a while ago. Among the millions of those, a new
-  // transaction's short id often has a twin.
-  virtual std::optional<PoolMatch> find_recent(ShortId id) const { return find(id); }
   virtual std::vector<Position> find_all(ShortId id) const = 0;
   // Nothing if the entry has expired, or if its record turns out to be damaged.
   virtual std::optional<RawTx> body(Position position) const = 0;

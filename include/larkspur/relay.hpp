@@ -131,6 +131,8 @@ class Relay final : public Endpoint {
   // For a shell that calls `RawTx::verify_ahead` on other threads: whether `receive` would now check this
   // transaction in order to take it. It is only advice, since the relay checks whatever has no verdict.
   bool would_check(Now now, PeerId from, const RawTx& raw, bool as_stem) const;
+  // A hint that it is about to be asked of each of these.
+  void prefetch(std::span<const RawTx> transactions) const;
 
   // How many bytes from peers are in the machine, and have yet to reach `receive`. Say so about ten times a
   // second. Without it, a network that is short of cores is slower to hold its wallets back.

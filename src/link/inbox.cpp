@@ -4,9 +4,10 @@
 #include "link/entropy.hpp"
 
 namespace larkspur {
-Inbox::Shared::Shared(WorkerPool& given_workers, WouldCheck given_would_check)
+Inbox::Shared::Shared(WorkerPool& given_workers, WouldCheck given_would_check, Prefetch given_prefetch)
     : workers(given_workers),
       would_check(std::move(given_would_check)),
+      prefetch(std::move(given_prefetch)),
       first_copies(0, SaltedHasher{Random(fresh_seed()).bits()}) {}
 
 Inbox::Inbox(Shared& shared, PeerId peer, Direction direction, std::function<void()> progress)
@@ -27,6 +28,7 @@ void Inbox::push(Now now, wire::Message message) {
   const std::span<RawTx> transactions = transactions_in(letter.message);
   std::size_t bytes = transactions.empty() ? wire::encoded_size(letter.message) : 0;
   std::vector<RawTx> to_check;
+  shared_.prefetch(transactions);
   for (RawTx& raw : transactions) {
     bytes += raw.size() + kMemoryPerTransaction;
     if (!shared_.would_check(now, peer_, raw, stem)) continue;

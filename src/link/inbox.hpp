@@ -29,13 +29,16 @@ class Inbox {
 
   // Whether the endpoint would check this transaction's signature, if it came now.
   using WouldCheck = std::function<bool(Now, PeerId, const RawTx&, bool as_stem)>;
+  // A hint that it is about to be asked that for each of these.
+  using Prefetch = std::function<void(std::span<const RawTx>)>;
 
   // What all of a node's inboxes have in common. It must outlive them.
   struct Shared {
-    Shared(WorkerPool& given_workers, WouldCheck given_would_check);
+    Shared(WorkerPool& given_workers, WouldCheck given_would_check, Prefetch given_prefetch);
 
     WorkerPool& workers;
     WouldCheck would_check;
+    Prefetch prefetch;
     boost::unordered_flat_map<TxId, RawTx, SaltedHasher> first_copies;  // of the fluff that is waiting
   };
 

@@ -61,6 +61,7 @@ struct LinkOptions {
   // them. They must outlive the links.
   WorkerPool* workers = nullptr;
   Inbox::WouldCheck would_check = [](auto&&...) { return false; };
+  Inbox::Prefetch prefetch = [](auto) {};
 
   // All optional. `after_input` runs in each turn once the endpoint has had its input, before any output.
   std::function<void(Now)> after_input;

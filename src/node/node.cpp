@@ -200,6 +200,7 @@ class Node {
             .proxy = config_.proxy,
             .workers = &workers_,
             .would_check = std::bind_front(&Relay::would_check, &relay_),
+            .prefetch = [this](std::span<const RawTx> transactions) { relay_.prefetch(transactions); },
             .after_input =
                 [this](Now now) {
                   if (input_gauge_.take(now.time, tuning::kPulseInterval / 2, 1))

@@ -188,6 +188,8 @@ bool Store::has_acknowledged(const RawTx& raw, bool searches_disk) const {
 }
 void Store::prefetch_own(const Header& header) const {
   parts_->records.prefetch(header);
+  parts_->pool.prefetch(header.id);
+  parts_->pool.prefetch_conflicts(header);
   parts_->ledger.prefetch(header.sender);
 }
 

@@ -35,6 +35,11 @@ struct CoolingNode {
   DurablePool& pool = life.pool;
 };
 
+bool is_cold(const Pool& pool, const Transaction& payment) {
+  const auto position = pool.find(payment.id());
+  return position && pool.skip_confirmed(*position) > *position;
+}
+
 auto said_of(const DurablePool& pool, const Transaction& payment) {
   const TxHistory history = pool.history(payment.id());
   return std::tuple(history.state, history.fate, history.height, history.conflicts,
@@ -95,7 +100,7 @@ class ColdAndWarm : public ::testing::TestWithParam<int> {
       if (payment.expiry() > now || (payment.expiry() > at_start && random() % 20 == 0)) {
         ASSERT_EQ(said_of(cold, payment), said_of(warm, payment));
       }
-      met_cold += cold.find(payment.id()) && !cold.find_recent(payment.id().short_id()) ? 1 : 0;
+      met_cold += is_cold(cold, payment) ? 1 : 0;
     }
     for (const PoolFilter& filter :
          {PoolFilter{}, {.payee = Recipient{1}, .settled = true}, {.settled = true, .hidden = true}})
@@ -136,7 +141,7 @@ TEST(ColdEntries, ANewPaymentReadsNothingFromTheDisk) {
   FragileFolder folder;
   CoolingNode node(folder, true);
   const Transaction old = node.confirm(1200).front();
-  ASSERT_FALSE(node.pool.find_recent(old.id().short_id()));
+  ASSERT_TRUE(is_cold(node.pool, old));
   const std::size_t reads = folder.reads();
   for (std::uint64_t serial = 2000; serial < 4000; ++serial) {
     const Transaction payment = make({serial});

@@ -113,14 +113,13 @@ bool DurablePool::has_confirmed(Fingerprint id) const {
   return position && index_.stored_at(*position).fate() == Fate::kConfirmed;
 }
 
-std::optional<PoolMatch> DurablePool::oldest_with(ShortId id, bool cold_too) const {
+std::optional<PoolMatch> DurablePool::find(ShortId id) const {
   std::optional<PoolMatch> oldest;
   std::size_t count = 0;
-  const auto note = [&](Position position) {
+  index_.each_with(id, [&](Position position) {
     if (!oldest || position < oldest->position) oldest = PoolMatch{position, index_.at(position).id};
     oldest->count = ++count;
-  };
-  index_.each_with(id, note, cold_too);
+  });
   return oldest;
 }
 

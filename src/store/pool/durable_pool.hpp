@@ -82,10 +82,7 @@ class DurablePool final : public Pool {
   std::size_t bytes() const override { return index_.bytes(); }
   void read(Position from, std::span<PoolEntry> out) const override;
   std::optional<Position> find(const TxId& id) const override;
-  std::optional<PoolMatch> find(ShortId id) const override { return oldest_with(id, /*cold_too=*/true); }
-  std::optional<PoolMatch> find_recent(ShortId id) const override {
-    return oldest_with(id, /*cold_too=*/false);
-  }
+  std::optional<PoolMatch> find(ShortId id) const override;
   std::vector<Position> find_all(ShortId id) const override;
   std::optional<RawTx> body(Position position) const override;
   std::vector<Position> conflicts(const Header& header) const override;
@@ -228,7 +225,6 @@ class DurablePool final : public Pool {
   void unfile_expired(Minute minute);
   // As `PoolLog::rewritable`. No entry of such a segment is cold.
   std::optional<Segment> rewritable(Position position);
-  std::optional<PoolMatch> oldest_with(ShortId id, bool cold_too) const;
   void tell_of_rivals(Position position);
   std::optional<Delivery> delivery(Position position) const;
   bool is_stale() const;

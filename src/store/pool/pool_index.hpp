@@ -91,9 +91,9 @@ class PoolIndex {
   }
 
   // Visits the position of every present entry with this short id, in no order.
-  void each_with(ShortId id, const auto& visit, bool cold_too = true) const {
+  void each_with(ShortId id, const auto& visit) const {
     const auto check = [&](std::uint32_t low) {
-      const Row row = cold_too || warm_row(widen(low)) != nullptr ? at(widen(low)) : Row{};
+      const Row& row = at(widen(low));
       if (row.present && row.id.short_id() == id) visit(widen(low));
     };
     by_id_.candidates(hash(id), check, 32);
