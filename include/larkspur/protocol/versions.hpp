@@ -29,6 +29,7 @@ inline constexpr Features kEvidence = 4;       // `GetDisputes`, `Disputes`, `Ge
 inline constexpr Features kQuiet = 8;          // from the dialler: this link is `LinkInfo::quiet`
 inline constexpr Features kPulses = 16;        // `Pulse`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
-inline constexpr Features kFeatures = kRelaunching | kVouching | kEvidence | kPulses;  // what the relay supports
+inline constexpr Features kFeatures =
+    kRelaunching | kVouching | kEvidence | kPulses;  // what the relay supports
 
 }  // namespace larkspur::wire
