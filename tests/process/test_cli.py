@@ -68,7 +68,7 @@ def test_a_port_in_use_exits_1(lone, tmp_path):
 
 def test_several_nodes_run_with_no_api_flag(network):
     first, second = (network.home(api=None, flags=["--ledger", "open"]) for _ in range(2))
-    assert first.api != second.api and first.status() == second.status()
+    assert first.api != second.api and first.status() | {"behind_ms": 0} == second.status() | {"behind_ms": 0}
 
 
 def test_a_wallet_is_private_and_never_overwritten(run, tmp_path):

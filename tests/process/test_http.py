@@ -24,6 +24,8 @@ def test_status_and_peers_describe_the_links(network, wallet):
         "ready": False,
         "watching": False,
         "behind": False,
+        "behind_ms": pytest.approx(0, abs=30_000),
+        "line_too_thin": False,
         "closed_minutes": 0,
         "missed_payments": 0,
         "network": "test",

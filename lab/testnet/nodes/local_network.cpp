@@ -242,7 +242,9 @@ std::optional<std::string> LocalNetwork::why_unsettled(const HonestNode& node) {
   const NodePlan& plan = plan_.nodes[node.index()];
   // A flooder gets itself dropped, and a small network may have no backup for its slot.
   const auto lasts = [&](NodeIndex peer) { return plan_.nodes[peer].behaviour.role != Role::kFlooder; };
-  const auto links = std::min<std::size_t>(plan.links, std::ranges::count_if(plan.connect, lasts));
+  const std::size_t wanted =
+      plan_.discovers() ? std::min<std::size_t>(plan.links, plan_.peer_slots(node.index())) : plan.links;
+  const auto links = std::min<std::size_t>(wanted, std::ranges::count_if(plan.connect, lasts));
   try {
     const boost::json::value status = boost::json::parse(body);
     const bool linked = status.at("peers").at("outbound").to_number<unsigned>() >= links;
