@@ -1,7 +1,7 @@
 """One hostile outbound peer of eight tries to make a payment's sender show itself, by delaying the payment's return.
 
 A sender that waits too long sends its payment again, and at last fluffs it to all of its outbound peers. Nobody else
-sends the prober that body. The prober has every advantage that one peer can have. Every node has dialled it, it hears
+launches that body to the prober. The prober has every advantage that one peer can have. Every node has dialled it, it hears
 each launch at once, it claims to be the nearest peer so that it is asked to push, and it knows which keys to watch.
 It serves all other payments well, so that it keeps its slices.
 
@@ -21,6 +21,8 @@ from .peer import Listener, Peer
 from .wallet import Wallet, id_of
 
 DELAY = 0.05
+# Every public node passes on a launch at once. With this feature the prober can tell that from a launch of its own.
+MARKS_STEPS, LAUNCH = 256, 3
 # It offers nothing; or it offers first and answers just before it would lose its slices; or it never answers.
 TACTICS = {"keep quiet": None, "stall": 0.4, "sit": 4}
 FIRST_STEM_WITHIN = 0.5  # of the acknowledgement. A second one takes longer, by the sender's embargo.
@@ -34,6 +36,8 @@ Trial = collections.namedtuple("Trial", "kind fresh tactic first_hop_is_prober s
 
 
 class ProberLink(Peer):
+    features = MARKS_STEPS
+
     def __init__(self, link, prober, node):
         self.prober, self.node, self.pushes, self.offers = prober, node, 0, 0
         self.requests = asyncio.Queue()
@@ -54,7 +58,8 @@ class ProberLink(Peer):
             self.pushes, self.offers = fields
         elif kind in (wire.STEM, wire.BODIES):
             for raw in fields[1]:
-                self.prober.take(self.node, kind, raw)
+                passed_on = kind == wire.BODIES and fields[0] > LAUNCH
+                self.prober.take(None if passed_on else self.node, kind, raw)
         elif kind == wire.REQUEST:
             self.requests.put_nowait((time.monotonic(), *fields))
         elif kind == wire.GET_TALLY:
