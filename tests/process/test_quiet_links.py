@@ -9,7 +9,7 @@ def hops(node):
 
 
 def wait_settled(node):
-    wait_for(lambda: (len(outbound(node)), len(hops(node))) == (6, 2), f"{node.data.name} to have six peers and two hops")
+    wait_for(lambda: (len(outbound(node)), len(hops(node))) == (6, 2), f"the peers and hops of {node.data.name}")
     return node.wait_ready()
 
 
