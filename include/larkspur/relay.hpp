@@ -153,6 +153,8 @@ class Relay final : public Endpoint {
   std::optional<PeerId> poll_ready() override;
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer) override;
   std::optional<Drop> poll_drop() override;
+  bool wants_receipt(Time now, PeerId peer) override;
+  void acknowledged(Time now, PeerId peer, Duration took) override;
   bool wasteful(PeerId peer) const override;
   std::span<const PeerId> replaceable() const override;
 

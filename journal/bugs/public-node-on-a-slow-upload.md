@@ -8,7 +8,7 @@ The simulator shows the same, less badly.
 **Cause.** Its peers asked it to push four times what its line carried, and it sent each launch to every public peer. The relay serves urgent messages first, but only within one link. The sockets of twenty links held many seconds of the line.
 Its own stems, requests and keep-alives waited behind that. Links died, and each new one began with a whole tally.
 
-**Fix.** [`Upload`](../../src/relay/links/upload.hpp) watches the answers of the outbound peers. When most are late, the node stops pushing and launches to two peers. If the queues last, it limits what it serves, and peers take turns.
+**Fix.** `Upload`, which [one window](../upload-window.md) has since replaced, watches the answers of the outbound peers. When most are late, the node stops pushing and launches to two peers. If the queues last, it limits what it serves, and peers take turns.
 If stems alone are too much, it drops those of others, whose senders have timers. None of this refuses a wallet. That still happens only when its own stems clog two links.
 
 The costs: a node that is short of download or processor time may also stop pushing, for 5 s or more. A swamped node drops the stems of its busiest peers for 5 s at a time, so they try a second first hop. The limit itself [had a bug](limits-that-spread.md).

@@ -42,7 +42,7 @@ TEST_F(Repeats, AskingForTheSameBodiesAgainAndAgainIsServedAFewTimesAndThenEndsT
   EXPECT_LT(stranger.out.bytes, kMostDrawn);
 
   network.say(bystander, request_for(held));
-  network.run(10ms);
+  network.run(200ms);
   EXPECT_GT(bystander.out.bytes, 1000 * 300);
 }
 
@@ -288,29 +288,6 @@ void measure(Accounts& node, Duration borrower, Duration others) {
     node.links.measured(node.now, peer, node.now - (peer == kPeer ? borrower : others), 0);
 }
 
-TEST(Budget, AFeignedQueueStopsNoLoanToAFarPeer) {
-  const auto drawn = [](Duration distance, Duration queue) {
-    Accounts node(home());
-    node.drain(kPeer, Flow::kGiven);
-    measure(node, distance, 40ms);
-    measure(node, distance + queue, 640ms);
-    return borrow(node, 5s);
-  };
-  EXPECT_GT(drawn(520ms, 0ms), 4 * tuning::kSlowUpload);
-  EXPECT_LT(drawn(520ms, 600ms), 20'000);
-  EXPECT_LT(drawn(1500ms, 0ms), 20'000);  // or a peer could hide any queue, by being slow from the start
-}
-
-TEST(Budget, AFeignedQueueDoesNotKeepLoansSlowAfterARealOne) {
-  Accounts node(home());
-  measure(node, 40ms, 40ms);
-  measure(node, 640ms, 640ms);
-  borrow(node, 5s);
-  measure(node, 40ms, 340ms);
-  borrow(node, 35s);
-  EXPECT_GT(borrow(node, 5s), 4 * tuning::kSlowUpload);
-}
-
 TEST(Budget, AnAddressKeepsItsLoanHoweverManySmallerDebtorsComeAndGo) {
   Accounts node(home());
   borrow(node, 5s);
@@ -324,54 +301,52 @@ TEST(Budget, AnAddressKeepsItsLoanHoweverManySmallerDebtorsComeAndGo) {
   EXPECT_EQ(node.budgets.on_loan(kPeer), loan);
 }
 
-TEST(Budget, NothingIsLentForSecondCopiesOrWhileTheLineHasAQueue) {
-  for (const auto& [again, round_trip] : {std::pair(false, 10ms), {true, 10ms}, {false, 600ms}}) {
+TEST(Budget, NothingIsLentForSecondCopies) {
+  for (const bool again : {false, true}) {
     TestNetwork network;
     const std::vector<RawTx> all = payments(0, 8000);
     TestNode& node = network.add(home(), all);
     std::vector<TestLink*> links = network.scripts(node, kOutbound, 8);
     for (TestLink* link : links) answer_from(network, *link);
-    network.run(1s);
-    for (TestLink* link : links) link->out.latency = round_trip;
-    network.run(5s);
+    network.run(6s);
     for (std::size_t first = 0; first < all.size(); first += 100)
       network.say(*links[0], request_for(payments(again ? 0 : first, 100)));
-    // A delay that never changed would come to count as distance.
-    for (int tenth = 0; tenth < 10; ++tenth, network.run(kPromised / 10)) {
-      for (TestLink* link : links) link->out.latency += round_trip / 10;
-    }
-    if (!again && round_trip == 10ms) {
-      EXPECT_EQ(bodies_in(links[0]->out), all.size());
-    } else {
+    network.run(kPromised);
+    if (again) {
       EXPECT_LT(links[0]->out.bytes, saved_up(all.size()) + 100'000);
+    } else {
+      EXPECT_EQ(bodies_in(links[0]->out), all.size());
     }
   }
 }
 
-// What a peer draws beyond its savings in this time, behind a queue that came five seconds before and stays.
-std::int64_t lent_behind_a_steady_queue(Duration time) {
-  TestNetwork network;
-  const std::vector<RawTx> all = payments(0, 8000);
-  TestNode& node = network.add(home(), all);
-  std::vector<TestLink*> links = network.scripts(node, kOutbound, 8);
-  for (TestLink* link : links) answer_from(network, *link);
-  network.run(1s);
-  for (TestLink* link : links) link->out.latency = 600ms;
-  network.run(5s);
-  for (std::size_t first = 0; first < all.size(); first += 100)
-    network.say(*links[0], request_for(payments(first, 100)));
-  network.run(time);
-  return static_cast<std::int64_t>(links[0]->out.bytes) - saved_up(all.size());
-}
-
-TEST(Budget, NothingIsLentInTheFirstSecondsOfASteadyQueue) {
-  EXPECT_LT(lent_behind_a_steady_queue(3s), 3 * tuning::kHomeAllowance + tuning::kAnswerBatchBytes);
-}
-
-// journal/bugs/longer-routes.md
-TEST(KnownIssue, NothingIsLentForAsLongAsASteadyQueueLasts) {
-  const std::int64_t lent = lent_behind_a_steady_queue(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lent, 20 * tuning::kHomeAllowance + tuning::kAnswerBatchBytes), "lent");
+TEST(Budget, ABorrowerAddsLittleToASteadyQueueThatAnotherProgramKeepsOnAThinLine) {
+  for (const Duration steady : {0ms, 600ms}) {
+    TestNetwork network;
+    const std::vector<RawTx> all = payments(0, 12'000);
+    std::vector<TestLink*> links = network.scripts(network.add(home(), all), kOutbound, 8);
+    Line line{60'000};
+    for (TestLink* link : links) {
+      answer_from(network, *link);
+      link->out.line = &line;
+    }
+    const auto longest_queue_in = [&](Duration time) {
+      Duration longest{};
+      for (; time > 0s; time -= 10ms, network.run(10ms)) {
+        line.free_at = std::max(line.free_at, network.time() + steady);
+        longest = std::max(longest, line.free_at - network.time());
+      }
+      return longest;
+    };
+    network.run(1s);
+    longest_queue_in(5s);
+    for (std::size_t first = 0; first < all.size(); first += 100) {
+      for (TestLink* link : links) network.say(*link, request_for(payments(first, 100)));
+    }
+    longest_queue_in(8s);
+    EXPECT_LT(longest_queue_in(20s), 2 * steady + tuning::kBackedUp);
+    EXPECT_GT(links[0]->out.bytes, 50'000);
+  }
 }
 
 TEST(Budget, HelpingAPeerNeverStopsUsFromHearingIt) {

@@ -460,25 +460,5 @@ TEST(CatchUp, OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool) {
   EXPECT_LT(seconds_taken(true), seconds_taken(false) + 4);
 }
 
-// An upload of 0.25 Mbit/s has no more to spare, beside the requests and TCP's acknowledgements.
-TEST(CatchUp, SpendsLittleOnListsThatLeadToNoRequest) {
-  const auto all = history(60'000);
-  TestNetwork network;
-  TestNode& node = network.add(home(), {all.begin(), all.begin() + 20'000});
-  network.dial(node, network.add(listening(), all)).back.bytes_per_second = 400'000;
-  const auto askers = network.scripts(node, Direction::kOutbound, 7);
-  network.run(1s);
-  for (TestLink* asker : askers) {
-    read_every_list(network, asker);
-    network.say(*asker, wire::GetTally{true});
-  }
-  network.run(15s);
-  ASSERT_LT(node.pool.count(), all.size());
-  std::size_t listed = 0;
-  for (const TestLink* asker : askers) listed += ids_in<wire::Inventory>(asker->out);
-  EXPECT_GT(listed, 0U);
-  EXPECT_LT(listed * sizeof(wire::LongId), 15 * 10'000);
-}
-
 }  // namespace
 }  // namespace larkspur::testing

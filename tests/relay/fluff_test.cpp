@@ -207,27 +207,28 @@ TEST_F(Feeding, ALaunchGoesAtOnceToEveryPublicPeerAndToNoHomeNode) {
   EXPECT_FALSE(link.out.fluffed(payment(1)));
 }
 
-TEST_F(Feeding, ABusyLauncherSendsTheCopiesThatItCanAffordAndAlwaysOneToAnyOutboundPeer) {
-  constexpr std::size_t kBurst = tuning::kWalletBurst * tuning::kOutboundLinks;
+TEST_F(Feeding, ABusyLauncherSendsEveryCopyThatItsUploadHasRoomForAndAlwaysTwo) {
   const auto peers = network.scripts(node, kOutbound, 8);
   const auto copies_of_launches = [&](std::uint64_t first) {
     const std::vector<RawTx> launched = payments(first, 200);
     network.say(link, wire::Stem{launched});
-    network.run(1ms);
-    std::map<std::ptrdiff_t, std::size_t> launches_by_copies;
-    for (const RawTx& raw : launched)
-      ++launches_by_copies[std::ranges::count_if(
-          peers, [&](const TestLink* peer) { return peer->out.carried<wire::Bodies>(raw).has_value(); })];
-    return launches_by_copies;
+    network.run(kPromised / 2);
+    std::multiset<std::ptrdiff_t> copies;
+    for (const RawTx& raw : launched) {
+      copies.insert(std::ranges::count_if(
+          peers, [&](const TestLink* peer) { return peer->out.carried<wire::Bodies>(raw).has_value(); }));
+    }
+    return copies;
   };
-  const std::map<std::ptrdiff_t, std::size_t> rested{{8, kBurst / 8}, {1, 200 - kBurst / 8}};
-  EXPECT_EQ(copies_of_launches(0), rested);
-  for (const TestLink* peer : peers)
-    EXPECT_NEAR(bodies_in(peer->out), kBurst / 8 + (200 - kBurst / 8) / 8, 14);
+  Line line{50'000};
+  for (TestLink* peer : peers) peer->out.line = &line;
+  network.run(1s);
+  const auto on_a_thin_line = copies_of_launches(0);
+  EXPECT_EQ(*on_a_thin_line.begin(), tuning::kAssuredLaunches);
+  EXPECT_LT(on_a_thin_line.count(8), 100);
 
-  network.run(100 * tuning::kPublicLaunchInterval - 1ms);
-  const std::map<std::ptrdiff_t, std::size_t> with_a_hundred_earned{{8, 12}, {4, 1}, {1, 187}};
-  EXPECT_EQ(copies_of_launches(200), with_a_hundred_earned);
+  for (TestLink* peer : peers) peer->out.line = nullptr;
+  EXPECT_EQ(copies_of_launches(200).count(8), 200);
 }
 
 }  // namespace

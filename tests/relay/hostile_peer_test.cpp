@@ -172,7 +172,7 @@ TEST(HostilePeer, IsDroppedForProvokingAnswersThatItDoesNotRead) {
   TestNode& node = network.add(listening(), held);
   TestLink& link = network.script(node, kInbound);
   link.out.frozen = true;
-  for (std::size_t asked = 0; asked <= 4 * tuning::kMostRequestWindow; asked += held.size())
+  for (std::size_t asked = 0; asked <= tuning::kMostRequested; asked += held.size())
     network.say(link, request_for(held));
   EXPECT_TRUE(link.dropped);
 }

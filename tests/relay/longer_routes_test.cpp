@@ -1,4 +1,4 @@
-// Routes that grow, shrink and flap, on lines with room to spare: relay/links/plateau.hpp and upload.hpp.
+// Routes that grow, shrink and flap, on lines with room to spare: relay/links/plateau.hpp and uplink.hpp.
 #include <gtest/gtest-spi.h>
 
 #include "relay/links/plateau.hpp"
@@ -103,7 +103,7 @@ TEST(LongerRoutes, AllOverANetworkMakeNoPaymentLateAndLeaveNoTraceOnceTheyShrink
   }
 }
 
-// That looks like a queue, so it brings a limit.
+// That looks like a queue, until the window has drained.
 TEST(LongerRoutes, ThatGrowLittleByLittleBringOnlyABriefLimit) {
   Relayed world;
   for (Duration trip = 130ms; trip <= 1300ms; trip += 130ms) {
@@ -121,11 +121,11 @@ TEST(LongerRoutes, ThatLimitEveryNodeAtOnceDoNotLeaveTheLimitsKeepingEachOtherIn
   EXPECT_LT(world.awaited.size(), 20);
 }
 
-TEST(KnownIssue, RoutesThatGrowLittleByLittleAllOverANetworkMakeNoPaymentLate) {
+TEST(LongerRoutes, ThatGrowLittleByLittleAllOverANetworkMakeNoPaymentLate) {
   Meshed world;
   world.grow_slowly_and_shrink();
   world.load(15s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(world.slowest, kPromised), "slowest");
+  EXPECT_LT(world.slowest, kPromised);
 }
 
 TEST(LongerRoutes, AreStatedOnceTheyHaveSettledAndOnlyUntilTheyShrink) {

@@ -364,31 +364,6 @@ TEST(OwnUpload, ThatHasFallenBehindIsNotKeptFullBySecondStemsAndLaunches) {
   EXPECT_EQ(world.sender.outbox.size(), 0);
 }
 
-TEST(OwnUpload, AFewQuickAnswersOnALineThatWasBackedUpDoNotReleaseAFloodOfCopies) {
-  Watched world(home());
-  world.queue_up(tuning::kMostStretch);
-  const std::vector<RawTx> sent = payments(5000, 1500);
-  for (const RawTx& raw : sent) ASSERT_TRUE(world.network.submit(world.node, raw));
-  for (TestLink* peer : world.outbound()) peer->out.latency -= tuning::kMostStretch;
-  world.network.run(9s);
-  std::size_t copies = 0;
-  for (const TestLink* peer : world.peers) copies += bodies_in(peer->out);
-  EXPECT_LT(copies, sent.size() * 2 / 3);
-}
-
-// Past the deadline, a queue this short can no longer explain that nothing has come back.
-TEST(OwnUpload, AFewQuickAnswersAfterAShortQueueReleaseNoFloodOfCopiesBeforeTheDeadline) {
-  Watched world(home());
-  world.queue_up(1s);
-  const std::vector<RawTx> sent = payments(5000, 1500);
-  for (const RawTx& raw : sent) ASSERT_TRUE(world.network.submit(world.node, raw));
-  for (TestLink* peer : world.outbound()) peer->out.latency -= 1s;
-  world.network.run(tuning::kLatestLaunch - tuning::kLookAgain);
-  std::size_t copies = 0;
-  for (const TestLink* peer : world.peers) copies += bodies_in(peer->out);
-  EXPECT_LT(copies, sent.size() * 2 / 3);
-}
-
 TEST(OwnUpload, AFirstHopThatReadsSlowlyGetsNoWalletRefusedAndNoPaymentLate) {
   ThinUpload world(600'000);
   world.pay(10ms, 1s);

@@ -65,6 +65,7 @@ struct Pipe {
   std::size_t bytes_per_second = 0;  // no limit
   Line* line = nullptr;
   bool frozen = false;  // it takes nothing
+  bool acknowledges_early = false;
   // Sees each message first, and may change it or, by returning false, lose it.
   std::function<bool(wire::Message&)> tamper;
 
@@ -256,7 +257,8 @@ class TestNetwork {
       pipe.log.push_back({time_, std::move(*message)});
     }
     if (wrote && from.relay->wants_receipt(time_, to))
-      pipe.receipts.emplace_back(time_, std::max(pipe.free_at, time_) + pipe.latency);
+      pipe.receipts.emplace_back(
+          time_, pipe.acknowledges_early ? time_ : std::max(pipe.free_at, time_) + pipe.latency);
   }
 
   void drain(const TestLink& link, Pipe& pipe, TestNode* to, PeerId from) {

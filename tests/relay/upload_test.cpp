@@ -1,8 +1,4 @@
-// What a node serves to others on an upload that can't carry it: relay/links/upload.hpp.
-#include "relay/links/upload.hpp"
-
-#include <gtest/gtest-spi.h>
-
+// What a node serves to others on an upload that can't carry it: relay/links/scheduler.hpp.
 #include <numeric>
 
 #include "tests/relay/star.hpp"
@@ -66,7 +62,7 @@ TEST(PublicUpload, PushesAgainOnceItHasRoom) {
   world.subscribe({.push = wire::kAllSlices});
   world.star.load(10s);
   world.line.bytes_per_second = 25'000'000;
-  world.star.network.run(tuning::kLimitKept + kSettle);
+  world.star.network.run(kSettle);
   const std::size_t before = bodies_in(world.strangers[0]->out);
   const std::size_t sent = world.star.load(2s).size();
   EXPECT_GT(bodies_in(world.strangers[0]->out), before + sent * 9 / 10);
@@ -101,7 +97,6 @@ TEST(PublicUpload, ThatIsFastDropsNoStemAfterItsPeersWereLateForAWhile) {
   }
 }
 
-// Its limit is what keeps the delay steady.
 TEST(PublicUpload, ThatIsThinIsBackedUpNoMoreOftenWhenItsRoutesHaveGrownLonger) {
   const auto time_backed_up = [](Duration farther) {
     Served world(125'000, 16);
@@ -160,15 +155,14 @@ TEST(PublicUpload, ThatAnotherProgramTakesHalfOfIsServedLessUntilItsQueueHasGone
   EXPECT_TRUE(world.star.network.nobody_was_dropped());
 }
 
-// The queue soon passes for distance, and the limit rises again. It must not then add much to that queue.
-TEST(PublicUpload, IsServedLessBehindASteadyQueueThatAnotherProgramMakes) {
+// The queue soon passes for distance. The node must not then add much to that queue.
+TEST(PublicUpload, AddsLittleToASteadyQueueThatAnotherProgramMakes) {
   for (const Duration steady : {700ms, 1200ms}) {
     Shared world;
     const auto keeps_a_queue = [&](Duration queue) { return std::max(queue, steady); };
-    const std::size_t at_first = world.run(3s, std::identity{}).served_a_second;
+    world.run(3s, std::identity{});
     world.run(6s, keeps_a_queue);
-    EXPECT_LT(world.run(6s, keeps_a_queue).served_a_second, at_first / 3);
-    EXPECT_LT(world.run(30s, keeps_a_queue).longest_queue, steady + tuning::kBackedUp);
+    EXPECT_LT(world.run(36s, keeps_a_queue).longest_queue, steady + tuning::kBackedUp);
     EXPECT_TRUE(world.star.network.nobody_was_dropped());
   }
 }
@@ -185,85 +179,35 @@ TEST(PublicUpload, ThatAStrangerSwampsWithStemsStillRelaysThoseOfAQuietSender) {
   for (const RawTx& raw : quiet) EXPECT_FALSE(stemmed_to(world.star.feeds, raw).empty());
 }
 
-// Real TCP hides seconds of queue in sockets that never block. So here the test says how late the answers
-// are.
-struct Limited {
-  // The trip grows by 200 ms in each `step`, up to 7 s, until there is a limit.
-  explicit Limited(Duration step = 400ms) {
-    for (std::uint16_t peer = 0; peer < tuning::kOutboundLinks; ++peer) {
-      links.open(now, PeerId{peer}, {Direction::kOutbound, AddressKey{peer}}, 0);
-      upload.reset(PeerId{peer});
-    }
-    answer_after(70ms, 5s);
-    for (int count = 1; count < 50 && !has_limit(); ++count) answer_after(std::min(count, 35) * 200ms, step);
-    EXPECT_TRUE(has_limit());
-  }
-  void answer_after(Duration trip, Duration time) {
-    for (const Time end = now + time; now < end; upload.review(now)) {
-      now += tuning::kReviewInterval;
-      for (const PeerId peer : links.outbound()) {
-        links.heard(now, peer);
-        links.measured(now, peer, now - trip, 1000);
-        links[peer].tally_trip = trip;
-        links[peer].tallied_at = now;
-      }
-      links.review(false);
-      upload.sent(now, PeerId{0}, batch);
-    }
-  }
-  bool has_limit() const {
-    Upload copy = upload;
-    for (int count = 0; count < 100; ++count) copy.sent(now, PeerId{0}, batch);
-    return !copy.may_serve(now, PeerId{0});
-  }
-
-  const wire::Message batch = wire::Stem{payments(0, 50), 1};
-  Settings settings = listening();
-  Time now{};
-  Links links{settings};
-  Upload upload{now, settings, links};
-};
-
-TEST(UploadLimit, IsSetThoughTheQueueGrowsAsFastAsTimePasses) { EXPECT_TRUE(Limited(200ms).has_limit()); }
-
-TEST(UploadLimit, StaysIfALongQueueDrainsUnderItButNotIfTheDelayGoesAtOnce) {
-  for (const Duration drains_in : {1s, 5s}) {
-    Limited world;
-    world.answer_after(6400ms, drains_in);
-    world.answer_after(400ms, 2s);
-    EXPECT_EQ(world.has_limit(), drains_in == 5s);
-  }
+// A peer's kernel can acknowledge what it has yet to receive. Its program can't answer that.
+TEST(PublicUpload, IsKeptClearThoughAPeerAndAStrangerAcknowledgeEverythingAtOnce) {
+  Served world(125'000, 16);
+  world.star.feeds[3]->out.acknowledges_early = world.strangers[0]->out.acknowledges_early = true;
+  const auto held = world.star.load(5s);
+  for (TestLink* stranger : world.strangers) world.star.network.say(*stranger, request_for(held));
+  world.subscribe({.push = wire::kAllSlices});
+  world.star.load(12s);
+  for (int second = 0; second < 10; ++second) EXPECT_TRUE(world.pays_within(1500ms)) << second;
+  EXPECT_TRUE(world.star.network.nobody_was_dropped());
 }
 
-TEST(UploadLimit, IsNotGivenUpJustAsTheQueueBeginsToDrain) {
-  Limited world;
-  world.answer_after(7800ms, 10s);
-  world.answer_after(2500ms, 3s);
-  world.answer_after(1700ms, 3s);
-  world.answer_after(70ms, 2s);
-  EXPECT_TRUE(world.has_limit());
+TEST(PublicUpload, ServesStrangersInFullThoughAllItsOwnPeersHaveStoppedReading) {
+  Served world(25'000'000, 16);
+  world.subscribe({.push = wire::kAllSlices});
+  for (TestLink* link : world.star.feeds) link->out.latency = 1min;
+  const std::size_t sent = world.star.load(3s).size();
+  world.star.network.run(1s);
+  EXPECT_GT(bodies_in(world.strangers[0]->out), sent * 9 / 10);
 }
 
-// Such a delay is never steady enough to pass for distance.
-TEST(UploadLimit, IsGivenUpIfTheDelayShortensButNeverGoes) {
-  for (const auto& [longest, rounds] : {std::pair(3s, 3), std::pair(7s, 8)}) {
-    Limited world;
-    world.answer_after(longest, 6s);
-    for (int round = 0; round < rounds; ++round) {
-      for (const Duration trip : {1500ms, 2200ms}) world.answer_after(trip, 1s);
-    }
-    EXPECT_FALSE(world.has_limit());
-  }
-}
-
-// Their sockets take seven seconds of the line before the first sign of a queue.
-TEST(KnownIssue, AHundredStrangersThatSubscribeAtOnceCostASlowPublicNodeNoPeer) {
+// Their sockets alone would take seven seconds of the line.
+TEST(PublicUpload, ThatIsThinLosesNoPeerWhenAHundredStrangersSubscribeAtOnce) {
   Served world(125'000, 110);
   world.star.load(3s);
   world.subscribe({.push = wire::kAllSlices});
   world.star.load(12s);
   const auto lost = std::ranges::count(world.star.feeds, false, &TestLink::open);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
+  EXPECT_EQ(lost, 0);
 }
 
 // After a reorganisation, every peer asks for lists at once.
@@ -280,7 +224,7 @@ TEST(HomeUpload, ThatIsBackedUpIsNotKeptFullByListsOfThePool) {
       wire::Itemize next{std::vector<std::uint16_t>(tally != nullptr ? tally->buckets.size() : 0)};
       std::iota(next.buckets.begin(), next.buckets.end(), 0);
       const std::size_t size = wire::encoded_size(message);
-      line.free_at =
+      feed->out.free_at = line.free_at =
           std::max(line.free_at, star.network.time()) + Duration(1s) * size / line.bytes_per_second;
       feed->back.in_flight.push_back({line.free_at, next});
       std::ranges::stable_sort(feed->back.in_flight, {}, &Pipe::Sent::at);

@@ -74,8 +74,8 @@ class Endpoint {
   virtual std::optional<Drop> poll_drop() = 0;
 
   // Ask after each write: a run of `poll_transmit` for one peer that gave a message. If the answer is yes,
-  // the shell owes a *receipt* once the far kernel has acknowledged all of it. A shell that can't tell, as
-  // behind a proxy, never asks. The endpoint then can't keep that link's bytes from filling the upload.
+  // the shell owes a *receipt* once the far kernel has acknowledged all of it. A shell that can't tell never
+  // asks. The endpoint then can't keep that link's bytes from filling the upload.
   virtual bool wants_receipt(Time /*now*/, PeerId /*peer*/) { return false; }
   // The link's oldest receipt. It `took` at least that long from the write, without the shell's own delays.
   virtual void acknowledged(Time /*now*/, PeerId /*peer*/, Duration /*took*/) {}

@@ -184,7 +184,7 @@ bool SearchingPeer::passes_for_honest(Slot& slot, const wire::Message& message) 
         // Each request counts as one id more.
         const std::size_t size = request.ids.size() + 1;
         const bool fits =
-            std::reduce(slot.requests.begin(), slot.requests.end(), size) <= 3 * tuning::kMostRequestWindow;
+            std::reduce(slot.requests.begin(), slot.requests.end(), size) <= tuning::kMostRequested * 3 / 4;
         if (fits) slot.requests.push(size);
         return fits;
       },

@@ -21,7 +21,7 @@
 //
 // A home node may be the only way out for thousands of payments, if its other peers have echoed them. It
 // can't tell the last honest peer from a hostile one that only claims to lack them. So any peer may *borrow*
-// for the first copy of an entry, whoever's it is, at a pace that leaves no long queue on the line. It pays
+// for the first copy of an entry, whoever's it is. It pays
 // that back from the allowance that it does not use. So loans add only once to what a peer costs, however
 // long it stays.
 //
@@ -120,8 +120,7 @@ class Budgets {
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
     std::int64_t may_borrow = 0;  // for the first copies that it has been given
     std::int64_t borrowed = 0;
-    double loan_rate = tuning::kSlowUpload;  // bytes a second
-    std::uint64_t copies = 0;                // excused so far, counted as if from the start of the log
+    std::uint64_t copies = 0;  // excused so far, counted as if from the start of the log
   };
   struct Debtor {
     AddressKey address;
@@ -130,7 +129,7 @@ class Budgets {
 
   std::int64_t most_upload_saved_up() const;
   std::int64_t honest_waste(const Account& account) const;
-  void lend(PeerId peer, Duration elapsed);
+  void lend(PeerId peer);
   // Lanes rest while what we give is spent. Call before anything that raises that credit.
   void wake_if_spent(PeerId peer);
 

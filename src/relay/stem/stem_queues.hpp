@@ -1,38 +1,42 @@
-// Stems that wait for room on their link. Own and relayed ones share a queue, and leave it alike.
+// Stems that wait for room on their link. Own, relayed and spare ones each wait in their lane.
 //
 // A full queue drops a relayed newcomer: whoever holds a stem has a timer on it, so that costs only time. An
-// own one is kept, or strangers could make the node launch its payments itself.
+// own one is kept, or strangers could make the node launch its payments itself. While the upload is short of
+// room even for stems, those who send them get equal shares of it, so a flood crowds out no quiet sender.
 //
-// The queues also show whether the upload can carry what the wallets send. A link is *backed up* if it keeps
-// moving and yet never clears our own stems. It is *clogged* if those would take long to leave at its pace.
-// One clogged link may be its peer's doing, so new payments then take a second link. Only if that clogs too
-// is the upload to blame. A link that stands still is neither, and relayed stems never count as waiting.
+// The queues also show whether the upload can carry what the wallets send. A link is *clogged* if it is the
+// bottleneck itself, and its own stems would take long to leave. That may be its peer's doing, so new
+// payments then take a second link. Wallets are refused only for a full line, or for two such links.
 #pragma once
 
+#include "relay/links/scheduler.hpp"
 #include "relay/stem/stem_routes.hpp"
 
 namespace larkspur {
 
 class StemQueues {
  public:
-  explicit StemQueues(Context context) : context_(context) {}
+  StemQueues(Context context, const Uplink& uplink, const Scheduler& scheduler)
+      : context_(context), uplink_(uplink), scheduler_(scheduler) {}
 
   void reset(PeerId peer) { queues_.reset(peer); }
-  enum class Whose : std::uint8_t { kOwn, kRelayed };
+  // A spare stem is an own one that has been sent before. Bulk is relayed for a peer that sends many, and
+  // goes second.
+  enum class Whose : std::uint8_t { kOwn, kRelayed, kBulk, kSpare };
   void send(Time now, StemHop hop, const Transaction& transaction, Whose whose);
-  std::optional<wire::Message> poll_transmit(Now moment, PeerId peer);
-  // Whether a stem that was queued for this peer by then has yet to leave.
-  bool still_waiting(PeerId peer, Time by) const {
-    return !queues_[peer].waiting.empty() && queues_[peer].waiting.front().since <= by;
-  }
+  std::optional<wire::Message> poll_transmit(Now now, PeerId peer, Lane lane);
+  // Call for each stem that the peer sends. Nothing if it is beyond the peer's share.
+  std::optional<Whose> takes_from(Time now, PeerId peer, std::size_t bytes);
+  // False if the upload is known to be too slow for so many bytes of own payments.
+  bool carries_in_time(Time now, std::size_t bytes) const;
+  void review();
+
+  // Whether an own stem that was queued for this peer by then has yet to leave.
+  bool still_waiting(PeerId peer, Time by) const;
   std::size_t own_bytes(PeerId peer) const { return queues_[peer].own_bytes; }
   bool clogged(Time now, PeerId peer) const;
-  // Whether two links are clogged, or the only one is.
-  bool congested(Time now) const;
-  // Whether stems wait and none has left for a while, as in a partition. That is not the upload's doing.
-  bool stand_still(Time now) const;
-  // Whether two links are backed up, or messages queue on most of them.
-  bool backed_up(Time now) const;
+  // Whether the upload is full, or messages queue on most links.
+  bool backed_up(Time now) const { return context_.links.backed_up() || upload_is_full(now); }
 
   // An own payment that was queued for this peer at that time has come back.
   void came_back(Time now, PeerId peer, Time sent_at);
@@ -44,28 +48,28 @@ class StemQueues {
     Time since;
     RawTx raw;
     std::uint8_t hops;
-    Whose whose;
     bool echoed;  // the pool had it already, so that is no sign of its fluff
   };
   struct Queue {
-    Fifo<Waiting> waiting;
-    std::size_t bytes = 0;
+    std::array<Fifo<Waiting>, 4> waiting;  // by `Whose`
+    std::size_t relayed_bytes = 0;
     std::size_t own_bytes = 0;
+    std::size_t brought_lately = 0;  // by the peer; older bytes fade over `tuning::kUsualSpread`
     Time moved_at = kLongAgo;
-    Time behind_since = kNever;   // every message since then has left own stems waiting
-    std::size_t bytes_moved = 0;  // since then
+    Time behind_since = kNever;  // every message since then has left own stems waiting
     Time came_back_at = kLongAgo;
     Time newest_back = kLongAgo;  // when that payment was queued
   };
 
-  void note_pace(Time now, Queue& queue, Time waited_since, std::size_t bytes);
-  bool backed_up(Time now, PeerId peer) const;
-  std::ptrdiff_t enough_links() const { return context_.links.dialled().size() > 1 ? 2 : 1; }
+  // Whether the link keeps moving, and yet never clears its own stems.
+  bool is_behind(Time now, PeerId peer) const;
+  bool upload_is_full(Time now) const;
 
   Context context_;
+  const Uplink& uplink_;
+  const Scheduler& scheduler_;
   PerPeer<Queue> queues_;
-  Time moved_at_ = kLongAgo;    // any of them
-  Time resumed_at_ = kLongAgo;  // after all had stood still
+  std::vector<PeerId> senders_;  // of stems, lately
 };
 
 }  // namespace larkspur

@@ -17,7 +17,9 @@ class RequestWindow {
  public:
   // How many ids the next request may have. It leaves room for a second, so that the link is never idle.
   std::size_t room() const {
-    return outstanding_ >= size_ ? 0 : std::min(size_ / 2, tuning::kMostInARequest);
+    return outstanding_ >= std::min(size_, widest() - requests_)
+               ? 0
+               : std::min(size_ / 2, tuning::kMostInARequest);
   }
   // Whether late answers have left it next to no room to shrink.
   bool narrow() const { return size_ <= 2 * tuning::kLeastRequestWindow; }
@@ -25,23 +27,30 @@ class RequestWindow {
   std::size_t load() const {
     return outstanding_ - std::min(outstanding_, tuning::kLeastRequestWindow * 3 / 2);
   }
-  void requested(std::size_t ids) { outstanding_ += ids; }
+  void requested(std::size_t ids) {
+    outstanding_ += ids;
+    ++requests_;
+  }
 
   // `queued` is by how much the answer took longer than a round trip. It widens the window by `proved` ids at
   // most, since an empty answer shows nothing of what the line carries.
   void answered(std::size_t ids, Duration queued, std::size_t proved) {
     const bool in_use = 2 * outstanding_ >= size_;
     outstanding_ -= ids;
+    --requests_;
     if (queued > tuning::kLongestQueue) {
       size_ -= std::min((ids + 1) / 2, size_ - tuning::kLeastRequestWindow);
     } else if (in_use) {
-      size_ = std::min(size_ + std::min(ids, proved), tuning::kMostRequestWindow);
+      size_ = std::min(size_ + std::min(ids, proved), widest());
     }
   }
 
  private:
+  static constexpr std::size_t widest() { return tuning::kMostRequested - tuning::kMostInARequest; }
+
   std::size_t size_ = tuning::kFirstRequestWindow;
   std::size_t outstanding_ = 0;
+  std::size_t requests_ = 0;
 };
 
 }  // namespace larkspur

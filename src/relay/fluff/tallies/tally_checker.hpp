@@ -39,6 +39,7 @@
 #pragma once
 
 #include "relay/admission/admission.hpp"
+#include "relay/containers/token_bucket.hpp"
 #include "relay/fluff/exchange/fetcher.hpp"
 #include "relay/fluff/tallies/comparison.hpp"
 #include "relay/fluff/tallies/holdings.hpp"

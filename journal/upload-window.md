@@ -1,0 +1,39 @@
+# One window and one scheduler for the upload
+
+## The problem
+
+Each link wrote to its own socket, so a thin line filled with whatever came first. The relay guessed at that from how long peers took to answer.
+That mixes two queues, the route, and the peer's processor and honesty, and [21 rules](study-thin-lines.md) tried to take it apart again.
+Sixteen known issues came of it: payments were late on thin uploads, and on fast ones whose routes had only grown longer.
+
+## The design
+
+The shell tells the relay when the far kernel has acknowledged a write. [`SendWindow`](../src/relay/links/send_window.hpp) turns those receipts into a window,
+[`Uplink`](../src/relay/links/uplink.hpp) keeps one for the line and one for each link, and [`Scheduler`](../src/relay/links/scheduler.hpp) gives out the room by lanes.
+
+These went: the detector of a short upload, the upload's limit, "swamped", the pace of loans, the pace of lists, the wallets' window, and the rations of second stems and launches.
+Of the four states of a stem link, "clogged" is left.
+
+## The options
+
+| question | option | outcome |
+| --- | --- | --- |
+| the signal | receipts as messages | The study tried it. Peers that send none hide their bytes. |
+| | poll every socket every 10 ms | Not built: 12,000 system calls a second with 120 peers, and an event for each write in the simulator. |
+| | **the relay names the writes that get a receipt** | Chosen. A free line asks for about eight in each window. |
+| what is in flight | the sum over all links | Not built. A far or dead peer holds the window, and the loop's gain grows with its distance. |
+| | what the promptest peer's receipt has not cleared | Built first. It is blind to short queues: see below. |
+| | **that, with the rate from what has really arrived** | Chosen. |
+| distance | equal delays on an idle line | Not built. A route that grows by about the target leaves the line neither idle nor full, for good. |
+| | **drain now and then, and time one small write** | Chosen. It idles a full line for about one round trip in twelve. |
+
+## What failed
+
+- **A short queue drops packets, and a small write overtakes them.** On a line of 50 kB/s with 0.1 s of queue, the first version believed in 302 kB/s.
+  It failed 25 of the seeds 1001 to 1100 of `swarm --uploads --lines`, where the old rules failed 21. So on a line in doubt every write gets a receipt, and only those bytes count as arrived.
+- **A drain was followed by a whole window at once.** On a route of 1 s that was a queue of 1.37 s. The window now reopens at three quarters of the rate.
+- **A drain alone is slow to see a longer route.** It takes three round trips, and held payments up for 2.6 s. So a delay that leaps and then stays is believed at once.
+- **A full queue can leap and stay too.** With one peer that acknowledged early, a queue of 1 s passed for distance for 20 s, since the window was never in the way. So a drain checks each leap.
+- **Equal shares of the stem lane were not enough.** A flooder's stems time out and are launched, which costs twice as much again, and a quiet sender's stem waited until its own timer ran out.
+  So quiet senders' stems go with the node's own.
+- **A socket that blocks at once shows no late receipt.** Wallets were then refused 4 s too late. So a link that never clears its own stems counts too.
