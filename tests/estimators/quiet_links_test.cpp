@@ -102,8 +102,10 @@ class QuietNetwork {
       std::vector<NodeIndex> ranked(plan.nodes[relay].linked().begin(), plan.nodes[relay].linked().end());
       Dice(sent.node, "ranks", relay).shuffle(ranked);
       std::erase(ranked, from);
+      const auto next = std::ranges::find_if(ranked, up);
+      if (next == ranked.end()) break;  // so it launches
       if (!up(ranked.front()) && to_follow <= 2 && route.stem.size() < 6) to_follow += 2;
-      route.stem.push_back({relay, *std::ranges::find_if(ranked, up)});
+      route.stem.push_back({relay, *next});
     }
     const auto [from, last] = route.stem.back();
     route.launcher = last;
