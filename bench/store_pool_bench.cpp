@@ -110,7 +110,8 @@ class Node final : FateSink {
   }
 
   std::chrono::seconds age_;
-  Settings settings_{.chain_ledger = true};
+  // The busiest payer would pass the default cap at 30,000 a second.
+  Settings settings_{.chain_ledger = true, .sender_cap = 8 * tuning::kSenderCap};
   std::unique_ptr<Store> store_;
   AccountPolicy policy_;
 };

@@ -49,6 +49,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [The store is held to a seeded model](store-model.md) | It found most of the known wrong answers by itself, and over a dozen in their cures. A seed takes 9 ms. |
 | [The store is plain append-only files](store.md) | A payment of 300 bytes writes 320, where RocksDB wrote 770 and SQLite 4,700. |
 | [One record for each tracked payment](records.md) | Seven kinds of wrong answer went, and so did the limit of 1,024 followed keys. |
+| [What admitting and confirming cost](admission-cost.md) | New tables and prefetching made them 2.7 times as fast. |
 | [Confirmed entries go cold](cold-entries.md) | An old confirmed entry takes 12 bytes of memory, and a start skips its body. |
 | [One number stands for all that has expired](leaving-the-pool.md) | Nothing is delivered twice, without a list that grows by 35 million ids a day. |
 | [A node logs events only for followed keys](shop-stream.md) | A busy shop has hours of history, where logging every key gave 90 s. |

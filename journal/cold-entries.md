@@ -13,6 +13,33 @@ A confirmed entry that never had a rival then leaves memory, but for 12 bytes: i
 - **An open entry holds up nothing.** Its row stays in memory, and those of its neighbours go.
 - **A fork thaws** the rows that it reopens.
 
+## The figures
+
+`build/bench/store_pool_bench FOLDER 10000 64` drives the real store and policy in sped-up time, with a million accounts. Payments live for an hour.
+It ran once, on four cores of an EPYC that had twice as much work as cores.
+
+| | before | now |
+| --- | --- | --- |
+| Memory after 3 minutes | 309 MiB | 211 MiB |
+| After 30, 60 and 64 minutes | not run; it grew by 32 MiB a minute | 471, 794 and 804 MiB |
+| The deciding thread in minutes 5 and 64 | | 3.8 and 4.2 µs a payment |
+| A restart after 2 minutes, three runs | 4.5 to 5.2 s | 1.8 to 2.1 s |
+| A restart after 64 minutes | not run | 24 s, and then 607 MiB |
+
+Five minutes at 30,000 a second took 358 MiB, and 8.5 s to restart. The hour was not run at that rate.
+The benchmark has no links and no own payments, so a node needs more. It grows by about 17 bytes an entry, and not 12, since growing tables leave holes in the heap.
+
+**The restart misses its aim of 15 s.** It makes two random accesses for each entry, to a table of 400 MB: one to add it, and one for the ledger's confirmation.
+The profile has most of the time on those two prefetches, which points to misses of the TLB. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, the short restart took 1.3 s, in one run.
+Huge pages for that table are the next thing to try.
+
+## What is left
+
+- A start still reads a whole segment if that has been rewritten, if any of its entries had expired when it was indexed, or if half were then unconfirmed. A node that follows shops also reads each that has an expired entry.
+- A short id has 32 bits, so among an hour's entries 0.8% of new ones have a twin. Looking one up reads a page of an index. An offer of it passes for held, and the payment waits for its push or a tally.
+  Letting offers ignore cold entries was written and taken out, unmeasured: a peer whose offers lag by more than the 16 segments would be asked for everything again.
+- A payer's cap holds 1,747 payments of 300 bytes. At 30,000 a second, with four seconds to a confirmation, the busiest payer passed it.
+
 ## Designs that were not built
 
 These were judged by arithmetic, and not measured.

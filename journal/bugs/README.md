@@ -367,6 +367,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 - [Work that keys, sales and strangers multiplied](work-that-multiplies.md)
 - [An edited wallet paid twice](edited-wallet-paid-twice.md)
+- [Wrong answers for payments that have no record](untracked-payments.md)
 - [The bugs of the first version](first-bugs.md)
 - [What is left open](left-open.md)
 - [Faults of the store that are left open](left-open-in-the-store.md)
