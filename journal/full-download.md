@@ -26,7 +26,8 @@ Each row adds to the last one that was kept. All are one seed of the same two sc
 | A small first request for a backlog, and longer claims while answers are late | 4 | 2.7 s | 8.3 s |
 | On a line that is too thin, offers are counted and not requested | 2 | 1.9 s | 8.0 s |
 
-Last, such a node lets a link be silent for 10 s and not 5 until it has caught up, since TCP starves single connections on a full line.
+Last, TCP starves single connections on a full line. So from when pushes lag by a second until the node has caught up, a link may be silent for 10 s and not 5.
+At first that began only once the line was found too thin. Three of six seeds of `too-thin.toml` lost a link then, and two still do.
 
 ## Wrong guesses
 

@@ -34,9 +34,18 @@ These are simulated, with each file's own seed. A simulated node could check 19,
 | `far-return-in-an-overload` | 1,460 | 697 | 24.6 s | 16.7 s |
 | `far-heal-in-an-overload` | 481 | 545 | 18.4 s | 16.5 s |
 
+On `national.toml` with 37 s of load, nodes that had been away for 10 s caught up in 4.8 s, and no payment took longer. That was one seed, with the simulated processor at today's costs.
+With the older costs they were short of processor time: 49 payments were late, where 90 had been.
+
+Tallies take the deciding thread about 0.3 µs a payment with 120 peers, by one profile of `capacity relay` at 6,000 a second. That leaves out reading the pool's rows.
+Those took about 1.5 µs for feeds and tallies together, and were not made quicker.
+
 ## What it does not cure
 
-The late payments that we looked at in those runs are *old* ones, whose senders had crashed or been cut off. Their 10 s start again when the sender is back.
+`far-return-in-a-spike` still fails 7 of the fresh seeds 101 to 120. We traced a late payment in three. Each was acknowledged near the end of a short partition, and reached no other node until its sender launched it 12 s later.
+So those waited at their senders, and in no backlog.
+
+The late payments that we looked at in the table's runs are *old* ones, whose senders had crashed or been cut off. Their 10 s start again when the sender is back.
 [Only the sender knows which they are](bugs/old-payment-timed-as-new.md), and newest first puts them last.
 
 Offering a whole backlog on was not built. For 100,000 entries and 120 peers that is 48 MB, nearly all to peers that have them.

@@ -19,6 +19,7 @@ class Download {
     double network_rate = 0;  // transactions in `tuning::kRateWindow`, by what peers push and offer
     bool pushers_are_late = false;
     Time level_at = kLongAgo;  // as `TallyChecker::level_at`
+    Duration push_lag{};
   };
 
   // The pool has taken a transaction.
@@ -38,11 +39,16 @@ class Download {
       since_ = now;
       fits_from_ = now + tuning::kDeadAfter;
     }
+    // A link can starve before most pushers are that late.
+    if (!too_thin_ && reading.push_lag >= tuning::kSlowLink) {
+      stays_full_ = true;
+      since_ = now;
+    }
     brought_ -= brought_ * tuning::kReviewInterval / tuning::kRateWindow;
   }
 
   bool too_thin() const { return too_thin_; }
-  // Whether it is, or has been and the node has yet to catch up.
+  // Whether it has been that, or pushes have lagged by a second, and the node has yet to catch up.
   bool stays_full() const { return stays_full_; }
 
  private:
