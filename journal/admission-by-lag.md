@@ -31,6 +31,9 @@ Each cell has the seconds until half of the nodes had a cap, and the slowest pay
 
 The changes of one row were not measured apart. Under TCP, a step to 30,000 a second that the network could carry showed a lag of 107 ms. So the cut can't come much sooner.
 
+On a fresh seed, at 20,000 a second, short uploads made five payments late. With a cap that halves every 1.5 s while the lag lasts, and not every 4 s,
+the slowest took 7.8 s in place of 10.6, and with short cores 6.0 in place of 7.4. That was not kept, since it cost 19 to 28% of what is taken in the first 20 s.
+
 Wrong guesses:
 
 - *Pulses see every queue.* When cores are short the backlog is in the stems, which are in no pool. Nodes measured under 2 s while payments took 22.
@@ -49,8 +52,10 @@ Wrong guesses:
 | Nine simulated nodes, 10 ms apart, at twice what their lines or cores carry | Refusals within a second, and nothing late: [overload_test.cpp](../tests/sim/overload_test.cpp). Across the world it takes 1.1 to 1.5 s, as above. |
 | `capacity network --rate 7000`: five real nodes and the lab on three cores, for 20 s | Nothing refused, and the slowest took 0.3 s. |
 | The same at 20,000 | 11,293 a second were taken, and the slowest took 2.5 s. |
+| The same at 20,000, on four quiet cores without AVX-512 | 5,726 a second were taken, and the slowest took 8.4 s. |
+| `national.toml` on the testnet, seed 301, without AVX-512 | The machine was overloaded: 118,292 were refused, 253 late, and 2,395 answered slowly. |
 
-Each is one run, on a machine that other work was using.
+Each is one run. Other work was using the machine, unless the row says quiet or names the testnet.
 
 ## The simulator's cost
 
@@ -64,4 +69,5 @@ A simulated processor now takes 15 µs a payment, as the deciding thread does wi
 - **Quiet wallets are never refused.** So thousands of nodes with under 20 payments a second each can overload a network unchecked. To such a node that looks like a stranger's flood, or the rush after a fault, in which it must not refuse.
 - **The first cut is too deep.** It must drain what came before it, and near the floor that takes up to 8 s.
 - **The network runs near what its median node carries.** A node that is much slower falls behind, and one that returns has little room to catch up.
+  The old cap kept that room. At 9,000 a second on home lines of 25 Mbit/s, the faults of `scripts/fault-runs` now make 272 and 1,420 payments late (seeds 10 and 15, 11 simulated nodes, 30 s), against none before, when over half were refused.
 - A network that can't carry the floor is late, and refuses nothing below it.

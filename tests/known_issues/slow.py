@@ -24,9 +24,14 @@ def test_nodes_that_return_in_a_spike_on_long_links_get_what_is_due_in_time():
 
 
 @always_fails
-@pytest.mark.parametrize("scenario", ["far-heal-in-an-overload", "far-return-in-an-overload"])
+@pytest.mark.parametrize("scenario", ["far-heal-in-an-overload", "far-return-in-an-overload", "faults-on-nearly-full-lines"])
 def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog(scenario):
     simulate(scenario)
+
+
+@always_fails
+def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
+    simulate("overload-of-public-uploads")
 
 
 # Fixed. It is here because it takes minutes on real processes.
