@@ -45,7 +45,7 @@ struct Checking {
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> running{io.get_executor()};
   WorkerPool workers;
   bool wanted = true;
-  Inbox::Shared shared{workers, [this](auto&&...) { return wanted; }};
+  Inbox::Shared shared{workers, [this](auto&&...) { return wanted; }, [](auto&&...) {}};
   std::deque<Inbox> inboxes;
 };
 
