@@ -130,12 +130,6 @@ def test_seven_greedy_peers_make_no_payment_late_on_a_thin_upload():
     script("hostile_peers_on_a_thin_line", "seven")
 
 
-# It is quick, but only 0.13 s late, so any change to the relay may tip it.
-@always_fails
-def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
-    swarm("--seed 3690")
-
-
 @usually_fails
 def test_a_home_node_whose_far_peers_lack_bbr_takes_the_peak_on_a_line_that_loses_packets():
     flags = "--congestion reno --nearest 100 --farthest 140 --homes 1 --seconds 30 --drain 30".split()

@@ -7,7 +7,7 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12102793, 12109711])
+@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12109711])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
@@ -16,16 +16,12 @@ def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain
     swarm("--shops --seed 14109502")
 
 
-def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
-    simulate("most-peers-lost")
-
-
 def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog():
     simulate("return-beside-a-backlog")
 
 
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
-    simulate("burst-after-a-heal")
+    simulate("burst-after-a-heal", "--seed", "20")
 
 
 def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
@@ -40,16 +36,12 @@ def test_a_wiped_node_is_in_time_in_a_network_of_four_public_nodes_and_one_seed(
     simulate("only-seed-gone")
 
 
-def test_a_wiped_node_is_in_time_though_it_was_cut_off_before_its_seeds_answered():
-    swarm("--seed 14037221")
-
-
 def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth():
     swarm("--shops --seed 31100585")
 
 
 def test_honest_sales_are_counted_among_such_liars_at_the_edges_too():
-    simulate("liars-around-a-peer")
+    simulate("liars-around-a-peer", "--seed", "14")
 
 
 def test_senders_that_use_tor_acknowledge_no_more_than_small_pools_can_take():
@@ -60,15 +52,10 @@ def test_a_payment_through_tor_is_in_time_though_two_honest_recipients_of_ninete
     swarm("--seed 702880 --set network.send_proxy=0.3")
 
 
-@pytest.mark.parametrize("seed", [116, 212, 299])
+@pytest.mark.parametrize("seed", [116, 299])
 def test_pools_that_a_few_seconds_of_payments_fill_break_no_promise(seed):
     swarm(f"--shops --seed {seed} --set network.pool_mb=0.1")
 
 
 def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered():
     swarm("--seed 12205577")
-
-
-@pytest.mark.parametrize("seed", [86, 118])
-def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
-    swarm(f"--uploads --seed {seed}")

@@ -1,0 +1,27 @@
+"""Runs that once showed a known issue, and now keep every promise."""
+
+import pytest
+from runs import simulate, swarm
+
+
+# Fixed: 158 other runs of that swarm kept every promise.
+@pytest.mark.parametrize("seed", [86, 118])
+def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
+    swarm(f"--uploads --seed {seed}")
+
+
+# These four bugs were rare, and 19 to 83 other seeds of each are too few to call them gone. So their rows stay.
+def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
+    simulate("most-peers-lost")
+
+
+def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
+    swarm("--seed 3690")
+
+
+def test_a_wiped_node_is_in_time_though_it_was_cut_off_before_its_seeds_answered():
+    swarm("--seed 14037221")
+
+
+def test_round_trips_of_a_second_among_traitors_make_no_payment_late():
+    swarm("--lines --seed 1375")
