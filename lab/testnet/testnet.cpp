@@ -49,7 +49,10 @@ class Run {
   // False if it was stopped before it had anything to judge.
   bool carry_out(const std::atomic<bool>& stop) {
     if (!(share_.placement.alone() ? network_.settle(stop) : join(stop))) return false;
-    if (plan_.discovers()) discovered_ = {network_.formed_after(), network_.graph(), network_.graph(true)};
+    if (plan_.discovers()) {
+      discovered_ = {network_.formed_after(), network_.graph()};
+      discovered_.note_hops(Duration::min(), network_.graph(true));
+    }
     begin();
     for (Duration next_look{}, next_measure = kMeasureEvery; stopwatch_.now() < end_ || !faults_.over();) {
       if (stop) return false;
@@ -156,6 +159,7 @@ class Run {
   }
 
   void measure() {
+    if (plan_.discovers()) discovered_.note_hops(stopwatch_.now(), network_.graph(true));
     busy_.push_back(cpu_.busy_since_last_call());
     if (share_.on_report) return share_.on_report(report(false));
     for (HonestNode* node : network_.honest()) node->measure();

@@ -14,25 +14,38 @@ namespace larkspur::lab {
 // What discovery made of the nodes on some machines.
 struct Discovered {
   Duration formed_after{};
-  Graph peers, hops;  // when the load began
+  Graph peers;  // when the load began
   Graph peers_at_end;
+  std::vector<std::vector<OutboundLink>> hops;  // by node
+
+  // These are the nodes' quiet links now.
+  void note_hops(Duration now, const Graph& up) {
+    hops.resize(up.size());
+    for (NodeIndex node = 0; node < up.size(); ++node) {
+      std::vector<NodeIndex> fresh = up[node];
+      for (auto& [hop, span] : hops[node]) {
+        if (span.end == kForever && std::erase(fresh, hop) == 0) span.end = now;
+      }
+      for (const NodeIndex hop : fresh) hops[node].push_back({hop, {now, kForever}});
+    }
+  }
 
   void add(const Discovered& more) {
     formed_after = std::max(formed_after, more.formed_after);
-    for (const auto graph : {&Discovered::peers, &Discovered::hops, &Discovered::peers_at_end}) {
-      (this->*graph).resize(std::max((this->*graph).size(), (more.*graph).size()));
-      for (NodeIndex node = 0; const auto& links : more.*graph)
-        std::ranges::copy(links, std::back_inserter((this->*graph)[node++]));
-    }
+    const auto join = [](auto& all, const auto& part) {
+      all.resize(std::max(all.size(), part.size()));
+      for (NodeIndex node = 0; const auto& links : part)
+        std::ranges::copy(links, std::back_inserter(all[node++]));
+    };
+    join(peers, more.peers);
+    join(peers_at_end, more.peers_at_end);
+    join(hops, more.hops);
   }
   void add_to(Record& record, const Plan& plan) const {
     if (peers.empty()) return;
     record.discovery = {formed_after, GraphFigures::of(plan, peers), GraphFigures::of(plan, peers_at_end)};
-    record.quiet_links.assign(plan.nodes.size(), {});
-    for (NodeIndex node = 0; node < hops.size(); ++node) {
-      for (const NodeIndex hop : hops[node])
-        record.quiet_links[node].push_back({hop, {Duration::min(), kForever}});
-    }
+    record.quiet_links = hops;
+    record.quiet_links.resize(plan.nodes.size());
   }
 };
 
