@@ -69,4 +69,6 @@ A blind guess is right one time in 30 there. These runs have discovery and probe
   It takes about 50 connections a second for each node. A secret limit would cost it only about five times that, since the table has little room to vary. No spy in the lab does this.
 - **A long flood steers a new node.** If nearly all handshakes with honest nodes fail while it draws, and it pays meanwhile, its hops are spies. So are its peers.
 - **A hop of the last release** gives a quiet link a slot, so the probe of free slots still works there. Shunning such hops would favour spies, who upgrade first.
+- **A liar makes a tiny network look large.** Its nodes then draw hops among the few that are no peers, and spies can guess those. They also refuse wallets while those hops are away.
+  At first every false answer made the relay wait for hops that never came. Now only the first draw after a start does.
 - **The limit does not stop the sender.** With both hops gone it sends by its peers, and those can be knocked out in turn.

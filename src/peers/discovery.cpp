@@ -86,8 +86,11 @@ std::vector<PeerId> Discovery::found_and_replaceable() const {
 std::optional<Dial> Discovery::poll_dial(Time now) {
   if (!options_.discovers) return std::nullopt;
   selector_.set_replaceable(now, found_and_replaceable().size());
-  const auto dial = selector_.poll_dial(now);
-  return dial ? dial : hops_.poll_dial({now, now_.minute});
+  if (const auto dial = selector_.poll_dial(now)) return dial;
+  const bool may_change = options_.hops > 0 && now >= hops_.deadline();
+  const auto dial = hops_.poll_dial({now, now_.minute});
+  if (may_change) relay_.expect_hops(hops_.expected());
+  return dial;
 }
 
 void Discovery::dial_failed(Time now, DialTicket ticket, DialFailure failure) {

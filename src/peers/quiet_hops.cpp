@@ -50,9 +50,12 @@ SavedHops QuietHops::save() const {
   return saved;
 }
 
+bool QuietHops::is_drawing() const {
+  return count(Entry::Role::kHop) < wanted_ && count(Entry::Role::kCandidate) > 0 && is_large_network();
+}
+
 std::size_t QuietHops::expected() const {
-  if (count(Entry::Role::kHop) < wanted_ && count(Entry::Role::kCandidate) > 0 && is_large_network())
-    return wanted_;
+  if (!first_draw_over_ && is_drawing()) return wanted_;
   const auto is_expected = [](const Entry& hop) { return hop.role == Entry::Role::kHop && !hop.given_up(); };
   return std::min<std::size_t>(wanted_, std::ranges::count_if(entries_, is_expected));
 }
@@ -134,7 +137,9 @@ void QuietHops::follow_peers(Time now) {
 }
 
 QuietHops::Entry* QuietHops::next_candidate(Now now) {
-  if (peers_seen_ == 0 || !has_come(now.time, draw_at_) || !is_large_network()) return nullptr;
+  if (peers_seen_ == 0 || !has_come(now.time, draw_at_)) return nullptr;
+  first_draw_over_ |= !is_drawing();
+  if (!is_large_network()) return nullptr;
   std::size_t hopeful = 0;
   Entry* best = nullptr;
   for (Entry& entry : entries_) {

@@ -49,7 +49,8 @@ class QuietHops {
   void closed(Time now, DialTicket ticket, DialFailure failure);
   void mark_used(DialTicket ticket) { at(ticket).used = true; }
 
-  // The hops that are worth waiting for: those that are not given up, or all while they are being drawn.
+  // The hops that are worth waiting for: those that are not given up, or all during the first draw.
+  // A later draw is not waited for, or liars could get a tiny network's wallets refused again and again.
   std::size_t expected() const;
   SavedHops save() const;
 
@@ -79,6 +80,7 @@ class QuietHops {
   DialTicket ticket_of(const Entry& entry) const;
   std::size_t count(Entry::Role role) const { return std::ranges::count(entries_, role, &Entry::role); }
   bool is_large_network() const { return peers_.book().groups_known(kSmallestNetwork) == kSmallestNetwork; }
+  bool is_drawing() const;
   void add_candidate(const NewAddress& heard);
   // Nothing if the candidate can't be a hop now, null if a place is free, or else the hop that would go.
   std::optional<Entry*> place_for(Now now, const Entry& candidate);
@@ -96,6 +98,7 @@ class QuietHops {
   std::uint64_t heard_ = 0;
   std::size_t peers_seen_ = 0;
   Time draw_at_ = kNever;
+  bool first_draw_over_ = false;
   Time due_ = kLongAgo;
 };
 

@@ -142,6 +142,21 @@ TEST(QuietHops, OnATinyNetworkTheRelayIsToldToExpectNone) {
   EXPECT_EQ(node.relay.expected, 0);
 }
 
+TEST(QuietHops, ALiarCannotMakeTheRelayWaitForHopsOnATinyNetwork) {
+  QuietNode node(6);
+  node.run(5s);
+  const AddressSet real(node.named.begin(), node.named.end());
+  for (unsigned group = 1000; group < 1100; ++group) node.named.push_back(in_group(group));
+  std::size_t in_vain = 0;
+  node.fails = [&](const NetAddress& address) {
+    EXPECT_EQ(node.relay.expected, 0);
+    in_vain += 1 - real.count(address);
+    return real.contains(address) ? std::nullopt : std::optional(DialFailure::kAbsent);
+  };
+  node.run(20s);
+  EXPECT_GE(in_vain, QuietHops::kFromAnAnswer);
+}
+
 TEST(QuietHops, ManyAddressesInOneGroupGetOneHopAtMostAndNoMoreOftenThanOne) {
   std::size_t drawn = 0;
   for (std::uint8_t seed = 0; seed < 200; ++seed) {
