@@ -128,7 +128,7 @@ void PoolWriter::perform(const PoolManifest& manifest) {
     file_.sync();
   }
   manifest.commit(folder_);
-  synced_expiry_ = manifest.expired_through;
+  if (synced_expiry_.exchange(manifest.expired_through) != manifest.expired_through) wake_();
 }
 
 void PoolWriter::perform(const std::function<void()>& chore) {

@@ -268,11 +268,14 @@ Outbox::News Outbox::poll() {
     // What the pool only hides may come back, and needs its record then.
     const Minute gone =
         pool_.expired_through() > pool_.gone_through() ? std::min(*now, pool_.gone_through()) : *now;
-    remove_old_files(give_up_old(gone));
+    unneeded_through_ = give_up_old(gone);
     records_.running_time().save();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
     if (went_back || some_wait_) look_for_missing();
   }
+  // Until the pool's disk has them as expired, a crash can bring their entries back.
+  if (unneeded_through_ && pool_.synced_final_minute() == pool_.final_minute())
+    remove_old_files(std::exchange(unneeded_through_, std::nullopt).value());
   News news;
   for (std::size_t done = 0; done < Settlements::kRecordsAtOnce && walk_; ++done) {
     if (const auto item = walk_->next()) recall(*item);

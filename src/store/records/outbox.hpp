@@ -97,6 +97,7 @@ class Outbox final : private PoolOwner {
   std::deque<Fingerprint> to_look_at_;
   bool some_wait_ = false;  // to be returned
   std::optional<Minute> new_minute_;
+  std::optional<Minute> unneeded_through_;  // for `remove_old_files`
   bool went_back_ = false;
   Minute latest_minute_ = pool_.minute();
   std::optional<LogWalk> walk_;  // for the records that a fast clock had put out of memory
