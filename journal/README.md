@@ -16,7 +16,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A key's stems all go the same way, outward](outward-stems.md) | Of busy public senders, 11% were named, against 22% with a random walk. |
 | [A sender waits as long as its evidence warrants](stem-timers.md) | With the new fluff, the slowest payment among black holes fell from 5.3 to 2.6 s. |
 | [The first hop can read the payment](readable-first-hop.md) | No directory and no cover traffic, at the price of a floor of 10% named. |
-| [Own payments leave by quiet links](quiet-stems.md) | The sender's rules and timers, and what it does while both hops are away. |
+| [Own payments leave by quiet links](quiet-stems.md) | With black holes the slowest payment takes under 2 s. Never refusing wallets named 20.2% in waves of restarts, and lost. |
 | [Spies must find hidden first hops for themselves](hidden-first-hops.md) | A prototype with quiet links could be judged: 13 to 18% named in waves of restarts, and 45 to 71% if the links leak. Today's discovery would leak them. |
 | [Finding quiet links without showing them](quiet-discovery.md) | How are first hops drawn, kept and admitted, so that spies can neither find nor choose them? |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
