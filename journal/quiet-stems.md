@@ -48,5 +48,8 @@ Two hops alone hand up to 19% of the keys to a spy, which leaves no room for a t
 
 ## What went
 
-A stand-in's longer stem, the ten minutes for which it was kept, and the hour after which it became the usual hop. The third witness after an early second attempt. A relay's extra wait for a far launch.
+A stand-in's longer stem, the ten minutes for which it was kept, and the hour after which it became the usual hop. A relay's extra wait for a far launch.
 A public sender's longer stem and patience stay only where it has no quiet links.
+
+[The third witness](stem-timers.md) after an early second attempt went too. It applied only with eight peers, and a node now has six. Two accomplices can end the relaying, but the payment is then in the pool, and tallies spread it.
+On a thin line that took 6 s in one swarm seed. So a payment now needs most peers' word in the last 3.5 s before its deadline, where it was 3.
