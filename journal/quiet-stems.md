@@ -53,3 +53,4 @@ A public sender's longer stem and patience stay only where it has no quiet links
 
 [The third witness](stem-timers.md) after an early second attempt went too. It applied only with eight peers, and a node now has six. Two accomplices can end the relaying, but the payment is then in the pool, and tallies spread it.
 On a thin line that took 6 s in one swarm seed. So a payment now needs most peers' word in the last 3.5 s before its deadline, where it was 3.
+With that, dropping-spies on 4,200 nodes took 0.45 / 1.59 / 3.50 and 0.45 / 1.60 / 4.08 s on the fresh seeds 102 and 103. Spies named 12.5 and 12.4%, and 16.3 and 13.5% of the 510 public senders.

@@ -63,7 +63,7 @@ Under the active spies, p99 went from 2.3 to 2.8 s.
 ## Senders that echoes fool
 
 The slowest payments on dropping-spies.toml all come from home nodes with several hostile peers, two of which bear false witness. The payment is then safe in the pool, but it takes a tally and a repair up to 4 s to get it out.
-After a swallowed first attempt that is too late for the target of 4.8 s. So a second attempt needs three witnesses, if it is early enough for a tally to bring the third. Without that condition, senders on a slow network launched needlessly, and 1.2 points more were named.
+After a swallowed first attempt that is too late for the target of 4.8 s. So a second attempt needs three witnesses, if it is early enough for a tally to bring the third. Without that condition, senders on a slow network launched needlessly, and 1.2 points more were named. [That rule has since gone](quiet-stems.md#what-went).
 On seeds 9001 to 9005 the slowest payments now take 4.50, 4.41, 4.35, **5.26** and 4.80 s, where two were over.
 **The one that is left** is from a node with six hostile peers of eight. We found no rule for it that would not make many honest senders show themselves.
 
