@@ -20,6 +20,9 @@ std::optional<wire::Message> split_off(wire::Message& message, std::size_t count
   Kind part{{std::move_iterator(all.begin()), std::move_iterator(end)}};
   all.erase(all.begin(), end);
   if constexpr (std::is_same_v<Kind, wire::Stem>) part.hops = whole->hops;
+  if constexpr (std::is_same_v<Kind, wire::Bodies>) {
+    if (!whole->ends_a_request()) part.ends = whole->ends;
+  }
   return part;
 }
 

@@ -1,4 +1,6 @@
 // The first steps of a fluff, which wait for no timer: `Feed::relaunch`.
+#include <set>
+
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -41,6 +43,18 @@ TEST_F(Relaunch, IsAPlainBodyToAPeerWithoutTheFeature) {
   const TestLink& older = peer(Direction::kOutbound, 0);
   bring({payment(1)}, Step::kLaunch);
   EXPECT_EQ(steps_to(older), std::vector{Step::kNothing});
+}
+
+TEST_F(Relaunch, ASenderThatAnswersAnEchoMarksItsCopiesAsAnyLauncherDoes) {
+  const TestLink& other = peer(Direction::kOutbound);
+  const TestLink& third = peer(Direction::kOutbound);
+  network.submit(node, payment(1));
+  bring({payment(1)}, Step::kNothing);
+  network.run(kPromised);
+  std::set<Step> steps;
+  for (const TestLink* link : {&std::as_const(next), &other, &third})
+    std::ranges::copy(steps_to(*link), std::inserter(steps, steps.end()));
+  EXPECT_EQ(steps, std::set{Step::kLaunch});
 }
 
 TEST_F(Relaunch, IsNotMadeOfWhatThePoolHeld) {
