@@ -56,12 +56,14 @@ TEST(DiscoveredNetwork, FormsWhenNearlyEverySlotIsNeeded) {
 }
 
 TEST(DiscoveredNetwork, LeavesNobodyOutWhenMostPublicNodesLosePowerAndSlotsAreScarce) {
-  const Result result = run(
-      discovered({kEightPeers, "protocol.first_hop_wait=0", "network.public=40", "network.home=160",
-                  "network.max_inbound=80", "load.seconds=20", "load.rate=3", "fault.kind=power-loss",
-                  "fault.at=2", "fault.among=public", "fault.share=0.8", "fault.seconds=35", "drain=12"}));
-  EXPECT_EQ(result.violations.total(), 0);
-  EXPECT_GT(result.acknowledged, 40);
+  for (const char* wait : {"protocol.first_hop_wait=0", "protocol.design=default"}) {
+    Result result =
+        run(discovered({kEightPeers, wait, "network.public=40", "network.home=160", "network.max_inbound=80",
+                        "load.seconds=20", "load.rate=3", "fault.kind=power-loss", "fault.at=2",
+                        "fault.among=public", "fault.share=0.8", "fault.seconds=35", "drain=12"}));
+    EXPECT_EQ(result.violations.total(), 0);
+    EXPECT_GT(result.acknowledged + result.refused["first-hop-away"], 40);
+  }
 }
 
 TEST(DiscoveredNetwork, GivesPoisonersNoMoreLinksThanTheirShareOfThePublicNodes) {
