@@ -161,6 +161,26 @@ TEST(ColdEntries, ADamagedIndexLosesNothing) {
   EXPECT_FALSE(node.life.alarm.raised());
 }
 
+TEST(ColdEntries, AnIndexThatIsDamagedWhileInUseChangesNoAnswer) {
+  FragileFolder folder;
+  CoolingNode node(folder, true);
+  const std::vector<Transaction> payments = node.confirm(600);
+  folder.tamper(Segment{}.index_name(), [](Bytes& bytes) { ++bytes[100]; });
+  for (const Transaction& payment : payments) EXPECT_EQ(node.pool.history(payment.id()).height, 1U);
+  EXPECT_EQ(node.pool.page({.filter = {.settled = true}}).entries.size(), payments.size());
+  EXPECT_FALSE(node.life.alarm.raised());
+}
+
+TEST(ColdEntries, NoPagePassesThoseWhoseIndexAndSegmentAreBothDamaged) {
+  FragileFolder folder;
+  CoolingNode node(folder, true);
+  node.confirm(600);
+  for (const std::string& name : {Segment{}.index_name(), Segment{}.file_name()})
+    folder.tamper(name, [](Bytes& bytes) { ++bytes[100]; });
+  EXPECT_EQ(node.pool.page({.filter = {.settled = true}}).resume_after, 0U);
+  EXPECT_TRUE(node.life.alarm.raised());
+}
+
 TEST(ColdEntries, AStartSkipsTheirBodiesUntilOneIsFoundDamaged) {
   FragileFolder folder;
   CoolingNode(folder, true).confirm(600);

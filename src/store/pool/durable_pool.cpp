@@ -15,7 +15,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
       most_set_aside_(options.most_set_aside),
       most_expired_(options.most_expired),
       warm_segments_(options.warm_segments),
-      files_(folder, alarm),
+      files_(folder, alarm, [this, &folder](const Segment& segment) { return read_rows(folder, segment); }),
       log_(
           chain, folder, alarm, options, minute(),
           [this](Position position, const Transaction& transaction, std::size_t offset, PoolLog::Age age,
@@ -78,6 +78,20 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
     if (!row.own) latest_recovered_ = std::max(latest_recovered_, expiry);
   }
   return use;
+}
+
+SegmentIndexes::Rows DurablePool::read_rows(Folder& folder, const Segment& segment) const {
+  SegmentIndexes::Rows rows;
+  const auto add = [&](std::size_t offset, ByteView record) {
+    if (const auto gap = SegmentGap::read(record)) return rows.resize(rows.size() + gap->count);
+    if (ExpiredRival::read(record) || read_dropped_ids(record)) return;
+    const RawTx raw = body_of(chain_, record);
+    rows.push_back(index_.row_for(raw.header(), chain_.recipient(raw), offset, /*backlog=*/false));
+    rows.back().own = (load<Stamp>(record, 0) & 1) != 0;
+  };
+  if (!RecordFile::recover(folder, segment.file_name(), add))
+    throw Damage(segment.file_name(), "it is missing");
+  return rows;
 }
 
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
@@ -426,6 +440,7 @@ Page DurablePool::page(const PageQuery& query) const {
     if (auto entry = shown(std::move(*found), query.filter)) page.entries.push_back(std::move(*entry));
     position = index_.next_match(position + 1, synced_end, query.filter);
   }
+  if (files_.lost_rows()) return {.resume_after = query.after};  // it may have stepped over some
   page.resume_after = position;
   page.more = position < synced_end && !damaged;
   if (!query.filter.hidden) page.read_again_after = index_.first_hidden(query.after, position);

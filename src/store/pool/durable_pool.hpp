@@ -221,6 +221,7 @@ class DurablePool final : public Pool {
 
   std::optional<SegmentUse> skim(const Segment& segment, Minute expired_through);
   void rewrite_if_over_limits();
+  SegmentIndexes::Rows read_rows(Folder& folder, const Segment& segment) const;
   void file_old_segment();
   void unfile_expired(Minute minute);
   // As `PoolLog::rewritable`. No entry of such a segment is cold.

@@ -161,17 +161,22 @@ std::size_t PoolIndex::rows() const {
   return count;
 }
 
+PoolIndex::Row PoolIndex::row_for(const Header& header, const std::optional<Recipient>& payee,
+                                  std::size_t offset, bool backlog) const {
+  return {.id = header.id.fingerprint(),
+          .offset = offset,
+          .low_size = header.size % (1U << kLowSizeBits),
+          .expiry = header.expiry,
+          .present = true,
+          .backlog = backlog,
+          .spend_tag = spend_tag(header),
+          .high_size = static_cast<std::uint16_t>(header.size >> kLowSizeBits),
+          .payee_tag = payee_tag(payee.value_or(Recipient{}))};
+}
+
 void PoolIndex::add(Position position, const Header& header, const std::optional<Recipient>& payee,
                     std::size_t offset, bool backlog) {
-  const Row row{.id = header.id.fingerprint(),
-                .offset = offset,
-                .low_size = header.size % (1U << kLowSizeBits),
-                .expiry = header.expiry,
-                .present = true,
-                .backlog = backlog,
-                .spend_tag = spend_tag(header),
-                .high_size = static_cast<std::uint16_t>(header.size >> kLowSizeBits),
-                .payee_tag = payee_tag(payee.value_or(Recipient{}))};
+  const Row row = row_for(header, payee, offset, backlog);
   extend_to(position, kChunkSize);
   count_in(position, row, +1);
   by_id_.insert(hash(row.id), low_half(position), is_in_a_chunk());

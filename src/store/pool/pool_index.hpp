@@ -124,6 +124,8 @@ class PoolIndex {
   // The same, of those that may pass the filter. With a payee, about one in 256 others is a false match.
   Position next_match(Position from, Position to, const PoolFilter& filter) const;
 
+  Row row_for(const Header& header, const std::optional<Recipient>& payee, std::size_t offset,
+              bool backlog) const;
   // `position` is later than any before.
   void add(Position position, const Header& header, const std::optional<Recipient>& payee, std::size_t offset,
            bool backlog);

@@ -6,7 +6,8 @@
 
 namespace larkspur::store {
 
-SegmentIndexes::SegmentIndexes(Folder& folder, Alarm& alarm) : folder_(folder), alarm_(alarm) {
+SegmentIndexes::SegmentIndexes(Folder& folder, Alarm& alarm, std::function<Rows(const Segment&)> from_segment)
+    : folder_(folder), alarm_(alarm), from_segment_(std::move(from_segment)) {
   randombytes_buf(key_.data(), key_.size());
   for (const std::string& name : folder.list()) {
     const auto file = Segment::kIndexName.number_in(name) ? folder.open(name) : nullptr;
@@ -52,6 +53,7 @@ std::optional<SegmentIndexes::Rows> SegmentIndexes::load(const Segment& segment)
 
 void SegmentIndexes::forget_if(const std::function<bool(const Segment&)>& is_over) {
   std::erase_if(in_use_, [&](const auto& each) { return is_over(each.second); });
+  std::erase_if(remade_, [&](const auto& each) { return !in_use_.contains(each.first); });
   last_read_ = {};
   readers_.clear();  // a deleted file keeps its space for as long as it is open
   pages_.clear();
@@ -67,11 +69,12 @@ PoolIndex::Row SegmentIndexes::row(Position position) {
   const Position first = position - (position - last_read_.first) % kPageRows;
   CachedPage& page = pages_[first / kPageRows % kCachedPages];
   if (page.first != first || page.rows.empty()) page = read_page(last_read_, first);
-  if (page.rows.empty()) return {};
+  if (page.rows.empty()) return remade_.at(last_read_.end)[position - last_read_.first];
   return larkspur::load<PoolIndex::Row>(page.rows, (position - first) * sizeof(PoolIndex::Row));
 }
 
 SegmentIndexes::CachedPage SegmentIndexes::read_page(const Segment& segment, Position position) {
+  if (remade_.contains(segment.end)) return {};
   constexpr std::size_t kMostOpen = 4;
   constexpr std::size_t kPageBytes = RecordFile::kRecordOverhead + kPageRows * sizeof(PoolIndex::Row);
   const std::size_t offset = RecordFile::kHeaderSize + RecordFile::kRecordOverhead + key_.size() +
@@ -84,10 +87,21 @@ SegmentIndexes::CachedPage SegmentIndexes::read_page(const Segment& segment, Pos
     if (!file) file = folder_.open(name);
     if (!file) throw Damage(name, "it is missing");
     return {position, RecordFile::read(*file, name, offset, size)};
-  } catch (const DiskError& error) {
-    alarm_.raise(error.what());
+  } catch (const DiskError&) {
+    remake(segment);
     return {};
   }
+}
+
+void SegmentIndexes::remake(const Segment& segment) {
+  Rows& rows = remade_[segment.end];
+  try {
+    rows = from_segment_(segment);
+  } catch (const DiskError& error) {
+    alarm_.raise(error.what());
+    lost_rows_ = true;
+  }
+  rows.resize(segment.end - segment.first);
 }
 
 }  // namespace larkspur::store

@@ -4,7 +4,7 @@
 //   file:  a record with the key of the rows' tags, and then records of `kPageRows` rows
 //
 // It says nothing that the segment does not, and is never changed. So a crash can't leave it wrong, and one
-// that is missing or damaged costs only a slower start. It is removed before its segment is changed.
+// that is missing or damaged costs only time. It is removed before its segment is changed.
 #pragma once
 
 #include "store/disk/alarm.hpp"
@@ -17,7 +17,8 @@ class SegmentIndexes {
  public:
   using Rows = std::vector<PoolIndex::Row>;
 
-  SegmentIndexes(Folder& folder, Alarm& alarm);
+  // `from_segment` makes the rows of a file that can no longer be read.
+  SegmentIndexes(Folder& folder, Alarm& alarm, std::function<Rows(const Segment&)> from_segment);
 
   // That of the files which the folder had, or else a new one.
   const PoolIndex::Key& key() const { return key_; }
@@ -31,8 +32,10 @@ class SegmentIndexes {
   bool has(const Segment& segment) const { return in_use_.contains(segment.end); }
   void add(const Segment& segment) { in_use_[segment.end] = segment; }
   void forget_if(const std::function<bool(const Segment&)>& is_over);
-  // It is not present if no such file has it, or if that is damaged. The latter raises the alarm.
+  // It is not present if no such file has it. Nor is it if the segment is damaged too. That raises the alarm,
+  // and from then on it has `lost_rows`.
   PoolIndex::Row row(Position position);
+  bool lost_rows() const { return lost_rows_; }
 
  private:
   static constexpr std::size_t kPageRows = 128;
@@ -45,9 +48,13 @@ class SegmentIndexes {
   };
 
   CachedPage read_page(const Segment& segment, Position position);
+  void remake(const Segment& segment);
 
   Folder& folder_;
   Alarm& alarm_;
+  std::function<Rows(const Segment&)> from_segment_;
+  std::map<Position, Rows> remade_;  // by their segments' ends
+  bool lost_rows_ = false;
   PoolIndex::Key key_{};
   std::map<Position, Segment> in_use_;  // by their ends
   Segment last_read_;
