@@ -344,7 +344,7 @@ TEST(Budget, ABorrowerAddsLittleToASteadyQueueThatAnotherProgramKeepsOnAThinLine
       for (TestLink* link : links) network.say(*link, request_for(payments(first, 100)));
     }
     longest_queue_in(8s);
-    EXPECT_LT(longest_queue_in(20s), 2 * steady + tuning::kBackedUp);
+    EXPECT_LT(longest_queue_in(20s), steady + tuning::kBackedUp);
     EXPECT_GT(links[0]->out.bytes, 50'000);
   }
 }

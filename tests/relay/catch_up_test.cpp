@@ -434,6 +434,28 @@ void read_every_list(TestNetwork& network, TestLink* asker) {
   };
 }
 
+TEST(CatchUp, IsLittleSlowerForListsThatLeadToNoRequest) {
+  const auto all = history(40'000);
+  const auto fetched = [&](bool asked) {
+    TestNetwork network;
+    TestNode& node = network.add(home(), {all.begin(), all.begin() + 20'000});
+    TestLink& feed = network.dial(node, network.add(listening(), all));
+    Line upload{60'000};
+    feed.out.line = &upload;
+    feed.back.bytes_per_second = 400'000;
+    const auto askers = network.scripts(node, Direction::kOutbound, 7);
+    network.run(1s);
+    for (TestLink* asker : askers) {
+      asker->out.line = &upload;
+      read_every_list(network, asker);
+      if (asked) network.say(*asker, wire::GetTally{true});
+    }
+    network.run(15s);
+    return node.pool.count() - 20'000;
+  };
+  EXPECT_GT(fetched(true), fetched(false) * 3 / 4);
+}
+
 TEST(CatchUp, OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool) {
   const auto seconds_taken = [](bool peers_ask) {
     const auto all = history(50'000);

@@ -364,6 +364,17 @@ TEST(OwnUpload, ThatHasFallenBehindIsNotKeptFullBySecondStemsAndLaunches) {
   EXPECT_EQ(world.sender.outbox.size(), 0);
 }
 
+TEST(OwnUpload, AQueueThatEndsAllAtOnceReleasesNoFloodOfCopies) {
+  for (const Duration queue : {1s, 2s}) {
+    ThinUpload world(250'000);
+    world.line.free_at = world.network.time() + queue;
+    for (const RawTx& raw : payments(0, 1500)) ASSERT_TRUE(world.network.submit(world.sender, raw));
+    world.run(kPromised);
+    EXPECT_TRUE(world.others.front()->has(payments(0, 1500)));
+    EXPECT_LT(world.launched_copies(), 1000);
+  }
+}
+
 TEST(OwnUpload, AFirstHopThatReadsSlowlyGetsNoWalletRefusedAndNoPaymentLate) {
   ThinUpload world(600'000);
   world.pay(10ms, 1s);

@@ -54,8 +54,7 @@ void SendWindow::acknowledged(Time now, const Stamp& stamp, Duration trip, Durat
   }
   if (!queued_within(now, longest_lull())) late_since_ = now;
   late_at_ = now;
-  rate_ = rate();
-  best_rate_ = std::max(best_rate_, rate_);
+  best_rate_ = std::max(best_rate_, std::exchange(rate_, rate()));
 }
 
 std::size_t SendWindow::proven_size(Time now, Duration queue) const {
@@ -64,7 +63,7 @@ std::size_t SendWindow::proven_size(Time now, Duration queue) const {
   const Duration to_grow =
       late_at_ >= cleared_at_
           ? Duration{}
-          : std::min(path_ / 2, (queued_within(now, longest_lull()) ? 1 : 3) * tuning::kLateReceipt);
+          : std::min(path_ / 2, (queued_within(now, longest_lull()) ? 1 : 2) * tuning::kLateReceipt);
   return static_cast<std::size_t>(
       rate_ * seconds(std::min(path_ + to_grow + queue, (now - drained_at_ + queue) * 3 / 4)));
 }
@@ -76,10 +75,9 @@ std::size_t SendWindow::size(Time now, Duration queue) const {
 }
 
 void SendWindow::drain_if_due(Time now) {
-  const Duration interval = rate_ < best_rate_ * 3 / 4 ? tuning::kUsualSpread : tuning::kPromisedSpread;
-  if (!queued_within(now, tuning::kSlowLink) ||
-      now - drained_at_ <= interval + tuning::kTripsBetweenDrains * path_)
-    return;
+  const Time due = rate_ < best_rate_ * 3 / 4 ? drained_at_ + tuning::kUsualSpread
+                                              : std::max(drained_at_, late_since_) + tuning::kPromisedSpread;
+  if (!queued_within(now, tuning::kSlowLink) || now <= due + tuning::kTripsBetweenDrains * path_) return;
   best_rate_ = 0;
   drain();
 }

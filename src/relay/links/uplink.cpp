@@ -130,8 +130,9 @@ bool Uplink::link_has_room(Time now, PeerId peer, Lane lane) const {
 std::size_t Uplink::message_bytes(Time now, PeerId peer, Lane lane) const {
   const std::size_t window = std::min(line_.size(now, queue_allowed(lane)), link_size(now, peer, lane));
   const auto in_a_moment = static_cast<std::size_t>(line_.rate() * (tuning::kLateReceipt / 1.0s));
-  return std::clamp(std::min(window / 4, line_.saturated(now) ? in_a_moment : SIZE_MAX),
-                    tuning::kLeastSendWindow / 4, tuning::kBodyBatchBytes);
+  return std::clamp(
+      std::min(window / (links_.every().size() > 1 ? 4 : 2), line_.saturated(now) ? in_a_moment : SIZE_MAX),
+      tuning::kLeastSendWindow / 4, tuning::kBodyBatchBytes);
 }
 
 void Uplink::await_line(Time now) {

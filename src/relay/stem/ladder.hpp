@@ -20,7 +20,7 @@ inline Duration relay_wait(const Context& context, PeerId from, StemHop next) {
   const Duration longest =
       std::max(tuning::kLongestRelayTrip, links.usual_round_trip() * 9 / 8) + links.queueing();
   return context.settings.relay_embargo + std::min(longest, links.round_trip_to(next.peer) * 9 / 8) +
-         next.hops * step + (links[from].quiet ? Duration{} : tuning::kKnownLinkSlack);
+         links.upload_queue() + next.hops * step + (links[from].quiet ? Duration{} : tuning::kKnownLinkSlack);
 }
 
 inline Duration sender_wait(const Context& context, StemHop first, bool quiet) {
