@@ -43,6 +43,14 @@ TEST(ThinDownload, IsOverWhenTheLineGrowsThoughTheLoadStays) {
   EXPECT_TRUE(star.keeps_up());
 }
 
+TEST(ThinDownload, IsNotBlamedForAnOutage) {
+  Star star;
+  star.load(3s, 3000);
+  for (TestLink* feed : star.feeds) feed->back.frozen = true;
+  EXPECT_FALSE(star.network.run_until([&] { return star.leaf.relay->line_too_thin(); }, 6s));
+  EXPECT_TRUE(star.network.status(star.leaf).peers.empty());
+}
+
 TEST(ThinDownload, MakesNoOwnPaymentLeaveTwice) {
   ThinStar star;
   star.load(10s, 1000);
