@@ -27,7 +27,8 @@ Each row adds to the last one that was kept. All are one seed of the same two sc
 | On a line that is too thin, offers are counted and not requested | 2 | 1.9 s | 8.0 s |
 
 Last, TCP starves single connections on a full line. So from when pushes lag by a second until the node has caught up, a link may be silent for 10 s and not 5.
-At first that began only once the line was found too thin. Three of six seeds of `too-thin.toml` lost a link then, and two still do.
+At first that began only once the line was found too thin. Three of six seeds of `too-thin.toml` lost a link then, and two still did.
+So it is 30 s while the line is too thin and most peers speak.
 
 ## Wrong guesses
 
@@ -37,6 +38,8 @@ At first that began only once the line was found too thin. Three of six seeds of
   That [had been guessed before](bugs/thin-sender-in-a-spike.md). The node now sends 2.0 MB where it sent 3.5.
 - **Requesting what is offered** starved the offers, since answers go first. The node then took the network for quiet, and asked for pushes again.
 - **Waiting up to 5 s for pushers** let seven slow peers of eight delay payments by over 7 s. It is now 2.5 s, outside a catch-up.
+- **Late pushers** are not enough, since peers that are cut off are late too. A partition passed for a thin line. They must also have spoken lately.
+- [The upload's window](upload-window.md) takes a full download's queue for its own, and refused a fifth of the payments. Taking a second off each receipt lost own payments on two seeds of three. Own stems now have a fixed room instead, and up to 2% are still refused.
 
 ## What it costs
 

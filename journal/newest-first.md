@@ -42,8 +42,8 @@ Those took about 1.5 µs for feeds and tallies together, and were not made quick
 
 ## What it does not cure
 
-`far-return-in-a-spike` still fails 7 of the fresh seeds 101 to 120. We traced a late payment in three. Each was acknowledged near the end of a short partition, and reached no other node until its sender launched it 12 s later.
-So those waited at their senders, and in no backlog.
+By itself it left `far-return-in-a-spike` failing 7 of the fresh seeds 101 to 120. We traced a late payment in three. Each had waited 12 s at its sender, after a short partition.
+With [the upload's window](upload-window.md) as well, all 20 pass.
 
 The late payments that we looked at in the table's runs are *old* ones, whose senders had crashed or been cut off. Their 10 s start again when the sender is back.
 [Only the sender knows which they are](bugs/old-payment-timed-as-new.md), and newest first puts them last.

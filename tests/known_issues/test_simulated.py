@@ -59,3 +59,7 @@ def test_pools_that_a_few_seconds_of_payments_fill_break_no_promise(seed):
 
 def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered():
     swarm("--seed 12205577")
+
+
+def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
+    simulate("../../../scenarios/lines/too-thin")

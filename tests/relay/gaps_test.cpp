@@ -221,7 +221,6 @@ TEST(Gaps, OldOnesAreFilledInTimeByAnInboundPeerThatHadMissedThePaymentsToo) {
   }
 }
 
-// A peer that brings nothing is asked for 2,560 ids a second, the newest first.
 TEST(Gaps, ASaleIsFetchedInTimeBehindAHundredThousandIdsThatNobodyHolds) {
   TestNetwork network;
   TestNode& shop = network.add(home());
@@ -650,6 +649,24 @@ TEST(Gaps, APeerThatBringsNothingIsAskedOnlyAFewTimesASecond) {
   deny(network, {&link}, tuning::kUsualSpread + 1s);
   EXPECT_GT(ids_in<wire::Request>(link.out), 0U);
   EXPECT_LE(ids_in<wire::Request>(link.out), (1s / tuning::kReviewInterval + 3) * wire::kMaxIds);
+}
+
+TEST(Gaps, RequestsThatBringNothingDoNotHoldUpOwnPaymentsOnAThinUpload) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  Line upload{.bytes_per_second = 60'000};
+  const auto peers = holders(network, 8, {});
+  for (TestNode* peer : peers) network.dial(shop, *peer).out.line = &upload;
+  network.run(kSettle);
+  network.settle(shop, of_unknown_ids(1, 100'000));
+  network.run(tuning::kUsualSpread);
+  for (const RawTx& raw : payments(0, 8)) {
+    network.run(1s);
+    ASSERT_TRUE(network.submit(shop, raw));
+    const auto has_it = [&](const TestNode* peer) { return peer->has(raw); };
+    EXPECT_TRUE(network.run_until([&] { return std::ranges::any_of(peers, has_it); }, 1s));
+  }
+  EXPECT_TRUE(network.nobody_was_dropped());
 }
 
 TEST(Gaps, APeerThatOnceStalledIsWaitedForAgainWhenItHasAnswered) {

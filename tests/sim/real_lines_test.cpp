@@ -69,7 +69,8 @@ TEST(RealLines, HomeNodesWhoseLinesAreFarTooThinKeepTheirLinksAndPayInTime) {
   const Record& record = run.stage.record;
   for (const NodeIndex home : {8, 9}) EXPECT_EQ(record.outbound[home].size(), 8);
   const std::vector<Delivery> deliveries = run.deliveries(0);
-  EXPECT_EQ(deliveries.size(), record.answers.size());
+  EXPECT_EQ(deliveries.size(), run.acknowledged());
+  EXPECT_GT(run.acknowledged(), record.answers.size() * 99 / 100);
   for (const Delivery& delivery : deliveries)
     ASSERT_LE(delivery.at - record.answers[delivery.tx].answered, 10s);
 }

@@ -109,6 +109,9 @@ void Uplink::judge(Time now, PeerId peer, SendWindow::Stamp stamp) {
 }
 
 bool Uplink::has_room(Time now, Lane lane, std::size_t promised) const {
+  if (lane == Lane::kOwn && links_.stays_full())
+    return line_.in_flight() + promised <
+           std::max(line_.size(now, queue_allowed(lane)), 2 * tuning::kCrowdingBytes);
   return is_trickle(now, lane) ||
          (!line_.draining() && line_.in_flight() + promised < line_.size(now, queue_allowed(lane)));
 }
@@ -124,6 +127,7 @@ std::size_t Uplink::link_size(Time now, PeerId peer, Lane lane) const {
 bool Uplink::link_has_room(Time now, PeerId peer, Lane lane) const {
   if (lane == Lane::kFresh ? !is_full(now) : is_trickle(now, lane)) return true;
   const SendWindow& window = peers_[peer].window;
+  if (lane == Lane::kOwn && links_.stays_full()) return true;
   return !window.draining() && window.in_flight() < link_size(now, peer, lane);
 }
 

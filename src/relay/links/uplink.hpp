@@ -13,6 +13,9 @@
 // fresh payments need no room in it. Control messages count for neither window, and never wait. Nor does a
 // trickle of `Lane::kOwn`.
 //
+// Receipts wait in a full download's queue too. Own stems then have a fixed room besides, and pass their
+// link's.
+//
 // A hostile kernel or a proxy can acknowledge what has yet to cross the line. Its program can't answer that.
 // So a link ceases to judge if its answers show the queue that most links' receipts do, and its own receipts
 // don't. If all links go through a proxy, their own windows close once its buffers are full.
