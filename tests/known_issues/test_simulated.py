@@ -24,6 +24,11 @@ def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
     simulate("burst-after-a-heal", "--seed", "20")
 
 
+def test_payments_are_in_time_on_sixty_seeds_though_most_nodes_fail_on_slow_links():
+    for seed in range(1, 61):
+        simulate("most-nodes-fail", "--seed", str(seed))
+
+
 def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
     simulate("own-backlog")
 
