@@ -29,6 +29,10 @@ def test_payments_are_in_time_on_sixty_seeds_though_most_nodes_fail_on_slow_link
         simulate("most-nodes-fail", "--seed", str(seed))
 
 
+def test_every_payment_arrives_though_pools_fill_on_both_sides_of_a_partition():
+    simulate("full-pools-apart", "--seed", "23")
+
+
 def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
     simulate("own-backlog")
 

@@ -16,6 +16,7 @@ macro(known_issue name seed kind)
   add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
   set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
 endmacro()
+known_issue(NoGapFollowsAKillAndAPowerCut 2500613 "events: a gap for a payment that it had")
 known_issue(AnEntryLastsUntilItsExpiry 1074339 "pool: an entry is lost")
 
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)

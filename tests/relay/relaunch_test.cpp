@@ -48,7 +48,7 @@ TEST_F(Relaunch, IsAPlainBodyToAPeerWithoutTheFeature) {
 TEST_F(Relaunch, ASenderThatAnswersAnEchoMarksItsCopiesAsAnyLauncherDoes) {
   const TestLink& other = peer(Direction::kOutbound);
   const TestLink& third = peer(Direction::kOutbound);
-  network.submit(node, payment(1));
+  ASSERT_TRUE(network.submit(node, payment(1)));
   bring({payment(1)}, Step::kNothing);
   network.run(kPromised);
   std::set<Step> steps;
