@@ -37,3 +37,26 @@ Of the four states of a stem link, "clogged" is left.
 - **Equal shares of the stem lane were not enough.** A flooder's stems time out and are launched, which costs twice as much again, and a quiet sender's stem waited until its own timer ran out.
   So quiet senders' stems go with the node's own.
 - **A socket that blocks at once shows no late receipt.** Wallets were then refused 4 s too late. So a link that never clears its own stems counts too.
+
+## Results
+
+These are the slowest payments on real TCP, in seconds. "Before" is from the study. "After" has one run for each version as the design changed, the latest last.
+Three runs shared four cores of a machine that was overloaded, and the design was tuned on these same tests.
+
+| test | before | after |
+| --- | --- | --- |
+| `line_turns_very_thin` | late | 5.3, 4.3, 3.7, 0.8 |
+| `far_line_turns_thin` | late, and 4.2 | 7.9 with 12 refused, 8.7, 4.0, 3.1 |
+| `peers_vary_their_delay` | late | 5.2, 5.9, 7.3 |
+| `spell_of_loss` | 4.5 to 17.5 | 4.7, 6.6, 3.4 |
+| seven greedy peers | 34 and 39 | 7.6, 6.1, 6.9, 4.9 |
+| one greedy peer | 6.0 | 1.6, 1.4 |
+| an echo, and a far honest peer | 204 and 87 late | **56, 21 and 99 late** |
+| an echo on a thin upload | 3,293 late | **3,282, 2,778 and 3,162 late** |
+| `only_peer_moves_away` | 14,597 late | **4,511, 5,753 and 5,915 late** |
+
+Of the seeds 1001 to 1100 of `swarm --uploads --lines`, 12 fail where 21 did. Seven have late payments, and none misses the 30 s deadline, which eight did.
+Six have refusals that the judge calls needless. In the one that was traced, the wallet needed 90% of a line that lost 3% of its packets.
+Of the fresh seeds 2001 to 2150 of `swarm --uploads`, one fails.
+
+The parts were not measured one by one.

@@ -69,12 +69,10 @@ def test_a_shop_that_was_away_for_minutes_sees_its_sales_in_time():
     soak("absence", 15013, "S8 missed-sale")
 
 
-@usually_fails
 def test_a_distant_public_node_whose_upload_shrinks_keeps_its_deadlines():
     script("far_line_turns_thin")
 
 
-@usually_fails
 def test_a_public_node_whose_upload_turns_very_thin_keeps_its_deadlines():
     script("line_turns_very_thin")
 
@@ -84,12 +82,10 @@ def test_a_home_node_whose_only_peer_moves_away_gets_payments_in_time():
     script("only_peer_moves_away")
 
 
-@usually_fails
 def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
 
 
-@usually_fails
 def test_payments_that_follow_a_spell_of_heavy_loss_are_in_time():
     script("spell_of_loss")
 
@@ -120,12 +116,10 @@ def test_one_honest_peer_is_enough_after_an_echo_on_any_line(case):
     script("echo_on_a_poor_line", case)
 
 
-@usually_fails
 def test_one_hostile_peer_adds_little_on_a_thin_line_with_a_deep_queue():
     script("hostile_peers_on_a_thin_line", "greedy")
 
 
-@usually_fails
 def test_seven_greedy_peers_make_no_payment_late_on_a_thin_upload():
     script("hostile_peers_on_a_thin_line", "seven")
 
