@@ -59,8 +59,9 @@ Lane Scheduler::next_lane(Time now) {
         waiting_ == (flag(Lane::kSpare) | flag(Lane::kBacklog)) && was_short(now, Lane::kSpare);
     return yields ? Lane::kBacklog : first_of(waiting_);
   }
-  for (std::size_t step = 0; step < kLaneCount; ++step) {
-    const auto lane = static_cast<Lane>((turns_given_ / tuning::kTurnsPerStarvedTurn + step) % kLaneCount);
+  for (std::size_t step = 0; step < queues_.size(); ++step) {
+    const auto lane =
+        static_cast<Lane>((turns_given_ / tuning::kTurnsPerStarvedTurn + step) % queues_.size());
     if (lane >= std::min(first_of(waiting_ & (waiting_ - 1)), Lane::kSpare) && (waiting_ & flag(lane)) != 0 &&
         queue_of(lane).since < now - tuning::kSlowLink)
       return lane;
@@ -101,7 +102,7 @@ void Scheduler::tick(Time now) {
     wake_held(now, peer);
     any_held |= peers_[peer].held != 0;
   }
-  for (std::size_t lane = 0; lane < kLaneCount; ++lane) {
+  for (std::size_t lane = 0; lane < queues_.size(); ++lane) {
     Queue& queue = queues_.at(lane);
     if ((waiting_ & flag(static_cast<Lane>(lane))) == 0) queue.since = kNever;
     if (queue.since < now - tuning::kBackedUp && uplink_.line().saturated(now))

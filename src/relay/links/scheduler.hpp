@@ -60,7 +60,7 @@ class Scheduler {
   std::size_t promised_ = 0;
   Time tick_at_ = kNever;
   unsigned turns_given_ = 0;
-  std::array<Queue, kLaneCount> queues_;
+  std::array<Queue, tuning::kQueueOfLane.size() + 1> queues_;
 };
 
 }  // namespace larkspur

@@ -18,7 +18,8 @@ void Uplink::sent(Time now, PeerId peer, Lane lane, std::size_t bytes) {
   if (!peers_[peer].gives_receipts) return;
   peers_[peer].writing = true;
   if (is_trickle(now, lane))
-    trickle_.spend(now, Duration(1s) * std::min(bytes, tuning::kLeastSendWindow) / tuning::kLeastSendWindow);
+    trickle_.spend(now,
+                   tuning::kSlowLink * std::min(bytes, tuning::kLeastSendWindow) / tuning::kLeastSendWindow);
   line_.sent(bytes);
   if (lane != Lane::kFresh || in_doubt(now)) peers_[peer].window.sent(bytes);
 }
@@ -133,10 +134,10 @@ bool Uplink::link_has_room(Time now, PeerId peer, Lane lane) const {
 
 std::size_t Uplink::message_bytes(Time now, PeerId peer, Lane lane) const {
   const std::size_t window = std::min(line_.size(now, queue_allowed(lane)), link_size(now, peer, lane));
-  const auto in_a_moment = static_cast<std::size_t>(line_.rate() * (tuning::kLateReceipt / 1.0s));
-  return std::clamp(
-      std::min(window / (links_.every().size() > 1 ? 4 : 2), line_.saturated(now) ? in_a_moment : SIZE_MAX),
-      tuning::kLeastSendWindow / 4, tuning::kBodyBatchBytes);
+  const auto in_a_moment =
+      static_cast<std::size_t>(line_.rate() * std::chrono::duration<double>(tuning::kLateReceipt).count());
+  return std::clamp(std::min(window / 4, line_.saturated(now) ? in_a_moment : SIZE_MAX),
+                    tuning::kLeastSendWindow / 4, tuning::kBodyBatchBytes);
 }
 
 void Uplink::await_line(Time now) {
