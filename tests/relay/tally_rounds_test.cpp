@@ -376,6 +376,18 @@ TEST_F(Hinted, ATallyThatComesLateCostsLittleMemoryHoweverMuchThePoolHasGrown) {
   EXPECT_LE(heap(), before + strangers.size() * (512 << 10));
 }
 
+TEST_F(Hinted, AStrangersTallyCostsLittleMemoryAtAnyRateOfPayments) {
+  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  network.inject(node, payments(0, 50'000));
+  network.run(200ms);
+  const std::size_t before = heap();
+  answer(wire::kMaxBuckets);
+  network.run(2s);
+  ASSERT_TRUE(all_were_asked_for_a_list());
+  if (before == 0) GTEST_SKIP() << "a sanitizer has its own heap";
+  EXPECT_LE(heap(), before + strangers.size() * (512 << 10));
+}
+
 TEST_F(Hinted, TalliesThatAllComeAtOnceAreNotAllComparedInOneTick) {
   network.inject(node, payments(0, 4000));
   network.run(kSettle);

@@ -1,5 +1,6 @@
 // A pool whose confirmed entries go cold must answer like one that keeps them all in memory.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -179,6 +180,17 @@ TEST(ColdEntries, NoPagePassesThoseWhoseIndexAndSegmentAreBothDamaged) {
     folder.tamper(name, [](Bytes& bytes) { ++bytes[100]; });
   EXPECT_EQ(node.pool.page({.filter = {.settled = true}}).resume_after, 0U);
   EXPECT_TRUE(node.life.alarm.raised());
+}
+
+TEST(KnownIssue, DamageToASegmentAndItsIndexMakesNoSoundEntryUnknown) {
+  FragileFolder folder;
+  CoolingNode node(folder, true);
+  const std::vector<Transaction> payments = node.confirm(600);
+  for (const std::string& name : {Segment{}.index_name(), Segment{}.file_name()})
+    folder.tamper(name, [](Bytes& bytes) { ++bytes[100]; });
+  const TxHistory history = node.pool.history(payments[10].id());
+  ASSERT_TRUE(node.life.alarm.raised());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.fate, Fate::kConfirmed), "fate");
 }
 
 TEST(ColdEntries, AStartSkipsTheirBodiesUntilOneIsFoundDamaged) {
