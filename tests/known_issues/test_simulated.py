@@ -7,7 +7,7 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12109711])
+@pytest.mark.parametrize("seed", [707743, 708652, 800066, 9210135, 11100237, 12100860, 12109711])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
