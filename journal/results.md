@@ -3,6 +3,41 @@
 Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
 The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
 
+## With quiet links, admission by lag, and one upload window
+
+These are at `b4ea8a9c`, on seeds that were not tuned on. None of the first nine runs broke a promise.
+
+| scenario | seed | to 99% | named: all, public senders | overhead: at home on the wire, the network's |
+| --- | --- | --- | --- | --- |
+| black-holes | 48301 | 0.45 / 1.04 / 1.50 | 10.9, 11.9% | 11.6, 17.7% |
+| | 48302 | 0.45 / 1.05 / 1.45 | 11.1, 12.1% | 11.6, 16.3% |
+| | 48303 | 0.45 / 1.03 / 1.49 | 11.0, 10.0% | 11.6, 16.3% |
+| | 48304 | 0.44 / 1.06 / 1.47 | 11.0, 10.4% | 11.5, 17.7% |
+| | 48305 | 0.44 / 1.04 / 1.45 | 10.4, 11.0% | 11.6, 16.2% |
+| normal | 48301 | 0.44 / 0.69 / 0.78 | | 1.2, 7.7% |
+| spies | 48301 | 0.44 / 0.65 / 0.79 | 9.8, 10.0% | 10.9, 17.4% |
+| hostile | 48301 | 0.51 / 1.45 / **6.25** | | 7.7, 16.1% |
+| dropping-spies | 48301 | 0.47 / 1.63 / **4.09** | 12.6, **16.4%** | 11.7, 17.6% |
+| black-holes, at `185ce3b3` | 48301 | 0.59 / 2.12 / 4.68 | 11.5, 11.8% | 11.5, 15.7% |
+
+So the slowest payment meets its 1.5 s on the median seed. One earlier run did not: seed 48201 took 1.84 s at `2e737e2e`, before the upload's window, and was not run again.
+dropping-spies just misses its 4 s and 16%. hostile's slowest was 5.23 s before, on another seed.
+
+Of ten runs of rolling-restarts, only four ended within the 200 s that they had. They named 13.0 to 17.8%, refused 3.5 to 4.7%, and one had three needless refusals.
+The slow runs probably have the most waves, so those figures flatter. spike, the active and poisoning spies at full size, and 50,000 nodes have not been run.
+
+[Capacity](../docs/research/capacity.md) has default settings, a million accounts under Zipf 0.8, and only 8 to 15 s of load. The machine is an EPYC with 32 cores and **no AVX-512**.
+
+| case | runs | a second, in time everywhere | deciding thread, µs |
+| --- | --- | --- | --- |
+| five nodes, at `185ce3b3`, offered 5,000 | 6 | 4,011 to 4,243 | 33 to 47 |
+| five nodes, offered 30,000 | 3 | 30,000, with none refused | 16 to 21 |
+| 120 peers on eight cores, offered 50,000 | 1 | 49,993. 59 payments were missing, perhaps for a payer's cap | 13.5 |
+| single posts at one node, offered 30,000 | 1 | 28,809, and the rest were refused | 32 |
+| five nodes on four cores, offered 20,000, at `2e737e2e` | 1 | 5,726. The rest were refused, and none was late | 18 to 26 |
+
+national.toml kept every promise on the six simulated runs that we have. On that machine's testnet, at `2e737e2e`, it did not: 20 nodes without lanes overloaded the cores, 118,292 payments were refused and 253 were late.
+
 ## With the new store, and evidence of rivals
 
 Neither was meant to change the main number, and neither did. On `black-holes`, `185ce3b3` and `8570c259` give the same figures to the last digit:
@@ -13,7 +48,7 @@ Neither was meant to change the main number, and neither did. On `black-holes`, 
 | 470102 | 0.59 / 2.08 / 5.47 | 12.2% |
 | 470103 | 0.60 / 1.99 / 5.44 | 11.4% |
 
-So the target of 1.5 s for the slowest payment is still missed. [Capacity](capacity-benchmark.md#the-first-figures) has not changed either.
+[Capacity](capacity-benchmark.md#the-first-figures) did not change either.
 
 ## After the last round of fixes
 

@@ -14,6 +14,11 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
 
+@always_fails
+def test_spies_name_under_a_fifth_through_eight_short_partitions():
+    simulate("short-partitions", "--seed", "713", "--set", "load.rate=160")
+
+
 # Fixed. It and the next are here because they are slow.
 def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_time():
     simulate("wiped-sender")

@@ -37,10 +37,6 @@ def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
     simulate("own-backlog")
 
 
-def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
-    swarm("--shops --seed 3300195")
-
-
 def test_a_wiped_node_is_in_time_in_a_network_of_four_public_nodes_and_one_seed():
     simulate("only-seed-gone")
 

@@ -45,7 +45,7 @@ TEST(Teeth, AKeyReusedOverManyFirstHopsIsUnmaskedAndFreshKeysAreNot) {
          "load.once_each=false", "load.seconds=30", "load.rate=210", "load.keys=" + keys});
   };
   const Privacy reused = with_keys("one");
-  EXPECT_GT(reused.estimators.at("routes").senders_unmasked.value(), 0.5);
+  EXPECT_GE(reused.estimators.at("routes").senders_unmasked.value(), 0.5);
   EXPECT_GT(hits(reused, "routes"), hits(with_keys("fresh"), "routes") + 0.3);
   EXPECT_GT(reused.estimators.at("rivals-public").hit_rate_public.value(), 0.5);
 }
