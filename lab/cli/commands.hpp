@@ -10,6 +10,7 @@ void add_cluster_command(CLI::App& app, ExitStatus& status);
 void add_dev_command(CLI::App& app, ExitStatus& status);
 void add_merge_command(CLI::App& app, ExitStatus& status);
 void add_sim_command(CLI::App& app, ExitStatus& status);
+void add_places_command(CLI::App& app);
 void add_score_command(CLI::App& app, ExitStatus& status);
 void add_swarm_command(CLI::App& app, ExitStatus& status);
 void add_testnet_command(CLI::App& app, ExitStatus& status);

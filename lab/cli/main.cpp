@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
 #ifndef LARKSPUR_STATIC
   add_dev_command(app, status);
   add_sim_command(app, status);
+  add_places_command(app);
   add_score_command(app, status);
   add_swarm_command(app, status);
   add_testnet_command(app, status);

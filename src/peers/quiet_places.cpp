@@ -1,6 +1,7 @@
 #include "peers/quiet_places.hpp"
 
 #include <bit>
+#include <cstdlib>
 #include <map>
 
 #include "peers/kept_places.hpp"
@@ -28,7 +29,8 @@ QuietPlaces::Admission QuietPlaces::admit(Time now, PeerId peer, const NetAddres
   if (linked >= kForOneMachine && !may_be_gateway(remote)) return {};
   Admission admission{true};
   if (places_.size() >= limit_) admission.evicted = evict_a_batch(now);
-  places_.push_back({machine, caller_group(remote), peer, now});
+  // TRIAL_MACHINES: places are shared among machines, and not among groups.
+  places_.push_back({machine, std::getenv("TRIAL_MACHINES") ? machine : caller_group(remote), peer, now});
   return admission;
 }
 
@@ -38,7 +40,9 @@ std::vector<PeerId> QuietPlaces::evict_a_batch(Time now) {
   for (Place& place : places_) place.elders = in_group[place.group]++;
   std::ranges::stable_sort(std::span(places_).subspan(most_ / 4), {}, [&](const Place& place) {
     const auto group = std::bit_cast<Fingerprint>(place.group.ip);
-    return std::tuple(place.elders, !place.peer, random_.about(group, 0).bits());
+    // TRIAL_OFFSET=N: each group's count starts at a lasting secret below N.
+    static const unsigned spread = std::getenv("TRIAL_OFFSET") ? std::atoi(std::getenv("TRIAL_OFFSET")) : 1;
+    return std::tuple(place.elders + random_.about(group, 1).bits() % spread, !place.peer, random_.about(group, 0).bits());
   });
   std::vector<PeerId> evicted;
   for (const std::size_t level = draw_limit() - most_ / 4; places_.size() > level; places_.pop_back()) {
