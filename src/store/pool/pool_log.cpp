@@ -6,6 +6,8 @@
 
 #include "store/pool/pool_repair.hpp"
 
+#include "relay/containers/prefetch.hpp"
+
 namespace larkspur::store {
 namespace {
 
@@ -14,6 +16,22 @@ constexpr std::size_t kMostReaders = 8;
 
 // The memory that a body takes, with its id, its count of references and the allocator's share.
 std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
+
+// A peer's feed goes through the recent entries in order, and copies about one in four. Each copy counts a
+// reference, which waits for its cache miss and lets no other overlap it. journal/worker-pool.md
+void prefetch_for_feed(const std::deque<Delivery>::const_iterator& last,
+                       const std::deque<Delivery>::const_iterator& end) {
+  constexpr std::ptrdiff_t kAhead = 24;
+  constexpr std::ptrdiff_t kSpan = 8;
+  if (end - last <= 3 * kAhead + kSpan) return;
+  auto body = last + kAhead;
+  auto handle = last + 3 * kAhead;
+  for (std::ptrdiff_t count = 0; count < kSpan; ++count, ++body, ++handle) {
+    prefetch_bytes(&*handle, 1);
+    prefetch_bytes(&body->raw.header(), 1);
+    prefetch_bytes(&body->raw.header() + 1, 1);
+  }
+}
 
 }  // namespace
 
@@ -155,7 +173,11 @@ void PoolLog::forget_old_bodies() {
 }
 
 std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std::size_t size) const {
-  if (end() - position <= recent_.size()) return recent_[recent_.size() - (end() - position)];
+  if (end() - position <= recent_.size()) {
+    const auto found = recent_.end() - static_cast<std::ptrdiff_t>(end() - position);
+    prefetch_for_feed(found, recent_.end());
+    return *found;
+  }
   if (position >= synced()) return std::nullopt;  // the disk failed before it was written
   const Segment& segment = segment_of(position);
   try {
