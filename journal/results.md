@@ -5,7 +5,7 @@ The section on the last round of fixes is from before `185ce3b3`, and so are the
 
 ## With quiet links, admission by lag, and one upload window
 
-These are at `b4ea8a9c`, on seeds that were not tuned on. None of the first nine runs broke a promise.
+These are at `b4ea8a9c`, on seeds that were not tuned on. None of the first ten runs broke a promise.
 
 | scenario | seed | to 99% | named: all, public senders | overhead: at home on the wire, the network's |
 | --- | --- | --- | --- | --- |
@@ -15,6 +15,7 @@ These are at `b4ea8a9c`, on seeds that were not tuned on. None of the first nine
 | | 48304 | 0.44 / 1.06 / 1.47 | 11.0, 10.4% | 11.5, 17.7% |
 | | 48305 | 0.44 / 1.04 / 1.45 | 10.4, 11.0% | 11.6, 16.2% |
 | normal | 48301 | 0.44 / 0.69 / 0.78 | | 1.2, 7.7% |
+| spike | 48301 | 0.53 / 0.76 / 0.98 | | -1.3, 8.2% |
 | spies | 48301 | 0.44 / 0.65 / 0.79 | 9.8, 10.0% | 10.9, 17.4% |
 | hostile | 48301 | 0.51 / 1.45 / **6.25** | | 7.7, 16.1% |
 | dropping-spies | 48301 | 0.47 / 1.63 / **4.09** | 12.6, **16.4%** | 11.7, 17.6% |
@@ -24,7 +25,7 @@ So the slowest payment meets its 1.5 s on the median seed. One earlier run did n
 dropping-spies just misses its 4 s and 16%. hostile's slowest was 5.23 s before, on another seed.
 
 Of ten runs of rolling-restarts, only four ended within the 200 s that they had. They named 13.0 to 17.8%, refused 3.5 to 4.7%, and one had three needless refusals.
-The slow runs probably have the most waves, so those figures flatter. spike, the active and poisoning spies at full size, and 50,000 nodes have not been run.
+The slow runs probably have the most waves, so those figures flatter. The active and poisoning spies at full size, and 50,000 nodes, have not been run.
 
 [Capacity](../docs/research/capacity.md) has default settings, a million accounts under Zipf 0.8, and only 8 to 15 s of load. The machine is an EPYC with 32 cores and **no AVX-512**.
 
