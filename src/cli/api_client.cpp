@@ -157,8 +157,8 @@ ApiClient::Answer ApiClient::get(const std::string& target) const {
   return Exchange(*this, http::verb::get, target).answer();
 }
 
-ApiClient::Answer ApiClient::submit(const RawTx& transaction) const {
-  Exchange exchange(*this, http::verb::post, "/v1/transactions");
+ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) const {
+  Exchange exchange(*this, http::verb::post, replace ? "/v1/transactions?replace=true" : "/v1/transactions");
   exchange.request().set(http::field::content_type, "application/octet-stream");
   exchange.request().body().assign(transaction.bytes().begin(), transaction.bytes().end());
   Answer answer = exchange.answer();

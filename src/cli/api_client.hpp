@@ -35,7 +35,7 @@ class ApiClient {
   static tl::expected<ApiClient, std::string> locate(const NodeLocation& location);
 
   Answer get(const std::string& target) const;
-  Answer submit(const RawTx& transaction) const;
+  Answer submit(const RawTx& transaction, bool replace = false) const;
   // Hands over each server-sent event's data, until `take` returns false or the stream breaks.
   tl::expected<void, ApiError> follow(const std::string& target,
                                       const std::function<bool(const boost::json::value&)>& take) const;

@@ -113,9 +113,17 @@ class CommandLine {
     return command;
   }
 
+  CLI::App& add_wallet_client(CLI::App& wallet, const char* name, const char* help,
+                              const std::function<Outcome(WalletBackend&)>& action) {
+    return add_client(wallet, name, help, [action](const ApiClient& node) {
+      NodeBackend backend(node);
+      return action(backend);
+    });
+  }
+
   void add_pay(CLI::App& wallet) {
-    CLI::App& command = add_client(wallet, "pay", "Sign a payment and hand it to the node",
-                                   [this](const auto& node) { return pay(context_, node, pay_); });
+    CLI::App& command = add_wallet_client(wallet, "pay", "Sign a payment and send it",
+                                          [this](auto& backend) { return pay(context_, backend, pay_); });
     command.add_option("payee,--to", pay_.payee, "Whom to pay")->type_name("KEY")->required()->check(kHexKey);
     command.add_option("amount,--amount", pay_.amount, "How much")->required()->transform(whole_number(1));
     command

@@ -1,7 +1,7 @@
 // The commands that talk to a running node. Each prints for people, or one JSON document a line.
 #pragma once
 
-#include "cli/api_client.hpp"
+#include "cli/wallet_backend.hpp"
 
 namespace larkspur {
 
@@ -43,8 +43,6 @@ struct WatchRequest {
   std::optional<std::uint64_t> count;
 };
 
-inline constexpr std::chrono::seconds kRetryPause{1};
-
 // A string as it is, and anything else as JSON.
 std::string text(const boost::json::value& value);
 // What the node's status says of its send proxy, after a line break. Empty if it has none.
@@ -52,7 +50,7 @@ std::string send_proxy_line(const boost::json::value& status);
 void show(const CommandContext& context, const boost::json::value& document, std::string_view for_people);
 
 Outcome new_wallet(const CommandContext& context);
-Outcome pay(const CommandContext& context, const ApiClient& node, const PayRequest& request);
+Outcome pay(const CommandContext& context, WalletBackend& backend, const PayRequest& request);
 // Of one payment or, without an id, of the wallet and its node.
 Outcome show_status(const CommandContext& context, const ApiClient& node, const std::string& id);
 Outcome watch(const CommandContext& context, const ApiClient& node, const WatchRequest& request);

@@ -10,6 +10,9 @@
 //
 // A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
 // Without them, no block could take it.
+//
+// A gateway may hold a payment back, and lie about it. So through gateways only the wallet's own clock can
+// end a payment: until then it can't be given up, and its order is repeated only once it is confirmed.
 #include <fmt/format.h>
 
 #include <ranges>
@@ -25,64 +28,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kSubmitAttempts = 4;
 constexpr Duration kLongestWait = 30s;  // by then the network has promised it to everyone
-// A block that confirmed a payment at the last moment may take this long to reach the node.
-constexpr Minute kLateBlocks = 5;
-
-struct NodeTerms {
-  Minute minute = 0;  // before the node was asked
-  bool chained = false;
-  std::uint64_t fee_per_byte = 0;
-  NonceQuery nonces;
-};
-
-tl::expected<NodeTerms, std::string> ask_terms(const ApiClient& node, const PublicKey& payer) {
-  const Minute minute = read_clocks().minute;
-  const auto status = node.get("/v1/status");
-  const auto account =
-      status.and_then([&](const auto&) { return node.get("/v1/accounts/" + to_hex(payer)); });
-  if (!account) return tl::unexpected(account.error().message);
-  const auto network = parse_network(text(status->at("network")));
-  if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
-  const bool chained = status->at_pointer("/chain/ledger") == "chain";
-  // A ledger that is catching up may not have come to the block that spent a nonce.
-  const bool current = account->as_object().contains("watching") && account->at("watching") == true;
-  return NodeTerms{
-      .minute = minute,
-      .chained = chained,
-      .fee_per_byte = std::max<std::uint64_t>(status->at("min_fee").to_number<std::uint64_t>(), 1),
-      .nonces = {.next_nonce = account->at("next_nonce").to_number<std::uint64_t>(),
-                 .dead_through = current ? minute - kLateBlocks : 0,
-                 .network = *network}};
-}
-
-struct Unsent {
-  ApiError error;
-  bool may_travel = false;  // some attempt ended without the node's final word
-};
-
-// The same bytes every time, so that a retry can never pay twice.
-std::optional<Unsent> submit(const ApiClient& node, const RawTx& transaction) {
-  bool may_travel = false;
-  for (int attempt = 1;; ++attempt) {
-    const auto answer = node.submit(transaction);
-    if (answer) return std::nullopt;
-    const ApiError& error = answer.error();
-    may_travel |= !error.is_final();
-    if ((error.is_final() && error.status != 503) || attempt == kSubmitAttempts)
-      return Unsent{error, may_travel};
-    std::this_thread::sleep_for(kRetryPause);
-  }
-}
-
-// `unknown` if the node says that it knows no such payment.
-tl::expected<std::string, ApiError> state_of(const ApiClient& node, const RawTx& payment) {
-  const auto answer = node.get("/v1/transactions/" + payment.id().hex());
-  if (answer) return text(answer->at("state"));
-  if (answer.error().code == "not-found") return "unknown";
-  return tl::unexpected(answer.error());
-}
 
 tl::unexpected<std::string> unfinished(std::string_view why, const RawTx& payment) {
   return tl::unexpected(
@@ -94,10 +40,10 @@ tl::unexpected<std::string> unfinished(std::string_view why, const RawTx& paymen
 // One run of the command.
 class Paying {
  public:
-  Paying(const CommandContext& context, const ApiClient& node, const PayRequest& request,
-         const SigningKey& key, LockedWallet& wallet, const NodeTerms& terms)
+  Paying(const CommandContext& context, WalletBackend& backend, const PayRequest& request,
+         const SigningKey& key, LockedWallet& wallet, const PaymentTerms& terms)
       : context_(context),
-        node_(node),
+        backend_(backend),
         request_(request),
         key_(key),
         wallet_(wallet),
@@ -111,7 +57,7 @@ class Paying {
     const NonceUse* live = find_live_attempt();
     for (const RawTx& payment : attempts_) {
       if (live != nullptr && live->holds(payment)) continue;
-      const auto state = state_of(node_, payment);
+      const auto state = backend_.state_of(payment.id());
       if (!state) return unfinished(state.error().message, payment);
       if (*state != "confirmed") continue;
       resumed_ = true;
@@ -137,7 +83,11 @@ class Paying {
       if (payment.header().conflict_key < nonce) continue;
       if (const Outcome dead = check_dead(payment); !dead) return signed_nothing(dead.error());
     }
-    if (attempts_.empty()) return check_not_a_correction().and_then([&] { return pay_anew(); });
+    if (attempts_.empty()) {
+      return check_not_a_correction().and_then([&] { return check_not_held_back(); }).and_then([&] {
+        return pay_anew();
+      });
+    }
     if (!doubtful) return pay_anew();
     return in_doubt(
         *doubtful,
@@ -156,6 +106,25 @@ class Paying {
           use.payment->id().hex()));
     }
     return {};
+  }
+
+  // A gateway that overstates the nonce strands a payment in the pools. The user, who is told that it has not
+  // arrived, orders it again. Once the gap is filled, both are paid.
+  Outcome check_not_held_back() const {
+    if (request_.again) return {};
+    for (const auto& [nonce, use] : uses_) {
+      if (!use.payment || !is_requested(*use.payment) || !may_be_held_back(*use.payment)) continue;
+      if (backend_.state_of(use.payment->id()) == "confirmed") continue;
+      return signed_nothing(
+          fmt::format("this is the same order as payment {}, which may yet be confirmed. To pay a second "
+                      "time, add --again.",
+                      use.payment->id().hex()));
+    }
+    return {};
+  }
+
+  bool may_be_held_back(const RawTx& payment) const {
+    return !backend_.is_trusted() && payment.header().expiry + kLateBlocks > terms_.minute;
   }
 
   static Outcome signed_nothing(const std::string& why) {
@@ -192,11 +161,13 @@ class Paying {
             "spent. The wallet can use it again {} minutes after the expiry, at a node that is `watching`.",
             each->first, kLateBlocks));
       }
-      if (!use.payment) continue;
+      // Gateways have shown that a reported payment is out, and they would see it once more.
+      if (!use.payment || (use.reported && !backend_.is_trusted())) continue;
       const std::string id = use.payment->id().hex();
       if (!use.reported) fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
       // After a conflict, somebody else's payment fills the gap.
-      if (const auto unsent = submit(node_, *use.payment); unsent && unsent->error.status != 409) {
+      if (const auto unsent = backend_.submit(*use.payment, Submission::kNew);
+          unsent && unsent->error.status != 409) {
         return tl::unexpected(
             fmt::format("{}\nThat was the answer to the earlier payment {}. No later one can "
                         "be confirmed until the node takes it, or it has expired.",
@@ -213,7 +184,7 @@ class Paying {
 
   // A payment is dead by this machine's clock, which may be ahead.
   Outcome check_dead(const RawTx& payment) const {
-    const auto state = state_of(node_, payment);
+    const auto state = backend_.state_of(payment.id());
     if (!state) return tl::unexpected(state.error().message);
     if (*state == "unknown" || *state == "expired") return {};
     return tl::unexpected(
@@ -224,18 +195,20 @@ class Paying {
 
   // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
   Outcome sign_and_submit(std::uint64_t nonce) {
+    const auto fee_per_byte =
+        std::max<std::uint64_t>(terms_.fees.at("min_fee").to_number<std::uint64_t>(), 1);
     Payment payment{.network = terms_.nonces.network,
                     .payee = payee(),
                     .amount = request_.amount,
-                    .fee = request_.fee.value_or(terms_.fee_per_byte * (layout::kMinSize + memo().size())),
+                    .fee = request_.fee.value_or(fee_per_byte * (layout::kMinSize + memo().size())),
                     .nonce = nonce,
                     .expiry = read_clocks().minute + request_.expires_in,
                     .memo = memo()};
     for (int attempt = 1;; ++attempt) {
       const RawTx raw = key_.sign(payment);
       if (const Outcome saved = wallet_.add(signed_line(raw)); !saved) return unfinished(saved.error(), raw);
-      const auto unsent = submit(node_, raw);
-      if (!unsent) return report(raw, "the node has it safe");
+      const auto unsent = backend_.submit(raw, Submission::kNew);
+      if (!unsent) return report(raw, safe_where());
       const ApiError& error = unsent->error;
       if (unsent->may_travel) return unfinished(error.message, raw);
       // After a conflict the nonce is somebody's: another copy of this wallet's, most likely.
@@ -264,8 +237,8 @@ class Paying {
       fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
     if (request_.fee && request_.fee != fee_of(payment))
       fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee_of(payment));
-    const auto unsent = submit(node_, payment);
-    const auto state = state_of(node_, payment);
+    const auto unsent = backend_.submit(payment, Submission::kNew);
+    const auto state = backend_.state_of(payment.id());
     if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
     if (*state == "replaced") return replaced(payment);
     if (*state == "confirmed") return report(payment, "the chain has confirmed it", false);
@@ -277,7 +250,7 @@ class Paying {
     }
     if (!unsent && *state != "expired") {
       const Outcome clear = fill_gaps_before(nonce);
-      return clear ? report(payment, "the node has it safe") : unfinished(clear.error(), payment);
+      return clear ? report(payment, safe_where()) : unfinished(clear.error(), payment);
     }
     if (unsent && unsent->error.code != "bad-expiry") return unfinished(unsent->error.message, payment);
     if (!terms_.chained && payment.header().expiry <= terms_.minute)
@@ -291,10 +264,21 @@ class Paying {
                       payment);
   }
 
+  std::string_view safe_where() const {
+    return backend_.is_trusted() ? "the node has it safe" : "it is out on the network";
+  }
+
   bool may_give_up(const RawTx& payment) const { return TxId::parse(request_.give_up) == payment.id(); }
 
   // The payment can no longer be made, but it may have been.
   Outcome in_doubt(const RawTx& payment, std::string_view why) {
+    if (may_be_held_back(payment)) {
+      return unfinished(
+          fmt::format(
+              "{} That is only a gateway's word, so it can't be given up until {} minutes after its expiry.",
+              why, kLateBlocks),
+          payment);
+    }
     if (may_give_up(payment)) {
       attempts_.clear();
       return wallet_.add(reported_line(payment)).and_then([&] { return pay_anew(); });
@@ -343,24 +327,22 @@ class Paying {
       fmt::print(stderr, "Waiting until it reaches a peer. If you stop waiting, don't pay again.\n");
     for (const Time end = monotonic_time() + kLongestWait; monotonic_time() < end;
          std::this_thread::sleep_for(50ms)) {
-      const std::string state = state_of(node_, payment).value_or("");
+      const std::string state = backend_.state_of(payment.id()).value_or("");
       if (state == "replaced") return replaced(payment);
       if (state != "seen" && state != "confirmed") continue;
       if (!context_.json) fmt::print(stderr, "It has reached a peer, and it is in the pool.\n");
       return {};
     }
-    const auto status = node_.get("/v1/status");
-    return unfinished("it has reached no peer yet, as far as the wallet can tell" +
-                          (status ? send_proxy_line(*status) : ""),
+    return unfinished("it has reached no peer yet, as far as the wallet can tell" + backend_.why_held_up(),
                       payment);
   }
 
   const CommandContext& context_;
-  const ApiClient& node_;
+  WalletBackend& backend_;
   const PayRequest& request_;
   const SigningKey& key_;
   LockedWallet& wallet_;
-  NodeTerms terms_;
+  PaymentTerms terms_;
   NonceUses uses_;               // as the command found them
   std::vector<RawTx> attempts_;  // the unfinished payments that it found for its request
   bool resumed_ = false;
@@ -368,7 +350,7 @@ class Paying {
 
 }  // namespace
 
-Outcome pay(const CommandContext& context, const ApiClient& node, const PayRequest& request) {
+Outcome pay(const CommandContext& context, WalletBackend& backend, const PayRequest& request) {
   const auto key = read_wallet(context.wallet);
   if (!key) return tl::unexpected(key.error());
   auto wallet = LockedWallet::open(context.wallet);
@@ -377,9 +359,9 @@ Outcome pay(const CommandContext& context, const ApiClient& node, const PayReque
     fmt::print(stderr, "Passing over line {} of {}, which was cut short, as by a crash. You may delete it.\n",
                number, context.wallet);
   }
-  const auto terms = ask_terms(node, key->public_key());
+  const auto terms = backend.terms(key->public_key());
   if (!terms) return tl::unexpected(terms.error());
-  return Paying(context, node, request, *key, *wallet, *terms).run();
+  return Paying(context, backend, request, *key, *wallet, *terms).run();
 }
 
 }  // namespace larkspur

@@ -86,6 +86,10 @@ class Node:
         """Its `state`, `covered_for_ms` and fields, or None if the node knows no such payment."""
         return self._transaction(payment_id, _deadline(self._timeout))
 
+    def state(self, payment_id: str) -> str:
+        """Its `state` alone, or `unknown`."""
+        return (self.transaction(payment_id) or {"state": "unknown"})["state"]
+
     def submit(self, payment: Payment) -> str:
         """Returns its id once the node has it on disk. A retry sends the same bytes, so it can't pay twice."""
         [result] = self.submit_batch([payment])

@@ -1,5 +1,6 @@
 // A client for a Larkspur node: sign and send payments, and know when a shop can ship.
 export type * from "./answers.js";
+export type { Backend, State } from "./backend.js";
 export { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
 export { LarkspurNode, type Expected, type Resuming } from "./node.js";
 export { Key, readPayment, type Order, type Payment } from "./payment.js";

@@ -1,5 +1,6 @@
 // A node's HTTP API, for wallets and shops.
 import type { Account, PoolChange, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
+import type { Backend, State } from "./backend.js";
 import { mayTravel, NOT_KEPT, noteRefusal, noteTry } from "./doubt.js";
 import { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
 import type { Payment } from "./payment.js";
@@ -38,7 +39,7 @@ function accountOf(text: string): Account {
   return { ...account, balance: BigInt(account.balance), next_nonce: BigInt(account.next_nonce) };
 }
 
-export class LarkspurNode {
+export class LarkspurNode implements Backend {
   readonly #http: Transport;
 
   /** `api` is HOST:PORT or a URL. */
@@ -57,6 +58,10 @@ export class LarkspurNode {
   /** Undefined if the node knows no such payment. */
   transaction(id: string): Promise<Transaction | undefined> {
     return this.#transaction(id, this.#http.usualPatience());
+  }
+
+  async state(id: string): Promise<State> {
+    return (await this.transaction(id))?.state ?? "unknown";
   }
 
   /** Gives its id once the node has it on disk. A retry sends the same bytes, so it can't pay twice. */

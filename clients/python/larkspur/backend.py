@@ -1,0 +1,16 @@
+"""A wallet's way to the network: its own `Node`, or other people's `Gateways`."""
+
+from typing import Protocol
+
+from .payment import Payment
+
+
+class Backend(Protocol):
+    def account(self, key: str) -> dict:
+        """As `/v1/accounts` has it."""
+
+    def submit(self, payment: Payment) -> str:
+        """Returns its id. A retry sends the same bytes, so it can't pay twice."""
+
+    def state(self, payment_id: str) -> str:
+        """The API's `state`, or `unknown`."""

@@ -1,0 +1,12 @@
+// A wallet's way to the network: its own `LarkspurNode`, or other people's `Gateways`.
+import type { Account, Transaction } from "./answers.js";
+import type { Payment } from "./payment.js";
+
+export type State = Transaction["state"] | "unknown";
+
+export interface Backend {
+  account(key: string): Promise<Account>;
+  /** Gives its id. A retry sends the same bytes, so it can't pay twice. */
+  submit(payment: Payment): Promise<string>;
+  state(id: string): Promise<State>;
+}

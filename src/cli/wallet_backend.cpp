@@ -1,0 +1,57 @@
+#include "cli/wallet_backend.hpp"
+
+#include <thread>
+
+#include "cli/commands.hpp"
+#include "link/clock.hpp"
+
+namespace larkspur {
+
+PaymentTerms PaymentTerms::of(Minute minute, Network network, const boost::json::value& account,
+                              const boost::json::value& fees) {
+  const boost::json::value* watching = account.as_object().if_contains("watching");
+  // A ledger that is catching up may not have come to the block that spent a nonce.
+  const bool current = watching != nullptr && *watching == true;
+  return {.minute = minute,
+          .chained = watching != nullptr,
+          .nonces = {.next_nonce = account.at("next_nonce").to_number<std::uint64_t>(),
+                     .dead_through = current ? minute - kLateBlocks : 0,
+                     .network = network},
+          .account = account,
+          .fees = fees};
+}
+
+tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& payer) {
+  const Minute minute = read_clocks().minute;
+  const auto status = node_.get("/v1/status");
+  const auto account =
+      status.and_then([&](const auto&) { return node_.get("/v1/accounts/" + to_hex(payer)); });
+  if (!account) return tl::unexpected(account.error().message);
+  const auto network = parse_network(text(status->at("network")));
+  if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
+  return PaymentTerms::of(minute, *network, *account, {{"min_fee", status->at("min_fee")}});
+}
+
+std::optional<Unsent> NodeBackend::submit(const RawTx& payment, Submission kind) {
+  bool may_travel = false;
+  for (int attempt = 1;; ++attempt) {
+    const auto answer = node_.submit(payment, kind == Submission::kReplace);
+    if (answer) return std::nullopt;
+    const ApiError& error = answer.error();
+    may_travel |= !error.is_final();
+    if ((error.is_final() && error.status != 503) || attempt == kSubmitAttempts)
+      return Unsent{error, may_travel};
+    std::this_thread::sleep_for(kRetryPause);
+  }
+}
+
+tl::expected<std::string, ApiError> NodeBackend::state_of(const TxId& id) {
+  const auto answer = node_.get("/v1/transactions/" + id.hex());
+  if (answer) return text(answer->at("state"));
+  if (answer.error().code == "not-found") return "unknown";
+  return tl::unexpected(answer.error());
+}
+
+std::string NodeBackend::why_held_up() { return node_.get("/v1/status").map(send_proxy_line).value_or(""); }
+
+}  // namespace larkspur
