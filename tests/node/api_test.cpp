@@ -19,6 +19,7 @@ class ScriptedPolicy final : public Policy {
   ScriptedPolicy(const Context& context, const std::string_view& code) : Policy(context), code_(code) {}
 
   std::optional<Refusal> judge_own(const Header& /*header*/, const InFlight& /*in_flight*/) const override {
+    if (code_.empty()) return std::nullopt;
     return PolicyRefusal{code_, "No."};
   }
 
@@ -45,7 +46,7 @@ class BuggyChain final : public Chain {
     return std::make_unique<ScriptedPolicy>(context, refusal);
   }
 
-  std::string_view refusal = "no";  // of every wallet
+  std::string_view refusal = "no";  // of every wallet, unless it is empty
 };
 
 class LaterAnswers : public testing::Test {
@@ -117,6 +118,28 @@ TEST_F(LaterAnswers, AreNotRefusalsBecauseTheNodeWasFrozenBeforeItCouldJudge) {
   std::this_thread::sleep_for(1s);
   ASSERT_TRUE(run_until_answers(1));
   EXPECT_THAT(answers[0].body, testing::Not(HasSubstr("queue-full")));
+}
+
+TEST_F(LaterAnswers, ARepeatIsAcknowledgedAgainByANodeThatHasNoTimeForNewPayments) {
+  chain.refusal = {};
+  const RawTx acknowledged(chain, {0, 0}), fresh(chain, {0, 1});
+  submissions.submit({{acknowledged, monotonic_time() + 1min, note()}});
+  store->save(std::get<action::Save>(keeper.poll_action().value()).transaction);
+  while (store->poll().saved.empty()) std::this_thread::sleep_for(1ms);
+  keeper.outbox_synced(read_clocks(), acknowledged.id());
+  submissions.acknowledge(acknowledged.id());
+  const auto statuses = [&] {
+    std::vector<unsigned> all;
+    for (const HttpResponse& answer : std::exchange(answers, {})) all.push_back(answer.status);
+    return all;
+  };
+  ASSERT_THAT(statuses(), testing::ElementsAre(202));
+
+  submissions.submit({{acknowledged, kLongAgo, note()}, {fresh, kLongAgo, note()}});
+  EXPECT_THAT(statuses(), testing::ElementsAre(202, 503)) << "when their second has run out";
+  submissions.stop([] {});
+  submissions.submit({{acknowledged, monotonic_time(), note()}, {fresh, monotonic_time(), note()}});
+  EXPECT_THAT(statuses(), testing::ElementsAre(202, 503)) << "when the node is stopping";
 }
 
 TEST_F(LaterAnswers, AnExceptionFromTheChainsReadCostsOneAnswerOfABatch) {
