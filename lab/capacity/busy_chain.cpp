@@ -52,6 +52,7 @@ Block BusyChain::make_block() {
       changed.insert(changed.end(), {entry.payer, entry.payee});
       block.confirmed.push_back(entry.id);
       entry.confirmed = true;
+      in_last_block_.push_back(index);
     }
     if (index == first_open_ && entry.nonce < turn) ++first_open_;
   }
@@ -60,6 +61,10 @@ Block BusyChain::make_block() {
   for (const std::uint32_t account : changed)
     block.accounts.push_back({workload_.accounts()[account], accounts_[account]});
   return block;
+}
+
+void BusyChain::block_taken() {
+  for (const Workload::Index index : std::exchange(in_last_block_, {})) workload_.give_room_back(index);
 }
 
 }  // namespace larkspur::lab

@@ -16,6 +16,8 @@ class BusyChain {
   // Call until it gives nothing, before any other block is made.
   std::optional<Block> fund_more();
   Block make_block();
+  // Every node has taken the last one.
+  void block_taken();
 
  private:
   Block next_block();
@@ -23,6 +25,7 @@ class BusyChain {
   Workload& workload_;
   std::vector<Account> accounts_;
   std::vector<std::uint32_t> turn_;  // by account: the nonce that is to be confirmed or stepped over next
+  std::vector<Workload::Index> in_last_block_;
   std::size_t funded_ = 0;
   Workload::Index first_open_ = 0;
   std::uint64_t height_ = 0;

@@ -101,6 +101,7 @@ class CapacityRun {
     for (double due = workload_.start(); !stop.stop_requested();) {
       sleep_until_wall(due = std::max(due + options_.block_seconds, wall_seconds()));
       post_to_all(chain_.make_block());
+      chain_.block_taken();
     }
   }
 

@@ -19,6 +19,7 @@ constexpr double kTallyEverySeconds = 2;
 constexpr std::size_t kQuarters = 4;
 // A node reads only so far ahead on a link that it did not dial.
 constexpr double kMostPushedBySecond = 10'000;
+constexpr double kLongestSurplusSeconds = 60;
 constexpr auto kPeersRest = std::chrono::milliseconds(4);
 
 // Writes block, and reads do not.
@@ -104,19 +105,31 @@ void push_share(Workload& workload, const std::string& address, std::size_t push
   // An old link stays open, since a node throws away what it has yet to read from one that closes.
   std::deque<BareLink> links;
   sleep_until_wall(workload.start());
-  for (Workload::Index next = 0; next < workload.size(); std::this_thread::sleep_for(kPeersRest)) {
+  std::map<std::uint32_t, std::deque<Workload::Index>> over_cap;  // by payer
+  wire::Bodies bodies;
+  const auto push = [&](Workload::Index index) {
+    if (!workload.take_room(index)) return false;
+    bodies.transactions.push_back(larkspur_tx({workload.bytes(index).begin(), workload.bytes(index).end()}));
+    workload[index].answered_at = workload.due_at(index);
+    workload[index].stage = Workload::Stage::kAcknowledged;
+    if (bodies.transactions.size() == kBodiesInMessage) links.back().send(std::exchange(bodies, {}));
+    return true;
+  };
+  for (Workload::Index next = 0; next < workload.size() || !over_cap.empty();
+       std::this_thread::sleep_for(kPeersRest)) {
     if (links.empty() || links.back().is_old()) links.emplace_back(loop, address);
-    for (const Workload::Index due = workload.due_by(wall_seconds()); next < due;) {
-      wire::Bodies bodies;
-      for (; next < due && bodies.transactions.size() < kBodiesInMessage; ++next) {
-        if (workload[next].payer % pushers != pusher) continue;
-        bodies.transactions.push_back(
-            larkspur_tx({workload.bytes(next).begin(), workload.bytes(next).end()}));
-        workload[next].answered_at = workload.due_at(next);
-        workload[next].stage = Workload::Stage::kAcknowledged;
-      }
-      if (!bodies.transactions.empty()) links.back().send(bodies);
+    for (auto& [payer, waiting] : over_cap) {
+      if (wall_seconds() > workload.due_at(waiting.front()) + kLongestSurplusSeconds)
+        throw std::runtime_error("a payer stays over its cap; lower --block-every or --skew");
+      while (!waiting.empty() && push(waiting.front())) waiting.pop_front();
     }
+    std::erase_if(over_cap, [](const auto& each) { return each.second.empty(); });
+    for (const Workload::Index due = workload.due_by(wall_seconds()); next < due; ++next) {
+      const std::uint32_t payer = workload[next].payer;
+      if (payer % pushers == pusher && (over_cap.contains(payer) || !push(next)))
+        over_cap[payer].push_back(next);
+    }
+    if (!bodies.transactions.empty()) links.back().send(std::exchange(bodies, {}));
     links.back().discard_input();
     if (links.back().is_broken()) throw std::runtime_error("a node dropped a peer that pushes the load");
   }

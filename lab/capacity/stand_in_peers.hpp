@@ -10,7 +10,8 @@
 
 namespace larkspur::lab {
 
-// Pushes each payment when it is due, and counts that as its acknowledgement.
+// Pushes each payment when it is due, and counts that as its acknowledgement. No node acknowledges a
+// payer's surplus over its cap, so that waits for a block, and the wait counts towards its time.
 void push_from_peers(Workload& workload, const std::string& address);
 
 struct Listened {

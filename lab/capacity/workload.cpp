@@ -7,6 +7,7 @@
 #include "chain/signing_key.hpp"
 #include "lab/scenario/plan/dice.hpp"
 #include "lab/testnet/machine/workers.hpp"
+#include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -43,6 +44,7 @@ void sleep_until_wall(double seconds) {
 Workload::Workload(const Options& options)
     : options_(options),
       accounts_(options.accounts),
+      unsettled_(options.accounts),
       entries_(static_cast<std::size_t>(options.rate * options.seconds)) {
   std::vector<SigningKey> keys(options.accounts, SigningKey({}));
   on_all_cores(keys.size(), [&](std::size_t account) {
@@ -99,6 +101,13 @@ Workload::Index Workload::due_by(double wall) const {
 void Workload::answer(Index index, Stage stage) {
   entries_[index].answered_at = wall_seconds();
   entries_[index].stage = stage;
+}
+
+bool Workload::take_room(Index index) {
+  const Entry& entry = entries_[index];
+  const bool fits = std::cmp_less_equal(unsettled_[entry.payer] + entry.size, tuning::kSenderCap);
+  if (fits) unsettled_[entry.payer] += entry.size;
+  return fits;
 }
 
 }  // namespace larkspur::lab

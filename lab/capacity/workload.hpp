@@ -56,10 +56,15 @@ class Workload {
   // How many are due by then.
   Index due_by(double wall) const;
   void answer(Index index, Stage stage);
+  // Counts it against its payer's cap, if it fits. Each payer has one caller.
+  bool take_room(Index index);
+  // Every node has taken the block that confirms it.
+  void give_room_back(Index index) { unsettled_[entries_[index].payer] -= entries_[index].size; }
 
  private:
   Options options_;
   std::vector<PublicKey> accounts_;
+  std::vector<std::atomic<std::int64_t>> unsettled_;  // bytes, by account
   std::vector<Entry> entries_;
   Bytes bytes_;
   boost::unordered_flat_map<std::uint64_t, Index> by_id_;
