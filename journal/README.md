@@ -20,6 +20,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Spies must find hidden first hops for themselves](hidden-first-hops.md) | A prototype with quiet links could be judged: 13 to 18% named in waves of restarts, and 45 to 71% if the links leak. Today's discovery would leak them. |
 | [Finding quiet links without showing them](quiet-discovery.md) | How are first hops drawn, kept and admitted, so that spies can neither find nor choose them? |
 | [Further attacks on quiet links](attacks-on-quiet-links.md) | Evictions show which network groups hold a quiet link. Eight short partitions name 20 to 27% of the senders, and three knock-outs name most. |
+| [A table of quiet places that is blind to addresses](quiet-places.md) | Spies who count their lost links learn nothing of where senders live. They had found 89% of those network groups. |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
 | [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
 | [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |

@@ -1,8 +1,5 @@
 #include "peers/quiet_places.hpp"
 
-#include <bit>
-#include <map>
-
 #include "peers/kept_places.hpp"
 #include "peers/network_group.hpp"
 
@@ -12,34 +9,25 @@ QuietPlaces::QuietPlaces(std::size_t most, const Random& random)
     : most_(most), random_(random), limit_(draw_limit()) {}
 
 QuietPlaces::Admission QuietPlaces::admit(Time now, PeerId peer, const NetAddress& remote) {
-  std::erase_if(places_, [&](const Place& place) {
-    return !place.peer && now - place.changed_at > KeptPlaces::kKeptFor;
-  });
+  std::erase_if(places_, [&](const Place& place) { return place.left_at < now - KeptPlaces::kKeptFor; });
   const NetAddress machine = machine_of(remote);
   std::size_t linked = 0;
   for (Place& place : places_) {
     if (place.machine != machine) continue;
     if (!place.peer) {
-      place = {machine, place.group, peer, now, place.held};
+      place = {machine, peer};
       return {true};
     }
     ++linked;
   }
   if (linked >= kForOneMachine && !may_be_gateway(remote)) return {};
   Admission admission{true};
-  if (places_.size() >= limit_) admission.evicted = evict_a_batch(now);
-  places_.push_back({machine, caller_group(remote), peer, now});
+  if (places_.size() >= limit_) admission.evicted = evict_a_batch();
+  places_.push_back({machine, peer});
   return admission;
 }
 
-std::vector<PeerId> QuietPlaces::evict_a_batch(Time now) {
-  std::ranges::stable_sort(places_, std::greater(), [&](const Place& place) { return place.age(now); });
-  std::map<NetAddress, std::size_t> in_group;
-  for (Place& place : places_) place.elders = in_group[place.group]++;
-  std::ranges::stable_sort(std::span(places_).subspan(most_ / 4), {}, [&](const Place& place) {
-    const auto group = std::bit_cast<Fingerprint>(place.group.ip);
-    return std::tuple(place.elders, !place.peer, random_.about(group, 0).bits());
-  });
+std::vector<PeerId> QuietPlaces::evict_a_batch() {
   std::vector<PeerId> evicted;
   for (const std::size_t level = draw_limit() - most_ / 4; places_.size() > level; places_.pop_back()) {
     if (const auto peer = places_.back().peer) evicted.push_back(*peer);
@@ -52,12 +40,12 @@ std::vector<PeerId> QuietPlaces::review(Time now) {
   if (now < review_at_) return {};
   review_at_ = now + kLimitLasts;
   limit_ = draw_limit();
-  return places_.size() >= limit_ ? evict_a_batch(now) : std::vector<PeerId>();
+  return places_.size() >= limit_ ? evict_a_batch() : std::vector<PeerId>();
 }
 
 void QuietPlaces::release(Time now, PeerId peer) {
   const auto place = std::ranges::find(places_, std::optional(peer), &Place::peer);
-  if (place != places_.end()) *place = {place->machine, place->group, std::nullopt, now, place->age(now)};
+  if (place != places_.end()) *place = {place->machine, std::nullopt, now};
 }
 
 }  // namespace larkspur

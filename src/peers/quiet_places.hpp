@@ -5,12 +5,12 @@
 //
 // - Every newcomer gets a *place*, unless its own machine has too many.
 // - A place outlasts its link by a day, and its machine returns to it. So a restart changes nothing here.
-// - Once there are too many places, a batch of the others goes. The limit is secret, and is drawn afresh
+// - Once there are too many places, a batch of the newest goes. The limit is secret, and is drawn afresh
 //   after each batch and every few seconds. So a spy can't fill all but one and then wait for a sender.
 //
-// Over half of `most` stay. A quarter of `most` stay for their age, which is their time with a link, so no
-// flood removes those. The rest are shared evenly among network groups, and then by a secret rank of the
-// group. A sender that is evicted dials again, and is admitted.
+// Over half of `most` stay, so no flood removes those. Who goes never depends on an address, or spies could
+// tell from their own losses where the others live. A sender that is evicted dials again, and is admitted.
+// Its payments wait for that. journal/quiet-places.md has the designs that lost.
 #pragma once
 
 #include "larkspur/protocol/endpoint.hpp"
@@ -43,23 +43,18 @@ class QuietPlaces {
  private:
   struct Place {
     NetAddress machine;
-    NetAddress group;
     std::optional<PeerId> peer;
-    Time changed_at{};       // when it last got a link, or lost one
-    Duration held{};         // before that
-    std::size_t elders = 0;  // older places in its group, at the last eviction
-
-    Duration age(Time now) const { return peer ? held + (now - changed_at) : held; }
+    Time left_at = kNever;
   };
 
   std::size_t draw_limit() { return most_ - random_.below(most_ / 4); }
-  std::vector<PeerId> evict_a_batch(Time now);
+  std::vector<PeerId> evict_a_batch();
 
   std::size_t most_;
   Random random_;
   std::size_t limit_;
   Time review_at_ = kLongAgo;
-  std::vector<Place> places_;
+  std::vector<Place> places_;  // the oldest first
 };
 
 }  // namespace larkspur

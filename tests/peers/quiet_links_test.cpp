@@ -367,21 +367,47 @@ TEST(QuietPlaces, ASpyCannotWaitNearTheLimit) {
   EXPECT_LE(node.discovery->quiet_places().taken(), 192);
 }
 
-TEST(QuietPlaces, NoFloodRemovesOlderSendersAndAHundredGroupsRemoveNoNewOne) {
-  for (const bool senders_first : {true, false}) {
-    QuietPlaces places(256, Random({1}));
-    Time now{};
-    for (unsigned call = 0; call < 5000; ++call) {
-      now += 10ms;
-      for (unsigned sender = 0; sender < 20 && call == (senders_first ? 0 : 1000); ++sender)
-        places.admit(now - 1ms, static_cast<PeerId>(sender), in_group(sender));
-      const NetAddress from = senders_first
-                                  ? in_group(100 + call)
-                                  : in_group(100 + call % 100, static_cast<std::uint8_t>(call / 100));
-      for (const PeerId evicted : places.admit(now, static_cast<PeerId>(100 + call), from).evicted)
-        ASSERT_GE(evicted, PeerId{100});
+// Spies dial one table, from these many groups in turn. Twenty senders come meanwhile, and dial again at once
+// if they are evicted.
+struct Flood {
+  static constexpr unsigned kSenders = 20;
+
+  Flood(unsigned groups, unsigned senders_come_at, unsigned first_group_of_senders)
+      : senders_group(first_group_of_senders) {
+    for (unsigned call = 0; call < 3000; ++call) {
+      for (unsigned sender = 0; sender < kSenders && call == senders_come_at; ++sender)
+        dial_as_sender(sender);
+      dial(kSenders + call, in_group(call % groups, static_cast<std::uint8_t>(2 + call / groups)));
     }
   }
+  // NOLINTBEGIN(misc-no-recursion): a batch makes room for all that it evicts
+  void dial_as_sender(unsigned sender) { dial(sender, in_group(senders_group + sender, 1)); }
+  void dial(unsigned link, const NetAddress& from) {
+    now += 10ms;
+    for (const PeerId evicted : places.admit(now, static_cast<PeerId>(link), from).evicted) {
+      const auto lost = static_cast<unsigned>(evicted);
+      (lost < kSenders ? senders_losses : spies_losses).push_back(lost);
+      if (lost < kSenders) dial_as_sender(lost);
+    }
+  }
+  // NOLINTEND(misc-no-recursion)
+
+  unsigned senders_group;
+  QuietPlaces places{256, Random({1})};
+  Time now{};
+  std::vector<unsigned> senders_losses, spies_losses;
+};
+
+TEST(QuietPlaces, SpiesLoseTheSameLinksWhereverTheSendersLive) {
+  for (const unsigned senders_come_at : {0, 64, 1000}) {
+    const Flood among_spies(48, senders_come_at, 0), elsewhere(48, senders_come_at, 2000);
+    EXPECT_GT(among_spies.spies_losses.size(), 2000);
+    EXPECT_EQ(among_spies.spies_losses, elsewhere.spies_losses);
+  }
+}
+
+TEST(QuietPlaces, NoFloodEvictsASenderThatCameBeforeHalfOfThePlacesWereTaken) {
+  for (const unsigned groups : {48, 1000}) EXPECT_THAT(Flood(groups, 100, 0).senders_losses, IsEmpty());
 }
 
 TEST(QuietPlaces, OneMachineGetsOnlyAFew) {
