@@ -44,5 +44,16 @@ TEST(AbsentHops, AHopThatIsPausedIsAwayThoughItsLinkIsOpen) {
   }
 }
 
+TEST(AbsentHops, AnOutageEndsOnceAHopIsBackHoweverBriefly) {
+  for (const double gap : {0, 2}) {
+    MadeUpRun run;
+    run.plan.nodes[2].hops = {0, 1};
+    run.fault(FaultKind::kPause, 1, 14 - gap, {0, 1});
+    run.fault(FaultKind::kPause, 14, 30, {0, 1});
+    for (const double at : {5, 27}) run.submit(2, at, at, "first-hop-away");
+    EXPECT_EQ(run.broken(), gap > 0 ? "" : "refused_needlessly");
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::lab

@@ -27,20 +27,21 @@ AbsentHops::AbsentHops(const Evidence& evidence, NodeIndex node)
   std::ranges::sort(refusals_);
 }
 
-bool AbsentHops::parted(NodeIndex hop, Duration at) const {
+bool AbsentHops::parted(NodeIndex hop, Duration at, Duration lately) const {
   const FaultSchedule& faults = evidence_.cohorts.faults();
   const auto parts = [&](std::uint32_t index) {
     const Span span = faults.all()[index].span;
-    return span.begin <= at && at - to_notice_ < span.end &&
+    return span.begin <= at && at - lately < span.end &&
            (!faults.running(hop, span.begin) || faults.cut(node_, hop, span.begin) ||
             faults.state(node_, span.begin) == NodeState::kPaused);
   };
   return std::ranges::any_of(faults.of(hop), parts) || std::ranges::any_of(faults.of(node_), parts);
 }
 
-bool AbsentHops::all_away(Duration at) const {
-  return std::ranges::all_of(
-      links_, [&](const OutboundLink& link) { return !link.span.contains(at) || parted(link.peer, at); });
+bool AbsentHops::all_away(Duration at, Duration lately) const {
+  return std::ranges::all_of(links_, [&](const OutboundLink& link) {
+    return !link.span.contains(at) || parted(link.peer, at, lately);
+  });
 }
 
 bool AbsentHops::excuse(const Answer& answer) const {
@@ -48,13 +49,14 @@ bool AbsentHops::excuse(const Answer& answer) const {
     return link.span.begin <= answer.answered && answer.sent <= link.span.end;
   };
   if (links_.empty() || std::ranges::none_of(evidence_.record.links_of(evidence_.plan, node_), is_peer) ||
-      !(all_away(answer.sent) || all_away(answer.answered)))
+      !(all_away(answer.sent, to_notice_) || all_away(answer.answered, to_notice_)))
     return false;
   // Whatever it refused over 20 s ago must belong to an earlier outage, or to an earlier run of the node.
+  // An outage ends as soon as a hop is back, since the node may hear from it at once.
   const auto recent = std::ranges::lower_bound(refusals_, answer.sent - kLongestHopRefusal);
   if (recent == refusals_.begin()) return true;
   for (Duration at = *std::prev(recent); at < answer.sent; at += kOutageStep) {
-    if (!all_away(at) || evidence_.cohorts.faults().state(node_, at) == NodeState::kDown) return true;
+    if (!all_away(at, {}) || evidence_.cohorts.faults().state(node_, at) == NodeState::kDown) return true;
   }
   return false;
 }

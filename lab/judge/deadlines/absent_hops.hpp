@@ -13,9 +13,9 @@ class AbsentHops {
   bool excuse(const Answer& answer) const;
 
  private:
-  // Whether a fault has parted the two so lately that the node may not have heard from the hop again.
-  bool parted(NodeIndex hop, Duration at) const;
-  bool all_away(Duration at) const;
+  // Whether a fault parts the two, or did so no longer than `lately` ago.
+  bool parted(NodeIndex hop, Duration at, Duration lately) const;
+  bool all_away(Duration at, Duration lately) const;
 
   const Evidence& evidence_;
   NodeIndex node_;
