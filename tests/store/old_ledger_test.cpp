@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "store/ledger/record_codec.hpp"
+#include "store/migrations/old_verdicts.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 
@@ -69,6 +70,22 @@ TEST_F(OldLedger, ItsSnapshotsGiveNoVerdictAndItsPlainBlocksKeepTheirs) {
     EXPECT_EQ(node.pool.history(spend(nonce).id()).fate, by_snapshot ? Fate::kOpen : Fate::kReplaced)
         << nonce;
   }
+}
+
+TEST_F(OldLedger, APlainBlockReplacesAnOwnPaymentThatNoPoolHad) {
+  for (const std::uint64_t height : {1, 50, 51}) add_block(height);
+  migrate();
+  MigrationLoss loss;
+  const Migration migration{larkspur_chain(), folder, 2, loss};
+  OldVerdicts verdicts(migration);
+  const auto own = [](std::uint64_t nonce) { return make({.serial = 100 + nonce, .nonce = nonce}).header(); };
+  for (std::uint64_t nonce = 0; nonce < 4; ++nonce) verdicts.want_from_outbox(own(nonce));
+  verdicts.read_ledger();
+  using enum Settlement::Kind;
+  EXPECT_EQ(verdicts.of(own(0), nullptr), (Settlement{1, 0, kReplaced}));
+  EXPECT_EQ(verdicts.of(own(1), nullptr).kind, kUnjudged) << "a snapshot spent its nonce";
+  EXPECT_EQ(verdicts.of(own(2), nullptr), (Settlement{51, 0, kReplaced}));
+  EXPECT_EQ(verdicts.of(own(3), nullptr).kind, kUnjudged) << "its nonce is unspent";
 }
 
 TEST_F(OldLedger, ARecordOfAnotherFormIsDamage) {

@@ -8,10 +8,38 @@ constexpr std::uint64_t kDepthDoubtedByFormat1 = 50;
 
 }  // namespace
 
+void OldVerdicts::want_from_outbox(const Header& payment) {
+  want(payment.id.fingerprint());
+  outbox_.emplace(payment.sender, Unsent{payment});
+}
+
 void OldVerdicts::read_ledger() {
   LedgerFiles files(migration_.folder, accounts_);
   height_ = files.head().height;
   files.recover_blocks([this](std::uint64_t, const BlockRecord& record) { take(record); });
+  for (const auto& [sender, own] : outbox_) {
+    Settlement& verdict = in_blocks_.at(own.payment.id.fingerprint());
+    if (verdict == Settlement{} && own.proves &&
+        migration_.chain.is_spent(own.payment, accounts_.get(sender)))
+      verdict = {own.listed_at, 0, Settlement::Kind::kReplaced};
+  }
+}
+
+// The rest of a snapshot came in the next block. Even if it came later, the snapshot named all that was live.
+void OldVerdicts::follow_nonces(const BlockRecord& record, const BlockHeader& header) {
+  if (!snapshot_ || header.is_snapshot()) {
+    snapshot_ = header.is_snapshot() ? header.height : header.previous_height;
+    snapshot_at_ = record.written_at;
+  }
+  for (const AccountUpdate& before : record.earlier) {
+    const auto [first, last] = outbox_.equal_range(before.key);
+    for (auto& [sender, own] : std::ranges::subrange(first, last)) {
+      if (migration_.chain.is_spent(own.payment, before.account) || own.listed_at == header.height) continue;
+      const bool may_be_rest = own.listed_at < snapshot_ &&
+                               (header.previous_height == snapshot_ || own.payment.expiry <= snapshot_at_);
+      own = {own.payment, header.height, !header.is_snapshot() && !may_be_rest};
+    }
+  }
 }
 
 // Of two blocks that list a payment, the first confirmed it.
@@ -23,6 +51,7 @@ void OldVerdicts::take(const BlockRecord& record) {
       found->second = {record.height, record.written_at, kind};
   };
   if (record.header) oldest_kept_ = std::min(oldest_kept_, record.header->previous_height + 1);
+  if (record.header) follow_nonces(record, *record.header);
   if (record.is_incomplete()) snapshots_.add(record.height);
   for (std::size_t index = 0; index < record.reached.size(); ++index)
     snapshots_.add_account(record.earlier[index], record.reached[index]);

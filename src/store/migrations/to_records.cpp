@@ -24,7 +24,7 @@ class ToRecords {
     old_events_.copy_to(log_, [this](const Event& event) { after_event(event); });
     if (migration_.from == 1) find_senders();
     for (const auto& [id, sale] : old_events_.sales()) verdicts_.want(id);
-    for (const auto& [id, payment] : old_own_.outbox()) verdicts_.want(id.fingerprint());
+    for (const auto& [id, payment] : old_own_.outbox()) verdicts_.want_from_outbox(payment.body.header());
     old_own_.visit_retired(
         [this](const OldOwnPayments::Payment& payment) { verdicts_.want(payment.body.id().fingerprint()); });
     verdicts_.read_ledger();
