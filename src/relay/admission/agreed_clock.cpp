@@ -69,11 +69,14 @@ bool AgreedClock::follow(Now wall) {
   const Offset offset = overruled_ ? *chain_ : offset_of(wall);
   confirmed_ = has_quorum_ && within(tuning::kClocksAgree, offset, *chain_);
   const auto leaps_from = [&](Offset earlier) { return offset > earlier + tuning::kClockLeap; };
+  const auto steps_from = [&](Offset earlier) { return offset > earlier + tuning::kChainTimeJitter; };
+  if (steps_from(followed_)) step_stands_at_ = now + probation_;
   if (leaps_from(std::exchange(followed_, offset))) believed_from_ = now + tuning::kClockLeapBelievedAfter;
 
   if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), *passed_));
   const bool has_stood = now - believed_from_ >= probation_ && (confirmed_ || !overruled_);
-  if (!leaps_from(reckoning_) || has_stood) reckoning_ = offset;
+  if (leaps_from(reckoning_) ? has_stood : !steps_from(reckoning_) || now >= step_stands_at_)
+    reckoning_ = offset;
   believed_ = std::max(believed_, reckoning_);
   if (!leaps_from(believed_) || now >= believed_from_ || confirmed()) believed_ = offset;
 
