@@ -10,15 +10,6 @@ target_include_directories(store-model PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(store-model PRIVATE node chain)
 add_dependencies(unit_tests store-model)
 
-# Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
-# other seeds with `--kind` before you call it gone.
-macro(known_issue name seed kind)
-  add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
-  set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
-endmacro()
-known_issue(NoGapFollowsAKillAndAPowerCut 2500613 "events: a gap for a payment that it had")
-known_issue(AnEntryLastsUntilItsExpiry 1074339 "pool: an entry is lost")
-
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
 
 # Each of these seeds once showed a wrong answer.
@@ -41,3 +32,5 @@ cured(AReplacedRecordThatWasGivenUpStaysAway 3004597)
 cured(AConfirmedRecordThatWasGivenUpStaysAway 3012331)
 cured(ARecordThatANeighbourKeptIsJudgedAfresh 7981)
 cured(AnOwnRecordStaysUntilNoCrashCanBringItsEntryBack 2414303)
+cured(NoGapFollowsAKillAndAPowerCut 2500613)
+cured(AnEntryLastsUntilItsExpiry 1074339)

@@ -64,6 +64,10 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
                                  "The payment is not on disk yet. It may still be relayed, so send only the "
                                  "same bytes again.");
   }
+  if (history.state == State::kUnreadable && !is_settled(history.fate)) {
+    return HttpResponse::problem(503, "disk-failed",
+                                 "The disk failed. Ask again later, or ask another node.");
+  }
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }

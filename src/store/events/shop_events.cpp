@@ -73,6 +73,7 @@ bool ShopEvents::may_have_missed(Fingerprint id, Minute expiry) const {
 void ShopEvents::start() {
   if (!follows_any()) return;
   const EventLog::Notes found = log_.notes();
+  pool_.keep_records_from(found.logged_before);
   rolled_back(std::min(records_.notes().fork, ledger_.height()));
   EventLog::Notes notes = log_.notes();
   if (notes.had_ledger != 0 && !ledger_.oldest_kept()) {
@@ -246,6 +247,7 @@ void ShopEvents::update(const IsCovered& covered) {
     more |= log_.clean({pool_.synced_final_minute(), ledger_.oldest_kept().value_or(0)});
   if (may_seal) {
     EventLog::Notes notes = log_.notes();
+    pool_.keep_records_from(notes.logged_before);
     notes.looked_through = pool_.end();
     notes.logged_before = pool_.gone_through() + 1;
     notes.had_ledger = ledger_.oldest_kept() ? 1 : 0;

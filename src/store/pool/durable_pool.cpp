@@ -307,6 +307,7 @@ void DurablePool::limit_set_aside() {
 }
 
 void DurablePool::rewrite_if_over_limits() {
+  if (log_.expired_through() >= kept_from_) return;
   if (!dropping_) {
     if (const auto position = log_.among_most_expired(index_.paid_bytes())) {
       if (const auto segment = rewritable(*position)) log_.rewrite(*segment, {}, {}, {});
@@ -385,9 +386,21 @@ void DurablePool::expire(Minute minute) {
   dropped_ids_.expire(log_.expired_through());
   index_.forget_expired(minute);
   index_.discard(minute);
-  unfile_expired(minute);
-  log_.release(std::max(log_.expired_through(), index_.gone_through()), minute);
+  release_expired();
   if (sweep() || log_.among_most_expired(index_.paid_bytes())) wake_();
+}
+
+void DurablePool::release_expired() {
+  const Minute horizon = std::max(log_.expired_through(), index_.gone_through());
+  const Minute minute = horizon < kept_from_ ? final_minute_ : 0;
+  unfile_expired(minute);
+  log_.release(horizon, minute);
+}
+
+void DurablePool::keep_records_from(Minute expiry) {
+  if (std::exchange(kept_from_, expiry) >= expiry) return;
+  if (final_minute_ != 0) release_expired();
+  wake_();
 }
 
 std::vector<MissedPayment> DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
@@ -450,6 +463,7 @@ Page DurablePool::page(const PageQuery& query) const {
 TxHistory DurablePool::history(const TxId& id) const {
   using State = TxHistory::State;
   const auto position = find(id);
+  if (!position && files_.lost_rows()) return {.state = State::kUnreadable};
   if (!position) {
     const auto fate = expired_.find(id.fingerprint(), index_.fate_if_leaving(id.fingerprint()));
     // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.

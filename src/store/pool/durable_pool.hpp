@@ -126,6 +126,9 @@ class DurablePool final : public Pool {
   void mark_own(Position position) { index_.mark_own(position); }
   // Call it before anything is given the fate `kDeferred`.
   void drop_nothing_before(Position position) { index_.drop_nothing_before(position); }
+  // The listener has on disk all that it had to say of what expires before this minute. While later entries
+  // have expired too, no file is deleted or rewritten, since a start would have to show it those again.
+  void keep_records_from(Minute expiry);
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
@@ -224,6 +227,7 @@ class DurablePool final : public Pool {
   SegmentIndexes::Rows read_rows(Folder& folder, const Segment& segment) const;
   void file_old_segment();
   void unfile_expired(Minute minute);
+  void release_expired();
   // As `PoolLog::rewritable`. No entry of such a segment is cold.
   std::optional<Segment> rewritable(Position position);
   void tell_of_rivals(Position position);
@@ -246,6 +250,7 @@ class DurablePool final : public Pool {
   Minute expiry_minute_ = 0;
   Minute hidden_minute_ = 0;  // by which leaps are noticed
   Minute final_minute_ = 0;
+  Minute kept_from_ = ~Minute{0};
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;
   // Until the first expiry: of those that the listener may have missed, the ones that it does not follow.
