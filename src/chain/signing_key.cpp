@@ -30,4 +30,11 @@ RawTx SigningKey::sign(const Payment& payment) const {
   return larkspur_tx(std::move(bytes));
 }
 
+TxId SigningKey::secret_hash(std::string_view text) const {
+  Bytes bytes(sizeof(Seed) + text.size());
+  crypto_sign_ed25519_sk_to_seed(bytes.data(), secret_.data());
+  std::ranges::copy(text, bytes.begin() + sizeof(Seed));
+  return TxId::of(bytes);
+}
+
 }  // namespace larkspur

@@ -23,6 +23,8 @@ class SigningKey {
   const PublicKey& public_key() const { return public_; }
   // Signs whatever it is given, so that tests can make invalid transactions too.
   RawTx sign(const Payment& payment) const;
+  // A hash of the text that only the key's owner can work out.
+  TxId secret_hash(std::string_view text) const;
 
  private:
   PublicKey public_{};

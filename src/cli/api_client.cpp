@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
@@ -9,6 +11,7 @@
 #include <thread>
 
 #include "link/name_lookups.hpp"
+#include "link/socks.hpp"
 #include "node/contact_files.hpp"
 #include "node/service/config.hpp"
 
@@ -20,6 +23,8 @@ namespace json = boost::json;
 using boost::system::error_code;
 
 constexpr std::chrono::seconds kAnswerTimeout{5};
+constexpr std::chrono::seconds kGatewayTimeout{3}, kProxiedTimeout{20};
+constexpr std::uint64_t kLargestGatewayAnswer = 1 << 20;
 
 // The node may have been started by the line before, as when the README's are pasted.
 std::optional<std::string> wait_for_address(const std::filesystem::path& folder) {
@@ -31,16 +36,27 @@ std::optional<std::string> wait_for_address(const std::filesystem::path& folder)
 }
 constexpr std::chrono::seconds kStreamTimeout{30};  // the node says something every 10 s
 
+// A stranger's words must not steer the terminal, nor pass for the wallet's own.
+std::string quoted_from(const Address& gateway, std::string words) {
+  std::ranges::replace_if(
+      words, [](char letter) { return letter < ' ' || letter > '~' || letter == '"'; }, '?');
+  return fmt::format("the gateway {} says \"{:.200}\"", gateway.text(), words);
+}
+
 }  // namespace
 
 // One request, on a connection of its own.
 class ApiClient::Exchange {
  public:
-  Exchange(const ApiClient& client, http::verb method, const std::string& target)
-      : address_(client.address_), request_(method, target, 11) {
+  Exchange(const ApiClient& client, http::verb method, const std::string& target,
+           std::chrono::seconds wait = {})
+      : client_(client), address_(client.address_), request_(method, target, 11) {
     request_.set(http::field::host, address_.text());
     if (client.token_) request_.set(http::field::authorization, "Bearer " + *client.token_);
-    parser_.body_limit(UINT64_MAX);
+    parser_.body_limit(client.is_gateway_ ? kLargestGatewayAnswer : UINT64_MAX);
+    if (!client.is_gateway_) return;
+    input_.max_size(kLargestGatewayAnswer);
+    deadline_ = std::chrono::steady_clock::now() + (client.proxy_ ? kProxiedTimeout : kGatewayTimeout) + wait;
   }
 
   http::request<http::string_body>& request() { return request_; }
@@ -71,17 +87,31 @@ class ApiClient::Exchange {
   template <typename Start>
   void await(std::chrono::seconds timeout, Start start) {
     if (error_) return;
-    stream_.expires_after(timeout);
+    stream_.expires_at(deadline_.value_or(std::chrono::steady_clock::now() + timeout));
     start([this](error_code error, const auto&) { error_ = error; });
     io_.restart();
     io_.run();
   }
 
+  void ask_proxy() {
+    SocksRequest socks(address_, client_.circuit_);
+    while (!error_ && !socks.granted()) {
+      Bytes heard(socks.wanted());
+      await(kAnswerTimeout,
+            [&](auto done) { boost::asio::async_write(stream_, boost::asio::buffer(socks.to_say()), done); });
+      await(kAnswerTimeout,
+            [&](auto done) { boost::asio::async_read(stream_, boost::asio::buffer(heard), done); });
+      if (!error_ && !socks.hear(heard)) error_ = boost::asio::error::host_unreachable;
+    }
+  }
+
   void send() {
     request_.prepare_payload();
-    const auto endpoints = NameLookups::ask_system(address_);
+    const auto endpoints =
+        client_.proxy_ ? NameLookups::Endpoints{*client_.proxy_} : NameLookups::ask_system(address_);
     if (endpoints.empty()) error_ = boost::asio::error::host_not_found;
     await(kAnswerTimeout, [&](auto done) { stream_.async_connect(endpoints, done); });
+    if (client_.proxy_) ask_proxy();
     await(kAnswerTimeout, [&](auto done) { http::async_write(stream_, request_, done); });
     await(kAnswerTimeout, [&](auto done) { http::async_read_header(stream_, input_, parser_, done); });
   }
@@ -102,17 +132,27 @@ class ApiClient::Exchange {
     ApiError refusal{.status = status,
                      .message = fmt::format("{}: {}", code, fields->at("detail").get_string().c_str()),
                      .code = code};
-    if (status == 402) refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
+    if (client_.is_gateway_) refusal.message = quoted_from(address_, refusal.message);
+    if (status == 402 && !client_.is_gateway_)
+      refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
     return tl::unexpected(std::move(refusal));
   }
 
   tl::unexpected<ApiError> no_answer() const {
+    if (client_.is_gateway_) {
+      const std::string way =
+          client_.proxy_ ? " through the proxy at " + Address::of(*client_.proxy_).text() : "";
+      return tl::unexpected(ApiError{
+          0, fmt::format("no answer from the gateway {}{} ({})", address_.text(), way, error_.message())});
+    }
     return tl::unexpected(ApiError{0, fmt::format("no answer from a node at {} ({}); say where one runs with "
                                                   "--api or --data",
                                                   address_.text(), error_.message())});
   }
 
+  const ApiClient& client_;
   const Address& address_;
+  std::optional<std::chrono::steady_clock::time_point> deadline_;  // of all the steps together
   boost::asio::io_context io_;
   boost::beast::tcp_stream stream_{io_};
   boost::beast::flat_buffer input_;
@@ -120,6 +160,12 @@ class ApiClient::Exchange {
   http::response_parser<http::string_body> parser_;
   error_code error_;
 };
+
+std::string_view without_http(std::string_view address) {
+  if (address.starts_with("http://")) address.remove_prefix(address.find("//") + 2);
+  if (address.ends_with('/')) address.remove_suffix(1);
+  return address;
+}
 
 tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& location) {
   ApiClient client;
@@ -142,9 +188,7 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
   if (text.find_first_of("@?#") != std::string::npos)  // so it is not quoted
     return tl::make_unexpected(
         "the node's address can't have a login or a query; give a token with --token-file");
-  if (text.starts_with("http://")) text.erase(0, text.find("//") + 2);
-  if (text.ends_with('/')) text.pop_back();
-  const auto address = Address::parse(text);
+  const auto address = Address::parse(without_http(text));
   if (!address) return tl::unexpected("the node's address " + address.error());
   if (address->is_onion())
     return tl::unexpected(address->text() +
@@ -153,8 +197,17 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
   return client;
 }
 
-ApiClient::Answer ApiClient::get(const std::string& target) const {
-  return Exchange(*this, http::verb::get, target).answer();
+ApiClient ApiClient::of_gateway(const Address& address, const std::optional<Tcp::endpoint>& proxy) {
+  ApiClient client;
+  client.address_ = address;
+  client.is_gateway_ = true;
+  client.proxy_ = proxy;
+  client.circuit_ = SocksRequest::fresh_circuit();
+  return client;
+}
+
+ApiClient::Answer ApiClient::get(const std::string& target, std::chrono::seconds wait) const {
+  return Exchange(*this, http::verb::get, target, wait).answer();
 }
 
 ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) const {

@@ -5,6 +5,7 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "link/address.hpp"
+#include "proxied/visit.hpp"
 
 namespace larkspur {
 
@@ -28,13 +29,23 @@ struct ApiError {
   }
 };
 
+// HOST:PORT, from that or from its URL.
+std::string_view without_http(std::string_view address);
+
 class ApiClient {
  public:
   using Answer = tl::expected<boost::json::value, ApiError>;
 
   static tl::expected<ApiClient, std::string> locate(const NodeLocation& location);
+  // A stranger's. A request to it takes 3 s at most, or 20 s through the SOCKS5 proxy, and reads 1 MiB at
+  // most. Each gateway has a circuit of its own, and its name goes to the proxy as it is.
+  static ApiClient of_gateway(const Address& address, const std::optional<Tcp::endpoint>& proxy);
 
-  Answer get(const std::string& target) const;
+  const Address& address() const { return address_; }
+  ApiClient on_fresh_circuit() const { return of_gateway(address_, proxy_); }
+
+  // `wait` is how much longer than usual the answer may take.
+  Answer get(const std::string& target, std::chrono::seconds wait = {}) const;
   Answer submit(const RawTx& transaction, bool replace = false) const;
   // Hands over each server-sent event's data, until `take` returns false or the stream breaks.
   tl::expected<void, ApiError> follow(const std::string& target,
@@ -45,6 +56,9 @@ class ApiClient {
 
   Address address_;
   std::optional<std::string> token_;
+  bool is_gateway_ = false;
+  std::optional<Tcp::endpoint> proxy_;
+  CircuitTag circuit_{};
 };
 
 }  // namespace larkspur
