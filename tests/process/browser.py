@@ -15,7 +15,8 @@ class Browser:
         options = webdriver.ChromeOptions()
         # Chromium's sandbox won't start as root, and it opens only our own pages.
         for flag in ("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", "--disable-gpu", "--hide-scrollbars",
-                     "--disable-background-networking", "--no-proxy-server"):
+                     "--disable-background-networking", "--no-proxy-server", "--disable-quic", "--no-first-run",
+                     "--disable-component-update", "--disable-sync"):
             options.add_argument(flag)
         options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
         self.driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)

@@ -3,6 +3,7 @@
 import pytest
 
 from browser import Browser
+from nginx_servers import nginx_servers
 from nodes import Network
 from payments import Wallet
 from ports import release_ports
@@ -47,6 +48,13 @@ def proxy(tmp_path):
     server = Microsocks(tmp_path / "proxy.log")
     yield server
     server.stop()
+
+
+@pytest.fixture
+def nginx(tmp_path):
+    """Starts nginx on loopback, with the given lines in its `server` block."""
+    with nginx_servers(tmp_path) as start:
+        yield start
 
 
 @pytest.fixture

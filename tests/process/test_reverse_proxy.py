@@ -2,16 +2,13 @@
 
 import http.client
 import json
-import os
 import re
-import socket
-import subprocess
 from base64 import b64encode
 from contextlib import closing
 
 import pytest
 
-from nodes import OCTETS, ROOT, exchange, tool, wait_for
+from nodes import OCTETS, ROOT, exchange
 from payments import tx_id
 from ports import claim_port
 
@@ -20,36 +17,6 @@ PROXY_PARAMS = """proxy_set_header Host $http_host; proxy_set_header X-Real-IP $
                   proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;"""
 PAGE = 'location = /page { default_type text/html; return 200 "<link rel=icon href=data:,>"; }'
 WARNING = "as proxies pass them on"
-
-
-@pytest.fixture
-def nginx(tmp_path):
-    """Starts nginx on loopback, with these lines in its `server` block and its defaults otherwise."""
-    processes = []
-
-    def start(server, port=None):
-        port = port or claim_port()
-        (home := tmp_path / f"nginx{port}").mkdir()
-        kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
-        (home / "conf").write_text(
-            f"{'user root;' * (os.geteuid() == 0)} daemon off; master_process off; pid pid; events {{}} http {{"
-            f"access_log off; {''.join(f'{kind}_temp_path {kind};' for kind in kinds)}"
-            f"server {{ listen 127.0.0.1:{port}; {server} }} }}"
-        )
-        processes.append(subprocess.Popen([tool("nginx"), "-e", home / "log", "-p", home, "-c", home / "conf"]))
-
-        def listens():
-            assert processes[-1].poll() is None, (home / "log").read_text()
-            with socket.socket() as probe:
-                return probe.connect_ex(("127.0.0.1", port)) == 0
-
-        wait_for(listens, "nginx to start")
-        return f"127.0.0.1:{port}"
-
-    yield start
-    for process in processes:
-        process.kill()
-        process.wait()
 
 
 def passing_to(node, settings=""):
