@@ -26,17 +26,17 @@ class LogRecords {
   explicit LogRecords(Folder& folder)
       : records_(larkspur_chain(), folder, alarm_, {.monotonic = [this] { return time_; }}) {}
 
-  void follow(const Recipient& key) { events_.add({.payee = events_.add_payee(key), .id = {key}}, 0); }
+  void follow(const Recipient& key) { events_.add({.stream = events_.add_payee(key)}, 0); }
   void save(const Transaction& payment) {
     PaymentRecord record = PaymentRecord::of(payment.header());
     record.own = {.in_outbox = true};
     records_.update(record, payment);
   }
-  void retire(const Transaction& payment, std::optional<PayeeNumber> payee) {
+  void retire(const Transaction& payment, std::optional<StreamNumber> payee) {
     PaymentRecord record = records_.find(payment.id().fingerprint()).value();
     record.own = {.body = record.own.value().body, .witnessed = true};
     if (payee) {
-      record.sale = {.payee = *payee, .told = Told::kCovered};
+      record.sale = {.tellings = {{.stream = *payee, .told = Told::kCovered}}};
       events_.add({EventType::kSeen, *payee, record.id, payment.raw()}, 0);
       events_.add({EventType::kCovered, *payee, record.id}, 0);
     }
@@ -46,8 +46,11 @@ class LogRecords {
     PaymentRecord record = records_.find(id.fingerprint()).value();
     record.settlement = {.height = height, .kind = Settlement::Kind::kConfirmed};
     if (record.sale) {
-      record.sale->told = Told::kConfirmed;
-      events_.add({.type = EventType::kConfirmed, .payee = record.sale->payee, .id = id, .height = height},
+      record.sale->tellings[0].told = Told::kConfirmed;
+      events_.add({.type = EventType::kConfirmed,
+                   .stream = record.sale->tellings[0].stream,
+                   .id = id,
+                   .height = height},
                   0);
     }
     records_.update(record);
@@ -143,7 +146,7 @@ void run_long(Folder& folder, std::uint64_t seconds) {
     records.save(open.emplace_back(payment(serial)));
     if (open.size() > kRate)
       records.retire(open[open.size() - 1 - kRate],
-                     serial % 10 == 0 ? std::optional<PayeeNumber>(random() % kKeys) : std::nullopt);
+                     serial % 10 == 0 ? std::optional<StreamNumber>(random() % kKeys) : std::nullopt);
     if (open.size() > 2 * kRate) {
       records.confirm(open.front().id(), serial / kRate);
       open.pop_front();

@@ -92,10 +92,12 @@ class Node {
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_, store.pool()),
         line_log_(io, relay_),
+        events_alarm_(io, [this] { store_.wake(); }),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
     store.keep_blocks_from(relay_.lowest_sought());
+    store.events().time_cover_by([this](const TxId& id) { return watch_.covered_for(read_clocks(), id); });
     remove_address_files();
   }
   ~Node() {
@@ -157,6 +159,7 @@ class Node {
     if (may_seek_more || (news.taken && !news.taken->partial))
       store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
+    api_.watches.store_changed();
     if (!news.failure) return (news.taken && news.taken->partial) || (news.undone && news.undone->partial);
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
@@ -261,8 +264,9 @@ class Node {
       store_.wake();
       break;
     }
-    if (!watch_.half_applied())
-      store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
+    if (watch_.half_applied() || store_.ledger_busy()) return;
+    store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
+    events_alarm_.ring_by(store_.events().next_due());
   }
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire); }
@@ -299,6 +303,7 @@ class Node {
   std::shared_ptr<LineHold> api_address_;
   ClockLog clock_log_;
   LineLog line_log_;
+  Alarm events_alarm_;
   Alarm stop_alarm_;
   Outcome outcome_;
   Time polled_at_ = monotonic_time();

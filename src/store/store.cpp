@@ -55,7 +55,7 @@ struct Store::Parts final : store::PoolListener {
         records(chain, *folder, alarm,
                 {options.wake, options.monotonic, options.kept_event_bytes / store::EventLog::kFilesKept}),
         events(chain, records, settlements, pool, ledger,
-               {options.wake, options.wall_ms, options.kept_event_bytes}),
+               {options.wake, options.wall_ms, options.kept_event_bytes, options.monotonic}),
         settlements(
             chain, records, pool, ledger, [this] { return wall_minute(); },
             [this](Fingerprint id) { record_changed(id); }, options.wake),

@@ -11,11 +11,13 @@ target_link_libraries(store-model PRIVATE node chain)
 add_dependencies(unit_tests store-model)
 
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfAWatch COMMAND store-model --seeds 100000000..100000600)
 
 # Each of these seeds once showed a wrong answer.
 macro(cured name seed)
   add_test(NAME StoreModel.${name} COMMAND store-model --seeds ${seed}..${seed})
 endmacro()
+cured(ASaleThatAForkMovesHigherIsFoundFromAHeight 100003477)
 cured(ASaleIsNotConfirmedAgainAfterAReset 1048856)
 cured(AReplacedSaleIsNotExpiredAfterAReset 1029401)
 cured(AnOldOwnRecordThatLostItsVerdictIsNotExpired 2207939)

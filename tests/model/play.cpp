@@ -8,7 +8,7 @@ namespace {
 class Player {
  public:
   Player(const Script& script, Transcript& transcript)
-      : transcript_(transcript), stage_(transcript, script.blocks_have_time), left_(script.steps) {}
+      : transcript_(transcript), stage_(transcript, script), left_(script.steps) {}
 
   void play() {
     while (true) {

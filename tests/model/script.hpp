@@ -30,7 +30,8 @@ enum class Act : std::uint8_t {
   kSetClock,
   kSetClockRight,
   kChangePeers,
-  kAudit,  // half a minute with honest peers, after which nothing may be owed
+  kAudit,        // half a minute with honest peers, after which nothing may be owed
+  kChangeWatch,  // it has no weight, and is put between the others
 };
 inline constexpr std::size_t kActs = static_cast<std::size_t>(Act::kAudit) + 1;
 
@@ -44,7 +45,11 @@ struct Step {
 struct Script {
   bool blocks_have_time = false;
   std::vector<Step> steps;
+  bool has_watches = false;
 };
+
+// From here on, shop 0 reads a watch, and a processor has another. Tests name many of the seeds below.
+inline constexpr std::uint64_t kFirstSeedWithWatches = 100'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);

@@ -17,9 +17,12 @@ std::string numbers_of(const PaymentSet& payments) {
 
 }  // namespace
 
-Stage::Stage(Transcript& transcript, bool blocks_have_time)
-    : model_{transcript}, software_(model_, shops_, chain_, blocks_have_time) {
+Stage::Stage(Transcript& transcript, const Script& script)
+    : model_{transcript}, software_(model_, shops_, chain_, script.blocks_have_time) {
   model_.payments.reserve(kMostPayments);
+  if (!script.has_watches) return;
+  shops_[0].use_a_watch();
+  processor_.emplace(model_, shops_);
 }
 
 void Stage::started(TestedNode& node) {
@@ -54,6 +57,9 @@ std::optional<Stop> Stage::perform(TestedNode& node, const Step& step) {
                            std::array{"are honest", "swallow stems", "are away"}[static_cast<int>(mode)]);
     model_.peers.set_mode(mode);
     node.run_for(100ms);
+  } else if (step.act == kChangeWatch && processor_) {
+    pool_reader_.check(node);
+    processor_->act(node, dice_);
   } else {
     audit(node);
   }
@@ -71,6 +77,7 @@ void Stage::check(TestedNode& node) {
   for (Shop& shop : shops_) {
     if (shop.has_asked()) shop.check(node);
   }
+  if (processor_) processor_->check(node, dice_);
 }
 
 void Stage::stopped(const Stop& stop, Disk& disk) {
@@ -248,6 +255,7 @@ void Stage::audit(TestedNode& node) {
                               fmt::format("It is p{}.", payment.number));
   }
   for (const Shop& shop : shops_) shop.check_no_sale_is_missed();
+  if (processor_) processor_->check_no_sale_is_missed(node);
 }
 
 }  // namespace larkspur::model

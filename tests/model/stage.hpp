@@ -5,6 +5,7 @@
 
 #include "tests/model/chain_software.hpp"
 #include "tests/model/checks/pool_reader.hpp"
+#include "tests/model/checks/processor.hpp"
 #include "tests/model/checks/wallet.hpp"
 #include "tests/model/script.hpp"
 
@@ -21,7 +22,7 @@ struct Stop {
 
 class Stage {
  public:
-  Stage(Transcript& transcript, bool blocks_have_time);
+  Stage(Transcript& transcript, const Script& script);
 
   Network& network() { return model_.peers; }
   // These three throw `Died` if the node does.
@@ -52,6 +53,7 @@ class Stage {
   PoolReader pool_reader_{model_};
   Wallet wallet_{model_};
   std::array<Shop, kShops> shops_{Shop(model_, 0), Shop(model_, 1)};
+  std::optional<Processor> processor_;
   ReferenceChain chain_;
   ChainSoftware software_;
   std::mt19937_64 dice_;

@@ -14,6 +14,7 @@ from raw_peer import plant
 DOCUMENT = json.loads((ROOT / "src/node/api/openapi.json").read_text())
 OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
 PAY, BATCH, BLOCKS = "/v1/transactions", "/v1/transactions/batch", "/v1/chain/blocks"
+WATCH = "/v1/watches/{name}"
 ANY = "0" * 64
 
 
@@ -107,6 +108,18 @@ def pay_and_settle(witness, network):
         witness.ask(node, "GET", path)
 
 
+def watch(witness, network):
+    node = network.public()
+    node.take_block(1, plant(node, [Wallet().pay()]))
+    for keys in [ANY], ["00"], [ANY] * 10_001:
+        witness.ask(node, "POST", f"{WATCH}/keys", json.dumps({"add": keys}))
+    wait_for(lambda: witness.ask(node, "GET", f"{WATCH}/events", query="?from_height=0").body["events"][2:], "the sale")
+    witness.ask(node, "GET", f"{WATCH}/events", query="?after=7&limit=1")
+    for _ in range(2):
+        witness.ask(node, "DELETE", WATCH)
+    witness.ask(node, "GET", f"{WATCH}/events")
+
+
 def exhaust(witness, network):
     disk = network.folder / "disk"
     node = network.public(flags=["--ledger", "chain"], env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk)))
@@ -117,12 +130,15 @@ def exhaust(witness, network):
         wait_for(lambda: witness.ask(node, "GET", "/v1/pool").status == 503, "the readers to be too many")
         witness.ask(node, "GET", "/v1/pool/changes")
         witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
+        witness.ask(node, "GET", f"{WATCH}/events")
     payer = Wallet()
     node.take_block(1, accounts=[payer.account(10**6)])
     disk.with_suffix(".fails").touch()
     witness.ask(node, "POST", PAY, unsaved := payer.pay())
     witness.ask(node, "GET", "/v1/transactions/{id}", name=tx_id(unsaved))
     witness.post_block(node, {"height": 2})
+    witness.ask(node, "POST", f"{WATCH}/keys", "{}")
+    witness.ask(node, "DELETE", WATCH)
     for path in "/readyz", "/livez":
         assert witness.ask(node, "GET", path).body["code"] == "disk-failed"
     node.process.terminate()
@@ -145,14 +161,14 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, exhaust, lose_the_proxy, intrude:
+    for provoke in pay_and_settle, watch, exhaust, lose_the_proxy, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 
 
 def test_the_document_has_exactly_the_paths_that_the_code_routes():
-    routed = set(re.findall(r'"(/[\w/.]+)"', (ROOT / "src/node/api/api.cpp").read_text()))
-    assert routed == {path.partition("{")[0] for path in DOCUMENT["paths"]}
+    routed = set(re.findall(r'"(/[\w/.*]+)"', (ROOT / "src/node/api/api.cpp").read_text()))
+    assert routed == {re.sub(r"\{\w+\}", "*", path) for path in DOCUMENT["paths"]}
 
 
 def test_every_operation_has_an_id_of_its_own():

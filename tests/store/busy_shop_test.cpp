@@ -1,57 +1,9 @@
 // What a shop with many keys, or many sales, costs its node.
-#include <gtest/gtest-spi.h>
-
+#include "tests/store/busy_shop.hpp"
 #include "tests/store/fragile_folder.hpp"
-#include "tests/store/running_store.hpp"
 
 namespace larkspur::store {
 namespace {
-
-constexpr std::size_t kPlentyKept = std::size_t{256} << 20;
-
-struct BusyShop : RunningStore {
-  BusyShop(Folder& its_folder, std::size_t kept_bytes)
-      : RunningStore(its_folder, {.kept_event_bytes = kept_bytes}, 0), folder(its_folder) {}
-
-  // Until the store stops asking for that.
-  void update() {
-    for (woken = true; woken.exchange(false);) {
-      poll();
-      store.update_events([](const TxId&) { return false; });
-    }
-  }
-  bool catch_up() {
-    return eventually([&] { return update(), events.up_to_date(); });
-  }
-  void follow(std::uint8_t keys) {
-    for (std::uint8_t key = 1; key <= keys; ++key) events.follow(PublicKey{key});
-    ASSERT_TRUE(catch_up());
-  }
-  void miss(std::uint64_t blocks, std::size_t ids_in_each) {
-    for (std::uint64_t height = 1; height <= blocks; ++height) {
-      for (std::size_t each = 0; each < ids_in_each; ++each) events.missed(height, make({++serial}).id());
-    }
-    ASSERT_TRUE(catch_up());
-  }
-  // Returns the bytes that this adds to the events.
-  std::size_t sell_to_each(std::uint8_t keys) {
-    const std::size_t before = bytes_of_events();
-    for (std::uint8_t key = 1; key <= keys; ++key)
-      pool.append(make({.serial = ++serial, .payee = key}), false);
-    EXPECT_TRUE(catch_up());
-    return bytes_of_events() - before;
-  }
-  std::size_t bytes_of_events() const {
-    std::size_t bytes = 0;
-    for (const std::string& name : folder.list()) {
-      if (const auto file = name.starts_with("events-") ? folder.open(name) : nullptr) bytes += file->size();
-    }
-    return bytes;
-  }
-
-  Folder& folder;
-  std::uint64_t serial = 0;
-};
 
 TEST(BusyShop, TheFirstSalesAfterALongAbsenceDoNotEachCopyTheIdsOfItsGaps) {
   FragileFolder folder;
@@ -115,13 +67,13 @@ TEST(BusyShop, CleaningKeepsUpThoughManySalesComeDuringEachSync) {
   EXPECT_LT(node.bytes_of_events(), kKept + 384 * node.serial + kKept / 2);
 }
 
-TEST(KnownIssue, ASaleCostsTheSameHoweverManyGapsItsKeyHasHadSinceTheLast) {
+TEST(BusyShop, ASaleCostsLittleMoreHoweverManyGapsItsKeyHasHadSinceTheLast) {
   FragileFolder folder;
   BusyShop node(folder, kPlentyKept);
   node.follow(10);
   const std::size_t usual = node.sell_to_each(10);
   node.miss(1000, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(node.sell_to_each(10), 10 * usual), "usual");
+  EXPECT_LT(node.sell_to_each(10), 10 * usual);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ void upgrade(Folder& folder) { migrate(larkspur_chain(Network::kTest), folder); 
 struct Upgraded {
   explicit Upgraded(Folder& opened) : folder(opened) {}
 
-  std::vector<LoggedEvent> events(PayeeNumber payee) const { return log.page(payee, {}, SIZE_MAX).events; }
+  std::vector<LoggedEvent> events(StreamNumber payee) const { return log.page(payee, {}, SIZE_MAX).events; }
 
   // Of own payments and of sales, by id.
   std::map<TxId, PaymentRecord> all_records() {
@@ -49,9 +49,9 @@ struct Upgraded {
       said[id.hex()] =
           fmt::format("{} {} {} {} {} {}", static_cast<int>(record.settlement.kind), record.settlement.height,
                       own.proxied, own.in_outbox, record.own && records.body(record),
-                      record.sale ? static_cast<int>(record.sale->told) : -1);
+                      record.sale ? static_cast<int>(record.sale->told()) : -1);
     }
-    for (PayeeNumber payee = 0; payee < log.payee_count(); ++payee) {
+    for (StreamNumber payee = 0; payee < log.stream_count(); ++payee) {
       for (const LoggedEvent& each : events(payee))
         said[fmt::format("{} {} {}", payee, each.cursor.run, each.cursor.seq)] = each.event.id.hex();
     }

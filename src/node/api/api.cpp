@@ -13,15 +13,18 @@ constexpr std::string_view kBatch = "/v1/transactions/batch";
 constexpr std::string_view kBlocks = "/v1/chain/blocks";
 
 struct Route {
-  std::string_view path;  // one that ends in a slash is followed by a name
+  std::string_view path;  // a star stands for a name
   std::vector<std::string_view> parameters;
   // One of these three. `post` is a part of `Api::prepare`.
   HttpResponse (*get)(Api&, const HttpRequest&) = nullptr;
   PreparedRequest (*post)(Api&, const HttpRequest&) = nullptr;
   void (*get_later)(Api&, const HttpRequest&, HttpReply) = nullptr;
+  std::string_view posted_by = "POST";
 
   bool matches(std::string_view asked) const {
-    return path == (path.ends_with('/') ? asked.substr(0, asked.rfind('/') + 1) : asked);
+    const std::size_t star = path.find('*');
+    if (star == std::string_view::npos || !asked.starts_with(path.substr(0, star))) return path == asked;
+    return asked.substr(std::min(asked.find('/', star), asked.size())) == path.substr(star + 1);
   }
 };
 
@@ -83,8 +86,8 @@ const std::vector<Route>& routes() {
        .post = [](Api& api, Request request) { return api.submissions.prepare(request); }},
       {.path = kBatch, .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
       {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},
-      {.path = "/v1/transactions/", .get = one_transaction},
-      {.path = "/v1/accounts/", .get_later = account_state},
+      {.path = "/v1/transactions/*", .get = one_transaction},
+      {.path = "/v1/accounts/*", .get_later = account_state},
       {.path = "/v1/pool",
        .parameters = {"after", "limit", "payee", "hex", "terms", "settled", "epoch"},
        .get = [](Api& api, Request request) { return api.feed.answer(request, api.readers); }},
@@ -94,6 +97,14 @@ const std::vector<Route>& routes() {
       {.path = "/v1/events",
        .parameters = {"payee", "after", "limit"},
        .get = [](Api& api, Request request) { return shop_events(request, api.store, api.readers); }},
+      {.path = "/v1/watches/*",
+       .post = [](Api& api, Request request) { return api.watches.prepare_end(request); },
+       .posted_by = "DELETE"},
+      {.path = "/v1/watches/*/keys",
+       .post = [](Api& api, Request request) { return api.watches.prepare_change(request); }},
+      {.path = "/v1/watches/*/events",
+       .parameters = {"after", "from_height", "limit"},
+       .get = [](Api& api, Request request) { return watch_events(request, api.store, api.readers); }},
       {.path = "/v1/status", .get = from_health<&Health::status>},
       {.path = "/v1/peers", .get = from_health<&Health::peers>},
       {.path = "/readyz",
@@ -113,8 +124,8 @@ PreparedRequest route(Api& api, const HttpRequest& request) {
     return tl::unexpected(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
   if (found == routes().end()) return tl::unexpected(nothing_here());
   const bool reads = request.method == "GET" || request.method == "HEAD";
-  if (found->post ? request.method != "POST" : !reads)
-    return tl::unexpected(list_methods(request, found->post ? "POST" : "GET, HEAD"));
+  if (found->post ? request.method != found->posted_by : !reads)
+    return tl::unexpected(list_methods(request, found->post ? found->posted_by : "GET, HEAD"));
   if (const auto problem = unusable_parameter(request, found->parameters))
     return tl::unexpected(problem->response());
   if (reads && !request.body.empty())
@@ -142,8 +153,10 @@ std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
 }
 
 BodyAllowance Api::allow_body(const HttpRequest& head) const {
-  if (head.path != kBlocks && head.path != kBatch) return BodyLimits{};
+  const bool is_watch = head.path.starts_with(Watches::kPath);
+  if (head.path != kBlocks && head.path != kBatch && !is_watch) return BodyLimits{};
   if (auto refused = refusal(head)) return tl::unexpected(std::move(*refused));
+  if (is_watch) return Watches::kBodies;
   if (head.path == kBlocks) return BodyLimits{BlockIntake::kLargestBody, BlockIntake::kAllBodies};
   return BodyLimits{Batches::largest_body(store.chain()), Batches::kAllBodies};
 }

@@ -7,6 +7,7 @@
 #include "node/api/health.hpp"
 #include "node/api/pool_changes.hpp"
 #include "node/api/pool_feed.hpp"
+#include "node/api/watches.hpp"
 #include "node/http/access.hpp"
 #include "node/http/http_server.hpp"
 #include "node/service/descriptors.hpp"
@@ -26,6 +27,7 @@ struct Api {
   Token chain_token;
   std::optional<Token> token;  // for every request but a block
   FeedReaders readers{DescriptorShares::kMostReaders};
+  Watches watches{store};
   bool suspects_proxy = false;  // and has said so
 
   void handle(const HttpRequest& request, HttpReply reply) {

@@ -83,7 +83,8 @@ BodySource::Next FeedReader::produce(std::string& out) {
     if (left_ == 0) next = Next::kDone;
   }
   if (!live_) return finish_page(next, out);
-  if (last_output_ == kLongAgo && out.empty() && !may_begin()) return next;
+  if (last_output_ == kLongAgo && out.empty() && (!may_begin() || has_ended())) return next;
+  if (has_ended()) return Next::kDone;
   const Time now = monotonic_time();
   if (out.empty() && now - last_output_ > kHeartbeat) out += ": waiting\n\n";
   if (!out.empty()) last_output_ = now;

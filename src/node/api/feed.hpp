@@ -64,6 +64,8 @@ class FeedReader : public BodySource {
   virtual bool may_end_early() const { return true; }
   // Until this is true, not even a stream's head is sent, so `step` may still refuse a stream.
   virtual bool may_begin() const { return true; }
+  // If so, a stream ends.
+  virtual bool has_ended() const { return false; }
   // As JSON.
   virtual std::string next_after() const = 0;
   // Appends any further members of a page.

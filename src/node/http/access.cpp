@@ -68,7 +68,7 @@ std::string readable_by(std::string_view origin) {
 HttpResponse preflight_answer() {
   return {.status = 204,
           .headers =
-              "Access-Control-Allow-Methods: GET, POST\r\n"
+              "Access-Control-Allow-Methods: GET, POST, DELETE\r\n"
               "Access-Control-Allow-Headers: Authorization, Cache-Control, Content-Type, Last-Event-ID\r\n"
               "Access-Control-Allow-Private-Network: true\r\n"
               "Access-Control-Max-Age: 600\r\n"};

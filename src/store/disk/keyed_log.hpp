@@ -24,7 +24,7 @@
 namespace larkspur::store {
 
 // These numbers are on disk.
-enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kSale, kStream, kEvent, kMissed };
+enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kSale, kStream, kEvent, kMissed, kKeys };
 
 // It goes to disk as it is, before the item's value.
 struct ItemHead {
@@ -45,6 +45,13 @@ struct Item : ItemHead {
   T as() const {
     if (value.size() < sizeof(T)) throw Damage("a log", "it has an item that makes no sense");
     return load<T>(value, 0);
+  }
+  // For a `T` that may grow at its end. The members that the value lacks are zero.
+  template <typename T>
+  T as_padded() const {
+    Bytes padded = value;
+    padded.resize(sizeof(T));
+    return load<T>(padded, 0);
   }
 };
 

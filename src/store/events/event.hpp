@@ -19,16 +19,17 @@ enum class EventType : std::uint8_t {
   kExpired,
   kUnsettled,
   kGap,
+  kSafe,
 };
 
-using store::PayeeNumber;
-// In place of a payee's number: each key that is followed at the time gets the event.
-inline constexpr PayeeNumber kEveryPayee = UINT32_MAX;
+using store::StreamNumber;
+// In place of a stream's number: each stream that there is at the time gets the event.
+inline constexpr StreamNumber kEveryStream = UINT32_MAX;
 
 struct Event {
   EventType type = EventType::kStart;
-  PayeeNumber payee = 0;
-  TxId id;                       // the payment's; in `kStart`, the payee's key
+  StreamNumber stream = 0;
+  TxId id;                       // the payment's
   std::optional<RawTx> payment;  // only in `kSeen`
   std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
   // The confirming block, in `kGap` and `kConfirmed`.
@@ -37,12 +38,15 @@ struct Event {
   // if that is 0 too.
   std::uint64_t count = 0;
   std::optional<BlockHash> hash;  // in `kConfirmed`, if the block had one
+  // Only a watch keeps these two.
+  Recipient payee{};
+  std::uint64_t previous = 0;  // the `seq` of the payment's last event before this
 };
 
-// Names one event of one payee. As it stands, it is the place before the first.
+// Names one event of one stream. As it stands, it is the place before the first.
 struct Cursor {
   // Drawn at each start of the node. An event of another disk, or one that a restored backup never had, may
-  // have the same `seq`, but it has another `run`. The payee's number is added, so another key's has too.
+  // have the same `seq`, but it has another `run`. The stream's number is added, so another's has too.
   std::uint32_t run = 0;
   std::uint64_t seq = 0;
 
@@ -53,6 +57,7 @@ struct LoggedEvent {
   Cursor cursor;
   std::int64_t at_ms = 0;
   Event event;
+  std::uint64_t reached = 0;  // in a watch: the highest block that the ledger had ever had by then
 };
 
 struct EventPage {

@@ -6,27 +6,50 @@ namespace larkspur::store {
 namespace {
 
 constexpr std::size_t kItemsCleanedAtOnce = 512;
-// Twice what a key's or an open sale's item takes, so that cleaning always makes room.
+// Well above what a stream's, an open sale's or a key's item takes, so that cleaning always makes room.
 constexpr std::size_t kBytesPerPinnedItem = 384;
+constexpr std::size_t kBytesPerKey = 160;
 // A file counts as at least this part of `kept_bytes`, or each restart would add one for good.
 constexpr std::size_t kMostSmallFiles = 64;
 
-// An event is this, and then those of its payment, height, count, hash and others that its type has.
+// An event is this, and then those of its trail, payment, height, count, hash and others that it has.
 struct EventHead {
-  TxId id;  // in a key's copy of a gap, it begins with the original's `seq`
+  TxId id;  // or a `Signpost`, if it is a gap
   std::int64_t at_ms = 0;
   std::uint64_t bytes_before = 0;  // in its stream
   std::uint32_t run = 0;
-  std::uint32_t type = 0;
+  EventType type = EventType::kStart;
+  bool has_trail = false;  // unless only a key's own stream shows it
+  std::uint16_t unused = 0;
 };
+
+// All zeros in a gap itself.
+struct Signpost {
+  std::uint64_t gap = 0;  // its `seq` among the gaps
+  // The last of the gaps that follow each other here. With 0, this also has its gap's height and count.
+  std::uint64_t last = 0;
+  std::uint32_t last_run = 0;
+  std::array<std::uint8_t, 12> unused{};
+};
+
+Signpost signpost_in(const EventHead& head) {
+  return head.type == EventType::kGap ? std::bit_cast<Signpost>(head.id) : Signpost{};
+}
 
 bool has_height(EventType type) { return type == EventType::kConfirmed || type == EventType::kGap; }
 
-Bytes encode_event(const LoggedEvent& logged, std::uint64_t bytes_before) {
+void transfer_trail(auto& archive, auto& logged) {
+  archive.copy(logged.reached);
+  if (logged.event.type == EventType::kGap) return;
+  archive.copy(logged.event.previous);
+  archive.copy(logged.event.payee);
+}
+
+Bytes encode_event(const LoggedEvent& logged, std::uint64_t bytes_before, bool has_trail) {
   const Event& event = logged.event;
   codec::Writer value;
-  value.copy(EventHead{event.id, logged.at_ms, bytes_before, logged.cursor.run,
-                       static_cast<std::uint32_t>(event.type)});
+  value.copy(EventHead{event.id, logged.at_ms, bytes_before, logged.cursor.run, event.type, has_trail});
+  if (has_trail) transfer_trail(value, logged);
   if (event.payment) value.append(event.payment->bytes());
   if (has_height(event.type)) value.copy(event.height);
   if (event.type == EventType::kGap) value.copy(event.count);
@@ -35,27 +58,32 @@ Bytes encode_event(const LoggedEvent& logged, std::uint64_t bytes_before) {
   return std::move(value.bytes);
 }
 
-LoggedEvent decode_event(const Chain& chain, const Item& item, PayeeNumber payee, std::uint64_t seq) {
+// As a shop sees it, which no other stream's cursor equals.
+Cursor shown(StreamNumber stream, std::uint64_t run, std::uint64_t seq) {
+  return seq == 0 ? Cursor{} : Cursor{static_cast<std::uint32_t>(run) + stream, seq};
+}
+
+LoggedEvent decode_event(const Chain& chain, const Item& item, StreamNumber stream, std::uint64_t seq) {
   const auto head = item.as<EventHead>();
   codec::Reader fields{ByteView(item.value).subspan(sizeof head)};
   const ByteView& rest = fields.rest;
-  Event event{.type = static_cast<EventType>(head.type), .payee = payee, .id = head.id};
+  LoggedEvent logged{shown(stream, head.run, seq), head.at_ms, {.type = head.type, .stream = stream}};
+  Event& event = logged.event;
+  if (head.has_trail) transfer_trail(fields, logged);
+  if (event.type != EventType::kGap) event.id = head.id;
   if (event.type == EventType::kSeen) event.payment.emplace(chain, Bytes(rest.begin(), rest.end()));
   if (has_height(event.type)) fields.copy(event.height);
   if (event.type == EventType::kGap) fields.copy(event.count);
   if (event.type == EventType::kConfirmed && !rest.empty()) fields.copy(event.hash.emplace());
   while (!event.payment && rest.size() >= sizeof(TxId)) fields.copy(event.others.emplace_back());
-  return {{head.run, seq}, head.at_ms, std::move(event)};
+  return logged;
 }
 
 std::size_t size_on_disk(const Bytes& value) {
   return RecordFile::kRecordOverhead + sizeof(ItemHead) + value.size() + sizeof(KeyedLog::Entry);
 }
 
-// As a shop sees it, which no other payee's cursor equals.
-Cursor shown(PayeeNumber payee, Cursor cursor) {
-  return cursor.seq == 0 ? Cursor{} : Cursor{cursor.run + payee, cursor.seq};
-}
+Recipient hash_of_name(std::string_view name) { return TxId::of(Bytes(name.begin(), name.end())).bytes; }
 
 }  // namespace
 
@@ -65,86 +93,126 @@ EventLog::EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept
       log_(records.shop_log()),
       kept_bytes_(kept_bytes),
       run_(static_cast<std::uint32_t>(FreshHasher().salt)) {
-  for (const Item& item : log_.take_pinned(ItemKind::kNotes)) notes_ = item.as<Notes>();
+  for (const Item& item : log_.take_pinned(ItemKind::kNotes)) notes_ = item.as_padded<Notes>();
   const std::vector<Item> heads = log_.take_pinned(ItemKind::kStream);
-  streams_.resize(std::ranges::count_if(heads, [](const Item& item) { return item.id.low != kEveryPayee; }));
-  const auto is_lost = [&](std::uint64_t payee) { return payee >= streams_.size(); };
-  if (std::ranges::any_of(
-          heads, [&](const Item& item) { return item.id.low != kEveryPayee && is_lost(item.id.low); }) ||
-      !records_
-           .select([&](const PaymentRecord& record) { return record.sale && is_lost(record.sale->payee); })
-           .empty())
+  const std::vector<Item> lists = log_.take_pinned(ItemKind::kKeys);
+  streams_.resize(std::ranges::count_if(heads, [](const Item& item) { return item.id.low != kEveryStream; }));
+  const auto is_lost = [&](std::uint64_t stream) {
+    return stream != kEveryStream && stream >= streams_.size();
+  };
+  const auto has_lost_stream = [&](const PaymentRecord& record) {
+    return record.sale && std::ranges::any_of(record.sale->tellings, is_lost, &Telling::stream);
+  };
+  if (std::ranges::any_of(heads, [&](const Item& item) { return is_lost(item.id.low); }) ||
+      std::ranges::any_of(lists, is_lost, FollowedKeys::stream_of) ||
+      !records_.select(has_lost_stream).empty() ||
+      (notes_.oldest_file != 0 && log_.files().begin()->first > notes_.oldest_file))
     throw DiskError(
         "an events-* file is missing. Removing the others lets the node start, and shops are then told of a "
         "gap");
   for (const Item& item : heads) {
-    const auto payee = static_cast<PayeeNumber>(item.id.low);
-    stream_of(payee) = {item.as<StreamHead>()};
-    if (payee != kEveryPayee) numbers_.insert(key_of(payee), payee);
+    const auto number = static_cast<StreamNumber>(item.id.low);
+    stream_of(number) = {item.as_padded<StreamHead>()};
+    if (number != kEveryStream) index(number);
+  }
+  for (const Item& list : lists) {
+    if (head(FollowedKeys::stream_of(list)).kind == StreamHead::Kind::kWatch) keys_.play(list);
   }
 }
 
-std::optional<PayeeNumber> EventLog::find(const Recipient& key) const {
-  const PayeeNumber* found = numbers_.find(key);
-  return found != nullptr ? std::optional(*found) : std::nullopt;
+void EventLog::index(StreamNumber number) {
+  const StreamHead& stream = head(number);
+  if (stream.kind == StreamHead::Kind::kOfKey) keys_.add_own_stream(number, stream.key);
+  if (stream.kind == StreamHead::Kind::kWatch) watches_[stream.key] = number;
 }
 
-void EventLog::touch(PayeeNumber payee) {
-  if (!std::exchange(stream_of(payee).unwritten, true)) unwritten_.push_back(payee);
+std::optional<StreamNumber> EventLog::stream_of_key(const Recipient& key) const {
+  std::optional<StreamNumber> found;
+  keys_.visit_streams(key, [&](StreamNumber number) {
+    if (head(number).kind == StreamHead::Kind::kOfKey) found = number;
+  });
+  return found;
 }
 
-PayeeNumber EventLog::add_payee(const Recipient& key, Cursor dropped) {
-  const auto payee = static_cast<PayeeNumber>(streams_.size());
-  streams_.push_back({{key, dropped.seq, gaps_.last, dropped.seq, dropped.run}, {UINT32_MAX, 0}});
-  numbers_.insert(key, payee);
-  touch(payee);
-  return payee;
+std::optional<StreamNumber> EventLog::find_watch(std::string_view name) const {
+  const auto found = watches_.find(hash_of_name(name));
+  return found != watches_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-EventLog::StreamHead EventLog::less_deleted_gaps(StreamHead stream) const {
-  if (stream.gaps >= gaps_.dropped) return stream;
-  stream.dropped = stream.last += gaps_.dropped - std::exchange(stream.gaps, gaps_.dropped);
-  stream.dropped_run = gaps_.dropped_run;
-  stream.dropped_bytes = stream.bytes;
+EventLog::Stream& EventLog::touch(StreamNumber number) {
+  Stream& stream = stream_of(number);
+  if (!std::exchange(stream.unwritten, true)) unwritten_.push_back(number);
   return stream;
 }
 
-void EventLog::append(PayeeNumber payee, const LoggedEvent& logged) {
-  Stream& stream = stream_of(payee);
-  const Bytes value = encode_event(logged, stream.bytes);
-  log_.put({.id = {payee, ++stream.last}, .kind = ItemKind::kEvent, .pinned = false}, value);
+void EventLog::put_head(StreamNumber number) {
+  log_.put({.id = {number}, .kind = ItemKind::kStream}, bytes_of<StreamHead>(stream_of(number)));
+}
+
+StreamNumber EventLog::add_stream(StreamHead head) {
+  const auto number = static_cast<StreamNumber>(streams_.size());
+  head.gaps = gaps_.last;
+  streams_.push_back({head, {UINT32_MAX, 0}});
+  index(number);
+  touch(number);
+  return number;
+}
+
+StreamNumber EventLog::add_payee(const Recipient& key, Cursor dropped) {
+  return add_stream({.key = key, .last = dropped.seq, .dropped = dropped.seq, .dropped_run = dropped.run});
+}
+
+StreamNumber EventLog::add_watch(std::string_view name) {
+  return add_stream(
+      {.key = hash_of_name(name), .began_at = notes_.reached, .kind = StreamHead::Kind::kWatch});
+}
+
+void EventLog::note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through) {
+  Stream& stream = touch(watch);
+  stream.searching = goes_on;
+  stream.keys_began_at = std::max(stream.keys_began_at, blind_through);
+}
+
+void EventLog::end_watch(StreamNumber watch) {
+  Stream& stream = streams_[watch];
+  stream.kind = StreamHead::Kind::kEnded;
+  stream.dropped = stream.last;
+  stream.dropped_bytes = stream.bytes;
+  put_head(watch);
+  watches_.erase(stream.key);
+  keys_.remove_all(watch);
+}
+
+void EventLog::put(StreamNumber number, const LoggedEvent& logged) {
+  Stream& stream = touch(number);
+  const Bytes value =
+      encode_event(logged, stream.bytes, number == kEveryStream || stream.kind == StreamHead::Kind::kWatch);
+  log_.put({.id = {number, logged.cursor.seq}, .kind = ItemKind::kEvent, .pinned = false}, value);
   stream.bytes += size_on_disk(value);
-  touch(payee);
 }
 
-std::optional<LoggedEvent> EventLog::copy_of_gap(std::uint64_t seq) {
-  copied_gaps_.erase(copied_gaps_.begin(), copied_gaps_.upper_bound(gaps_.dropped));
-  if (!copied_gaps_.contains(seq)) {
-    const auto item = log_.get(ItemKind::kEvent, {kEveryPayee, seq});
-    if (!item) return std::nullopt;
-    const LoggedEvent gap = decode_event(chain_, *item, kEveryPayee, seq);
-    copied_gaps_[seq] = {gap.cursor.run, gap.at_ms, gap.event.height, gap.event.count};
+void EventLog::put_signposts(StreamNumber number) {
+  if (last_gap_.seq != gaps_.last) {
+    const auto item = log_.get(ItemKind::kEvent, {kEveryStream, gaps_.last});
+    last_gap_ = shown(0, item ? item->as<EventHead>().run : gaps_.dropped_run, gaps_.last);
   }
-  const auto [run, at_ms, height, count] = copied_gaps_[seq];
-  LoggedEvent copy{{run}, at_ms, {.type = EventType::kGap, .height = height, .count = count}};
-  std::ranges::copy(bytes_of(seq), copy.event.id.bytes.begin());
-  return copy;
-}
-
-void EventLog::complete_gap(Event& gap) const {
-  const auto seq = load<std::uint64_t>(std::exchange(gap.id, {}).bytes, 0);
-  if (const auto item = seq > gaps_.dropped ? log_.get(ItemKind::kEvent, {kEveryPayee, seq}) : std::nullopt)
-    gap.others = decode_event(chain_, *item, kEveryPayee, seq).event.others;
-}
-
-void EventLog::add(const Event& event, std::int64_t at_ms, std::optional<std::uint32_t> run) {
-  if (event.payee != kEveryPayee) {
-    StreamHead& stream = streams_[event.payee];
-    for (stream = less_deleted_gaps(stream); stream.gaps < gaps_.last; ++stream.gaps) {
-      if (const auto copy = copy_of_gap(stream.gaps + 1)) append(event.payee, *copy);
-    }
+  Stream& stream = streams_[number];
+  const std::uint64_t last = last_seq(number);
+  for (std::uint64_t seq = stream.last + 1; seq <= last; seq += seq & -seq) {
+    const Signpost post{stream.gaps + seq - stream.last, last, last_gap_.run};
+    put(number,
+        {.cursor = {.seq = seq}, .event = {.type = EventType::kGap, .id = std::bit_cast<TxId>(post)}});
   }
-  append(event.payee, {{run.value_or(run_)}, at_ms, event});
+  stream.last = last;
+  stream.gaps = gaps_.last;
+}
+
+std::uint64_t EventLog::add(const Event& event, std::int64_t at_ms, std::optional<std::uint32_t> run) {
+  Stream& stream = stream_of(event.stream);
+  if (stream.kind == StreamHead::Kind::kEnded) return stream.last;
+  if (event.stream != kEveryStream && stream.gaps < gaps_.last) put_signposts(event.stream);
+  put(event.stream, {{run.value_or(run_), ++stream.last}, at_ms, event, notes_.reached});
+  return stream.last;
 }
 
 void EventLog::set_notes(const Notes& notes, bool at_once) {
@@ -155,19 +223,21 @@ void EventLog::set_notes(const Notes& notes, bool at_once) {
 
 bool EventLog::seal() {
   records_.put_sales();
-  for (const PayeeNumber payee : std::exchange(unwritten_, {})) {
-    Stream& stream = stream_of(payee);
-    log_.put({.id = {payee}, .kind = ItemKind::kStream}, bytes_of<StreamHead>(stream));
+  for (const StreamNumber number : std::exchange(unwritten_, {})) {
+    put_head(number);
+    Stream& stream = stream_of(number);
     stream.started_by = std::min(stream.started_by, log_.end());
     stream.unwritten = false;
   }
+  if (!log_.files().empty()) notes_.oldest_file = log_.files().begin()->first;
   if (std::exchange(notes_unwritten_, false) || log_.has_unsealed())
     log_.put({.kind = ItemKind::kNotes}, bytes_of(notes_));
   return log_.seal();
 }
 
 bool EventLog::is_too_large(const Horizon& horizon) const {
-  std::size_t allowed = kept_bytes_ + kBytesPerPinnedItem * (streams_.size() + records_.active_sales());
+  std::size_t allowed = kept_bytes_ + kBytesPerPinnedItem * (streams_.size() + records_.active_sales()) +
+                        kBytesPerKey * keys_.size();
   std::size_t taken = 0;
   for (const auto& [number, file] : log_.files()) {
     taken += std::max<std::size_t>(file.bytes + file.index.size() * sizeof(KeyedLog::Entry),
@@ -196,21 +266,35 @@ std::size_t EventLog::fair_share() const {
   return share;
 }
 
+void EventLog::carry_or_drop_event(const Item& item) {
+  const auto number = static_cast<StreamNumber>(item.id.low);
+  const std::uint64_t seq = item.id.high;
+  Stream& stream = stream_of(number);
+  const auto head = item.as<EventHead>();
+  if (seq <= stream.dropped) return;
+  const ItemHead& item_head = item;
+  if (stream.bytes - head.bytes_before <= share_) return void(log_.put(item_head, item.value));
+  if (number == kEveryStream) {
+    LoggedEvent gap = decode_event(chain_, item, 0, seq);
+    gap.event.others.clear();
+    const Bytes bare = encode_event(gap, head.bytes_before, /*has_trail=*/true);
+    if ((stream.last - seq) * size_on_disk(bare) < kept_bytes_ / 8) return void(log_.put(item_head, bare));
+  }
+  // All before it go too, and so do the gaps that it leads to.
+  const Signpost post = signpost_in(head);
+  stream.dropped = std::max(seq, post.last);
+  stream.dropped_run = post.last != 0 ? post.last_run : head.run;
+  stream.dropped_bytes = head.bytes_before + size_on_disk(item.value);
+  touch(number);
+}
+
 void EventLog::carry_or_drop(const Item& item, const Horizon& horizon) {
-  const auto payee = static_cast<PayeeNumber>(item.id.low);
   if (item.kind == ItemKind::kStream) {
-    touch(payee);
+    touch(static_cast<StreamNumber>(item.id.low));
+  } else if (item.kind == ItemKind::kKeys) {
+    keys_.carry(item);
   } else if (item.kind == ItemKind::kEvent) {
-    Stream& stream = stream_of(payee);
-    const auto head = item.as<EventHead>();
-    if (item.id.high <= stream.dropped) return;
-    const ItemHead& item_head = item;
-    if (stream.bytes - head.bytes_before <= share_) return void(log_.put(item_head, item.value));
-    // A stream has no holes, so all before it go too.
-    stream.dropped = item.id.high;
-    stream.dropped_run = head.run;
-    stream.dropped_bytes = head.bytes_before + size_on_disk(item.value);
-    touch(payee);
+    carry_or_drop_event(item);
   } else if (item.kind == ItemKind::kSale) {
     const bool matters =
         records_.active(item.id) != nullptr || (!item.pinned && horizon.keeps(item.expiry, item.height));
@@ -237,38 +321,61 @@ bool EventLog::clean(const Horizon& horizon) {
   return true;
 }
 
-std::uint64_t EventLog::last_seq(PayeeNumber payee) const {
-  return streams_[payee].last + gaps_.last - streams_[payee].gaps;
+std::uint64_t EventLog::last_seq(StreamNumber stream) const {
+  return head(stream).last + gaps_.last - head(stream).gaps;
 }
 
-std::optional<Item> EventLog::item_at(PayeeNumber payee, const StreamHead& stream, std::uint64_t seq) const {
-  return log_.get(ItemKind::kEvent, seq <= stream.last
-                                        ? Fingerprint{payee, seq}
-                                        : Fingerprint{kEveryPayee, stream.gaps + seq - stream.last});
+tl::expected<Item, Cursor> EventLog::item_at(StreamNumber number, std::uint64_t seq) const {
+  const StreamHead& stream = head(number);
+  if (seq <= stream.dropped) return tl::unexpected(shown(number, stream.dropped_run, stream.dropped));
+  std::uint64_t posted_at = stream.last + 1;
+  Signpost post{stream.gaps + 1, UINT64_MAX};
+  if (seq <= stream.last) {
+    auto item = log_.get(ItemKind::kEvent, {number, posted_at = seq});
+    while (!item && !log_.has_failed() && (posted_at &= posted_at - 1) > stream.dropped)
+      item = log_.get(ItemKind::kEvent, {number, posted_at});
+    if (!item) return tl::unexpected(Cursor{});
+    post = signpost_in(item->as<EventHead>());
+    if (seq > std::max(posted_at, post.last)) return tl::unexpected(Cursor{});
+    if (post.last == 0 && post.gap <= gaps_.dropped) return std::move(*item);
+  }
+  const std::uint64_t gap = post.gap + seq - posted_at;
+  if (gap <= gaps_.dropped) {
+    const std::uint64_t through = seq + gaps_.dropped - gap;
+    return tl::unexpected(through <= post.last ? shown(number, gaps_.dropped_run, through)
+                                               : shown(number, post.last_run, post.last));
+  }
+  auto item = log_.get(ItemKind::kEvent, {kEveryStream, gap});
+  if (!item) return tl::unexpected(Cursor{});
+  return std::move(*item);
 }
 
-EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) const {
-  const StreamHead stream = less_deleted_gaps(streams_[payee]);
-  const Cursor dropped = shown(payee, {static_cast<std::uint32_t>(stream.dropped_run), stream.dropped});
+tl::expected<LoggedEvent, Cursor> EventLog::at(StreamNumber stream, std::uint64_t seq) const {
+  return item_at(stream, seq).map([&](const Item& item) { return decode_event(chain_, item, stream, seq); });
+}
+
+EventPage EventLog::page(StreamNumber stream, Cursor after, std::size_t limit) const {
   const auto is_known = [&] {
-    const auto item = after.seq <= last_seq(payee) ? item_at(payee, stream, after.seq) : std::nullopt;
-    return item && shown(payee, {item->as<EventHead>().run, after.seq}) == after;
+    const auto item = item_at(stream, after.seq);
+    return item ? shown(stream, item->as<EventHead>().run, after.seq) == after
+                : item.error() == after || item.error().seq > after.seq;
   };
   EventPage page{.start = after};
-  if (after.seq < dropped.seq) {
-    page = {EventPage::Gap::kTooOld, dropped};
-  } else if (after.seq == dropped.seq ? after != dropped : !is_known()) {
+  if (after.seq > last_seq(stream) || !is_known()) {
     if (log_.has_failed()) return page;
-    page = {EventPage::Gap::kUnknownCursor, dropped};
+    page = {EventPage::Gap::kUnknownCursor, item_at(stream, 0).error()};
   }
-  for (std::uint64_t seq = page.start.seq + 1; seq <= last_seq(payee); ++seq) {
-    const auto item = item_at(payee, stream, seq);
-    if (!item || !log_.is_synced(item->place)) break;
-    page.more = page.events.size() == limit;
+  for (std::uint64_t seq = page.start.seq + 1; seq <= last_seq(stream); ++seq) {
+    const auto item = item_at(stream, seq);
+    if (item ? !log_.is_synced(item->place) : item.error().seq < seq) break;
+    if (!item && page.events.empty()) {
+      page = {std::max(page.gap, EventPage::Gap::kTooOld), item.error()};
+      seq = page.start.seq;
+      continue;
+    }
+    page.more = !item || page.events.size() == limit;
     if (page.more) break;
-    LoggedEvent& logged = page.events.emplace_back(decode_event(chain_, *item, payee, seq));
-    logged.cursor = shown(payee, logged.cursor);
-    if (logged.event.type == EventType::kGap) complete_gap(logged.event);
+    page.events.push_back(decode_event(chain_, *item, stream, seq));
   }
   return page;
 }

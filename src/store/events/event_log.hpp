@@ -1,20 +1,26 @@
-// The streams of all followed keys, in the shops' log. Memory holds about 160 bytes for each key.
+// The shops' streams, in their log. A stream follows one key for good, or is a *watch*, which has a name and
+// any number of keys. Memory holds about 100 bytes for each stream.
 //
-// An event is an item under its payee and its `seq`. Only synced events can be read, so a cursor never
-// changes its meaning. A gap concerns every key, and is written once, in a stream of its own. A key's stream
-// copies the gaps that it is owed only when it gets its next event. A copy leaves out the ids, which are
-// read from the original for as long as that is kept.
+// An event is an item under its stream and its `seq`. Only synced events can be read, so a cursor never
+// changes its meaning.
+//
+// A gap concerns everybody, and is written once, in a stream of its own. The others only leave a `seq` free
+// for it. When one gets its next event, it puts *signposts* to the gaps since its last: at the first, and at
+// each `seq` that is rounder than all before it. So a thousand gaps take ten at most, and rounding any of
+// their `seq`s down leads to one.
 //
 // The log may take `kept_bytes`, and more for each key and each sale that it must still remember. Beyond that
 // its oldest file is *cleaned*: what still matters is copied to the newest, and the file goes.
 //
 // Half of `kept_bytes` is shared out evenly among the streams, and what one does not need goes to the others.
 // A stream's newest events, up to its share, still matter. So a flood to one key costs another none of those.
+// A further eighth keeps older gaps without their ids, since quiet streams still lead to them.
 #pragma once
 
-#include "store/events/event.hpp"
+#include <tl/expected.hpp>
+
+#include "store/events/followed_keys.hpp"
 #include "store/records/records.hpp"
-#include "tx/sharded_map.hpp"
 
 namespace larkspur::store {
 
@@ -36,6 +42,8 @@ class EventLog {
     std::uint32_t had_ledger = 0;      // 1 if the ledger has had a block, since the last reset
     Minute unscanned_through =
         0;  // the pool may have entries that expire by then, and that a new key's scan missed
+    std::uint64_t reached = 0;      // as in `LoggedEvent`
+    std::uint64_t oldest_file = 0;  // nothing else would show that a watch's first keys had been lost
 
     bool operator==(const Notes&) const = default;
   };
@@ -49,17 +57,45 @@ class EventLog {
     }
   };
 
+  // It goes to disk as it is.
+  struct StreamHead {
+    enum class Kind : std::uint8_t { kOfKey, kWatch, kEnded };
+
+    Recipient key{};            // or the hash of a watch's name
+    std::uint64_t last = 0;     // the `seq` of the last event that it has written
+    std::uint64_t gaps = 0;     // the last of the gaps that came before that event
+    std::uint64_t dropped = 0;  // the `seq` of the last that has been deleted
+    std::uint64_t dropped_run = 0;
+    std::uint64_t bytes = 0;  // of all its events ever
+    std::uint64_t dropped_bytes = 0;
+    // A watch may lack what the blocks up to these heights settled: for all its keys, and for the newest.
+    std::uint64_t began_at = 0;
+    std::uint64_t keys_began_at = 0;
+    Kind kind = Kind::kOfKey;
+    bool searching = false;  // the pool, for its newest keys; so `keys_began_at` may still rise
+    std::array<std::uint8_t, 6> unused{};
+  };
+
   EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept_bytes = SIZE_MAX / 2);
 
-  std::size_t payee_count() const { return streams_.size(); }
-  const Recipient& key_of(PayeeNumber payee) const { return streams_[payee].key; }
-  std::optional<PayeeNumber> find(const Recipient& key) const;
+  std::size_t stream_count() const { return streams_.size(); }
+  const StreamHead& head(StreamNumber stream) const { return streams_[stream]; }
+  std::optional<StreamNumber> stream_of_key(const Recipient& key) const;
+  std::optional<StreamNumber> find_watch(std::string_view name) const;
+  FollowedKeys& keys() { return keys_; }
+  const FollowedKeys& keys() const { return keys_; }
   const Notes& notes() const { return notes_; }
 
   // Its stream is empty, and goes on from this place.
-  PayeeNumber add_payee(const Recipient& key, Cursor dropped = {});
-  // Only a migration names a `run`. It is the cursor's, less the payee's number.
-  void add(const Event& event, std::int64_t at_ms, std::optional<std::uint32_t> run = std::nullopt);
+  StreamNumber add_payee(const Recipient& key, Cursor dropped = {});
+  StreamNumber add_watch(std::string_view name);
+  void note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through);
+  // Its keys and events go, and its number is never used again.
+  void end_watch(StreamNumber watch);
+  // Returns its `seq`. Only a migration names a `run`. It is the cursor's, less the stream's number.
+  std::uint64_t add(const Event& event, std::int64_t at_ms, std::optional<std::uint32_t> run = std::nullopt);
+  // The ledger has this height. That alone makes no batch.
+  void reach(std::uint64_t height) { notes_.reached = std::max(notes_.reached, height); }
   // They are put when the batch is sealed, or `at_once`. A change of `looked_through` alone makes no batch.
   void set_notes(const Notes& notes, bool at_once = false);
   // As `KeyedLog::seal`, with all that belongs in the batch.
@@ -69,45 +105,35 @@ class EventLog {
   // Whether it is in the middle of a file.
   bool is_cleaning() const { return !to_clean_.empty(); }
 
-  // Of the payee's last event, synced or not.
-  std::uint64_t last_seq(PayeeNumber payee) const;
-  // Whether no crash can make the log forget this payee.
-  bool is_kept(PayeeNumber payee) const { return log_.is_synced_up_to(streams_[payee].started_by); }
+  // Of the stream's last event, synced or not.
+  std::uint64_t last_seq(StreamNumber stream) const;
+  // Whether no crash can make the log forget this stream.
+  bool is_kept(StreamNumber stream) const { return log_.is_synced_up_to(streams_[stream].started_by); }
+  // All that it has now is on disk once this place `is_synced`.
+  Place end() const { return log_.end(); }
+  bool is_synced(Place end) const { return log_.is_synced_up_to(end); }
+  bool has_failed() const { return log_.has_failed(); }
+  // The event, synced or not. If it has been deleted, the last place from there on that has been too. If it
+  // is damaged, a cursor of zeros.
+  tl::expected<LoggedEvent, Cursor> at(StreamNumber stream, std::uint64_t seq) const;
   // It stops short of a damaged item, and never steps over it.
-  EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const;
+  EventPage page(StreamNumber stream, Cursor after, std::size_t limit) const;
 
  private:
-  // It goes to disk as it is.
-  struct StreamHead {
-    Recipient key{};
-    std::uint64_t last = 0;     // the `seq` of the last event that it has written
-    std::uint64_t gaps = 0;     // the last of the gaps that came before that event
-    std::uint64_t dropped = 0;  // the `seq` of the last that has been deleted
-    std::uint64_t dropped_run = 0;
-    std::uint64_t bytes = 0;  // of all its events ever
-    std::uint64_t dropped_bytes = 0;
-  };
   struct Stream : StreamHead {
     Place started_by;
     bool unwritten = false;
   };
-  struct CopiedGap {
-    std::uint32_t run = 0;
-    std::int64_t at_ms = 0;
-    std::uint64_t height = 0;
-    std::uint64_t count = 0;
-  };
 
-  Stream& stream_of(PayeeNumber payee) { return payee == kEveryPayee ? gaps_ : streams_[payee]; }
-  void touch(PayeeNumber payee);
-  // With the loss of any gap that it is owed, and that has been deleted.
-  StreamHead less_deleted_gaps(StreamHead stream) const;
-  void append(PayeeNumber payee, const LoggedEvent& logged);
-  // Nothing if the original is damaged.
-  std::optional<LoggedEvent> copy_of_gap(std::uint64_t seq);
-  // Gives a copy its ids.
-  void complete_gap(Event& gap) const;
-  std::optional<Item> item_at(PayeeNumber payee, const StreamHead& stream, std::uint64_t seq) const;
+  Stream& stream_of(StreamNumber number) { return number == kEveryStream ? gaps_ : streams_[number]; }
+  StreamNumber add_stream(StreamHead head);
+  void index(StreamNumber number);
+  Stream& touch(StreamNumber number);
+  void put_head(StreamNumber number);
+  void put(StreamNumber number, const LoggedEvent& logged);
+  void put_signposts(StreamNumber number);
+  tl::expected<Item, Cursor> item_at(StreamNumber number, std::uint64_t seq) const;
+  void carry_or_drop_event(const Item& item);
   bool is_too_large(const Horizon& horizon) const;
   std::size_t fair_share() const;
   void carry_or_drop(const Item& item, const Horizon& horizon);
@@ -121,9 +147,10 @@ class EventLog {
   bool notes_unwritten_ = false;
   std::deque<Stream> streams_;
   Stream gaps_;
-  std::map<std::uint64_t, CopiedGap> copied_gaps_;  // by `seq`, so that only the first key reads each
-  ShardedMap<Recipient, PayeeNumber, FreshHasher> numbers_;
-  std::vector<PayeeNumber> unwritten_;
+  Cursor last_gap_;  // when signposts were last put, so that only the first stream reads it
+  FollowedKeys keys_{log_};
+  std::map<Recipient, StreamNumber> watches_;
+  std::vector<StreamNumber> unwritten_;
   std::vector<Place> to_clean_;  // of the oldest file
   std::size_t share_ = 0;
 };

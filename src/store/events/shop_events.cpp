@@ -3,11 +3,6 @@
 namespace larkspur::store {
 namespace {
 
-// Beyond this many new keys, one search of the pool serves them all.
-constexpr std::size_t kMostScans = 16;
-
-bool is_open(Told told) { return told <= Told::kCovered; }
-
 Told to_be_told(PaymentState state, bool covered, Told so_far) {
   if (state == PaymentState::kUnvouched) return so_far == Told::kConfirmed ? so_far : Told::kExpired;
   if (state == PaymentState::kConfirmed) return Told::kConfirmed;
@@ -17,15 +12,15 @@ Told to_be_told(PaymentState state, bool covered, Told so_far) {
 }
 
 // Takes one step from what the shop knows towards the truth, unless they agree. At most three are needed.
-std::optional<EventType> next_event(PaymentRecord::Sale& sale, Told truth, std::span<const TxId> rivals) {
+std::optional<EventType> next_event(Telling& sale, Told truth, std::span<const TxId> rivals) {
   const auto tell = [&](EventType type, Told told) {
     sale.told = told;
     return type;
   };
-  if (sale.told != truth && !is_open(sale.told) && (sale.told != Told::kExpired || is_open(truth)))
+  if (sale.told != truth && !sale.is_open() && (sale.told != Told::kExpired || truth <= Told::kCovered))
     return tell(EventType::kUnsettled, Told::kOpen);
   if (sale.told == Told::kCovered && truth == Told::kOpen) return tell(EventType::kUncovered, truth);
-  if (is_open(sale.told) && !rivals.empty() &&
+  if (sale.is_open() && !rivals.empty() &&
       std::exchange(sale.rival, rivals.back().fingerprint().low) != rivals.back().fingerprint().low)
     return EventType::kConflict;
   if (sale.told == truth) return std::nullopt;
@@ -35,7 +30,7 @@ std::optional<EventType> next_event(PaymentRecord::Sale& sale, Told truth, std::
 }
 
 bool is_unpaid_sale(const PaymentRecord& record) {
-  return record.sale && !is_open(record.sale->told) && !record.is_confirmed();
+  return record.sale && record.sale->told() > Told::kCovered && !record.is_confirmed();
 }
 
 }  // namespace
@@ -72,12 +67,13 @@ bool ShopEvents::may_have_missed(Fingerprint id, Minute expiry) const {
 
 void ShopEvents::start() {
   if (!follows_any()) return;
+  meet_ledger();
   const EventLog::Notes found = log_.notes();
   pool_.keep_records_from(found.logged_before);
   rolled_back(std::min(records_.notes().fork, ledger_.height()));
   EventLog::Notes notes = log_.notes();
   if (notes.had_ledger != 0 && !ledger_.oldest_kept()) {
-    add({.type = EventType::kGap, .payee = kEveryPayee});
+    add({.type = EventType::kGap, .stream = kEveryStream});
     notes.had_ledger = 0;
   }
   // A pool that has been removed starts again from position 0.
@@ -85,7 +81,10 @@ void ShopEvents::start() {
   if (notes != log_.notes()) log_.set_notes(notes, /*at_once=*/true);
   const bool must_flush = log_.notes() != found;
   report_snapshot();
-  if (notes.unscanned_through > pool_.gone_through()) add_scan(std::nullopt);
+  if (notes.unscanned_through > pool_.gone_through()) search_.want_all();
+  for (StreamNumber stream = 0; stream < log_.stream_count(); ++stream) {
+    if (log_.head(stream).searching) searching_[stream] = search_.wanted();
+  }
   for (const Fingerprint id :
        records_.select([](const PaymentRecord& record) { return record.sale.has_value(); }))
     changed(id);
@@ -95,31 +94,86 @@ void ShopEvents::start() {
   records_.shop_log().flush();
 }
 
-PayeeNumber ShopEvents::follow(const Recipient& key) {
-  if (const auto known = log_.find(key)) return *known;
+StreamNumber ShopEvents::begin_stream(const std::function<StreamNumber()>& add_to_log) {
   if (!follows_any())
     log_.set_notes(
         {.snapshot = ledger_.last_incomplete().height, .snapshot_mark = ledger_.last_incomplete().mark});
-  const PayeeNumber payee = log_.add_payee(key);
-  add({.type = EventType::kStart, .payee = payee, .id = {key}});
-  add_scan(key);
+  log_.reach(ledger_.height());
+  const StreamNumber stream = add_to_log();
+  add({.type = EventType::kStart, .stream = stream});
+  return stream;
+}
+
+StreamNumber ShopEvents::follow(const Recipient& key) {
+  if (const auto known = log_.stream_of_key(key)) return *known;
+  search_.want(key);
   options_.wake();
-  return payee;
+  return begin_stream([&] { return log_.add_payee(key); });
+}
+
+StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipient> added,
+                                      std::vector<Recipient> removed) {
+  const auto known = log_.find_watch(name);
+  const StreamNumber watch = known ? *known : begin_stream([&] { return log_.add_watch(name); });
+  log_.keys().remove(watch, std::move(removed));
+  added = log_.keys().add(watch, std::move(added));
+  for (const Recipient& key : added) search_.want(key);
+  if (!added.empty()) {
+    searching_[watch] = search_.wanted();
+    log_.note_search(watch, /*goes_on=*/true, 0);
+  }
+  options_.wake();
+  return watch;
+}
+
+bool ShopEvents::end_watch(std::string_view name) {
+  const auto watch = log_.find_watch(name);
+  if (watch) log_.end_watch(*watch);
+  options_.wake();
+  return watch.has_value();
+}
+
+std::uint64_t ShopEvents::keys_began_at(StreamNumber watch) {
+  const EventLog::StreamHead& head = log_.head(watch);
+  return std::max(head.keys_began_at, head.searching ? search_.blind_through() : 0);
+}
+
+std::vector<std::uint64_t> ShopEvents::last_events_of_open_sales(StreamNumber watch) const {
+  std::vector<std::uint64_t> found;
+  records_.select([&](const PaymentRecord& record) {
+    for (const Telling& telling : record.sale ? record.sale->tellings : std::span<const Telling>()) {
+      if (telling.stream == watch && telling.is_open()) found.push_back(telling.last);
+    }
+    return false;
+  });
+  return found;
 }
 
 bool ShopEvents::up_to_date() const {
   const KeyedLog& log = records_.shop_log();
-  return idle() && log.is_synced_up_to(log.end());
+  return idle() && search_.idle() && log.is_synced_up_to(log.end());
 }
 
-std::optional<PayeeNumber> ShopEvents::payee_of(const RawTx& raw) const {
+std::optional<Recipient> ShopEvents::payee_of(const RawTx& raw) const {
   const auto key = follows_any() ? chain_.recipient(raw) : std::nullopt;
-  return key ? log_.find(*key) : std::nullopt;
+  return key && log_.keys().contains(*key) ? key : std::nullopt;
 }
 
 void ShopEvents::appended(const Transaction& transaction) {
-  if (follows(transaction))
-    note_sale(transaction.raw(), Settlement::Kind::kNone, ledger_.confirmed(transaction.id()));
+  if (!follows_any()) return;
+  const std::uint64_t height = ledger_.height_of(transaction.id());
+  if (height != 0) search_.note_confirmed(transaction.expiry(), height);
+  note_sale(transaction.raw(), Settlement::Kind::kNone, /*may_be_confirmed=*/height != 0);
+}
+
+void ShopEvents::tell(Telling& telling, Event event) {
+  event.stream = telling.stream;
+  event.payee = telling.payee;
+  event.previous = telling.last;
+  const std::uint64_t seq = log_.add(event, options_.wall_ms());
+  if (log_.head(telling.stream).kind == EventLog::StreamHead::Kind::kOfKey) return;
+  telling.last = seq;
+  telling.reached = log_.notes().reached;
 }
 
 void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed) {
@@ -128,13 +182,17 @@ void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_b
   // Only a confirmed record can be on disk alone, and searching for each new sale would be dear.
   const bool may_be_known = may_be_confirmed || records_.active(raw.id().fingerprint()) != nullptr;
   const auto known = may_be_known ? records_.find(raw.id().fingerprint(), raw.header().expiry) : std::nullopt;
-  if (!known || !known->sale) {
-    PaymentRecord record = known.value_or(PaymentRecord::of(raw.header()));
-    if (!known) record.settlement.kind = if_new;
-    record.sale = {.payee = *payee};
-    records_.update(record);
-    add({.type = EventType::kSeen, .payee = *payee, .id = raw.id(), .payment = raw});
-  }
+  PaymentRecord record = known.value_or(PaymentRecord::of(raw.header()));
+  if (!known) record.settlement.kind = if_new;
+  if (!record.sale) record.sale = PaymentRecord::Sale{};
+  std::vector<Telling>& tellings = record.sale->tellings;
+  const std::size_t told_before = tellings.size();
+  log_.keys().visit_streams(*payee, [&](StreamNumber stream) {
+    if (std::ranges::count(tellings, stream, &Telling::stream) > 0) return;
+    tellings.push_back({.stream = stream, .payee = *payee});
+    tell(tellings.back(), {.type = EventType::kSeen, .id = raw.id(), .payment = raw});
+  });
+  if (tellings.size() > told_before) records_.update(record);
   changed(raw.id().fingerprint());
 }
 
@@ -144,7 +202,21 @@ void ShopEvents::note_late_sale(const RawTx& raw) {
   settlements_.review(raw.id().fingerprint());
 }
 
+// The blocks so far may have confirmed a payment that the pool lacks.
+void ShopEvents::note_unfindable() { search_.note_confirmed(0, log_.notes().reached); }
+
+void ShopEvents::meet_ledger() {
+  log_.reach(ledger_.height());
+  if (!std::exchange(has_met_ledger_, true)) note_unfindable();
+}
+
+void ShopEvents::confirmed_without_room(const Transaction& transaction) {
+  note_unfindable();
+  note_late_sale(transaction.raw());
+}
+
 void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
+  note_unfindable();
   // It may have been reported before, and a shop must not hear of one sale twice.
   if (!follows_any() || transaction.expiry() <= log_.notes().forgotten_through) return;
   // The relay seeks a payment for one lifetime at most.
@@ -171,7 +243,7 @@ void ShopEvents::report_snapshot() {
   const BlockMark snapshot = ledger_.last_incomplete();
   EventLog::Notes notes = log_.notes();
   if (snapshot.height <= notes.snapshot) return;
-  add({.type = EventType::kGap, .payee = kEveryPayee, .height = snapshot.height});
+  add({.type = EventType::kGap, .stream = kEveryStream, .height = snapshot.height});
   notes.snapshot = snapshot.height;
   notes.snapshot_mark = snapshot.mark;
   log_.set_notes(notes);
@@ -185,11 +257,15 @@ void ShopEvents::taken(const Block& piece) {
   if (!follows_any()) return;
   std::vector<MissedPayment> absent;
   for (const TxId& id : piece.confirmed) {
-    if (!pool_.find(id.fingerprint())) absent.push_back({piece.height, id});
+    const auto position = pool_.find(id.fingerprint());
+    position ? search_.note_confirmed(entry_at(pool_, *position).expiry, piece.height)
+             : absent.push_back({piece.height, id});
   }
   if (absent.empty()) return;
-  for (const MissedPayment& had : pool_.remove_delivered(absent))
+  for (const MissedPayment& had : pool_.remove_delivered(absent)) {
     note_no_news(had.id.fingerprint(), had.height);
+    search_.note_confirmed(0, had.height);
+  }
 }
 
 void ShopEvents::note_no_news(Fingerprint key, std::uint64_t height) {
@@ -216,7 +292,7 @@ void ShopEvents::report_gaps() {
   std::map<std::uint64_t, Event> gaps;
   for (const MissedPayment& missed : std::exchange(missed_, {})) {
     if (!is_news(missed)) continue;
-    const Event empty{.type = EventType::kGap, .payee = kEveryPayee, .height = missed.height};
+    const Event empty{.type = EventType::kGap, .stream = kEveryStream, .height = missed.height};
     Event& gap = gaps.try_emplace(missed.height, empty).first->second;
     if (gap.count++ < kMostIdsInGap) {
       gap.others.push_back(missed.id);
@@ -231,9 +307,14 @@ void ShopEvents::report_gaps() {
 
 void ShopEvents::update(const IsCovered& covered) {
   if (!follows_any()) return;
+  meet_ledger();
   follow_clock();
   report_snapshot();
-  bool more = !scans_.empty() && scan();
+  bool more = !search_.idle() && search();
+  for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
+    timed_.erase(timers_.begin()->second);
+    changed(timers_.begin()->second);
+  }
   for (std::size_t done = 0; done < kPaymentsPerUpdate && !queue_.empty(); ++done, queue_.pop_front()) {
     compare(queue_.front(), covered);
     queued_.erase(queue_.front());
@@ -251,7 +332,7 @@ void ShopEvents::update(const IsCovered& covered) {
     notes.looked_through = pool_.end();
     notes.logged_before = pool_.gone_through() + 1;
     notes.had_ledger = ledger_.oldest_kept() ? 1 : 0;
-    notes.unscanned_through = scans_.empty() ? hidden_from_scans_ : UINT32_MAX;
+    notes.unscanned_through = search_.idle() ? hidden_from_scans_ : UINT32_MAX;
     log_.set_notes(notes);
     if (log_.seal()) {
       awaited_ = pool_.end();
@@ -274,11 +355,11 @@ void ShopEvents::follow_clock() {
   if (now == before) return;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
          return record.sale &&
-                (state_of(record, now) == PaymentState::kExpired) != (record.sale->told == Told::kExpired);
+                (state_of(record, now) == PaymentState::kExpired) != (record.sale->told() == Told::kExpired);
        }))
     changed(id);
   // The clock was wrong, and the pool may have brought entries back.
-  if (now < before) add_scan(std::nullopt);
+  if (now < before) search_.want_all();
 }
 
 // If a block names one of these later, that is a gap.
@@ -303,28 +384,26 @@ void ShopEvents::forget_unpaid(Minute final_minute) {
   log_.set_notes(notes);
 }
 
-void ShopEvents::add_scan(std::optional<Recipient> payee) {
-  if (scans_.size() > 1 && !scans_.back().payee) return;
-  if (scans_.size() < kMostScans) return scans_.push_back({payee});
-  scans_.resize(1);
-  scans_.emplace_back();
+// Returns whether it can go on at once.
+bool ShopEvents::search() {
+  hidden_from_scans_ = std::max(hidden_from_scans_, pool_.expired_through());
+  const bool more = search_.step(options_.monotonic(), [this](const RawTx& raw) { note_late_sale(raw); });
+  std::erase_if(searching_, [&](const auto& each) {
+    if (each.second > search_.done()) return false;
+    log_.note_search(each.first, /*goes_on=*/false, search_.blind_through());
+    return true;
+  });
+  return more;
 }
 
-// Returns whether it can go on without waiting for the pool's sync.
-bool ShopEvents::scan() {
-  Scan& scan = scans_.front();
-  if (!scan.end) scan.end = pool_.end();
-  const bool all_synced = pool_.synced() >= *scan.end;
-  hidden_from_scans_ = std::max(hidden_from_scans_, pool_.expired_through());
-  const Page page = pool_.page({scan.next, kPaymentsPerUpdate, {scan.payee, /*settled=*/true}});
-  for (const PageEntry& entry : page.entries) note_late_sale(entry.raw);
-  scan.next = page.resume_after;
-  if (scan.next >= *scan.end || (all_synced && !page.more)) {
-    scans_.pop_front();
-    return !scans_.empty();
-  }
-  if (!page.more) pool_.hurry();
-  return page.more;
+// A count never leaps ahead, so one timer is enough, whatever happens meanwhile.
+bool ShopEvents::is_safe(const TxId& covered) {
+  if (!covered_for_ || timed_.contains(covered.fingerprint())) return false;
+  const Duration left = kSafeAfter - covered_for_(covered);
+  if (left <= Duration{}) return true;
+  timed_.insert(covered.fingerprint());
+  timers_.emplace(options_.monotonic() + left, covered.fingerprint());
+  return false;
 }
 
 void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
@@ -335,13 +414,23 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
   const auto position = pool_.find(id);
   const auto contested = position && pool_.contested(*position) ? pool_.body(*position) : std::nullopt;
   const std::vector<TxId> rivals = contested ? pool_.conflicting_ids(*contested) : std::vector<TxId>();
-  const Told truth = to_be_told(state_of(record, clock_), position && covered(record.id), record.sale->told);
-  while (const auto type = next_event(*record.sale, truth, rivals)) {
-    Event event{.type = *type, .payee = record.sale->payee, .id = record.id};
-    if (type == EventType::kConflict) event.others = rivals;
-    if (type == EventType::kConfirmed) event.height = record.settlement.height;
-    if (type == EventType::kConfirmed) event.hash = ledger_.hash_at(event.height);
-    add(event);
+  const bool is_covered = position && covered(record.id);
+  for (Telling& telling : record.sale->tellings) {
+    if (telling.is_overtaken(record.settlement)) {
+      telling.told = Told::kOpen;
+      tell(telling, {.type = EventType::kUnsettled, .id = record.id});
+    }
+    const Told truth = to_be_told(state_of(record, clock_), is_covered, telling.told);
+    while (const auto type = next_event(telling, truth, rivals)) {
+      Event event{.type = *type, .id = record.id};
+      if (type == EventType::kConflict) event.others = rivals;
+      if (type == EventType::kConfirmed) event.height = record.settlement.height;
+      if (type == EventType::kConfirmed) event.hash = ledger_.hash_at(event.height);
+      tell(telling, std::move(event));
+    }
+    const bool was_safe = telling.safe;
+    telling.safe = truth == Told::kCovered && (was_safe || is_safe(record.id));
+    if (telling.safe && !was_safe) tell(telling, {.type = EventType::kSafe, .id = record.id});
   }
   records_.update(record);
 }

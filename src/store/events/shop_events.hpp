@@ -1,11 +1,13 @@
 // Tells shops of each change to the state of their sales: the payments to the keys that they have asked
 // about.
 //
-// A sale's record says what its shop has been told. Whatever may have changed a sale only puts it in a queue.
-// `update` then compares the two, and logs the difference in one batch with the record. A start queues every
-// sale in memory, and looks at the pool's entries that came after the last batch. So a change that a crash
-// hid is found by the same comparison as any other. If the pool has deleted such an entry meanwhile, as it
-// must on a full disk, then its confirmation is a gap.
+// A sale's record says what each stream has been told. Whatever may have changed a sale only puts it in a
+// queue. `update` then compares the two, and logs the difference in one batch with the record. A start queues
+// every sale in memory, and looks at the pool's entries that came after the last batch. So a change that a
+// crash hid is found by the same comparison as any other. If the pool has deleted such an entry meanwhile, as
+// it must on a full disk, then its confirmation is a gap.
+//
+// A sale stays with the streams that have reported it, even if a watch drops its key.
 //
 // An event is written only after the pool entries that it speaks of, so no power loss makes it untrue. While
 // no payee is followed, this costs one lookup in an empty table for each change, and no file.
@@ -14,6 +16,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "store/events/event_log.hpp"
+#include "store/events/pool_search.hpp"
 #include "store/records/settlements.hpp"
 
 namespace larkspur::store {
@@ -22,11 +25,13 @@ class ShopEvents {
  public:
   static constexpr std::size_t kMostIdsInGap = 256;
   static constexpr std::size_t kPaymentsPerUpdate = 512;
+  static constexpr Duration kSafeAfter = std::chrono::seconds(10);
 
   struct Options {
     std::function<void()> wake;  // for when there is more to do
     std::function<std::int64_t()> wall_ms;
     std::size_t kept_bytes = 0;
+    std::function<Time()> monotonic;
   };
   using IsCovered = std::function<bool(const TxId&)>;
 
@@ -42,21 +47,30 @@ class ShopEvents {
   void start();
 
   // Starts to follow the key, if it is new.
-  PayeeNumber follow(const Recipient& key);
-  // Whether it will still be followed after a crash.
-  bool is_kept(PayeeNumber payee) const { return log_.is_kept(payee); }
-  bool follows_any() const { return log_.payee_count() > 0; }
+  StreamNumber follow(const Recipient& key);
+  // Begins the watch, if it is new.
+  StreamNumber change_watch(std::string_view name, std::vector<Recipient> added,
+                            std::vector<Recipient> removed);
+  // Returns whether there was one.
+  bool end_watch(std::string_view name);
+  const EventLog& log() const { return log_; }
+  // As in `EventLog::StreamHead`, but never too low.
+  std::uint64_t keys_began_at(StreamNumber watch);
+  std::vector<std::uint64_t> last_events_of_open_sales(StreamNumber watch) const;
+  bool follows_any() const { return log_.stream_count() > 0; }
   bool follows(const Transaction& transaction) const { return payee_of(transaction.raw()).has_value(); }
-  EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const {
-    return log_.page(payee, after, limit);
+  EventPage page(StreamNumber stream, Cursor after, std::size_t limit) const {
+    return log_.page(stream, after, limit);
   }
   // Whether every change that it has been told of can be read.
   bool up_to_date() const;
   // Whether nothing that it has been told of comes after this cursor. Other payees' syncs don't matter, or a
-  // flood of payments to one shop would leave all the others in doubt.
-  bool up_to_date(PayeeNumber payee, Cursor after) const {
-    return idle() && log_.last_seq(payee) == after.seq;
+  // flood of payments to one shop would leave all the others in doubt. Nor do the searches for keys that came
+  // after the reader noted `searches`.
+  bool up_to_date(StreamNumber stream, Cursor after, std::uint64_t searches) const {
+    return idle() && search_.done() >= searches && log_.last_seq(stream) == after.seq;
   }
+  std::uint64_t searches() const { return search_.wanted(); }
 
   // These are as in `PoolListener`.
   void recovered(Position position, const Transaction& transaction, PoolLog::Age age);
@@ -64,7 +78,7 @@ class ShopEvents {
   bool may_have_missed(Fingerprint id, Minute expiry) const;
   // It is reported like any other sale, and is no gap.
   void confirmed_after_drop(const Transaction& transaction);
-  void confirmed_without_room(const Transaction& transaction) { note_late_sale(transaction.raw()); }
+  void confirmed_without_room(const Transaction& transaction);
   // Its entry, its cover or its settlement may have changed. It need not be a sale.
   void changed(Fingerprint id);
   // The chain has dropped the blocks above this height.
@@ -78,28 +92,33 @@ class ShopEvents {
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
   // pool and every `wake`, but not while a block is half taken.
   void update(const IsCovered& covered);
+  // Call `update` by then, even if nothing changes.
+  Time next_due() const { return std::min(search_.due(), timers_.empty() ? kNever : timers_.begin()->first); }
+  // Without this, no sale is ever `safe`.
+  void time_cover_by(std::function<Duration(const TxId&)> covered_for) {
+    covered_for_ = std::move(covered_for);
+  }
 
  private:
-  // A walk over the entries that the pool had before a key was followed.
-  struct Scan {
-    std::optional<Recipient> payee;  // or all of them
-    Position next = 0;
-    std::optional<Position> end;
-  };
-
-  bool idle() const { return queue_.empty() && scans_.empty() && missed_.empty() && settlements_.idle(); }
+  bool idle() const { return queue_.empty() && missed_.empty() && settlements_.idle(); }
   void add(const Event& event) { log_.add(event, options_.wall_ms()); }
-  std::optional<PayeeNumber> payee_of(const RawTx& raw) const;
+  void tell(Telling& telling, Event event);
+  StreamNumber begin_stream(const std::function<StreamNumber()>& add_to_log);
+  // If it is followed.
+  std::optional<Recipient> payee_of(const RawTx& raw) const;
   void note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed = true);
   void note_late_sale(const RawTx& raw);
-  void add_scan(std::optional<Recipient> payee);
-  bool scan();
+  void note_unfindable();
+  void meet_ledger();
+  bool search();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
   void note_no_news(Fingerprint key, std::uint64_t height);
   bool is_news(const MissedPayment& missed) const;
   void report_gaps();
   void report_snapshot();
+  // If it is not, it is compared again when it next could be.
+  bool is_safe(const TxId& covered);
   void compare(Fingerprint id, const IsCovered& covered);
 
   const Chain& chain_;
@@ -111,7 +130,12 @@ class ShopEvents {
   EventLog log_;
   std::deque<Fingerprint> queue_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> queued_;
-  std::deque<Scan> scans_;
+  PoolSearch search_{chain_, pool_};
+  std::map<StreamNumber, std::uint64_t> searching_;  // watches, each with the search for its newest key
+  bool has_met_ledger_ = false;                      // between two blocks, while a key was followed
+  std::function<Duration(const TxId&)> covered_for_;
+  std::multimap<Time, Fingerprint> timers_;
+  boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
   std::vector<MissedPayment> missed_;
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   std::set<std::uint64_t> long_gaps_;                // the heights that have had one in this run

@@ -57,7 +57,7 @@ LoggedEvent read_old_event(const Chain& chain, ByteView rest) {
   const auto head = take_old<OldEventHead>(rest);
   if (head.type > static_cast<std::uint16_t>(kGap)) throw senseless_event();
   const auto type = static_cast<EventType>(head.type);
-  Event event{.type = type, .payee = type == kGap ? kEveryPayee : head.payee, .id = head.id};
+  Event event{.type = type, .stream = type == kGap ? kEveryStream : head.payee, .id = head.id};
   if (type == kSeen) {
     if (!event.payment.emplace(chain, Bytes(rest.begin(), rest.end())).readable()) throw senseless_event();
     rest = {};
@@ -143,7 +143,7 @@ void OldEvents::copy_to(EventLog& log, const std::function<void(const Event&)>& 
 // Each stream reaches back as far as its carried events have no hole.
 void OldEvents::start_streams(ByteView streams, const std::map<Place, Carried>& carried) {
   std::map<std::uint32_t, std::unique_ptr<File>> open_files;
-  for (PayeeNumber payee = 0; !streams.empty(); ++payee) {
+  for (StreamNumber payee = 0; !streams.empty(); ++payee) {
     const auto stream = take_old<OldStream>(streams);
     Cursor dropped{static_cast<std::uint32_t>(stream.run), stream.seq};
     while (dropped.seq > 0 && carried.contains({payee, dropped.seq}))
@@ -158,16 +158,16 @@ void OldEvents::start_streams(ByteView streams, const std::map<Place, Carried>& 
       ByteView rest = ByteView(record).subspan(1 + sizeof(OldCarriedHead));
       if (take_old<OldEventRecord>(rest) != OldEventRecord::kEvent) throw senseless_event();
       LoggedEvent logged = read_old_event(migration_.chain, rest);
-      logged.event.payee = payee;  // even a gap was carried for one key alone
+      logged.event.stream = payee;  // even a gap was carried for one key alone
       copy(std::move(logged));
     }
   }
 }
 
 void OldEvents::check_streams(ByteView streams) {
-  for (PayeeNumber payee = 0; !streams.empty(); ++payee) {
+  for (StreamNumber payee = 0; !streams.empty(); ++payee) {
     const auto stream = take_old<OldStream>(streams);
-    if (payee >= log_->payee_count() || log_->last_seq(payee) != stream.seq)
+    if (payee >= log_->stream_count() || log_->last_seq(payee) != stream.seq)
       throw Damage("an events-* file", "the file before it is cut short");
   }
 }
@@ -185,25 +185,26 @@ void OldEvents::restore_sales(ByteView record) {
     } else {
       sale = take_old<OldSale>(record);
     }
-    if (sale.payee >= log_->payee_count() || sale.told > static_cast<std::uint16_t>(Told::kExpired))
+    if (sale.payee >= log_->stream_count() || sale.told > static_cast<std::uint16_t>(Told::kExpired))
       throw senseless_event();
     sales_[sale.id.fingerprint()] = sale;
   }
 }
 
-std::uint32_t OldEvents::new_run(std::uint32_t run, PayeeNumber payee) const {
+std::uint32_t OldEvents::new_run(std::uint32_t run, StreamNumber payee) const {
   return migration_.from == 1 ? run - payee : run;
 }
 
 void OldEvents::copy(LoggedEvent logged) {
   Event& event = logged.event;
   const auto add = [&] {
-    log_->add(event, logged.at_ms, new_run(logged.cursor.run, event.payee));
+    log_->add(event, logged.at_ms, new_run(logged.cursor.run, event.stream));
     added_(event);
   };
-  if (event.payee != kEveryPayee && event.payee >= log_->payee_count()) throw senseless_event();
-  if (event.payee != kEveryPayee || migration_.from != 1) return add();
-  for (event.payee = 0; event.payee < log_->payee_count(); ++event.payee) add();  // since their runs differ
+  if (event.stream != kEveryStream && event.stream >= log_->stream_count()) throw senseless_event();
+  if (event.stream != kEveryStream || migration_.from != 1) return add();
+  for (event.stream = 0; event.stream < log_->stream_count(); ++event.stream)
+    add();  // since their runs differ
 }
 
 void OldEvents::note(const LoggedEvent& logged) {
@@ -215,7 +216,7 @@ void OldEvents::note(const LoggedEvent& logged) {
                                       .sender = header.sender,
                                       .conflict_key = header.conflict_key,
                                       .expiry = header.expiry,
-                                      .payee = static_cast<std::uint16_t>(event.payee)};
+                                      .payee = static_cast<std::uint16_t>(event.stream)};
   }
   const auto found = sales_.find(event.id.fingerprint());
   if (found == sales_.end()) return;

@@ -66,7 +66,7 @@ class OldEvents {
     std::uint32_t size = 0;
     std::uint32_t previous_run = 0;
   };
-  using Place = std::pair<PayeeNumber, std::uint64_t>;  // a key and a `seq`
+  using Place = std::pair<StreamNumber, std::uint64_t>;  // a key and a `seq`
 
   void read_files(const std::function<void(std::uint32_t file, std::size_t offset, ByteView record)>& visit);
   std::map<Place, Carried> find_carried();
@@ -75,7 +75,7 @@ class OldEvents {
   void restore_sales(ByteView record);
   void copy(LoggedEvent logged);
   void note(const LoggedEvent& logged);
-  std::uint32_t new_run(std::uint32_t run, PayeeNumber payee) const;
+  std::uint32_t new_run(std::uint32_t run, StreamNumber payee) const;
 
   const Migration& migration_;
   std::set<std::uint32_t> files_;

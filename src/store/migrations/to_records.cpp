@@ -60,12 +60,13 @@ class ToRecords {
     PaymentRecord record = PaymentRecord::of(header);
     record.settlement = verdicts_.of(header, sale);
     if (sale != nullptr)
-      record.sale = {.rival = sale->rival, .payee = sale->payee, .told = static_cast<Told>(sale->told)};
+      record.sale = {
+          .tellings = {{.stream = sale->payee, .told = static_cast<Told>(sale->told), .rival = sale->rival}}};
     return record;
   }
 
   void write_sales() {
-    if (log_.payee_count() == 0) return;
+    if (log_.stream_count() == 0) return;
     bool any_settled = false;
     for (const auto& [id, sale] : old_events_.sales()) {
       const PaymentRecord record = record_of(

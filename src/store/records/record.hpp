@@ -2,13 +2,15 @@
 // a shop follows. The lookup and the shops' events both get its state from `state_of`, and from nowhere else.
 #pragma once
 
-#include "larkspur/transaction.hpp"
+#include <algorithm>
+
+#include "larkspur/chain.hpp"
 #include "store/disk/log_writer.hpp"
 
 namespace larkspur::store {
 
-// Followed keys are numbered from 0, in the order in which they were first asked for.
-using PayeeNumber = std::uint32_t;
+// The shops' streams are numbered from 0, in the order in which they began.
+using StreamNumber = std::uint32_t;
 
 // What the chain has done with a payment. A rollback to below its height erases it. Otherwise it can only
 // give way to a later `Kind`.
@@ -34,6 +36,26 @@ struct Settlement {
 // What a shop's events so far say of a payment. These numbers are on disk.
 enum class Told : std::uint8_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
 
+// What one stream has been told of a sale. It goes to disk as it is.
+struct Telling {
+  StreamNumber stream = 0;
+  Told told = Told::kOpen;
+  bool safe = false;  // since its cover began, and in this run
+  std::uint16_t unused = 0;
+  std::uint64_t rival = 0;  // the first bytes of the newest
+  // Only a watch needs these three.
+  std::uint64_t last = 0;     // the `seq` of the sale's last event
+  std::uint64_t reached = 0;  // the ledger's highest block by then
+  Recipient payee{};
+
+  bool is_open() const { return told <= Told::kCovered; }
+  // A reorganisation has moved the payment above that block, where a reader from a height would miss it.
+  bool is_overtaken(const Settlement& settlement) const {
+    return last != 0 && (told == Told::kConfirmed || told == Told::kReplaced) && settlement.height > reached;
+  }
+  bool operator==(const Telling&) const = default;
+};
+
 struct PaymentRecord {
   struct Own {
     Place body;              // in the outbox's log
@@ -45,11 +67,15 @@ struct PaymentRecord {
   };
   // Its body is in its `seen` event.
   struct Sale {
-    std::uint64_t rival = 0;  // the first bytes of the newest rival that the shop has been told of
-    PayeeNumber payee = 0;
-    Told told = Told::kOpen;
+    std::vector<Telling> tellings;  // at least one
     bool unwitnessed = false;  // it was an own payment with no witness, until that part of the record went
 
+    // What all its streams say, or `kOpen` while a new one is behind the others.
+    Told told() const {
+      const Told first = tellings.front().told;
+      return std::ranges::count(tellings, first, &Telling::told) == std::ssize(tellings) ? first
+                                                                                         : Told::kOpen;
+    }
     bool operator==(const Sale&) const = default;
   };
 

@@ -12,13 +12,14 @@ struct OwnValue {
   bool in_outbox = false;
   bool witnessed = false;
 };
+// It has the first `Telling`, which is enough for a key's own stream. If a watch is among them, all follow.
 struct SaleValue {
   TxId id;
   Sender sender{};
   std::uint64_t conflict_key = 0;
   std::uint64_t rival = 0;
   Minute confirmed_at = 0;
-  PayeeNumber payee = 0;
+  StreamNumber stream = 0;
   Settlement::Kind kind = Settlement::Kind::kNone;
   Told told = Told::kOpen;
   bool unwitnessed = false;
@@ -43,7 +44,10 @@ bool own_part_is_done(const PaymentRecord& record) {
   return !record.own || (record.is_confirmed() && !record.own->in_outbox);
 }
 bool sale_part_is_done(const PaymentRecord& record) {
-  return !record.sale || (record.is_confirmed() && record.sale->told == Told::kConfirmed);
+  const auto is_told = [&](const Telling& each) {
+    return each.told == Told::kConfirmed && !each.is_overtaken(record.settlement);
+  };
+  return !record.sale || (record.is_confirmed() && std::ranges::all_of(record.sale->tellings, is_told));
 }
 
 // An item that is neither pinned nor confirmed says that this part of the record has been given up.
@@ -106,13 +110,18 @@ void PaymentRecords::recover(const Item& pinned) {
 std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   if (item.kind == ItemKind::kSale) {
     const auto value = item.as<SaleValue>();
+    PaymentRecord::Sale sale{.unwitnessed = value.unwitnessed};
+    for (std::size_t at = sizeof value; at + sizeof(Telling) <= item.value.size(); at += sizeof(Telling))
+      sale.tellings.emplace_back(load<Telling>(item.value, at)).safe = false;
+    if (sale.tellings.empty())
+      sale.tellings = {{.stream = value.stream, .told = value.told, .rival = value.rival}};
     return PaymentRecord{value.id,
                          value.sender,
                          value.conflict_key,
                          item.expiry,
                          {item.height, value.confirmed_at, value.kind},
                          std::nullopt,
-                         PaymentRecord::Sale{value.rival, value.payee, value.told, value.unwitnessed}};
+                         std::move(sale)};
   }
   if (item.kind != ItemKind::kOwn) return std::nullopt;
   const auto value = item.as<OwnValue>();
@@ -284,17 +293,22 @@ void PaymentRecords::recover_notes(const Item& item) {
 
 void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
   const PaymentRecord::Sale& sale = record.sale.value();
+  const Telling& first = sale.tellings.front();
+  Bytes all;
+  if (sale.tellings.size() > 1 || first.last != 0) {
+    for (const Telling& each : sale.tellings) std::ranges::copy(bytes_of(each), std::back_inserter(all));
+  }
   const SaleValue value{record.id,
                         record.sender,
                         record.conflict_key,
-                        sale.rival,
+                        first.rival,
                         record.settlement.confirmed_at,
-                        sale.payee,
+                        first.stream,
                         record.settlement.kind,
-                        sale.told,
+                        first.told,
                         record.own ? !record.own->witnessed : sale.unwitnessed};
   shop_log_.put({record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kSale, pinned},
-                bytes_of(value));
+                bytes_of(value), all);
 }
 
 bool PaymentRecords::has_outlasted(std::uint32_t file) const {

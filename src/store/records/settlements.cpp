@@ -160,7 +160,7 @@ void Settlements::erase(const PaymentRecord& record) {
   if (record.settlement.height <= fork_) return;
   has_erased_ = true;
   review_soon(record.id.fingerprint());
-  const bool shop_knows = !record.sale || record.sale->told == Told::kConfirmed;
+  const bool shop_knows = !record.sale || record.sale->told() == Told::kConfirmed;
   const bool is_dropped = record.is_confirmed() && !(is_reset_ && shop_knows);
   Settlement left{.confirmed_at = is_dropped ? 0 : confirmed_long_ago(record)};
   // No clock can make it live again, so it need not come back to memory.

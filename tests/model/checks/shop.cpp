@@ -1,12 +1,23 @@
 #include "tests/model/checks/shop.hpp"
 
+#include <boost/json/serialize.hpp>
+
 namespace larkspur::model {
 
 using namespace std::chrono_literals;
 namespace json = boost::json;
 
+bool change_watch(TestedNode& node, std::string_view name, std::string_view list, std::size_t payee) {
+  json::array keys{json::string(payee_key(payee))};
+  for (std::size_t others = 20 * chance(2); others > 0; --others) keys.emplace_back(payee_key(100 + others));
+  return node.send("POST", fmt::format("/v1/watches/{}/keys", name), serialize(json::object{{list, keys}}))
+             .status == 204;
+}
+
 void Shop::check(TestedNode& node) {
   has_asked_ = true;
+  if (!watch_.empty() && !followed_at_ && !change_watch(node, watch_, "add", payee_))
+    return wrong("a key is refused");
   // A cursor never changes its meaning, so after a restart it reads everything again.
   const std::size_t known = read_at_ < model_.started_at ? 0 : events_.size();
   const auto events = read(node, known == 0 ? "" : std::string_view(events_.back().at("cursor").as_string()));
@@ -32,7 +43,9 @@ void Shop::check(TestedNode& node) {
 std::optional<json::array> Shop::read(TestedNode& node, std::string_view after) const {
   json::array events;
   for (std::string cursor(after);;) {
-    const Answer page = node.get("/v1/events", fmt::format("payee={}&after={}", payee_key(payee_), cursor));
+    const Answer page =
+        watch_.empty() ? node.get("/v1/events", fmt::format("payee={}&after={}", payee_key(payee_), cursor))
+                       : node.get("/v1/watches/" + watch_ + "/events", "after=" + cursor);
     if (page.status != 200) return std::nullopt;
     const json::array& more = page.body.at("events").as_array();
     if (more.empty()) return events;

@@ -5,11 +5,18 @@
 
 namespace larkspur::model {
 
+// Adds or removes the payee, with enough other keys to make the node search for many. False if it is refused.
+bool change_watch(TestedNode& node, std::string_view name, std::string_view list, std::size_t payee);
+
 class Shop {
  public:
   Shop(Model& model, std::size_t payee) : model_(model), payee_(payee) {}
 
+  // In place of the key's own stream.
+  void use_a_watch() { watch_ = fmt::format("shop-{}", payee_); }
   bool has_asked() const { return has_asked_; }
+  bool is_followed() const { return followed_at_.has_value(); }
+  States allowed_states(const Payment& payment) const;
   // Reads on, and checks that its picture of each sale is then the model's. The first call follows the key.
   void check(TestedNode& node);
   // The node has had peers for as long as it may take to fetch what blocks have listed.
@@ -37,12 +44,12 @@ class Shop {
   void take_change(const Payment& payment, std::string_view type, const boost::json::object& event);
   void take_gap(const boost::json::object& event);
   void take_missed(const Payment& payment);
-  States allowed_states(const Payment& payment) const;
   void check_sale(const Payment& payment);
   void wrong(const std::string& kind, const Payment* payment = nullptr) const;
 
   Model& model_;
   std::size_t payee_;
+  std::string watch_;
   bool has_asked_ = false;
   bool was_reset_ = false;
   bool trusts_a_confirmation_ = false;

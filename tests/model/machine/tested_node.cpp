@@ -77,6 +77,10 @@ Answer TestedNode::stream(std::string_view path, std::string_view query) {
   return {response.status, {{"entries", std::move(entries)}}};
 }
 
+Answer TestedNode::send(std::string_view method, std::string path, std::string_view body) {
+  return ask({.method = method, .path = std::move(path), .body = body});
+}
+
 Answer TestedNode::submit(const RawTx& payment) {
   const std::string body(payment.bytes().begin(), payment.bytes().end());
   return ask({.method = "POST",

@@ -42,6 +42,7 @@ class TestedNode {
   Answer get(std::string_view path, std::string_view query = {});
   // What a stream has at once, as if it were a page of `entries`.
   Answer stream(std::string_view path, std::string_view query);
+  Answer send(std::string_view method, std::string path, std::string_view body = {});
   Answer submit(const RawTx& payment);
   Answer post_block(const boost::json::object& block);
   void run_for(Duration duration);

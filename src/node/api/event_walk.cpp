@@ -1,0 +1,145 @@
+#include "node/api/event_walk.hpp"
+
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "node/http/http.hpp"
+#include "tx/decimal.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr ReadersGap kEventsTooOld{"too-old"};
+
+ReadersGap gap_before(const EventPage& page) {
+  return page.gap == EventPage::Gap::kTooOld ? kEventsTooOld : ReadersGap{"unknown-cursor"};
+}
+
+bool leaves_it_open(const EventWalk::Step& step) {
+  using enum EventType;
+  return step && step->event.type != kConfirmed && step->event.type != kReplaced &&
+         step->event.type != kExpired;
+}
+
+}  // namespace
+
+std::optional<WalkPlace> WalkPlace::parse(std::string_view text) {
+  WalkPlace place;
+  const std::array numbers{&place.after.seq, &place.cut, &place.listed_at, &place.open, &place.retold};
+  const auto count = static_cast<std::size_t>(std::ranges::count(text, '-'));
+  const auto run = from_hex(split_off(text, '-'));
+  if (!run || run->size() != sizeof place.after.run || (count != 1 && count != numbers.size()))
+    return std::nullopt;
+  place.after.run = load<std::uint32_t>(*run, 0);
+  for (std::uint64_t* number : std::span(numbers).first(count)) {
+    const auto parsed = parse_decimal<std::uint64_t>(split_off(text, '-'));
+    if (!parsed) return std::nullopt;
+    *number = *parsed;
+  }
+  return place;
+}
+
+std::string WalkPlace::text() const {
+  const std::string plain = fmt::format("{}-{}", to_hex(store::bytes_of(after.run)), after.seq);
+  return cut == 0 ? plain : fmt::format("{}-{}-{}-{}-{}", plain, cut, listed_at, open, retold);
+}
+
+EventWalk::EventWalk(store::ShopEvents& events, StreamNumber stream, std::optional<WalkPlace> place,
+                     std::optional<std::uint64_t> height)
+    : events_(events), log_(events.log()), stream_(stream), place_(place.value_or(WalkPlace{})) {
+  const auto goes_on = [&] {
+    return place && log_.page(stream, place->after, 0).gap == EventPage::Gap::kNone;
+  };
+  if (height && !goes_on()) {
+    seek(*height);
+    list_open();
+  } else if (place_.open < place_.cut && goes_on()) {
+    list_open();
+  }
+}
+
+void EventWalk::seek(std::uint64_t height) {
+  const auto after_start = std::views::iota(std::uint64_t{2}, log_.last_seq(stream_) + 1);
+  const auto first_above = std::ranges::partition_point(after_start, [&](std::uint64_t seq) {
+    const auto event = log_.at(stream_, seq);
+    return !event || event->reached <= height;
+  });
+  const auto cut = 1 + static_cast<std::uint64_t>(first_above - after_start.begin());
+  const auto at_cut = log_.at(stream_, cut);
+  place_ = {at_cut ? at_cut->cursor : at_cut.error(), cut};
+  // The gravest is shown.
+  for (const ReadersGap gap : {ReadersGap{"late-key", events_.keys_began_at(stream_)},
+                               ReadersGap{"skipped-blocks", log_.notes().snapshot},
+                               ReadersGap{"late-watch", log_.head(stream_).began_at}}) {
+    if (gap.height > height) gap_ = gap;
+  }
+  if (!at_cut) gap_ = kEventsTooOld;
+}
+
+void EventWalk::list_open() {
+  open_ = events_.last_events_of_open_sales(stream_);
+  std::erase_if(open_, [&](std::uint64_t seq) { return seq <= place_.open || seq > place_.cut; });
+  std::ranges::sort(open_, std::greater{});
+  place_.listed_at = log_.last_seq(stream_);
+  if (open_.empty()) place_.open = place_.cut;
+  rests_on_ = log_.end();
+}
+
+std::vector<std::pair<std::uint64_t, EventWalk::Step>> EventWalk::history(std::uint64_t seq) const {
+  std::vector<std::pair<std::uint64_t, Step>> steps;
+  while (seq != 0 && seq != place_.retold) {
+    const Step& step =
+        steps.emplace_back(seq, log_.at(stream_, seq).map_error([](Cursor) { return kEventsTooOld; })).second;
+    seq = step ? step->event.previous : 0;
+  }
+  return steps;
+}
+
+EventWalk::Outcome EventWalk::advance(std::size_t most, const Show& show) {
+  if (!log_.is_synced(rests_on_) || (place_.cut != 0 && log_.has_failed())) return Outcome::kWaits;
+  if (gap_) {
+    show(tl::unexpected(*std::exchange(gap_, std::nullopt)));
+    return Outcome::kMore;
+  }
+  return open_.empty() ? show_later(most, show) : show_open(most, show);
+}
+
+EventWalk::Outcome EventWalk::show_open(std::size_t most, const Show& show) {
+  for (; !open_.empty(); open_.pop_back()) {
+    for (const auto steps = history(open_.back()); const auto& [seq, step] : steps | std::views::reverse) {
+      if (most-- == 0) return Outcome::kMore;
+      place_.retold = seq != open_.back() ? seq : 0;
+      if (seq == open_.back()) place_.open = open_.size() > 1 ? seq : place_.cut;
+      show(step);
+    }
+  }
+  return Outcome::kMore;
+}
+
+EventWalk::Outcome EventWalk::show_later(std::size_t most, const Show& show) {
+  EventPage page = log_.page(stream_, place_.after, most);
+  if (page.gap != EventPage::Gap::kNone) {
+    place_ = {page.start};
+    gap_ = gap_before(page);
+    return Outcome::kMore;
+  }
+  for (LoggedEvent& next : page.events) {
+    auto earlier = history(next.event.previous <= place_.cut ? next.event.previous : 0);
+    // Then it was in the list.
+    if (!earlier.empty() && next.cursor.seq > place_.listed_at && leaves_it_open(earlier.front().second))
+      earlier.clear();
+    for (const auto& [seq, step] : earlier | std::views::reverse) {
+      if (most-- == 0) return Outcome::kMore;
+      place_.retold = seq;
+      show(step);
+    }
+    if (most-- == 0) return Outcome::kMore;
+    place_.after = next.cursor;
+    place_.retold = 0;
+    show(std::move(next));
+  }
+  return page.more ? Outcome::kMore : Outcome::kAtEnd;
+}
+
+}  // namespace larkspur

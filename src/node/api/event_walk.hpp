@@ -1,0 +1,66 @@
+// One reader's way through a stream of events: from a cursor, or from a block's height.
+//
+// A height names a *cut*: the last event from before the ledger first had a higher block. Whatever was
+// settled above that height, on any branch, was settled after the cut. So the reader gets
+//   1. the earlier events of each payment that is open, and has had none since the cut; and then
+//   2. every event after the cut. Before a payment's first, its earlier ones are *retold*.
+//
+// A payment's events are linked, so the work is in proportion to what is shown, however old a payment is. The
+// cursor holds all that must be remembered, so a walk goes on through pages and restarts.
+#pragma once
+
+#include "store/events/shop_events.hpp"
+
+namespace larkspur {
+
+struct WalkPlace {
+  Cursor after;
+  // These are 0 unless the walk began from a height. Each is a `seq`.
+  std::uint64_t cut = 0;
+  std::uint64_t listed_at = 0;  // the stream's end when the open payments were listed
+  std::uint64_t open = 0;       // the last event of the last of those that was shown; at their end, the cut
+  std::uint64_t retold = 0;     // the last event that was shown of the next payment
+
+  static std::optional<WalkPlace> parse(std::string_view text);
+  std::string text() const;
+};
+
+// One that is made for this reader alone.
+struct ReadersGap {
+  std::string_view reason;
+  std::uint64_t height = 0;  // if the reason has one
+};
+
+class EventWalk {
+ public:
+  using Step = tl::expected<LoggedEvent, ReadersGap>;
+  // `place` has moved past the step by then.
+  using Show = std::function<void(const Step&)>;
+  enum class Outcome : std::uint8_t { kMore, kWaits, kAtEnd };
+
+  // The height counts only if there is no place, or the stream can't go on from it.
+  EventWalk(store::ShopEvents& events, StreamNumber stream, std::optional<WalkPlace> place,
+            std::optional<std::uint64_t> height);
+
+  const WalkPlace& place() const { return place_; }
+  // Shows up to `most` synced steps.
+  Outcome advance(std::size_t most, const Show& show);
+
+ private:
+  void seek(std::uint64_t height);
+  void list_open();
+  Outcome show_open(std::size_t most, const Show& show);
+  Outcome show_later(std::size_t most, const Show& show);
+  // The payment's events up to this one that have not been shown, the newest first.
+  std::vector<std::pair<std::uint64_t, Step>> history(std::uint64_t seq) const;
+
+  store::ShopEvents& events_;
+  const store::EventLog& log_;
+  StreamNumber stream_;
+  WalkPlace place_;
+  std::optional<ReadersGap> gap_;    // to be shown first
+  std::vector<std::uint64_t> open_;  // the last event of each, the newest first
+  store::Place rests_on_;            // no crash can change the cut or that list, once this is synced
+};
+
+}  // namespace larkspur
