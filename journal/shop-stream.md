@@ -54,7 +54,7 @@ These options were reasoned about and not built:
   Checkpoints then took the files to 590 MiB, and the process held 630 MiB. A node that must serve such a shop needs smaller checkpoints.
 - A payer can fill the log by paying a shop, or by making its own payments to that shop lose and regain their cover. Other shops of that node
   then get `too-old` if they were away meanwhile. They are never misled. A share of the log for each key would not stop this. A shop's key is public, so the payer could fill that shop's own share, and more cheaply.
-- A single key can't be unfollowed.
+- A key's own stream can't be ended. [A watch](watches.md) can.
 
 ## A wrong guess
 

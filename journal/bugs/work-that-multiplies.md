@@ -9,8 +9,7 @@ After 600 gaps, one sale to each of 100 keys put 498 MB into one batch, and held
 
 A copy now leaves the ids with the original, and only the first key reads that from the disk. So a copy takes about 120 bytes. Once the original has been deleted, the gap has its height and count, but no ids.
 
-The cost is still the product of keys and gaps, which is a [known issue](../../docs/known-issues.md). One item for a whole run of gaps would end that.
-But a key would then lose all its earlier events whenever a shared gap was deleted, unless such a gap kept its cursor somewhere. That was not built.
+That was still the product of keys and gaps. A stream now copies nothing, and [leaves a few signposts](../watches.md#gaps).
 
 ## Cleaning waited for the disk, and sales did not
 

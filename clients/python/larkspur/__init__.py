@@ -4,5 +4,6 @@ from .backend import Backend
 from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
 from .node import Node
 from .payment import Key, Payment
+from .watch import Watch
 
-__all__ = ["Backend", "Forgotten", "Key", "LarkspurError", "Node", "NotPaid", "Payment", "Refused", "TimedOut"]
+__all__ = ["Backend", "Forgotten", "Key", "LarkspurError", "Node", "NotPaid", "Payment", "Refused", "TimedOut", "Watch"]

@@ -199,6 +199,16 @@ class Node:
                 raise TimedOut(f"payment {payment_id} is not safe to ship yet")
             time.sleep(POLL_SECONDS)
 
+    def request(self, method: str, target: str, body: dict | None = None, *, timeout: float | None = None) -> dict:
+        """Any request that is safe to repeat. `timeout` replaces the usual one. A `204` gives an empty dictionary."""
+        text, headers = (None, None) if body is None else (json.dumps(body), {"Content-Type": "application/json"})
+
+        def ask():
+            with self._open(target, text, headers, method=method) as response:
+                return {} if response.status == 204 else _document(response.read())
+
+        return self._retry(ask, _deadline(self._timeout if timeout is None else timeout))
+
     def _end_of_expired(self, payment_id, terms, deadline):
         """A node that was away for long may never hear what spent the nonce."""
         account = self._get(f"/v1/accounts/{terms['payer']}", deadline) if "payer" in terms else {}
@@ -265,14 +275,14 @@ class Node:
         time.sleep(seconds)
 
     @contextmanager
-    def _open(self, target, body=None, headers=None, seconds=ANSWER_SECONDS):
+    def _open(self, target, body=None, headers=None, seconds=ANSWER_SECONDS, method=None):
         seconds += _upload_seconds(len(body or ""))
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
-            method = "GET" if body is None else "POST"
+            method = method or ("GET" if body is None else "POST")
             headers = (headers or {}) | ({"Authorization": f"Bearer {self._token}"} if self._token else {})
             connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
-                if response.status != 200:
+                if response.status not in (200, 204):
                     raise _refusal(response, self._token)
                 yield response

@@ -56,7 +56,7 @@ export interface Transaction extends Partial<Terms> {
 export type ShopEvent = { cursor: string; seq?: number; at_ms?: number } & (
   | { type: "start" }
   | ({ type: "seen"; id: string } & Terms)
-  | { type: "covered" | "uncovered" | "replaced" | "expired" | "unsettled"; id: string }
+  | { type: "covered" | "safe" | "uncovered" | "replaced" | "expired" | "unsettled"; id: string }
   | { type: "conflict"; id: string; conflicts: string[] }
   | { type: "confirmed"; id: string; height: number; hash?: string }
   | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[] }

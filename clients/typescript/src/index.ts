@@ -5,3 +5,4 @@ export { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.j
 export { LarkspurNode, type Expected, type Resuming } from "./node.js";
 export { Key, readPayment, type Order, type Payment } from "./payment.js";
 export type { NodeOptions } from "./transport.js";
+export { Watch, type Page, type WatchEvent, type WatchOptions } from "./watch.js";

@@ -175,6 +175,13 @@ export class LarkspurNode implements Backend {
     }
   }
 
+  /** Any GET, or a change that is safe to repeat and is answered with `204`. `timeoutMs` replaces the usual one. */
+  async request<T = void>(method: string, target: string, body?: object, timeoutMs?: number): Promise<T> {
+    const until = timeoutMs === undefined ? this.#http.usualPatience() : patience(timeoutMs);
+    if (method === "GET") return JSON.parse(await this.#get(target, until));
+    return (await this.#http.retry(() => this.#http.send(method, target, body && JSON.stringify(body)), until)) as T;
+  }
+
   /** A node that was away for long may never hear what spent the nonce. */
   async #endOfExpired(id: string, terms: Terms | undefined, until: Patience): Promise<Error> {
     if (terms) {

@@ -109,6 +109,12 @@ export class Transport {
     return text;
   }
 
+  /** One attempt at a request whose answer has no body. */
+  async send(method: string, target: string, body?: string): Promise<void> {
+    const request = { method, body, headers: { "Content-Type": "application/json" } };
+    for await (const _ of this.#pieces(target, request, ANSWER_MS + uploadMs(body?.length ?? 0))) throw new Busy("the answer is not a node's");
+  }
+
   /** The data of each server-sent event on one connection. It always ends by throwing. */
   async *stream(target: string, signal?: AbortSignal): AsyncGenerator<string> {
     let unfinished = "";
@@ -158,6 +164,7 @@ export class Transport {
     try {
       answer = fetch(this.#url.href.replace(/\/$/, "") + target, { ...request, headers, signal: connection.signal });
       const response = await inTime(answer);
+      if (response.status === 204) return;
       if (response.status !== 200 || !response.body) throw await inTime(refusal(response, this.#token));
       reader = response.body.getReader();
       const decoder = new TextDecoder();

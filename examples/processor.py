@@ -1,0 +1,136 @@
+#!/usr/bin/python3
+"""A payment processor. Each order gets a fresh key, and is shipped once, even if a node fails.
+
+    examples/processor.py 127.0.0.1:7401 127.0.0.1:7402 --listen 127.0.0.1:8000
+    curl -d price=25 127.0.0.1:8000/order-17      # gives the key to pay
+
+docs/shops-and-wallets/many-keys.md explains it.
+"""
+
+import argparse
+import sqlite3
+import sys
+import threading
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from urllib.parse import parse_qs
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "clients/python"))  # unless it is installed
+from larkspur import Key, LarkspurError, Node, Watch  # noqa: E402
+
+TABLES = """
+pragma journal_mode = wal;
+pragma synchronous = full;
+create table if not exists orders (name text primary key, key text unique, seed text, price integer, shipped_for text);
+create table if not exists payments (id text primary key, key text, last text);
+create index if not exists payments_by_last_event on payments (last);
+create table if not exists place as select '' as cursor;
+"""
+CHANGES = "covered", "safe", "uncovered", "conflict", "confirmed", "replaced", "expired", "unsettled"
+
+
+class Processor:
+    def __init__(self, apis: Iterable[str], books: Path, say: Callable[[str], object]):
+        self.books, self.say = books, say
+        books.touch(0o600)  # it has the keys' secrets
+        with closing(self.open_books()) as db:
+            db.executescript(TABLES)
+        self.watch = Watch("orders", [Node(api, timeout=0) for api in apis], keys=self.open_keys)
+
+    def open_books(self) -> sqlite3.Connection:
+        return sqlite3.connect(self.books, timeout=60)
+
+    def open_keys(self) -> list[str]:
+        with closing(self.open_books()) as db:
+            return [key for (key,) in db.execute("select key from orders where shipped_for is null")]
+
+    def order(self, name: str, price: int) -> str:
+        """Returns the key to pay. A repeat gets the same one."""
+        fresh = Key.generate()
+        with closing(self.open_books()) as db, db:
+            row = name, fresh.public, fresh.seed, price
+            db.execute("insert or ignore into orders values (?, ?, ?, ?, null)", row)
+            key: str = db.execute("select key from orders where name = ?", [name]).fetchone()[0]
+        self.watch.add([key])
+        return key
+
+    def run(self) -> None:
+        with closing(self.open_books()) as db:
+            for page in self.watch.pages(db.execute("select cursor from place").fetchone()[0]):
+                with db:  # the events, the marks and the cursor reach the disk together
+                    for event in page.events:
+                        self.take(db, event)
+                    marked = self.mark_paid_orders(db) if page.caught_up else {}
+                    db.execute("update place set cursor = :new where cursor != :new", {"new": page.cursor})
+                for line in marked.values():  # a real warehouse works from the marks, so a crash here loses nothing
+                    self.say(line)
+                with suppress(LarkspurError):  # the watch tries again later
+                    self.watch.remove(marked)
+
+    def take(self, db: sqlite3.Connection, event: dict[str, Any]) -> None:
+        """Any event may come twice, once from each node."""
+        if event["type"] == "seen":
+            db.execute(
+                "replace into payments select :id, key, 'seen' from orders"
+                " where key = :payee and price <= cast(:amount as integer) and shipped_for is null",
+                event,
+            )
+        elif event["type"] in CHANGES:
+            db.execute("update payments set last = :type where id = :id", event)
+        elif event["type"] == "gap":
+            self.say(f"GAP ({event['reason']}): look up the open orders on the chain")
+            if event["reason"] not in ("missed-payments", "skipped-blocks"):
+                db.execute("update payments set last = 'gap'")  # an `unsettled` may be lost
+
+    def mark_paid_orders(self, db: sqlite3.Connection) -> dict[str, str]:
+        marked = {}
+        worth_asking = db.execute("select * from payments where last in ('safe', 'confirmed')").fetchall()
+        for payment_id, key, last in worth_asking:
+            if last == "confirmed" or self.is_still_safe(payment_id):
+                db.execute("delete from payments where id = ?", [payment_id])
+                mark = "update orders set shipped_for = ? where key = ? and shipped_for is null returning name"
+                for (name,) in db.execute(mark, [payment_id, key]).fetchall():
+                    marked[key] = f"{name}: SHIPPED for {payment_id}, which is {last}"
+        return marked
+
+    def is_still_safe(self, payment_id: str) -> bool:
+        """`safe` may have been read late, so only a fresh answer counts."""
+        with suppress(LarkspurError):
+            return bool((self.watch.node.transaction(payment_id) or {}).get("covered_for_ms", 0) >= 10_000)
+        return False
+
+
+def serve_orders(processor: Processor, host: str, port: int) -> ThreadingHTTPServer:
+    class Orders(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:  # noqa: N802
+            try:
+                form = parse_qs(self.rfile.read(int(self.headers.get("Content-Length", 0))).decode())
+                status, text = 200, processor.order(self.path[1:], int(form["price"][0]))
+            except (KeyError, OverflowError, ValueError):
+                status, text = 400, "send price=NUMBER"
+            except LarkspurError as error:
+                status, text = 503, str(error)
+            self.send_response_only(status)
+            self.end_headers()
+            self.wfile.write(f"{text}\n".encode())
+
+    return ThreadingHTTPServer((host, port), Orders)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("apis", nargs="+", metavar="HOST:PORT", help="your nodes")
+    parser.add_argument("--listen", default="127.0.0.1:8000", help="where it takes orders")
+    parser.add_argument("--books", type=Path, default="processor.db")
+    args = parser.parse_args()
+    processor = Processor(args.apis, args.books, lambda line: print(line, flush=True))
+    host, port = args.listen.rsplit(":", 1)
+    threading.Thread(target=serve_orders(processor, host, int(port)).serve_forever, daemon=True).start()
+    processor.run()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,47 @@
+# Watches
+
+## The problem
+
+A payment processor has a fresh key for each order, and two nodes. Each key took a stream and a connection, and none could be dropped. A cursor means nothing to another node, so a failover read everything again.
+[The guide](../docs/shops-and-wallets/many-keys.md) describes what was built. Options without figures here were reasoned about, and not built.
+
+## One mechanism
+
+A stream has any number of keys, and a key's own stream is one with a single key and no name. One table says which streams follow a key. A sale's record has what each of its streams was told, so a stream that joins late catches up by the usual comparison.
+
+A watch could have been a merge of its keys' streams. But its cursor would then have a part for each key, and each key would cost 200 bytes of memory and 400 of disk.
+
+The format only grew at the ends of its items, so older folders open unchanged.
+
+## Gaps
+
+Each stream [copied every gap](bugs/work-that-multiplies.md) at its next event, at 120 bytes each. It now leaves their `seq`s free, and puts a signpost at the first and at each rounder one. A thousand gaps take ten at most.
+With one signpost for them all, a reader in their middle would search backwards for it, for each page.
+
+Streams now depend on the shared gaps. So an eighth of the log keeps old ones without their ids: some 200,000. Beyond that a reader gets `too-old` for those alone, and keeps its earlier events.
+
+## Reading from a height
+
+| option | why not |
+| --- | --- |
+| Go back to the `seen` of the oldest payment in question, and show all from there | One payment that is stuck for an hour makes that 10 million events, at 1,000 sales a second. Anybody can leave one. |
+| The same, filtered by each sale's record | It reads as much, and records are deleted long before a quiet watch's events. |
+| Make up events from the sales' present states | The states change between two pages, and no cursor could resume. |
+| **Link each event to its payment's last, and cut the stream where the ledger first passed the height** | |
+
+The cut goes by the highest block that the node has ever had, so it can be found by bisection whatever forks came.
+
+**A wrong guess:** that whatever is settled above a height has an event after the cut. One reorganisation can move a sale from block 2 to block 3, and the comparison then saw no change.
+[The store's model](../tests/model/README.md) showed that within 4,000 seeds. A watch is now told again.
+
+A processor adds keys all the time, so "a key came after the height" would put a gap in every failover. A new key's search finds what the pool still holds. So the gap comes only if a payment that was confirmed above the height had left the pool by then.
+A start does not know when the earlier blocks' payments expire, and takes them all to have left.
+
+## Searching the pool for new keys
+
+Beyond 16 waiting keys, a search read every body in the pool. With fresh keys all the time it would never have ended, and no page would have been called up to date.
+It now notes four bytes of each payee, and reads a body once. A reader waits only for the keys that came before it.
+
+## The clients poll
+
+They read pages ten times a second, and no stream. A frozen node then shows in 5 s and not 30, a page is one transaction of the caller's database, and each page comes with the status that dates it.

@@ -1,0 +1,69 @@
+"""Both clients' `Watch`, on two real nodes."""
+
+import os
+import shutil
+import sys
+
+import pytest
+
+from nodes import wait_for
+from payments import tx_id
+from test_clients import DRIVERS, Call, installed  # noqa: F401
+
+DROPPED, FIRST, LATER = (bytes([number]) * 32 for number in (1, 2, 3))
+
+
+@pytest.fixture(params=["python", "typescript"])
+def read_watch(request, installed):  # noqa: F811
+    command = [sys.executable, DRIVERS / "read_watch.py"]
+    if request.param == "typescript":
+        command = ["node", shutil.copy(DRIVERS / "read_watch.mjs", installed / "app")]
+    calls = []
+
+    def start(**arguments):
+        calls.append(Call(command, os.environ | {"PYTHONPATH": str(installed / "site")}, arguments))
+        return calls[-1]
+
+    yield start
+    for call in calls:
+        call.process.kill()
+        call.process.wait()
+
+
+def test_it_goes_on_at_the_other_node_and_gives_a_wiped_one_its_keys_again(read_watch, network, wallet):
+    funds = [wallet.account(10**6)]
+    hub, one = network.watching_pair(*funds)
+    two = network.home(flags=one.flags).wait_watching(1, accounts=funds)
+    old, dropped, after_the_kill, last = (wallet.pay(key) for key in (FIRST, DROPPED, LATER, FIRST))
+    keys = [DROPPED.hex(), *(f"{number:064}" for number in range(10_000)), FIRST.hex()]
+    reader = read_watch(apis=[one.api, two.api], keys=keys, later=LATER.hex(), last=tx_id(last))
+
+    def seen():
+        return [event["id"] for event in reader.having("hex")]
+
+    def wait_for_height(height):
+        wait_for(lambda: any(it["place"].split("/")[1] == height for it in reader.having("place")), "its height")
+
+    wait_for_height("0")
+    hub.accept([old])
+    for node in one, two:
+        node.wait_holds([old])
+    for node in hub, one, two:
+        node.take_block(2, [old], [wallet.account(10**5, 1)])
+        node.take_block(3)
+    wait_for_height("2")
+    one.kill()
+    two.wait_holds(hub.accept([dropped, after_the_kill]))
+    wait_for(lambda: tx_id(after_the_kill) in seen(), "the sale")
+    assert reader.having("reason") == []
+
+    shutil.rmtree(one.data)
+    one.restart().wait_watching(3, [old], [wallet.account(10**5, 1)], snapshot=True, since=0)
+    two.kill()
+    assert wait_for(lambda: reader.having("reason"), "the gap")[0]["reason"] == "late-watch"
+    two.restart()
+    hub.accept([last])
+    reader.result()
+    assert seen()[:2] == [tx_id(old), tx_id(after_the_kill)]
+    assert tx_id(dropped) not in seen()
+    assert {node.request("GET", "/v1/watches/orders/events").status for node in (one, two)} == {404}
