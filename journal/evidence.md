@@ -126,6 +126,26 @@ Evidence needs the two spends to meet at some node. Vouching covers the cases in
 
 `KnownIssue.ACheatWithManyAccountsAndAHostileMinority…` began to pass, on four seeds, and that was no cure. Evidence gave its hostile peer doubts of its own to send, which took back the lie that the test had put in its mouth. The test now keeps the lie up, and fails as before.
 
+## Full pools
+
+Evidence begins where two rivals meet, and a full pool fetches nothing. So when pools filled on both sides of a partition, both rivals stayed `covered` after the heal.
+A full node now [asks its outbound peers](../src/relay/vouching/inquiries.hpp) for evidence against each entry that their tallies have not shown. That needs no new message, and an older peer answers with nothing.
+
+| `full-pools-apart.toml` | seeds with a silent rival |
+| --- | --- |
+| before | 15 of 300 |
+| now | 0 of those, and 1 of 1,500 |
+
+In that one, two home nodes each held a rival alone, and every public node was full without either. A node that carried what it has no room for would only have a larger pool.
+
+| other options, on paper | why not |
+| --- | --- |
+| Go on fetching while full, and drop each body after a look | 300 bytes for each entry where a question and its answer take 76, and the node must remember what it has dropped. |
+| End every cover while the pool is full | It is complete, but changes what `covered` means. `watching` says that already. |
+| Ask only about what shops follow | It would tell peers which payments those are. |
+
+A link asks about 160 entries a second, from a random start. Two default pools can differ by a million entries, so it takes a thousand links across the cut to find 99% of the rivals in 30 s.
+
 ## What is left
 
 - **The node between must hold the sale.** A cheat can date the sale so that it does not, if its clock is over two minutes fast or five minutes slow, and its blocks carry no time. Then it is as good as a partition. So is a hostile node there.

@@ -30,3 +30,8 @@ def test_round_trips_of_a_second_among_traitors_make_no_payment_late():
 # It passes by chance, and another run still shows that bug.
 def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
+
+
+def test_rivals_in_two_full_pools_do_not_stay_covered():
+    for seed in (50, 34, 31, 20):
+        simulate("full-pools-apart", "--seed", str(seed))

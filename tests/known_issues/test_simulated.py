@@ -68,8 +68,3 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered()
 
 def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
     simulate("../../../scenarios/lines/too-thin")
-
-
-def test_rivals_in_two_full_pools_do_not_stay_covered():
-    for seed in (50, 34, 31, 20):
-        simulate("full-pools-apart", "--seed", str(seed))

@@ -160,9 +160,9 @@ DisputeLog::Piece DisputeLog::piece_of(Dispute& dispute, Fingerprint id,
   if (const auto made = made_.find(id); made != made_.end()) return {made->second};
   const auto raw = body();
   if (!raw) return {};
-  Piece piece{chain_.evidence_of(*raw), /*made_again=*/dispute.pieces_made == 2};
+  Piece piece{chain_.evidence_of(*raw), /*made_to_order=*/dispute.pieces_made == 2};
   // Or whoever asks for old pieces could push out the new ones.
-  if (piece.made_again) return piece;
+  if (piece.made_to_order) return piece;
   ++dispute.pieces_made;
   made_bytes_ += made_.emplace(id, piece.bytes).first->second.size();
   made_order_.push(id);
@@ -175,9 +175,13 @@ DisputeLog::Piece DisputeLog::piece_of(Dispute& dispute, Fingerprint id,
 }
 
 DisputeLog::Piece DisputeLog::evidence(const wire::Contest& contest, Fingerprint against) {
-  const auto found = disputes_.find(contest);
-  if (found == disputes_.end()) return {};
-  Dispute& dispute = found->second;
+  if (until(contest) == 0) {
+    const std::optional<Entry> entry = look_at(contest).entry;
+    const bool is_rival = entry && entry_at(context_.pool, entry->position).id != against;
+    const auto raw = is_rival ? context_.pool.body(entry->position) : std::nullopt;
+    return raw ? Piece{chain_.evidence_of(*raw), /*made_to_order=*/true} : Piece{};
+  }
+  Dispute& dispute = disputes_.at(contest);
   const auto of_entry = [&](Position position) {
     const PoolEntry entry = entry_at(context_.pool, position);
     return entry.present ? piece_of(dispute, entry.id, [&] { return context_.pool.body(position); })

@@ -74,10 +74,10 @@ class DisputeLog {
   Held look_at(const wire::Contest& contest);
   Minute until(const wire::Contest& contest) const;
   struct Piece {
-    Bytes bytes;              // empty if there is none
-    bool made_again = false;  // since it was no longer kept
+    Bytes bytes;                 // empty if there is none
+    bool made_to_order = false;  // and not kept
   };
-  // Of a rival to the transaction with this id.
+  // Of a rival to the transaction with this id. An entry that has no dispute here may be one, too.
   Piece evidence(const wire::Contest& contest, Fingerprint against);
 
   // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom

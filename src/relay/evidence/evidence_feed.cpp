@@ -48,9 +48,9 @@ wire::Evidence EvidenceFeed::next_evidence(PeerId peer) {
   Reader& reader = readers_[peer];
   const auto [contest, against] = reader.wanted.back();
   reader.wanted.pop_back();
-  auto [bytes, made_again] = log_.evidence(contest, against);
+  auto [bytes, made_to_order] = log_.evidence(contest, against);
   wire::Evidence evidence{std::move(bytes)};
-  if (made_again) {
+  if (made_to_order) {
     reader.free_asked = reader.free_pieces = 0;
     context_.budgets.charge(peer, Flow::kGiven,
                             std::max(tuning::kPriceOfRemadeEvidence, evidence.bytes.size()));

@@ -7,7 +7,7 @@
 // A new dispute is free to offer, like a push. At a public node it also earns each peer one free piece of
 // evidence, and an older one costs what a body does. All else is paid from the peer's budget, and waits
 // unless that has plenty to spare. So a flood of evidence never stops the answers to a peer's requests for
-// payments. A piece that must be made again is never free, and ends the peer's free ones.
+// payments. A piece that is made for one peer alone is never free, and ends the peer's free ones.
 #pragma once
 
 #include "relay/evidence/dispute_log.hpp"

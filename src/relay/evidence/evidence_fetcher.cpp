@@ -23,6 +23,14 @@ void EvidenceFetcher::release(PeerId peer, const wire::Contest& contest) {
   if (claim != claims_.end() && claim->second.peer == peer) claims_.erase(claim);
 }
 
+EvidenceFetcher::Source& EvidenceFetcher::source_of(PeerId peer) {
+  if (!sources_[peer]) {
+    sources_[peer] = std::make_unique<Source>(Source{decltype(Source::awaited)(0, claims_.hash_function())});
+    turns_.push_back(peer);
+  }
+  return *sources_[peer];
+}
+
 void EvidenceFetcher::enqueue(Source& source, Time due, Offer offer) {
   source.offers.set(due, offer);
   ++source.queued;
@@ -31,14 +39,12 @@ void EvidenceFetcher::enqueue(Source& source, Time due, Offer offer) {
 void EvidenceFetcher::receive(Now now, PeerId peer, const wire::Disputes& page) {
   const std::size_t bytes = page.disputes.size() * wire::kDisputeSize;
   context_.budgets.charge(peer, Flow::kTaken, wire::kFrameOverhead + 2);
-  if (!sources_[peer]) {
-    sources_[peer] = std::make_unique<Source>(Source{decltype(Source::awaited)(0, claims_.hash_function())});
-    turns_.push_back(peer);
+  Source& source = source_of(peer);
+  if (!std::exchange(source.has_offered, true)) {
     // Or a stranger could have a free page with each new link.
     context_.budgets.charge(peer, Flow::kTaken, bytes, Drop::Why::kUnwanted);
-    sources_[peer]->free_offers = std::ssize(page.disputes);
+    source.free_offers = std::ssize(page.disputes);
   }
-  Source& source = *sources_[peer];
   if (!std::exchange(source.page_is_due, false)) return context_.budgets.charge_waste(peer, bytes);
   if (source.free_offers < std::ssize(page.disputes) && context_.budgets.can_spare(peer, Flow::kTaken)) {
     context_.budgets.charge(peer, Flow::kTaken, bytes, Drop::Why::kUnwanted);

@@ -32,6 +32,14 @@ class EvidenceFetcher {
   void disconnected(PeerId peer);
   void receive(Now now, PeerId peer, const wire::Disputes& page);
   void receive(Now now, PeerId peer, wire::Evidence&& evidence);
+  // Has the peer asked as if it had offered this. Its answer may well be empty.
+  void suspect(Time now, PeerId peer, const wire::Dispute& dispute) {
+    enqueue(source_of(peer), now, {dispute});
+  }
+  // Whether it has yet to be asked for something, or to answer.
+  bool busy(PeerId peer) const {
+    return sources_[peer] && (sources_[peer]->queued > 0 || !sources_[peer]->asked.empty());
+  }
   // Offers that were passed over may be wanted after all.
   void start_over();
   // Call several times a second, with what `DisputeLog::review` returns.
@@ -56,11 +64,13 @@ class EvidenceFetcher {
     std::size_t queued = 0;
     Fifo<Asked> asked;  // answers come in this order
     std::int64_t free_offers = 0;
+    bool has_offered = false;
     bool page_is_due = true;
     bool needs_list = false;
     Time listed_at = kLongAgo;
   };
 
+  Source& source_of(PeerId peer);
   void enqueue(Source& source, Time due, Offer offer);
   // Takes one offer's turn, and adds it to the request if it is wanted now.
   void consider(Now now, PeerId peer, Offer offer, wire::GetEvidence& request);
@@ -74,7 +84,7 @@ class EvidenceFetcher {
   const Chain& chain_;
   Policy& policy_;
   DisputeLog& log_;
-  PerPeer<std::unique_ptr<Source>> sources_;  // those that have offered anything
+  PerPeer<std::unique_ptr<Source>> sources_;  // those that have offered anything, or been asked
   std::vector<PeerId> turns_;                 // the same
   boost::unordered_flat_map<wire::Contest, Claim, SaltedHasher> claims_;
   TokenBucket checks_;
