@@ -72,7 +72,7 @@ class CapacityRun {
       add_node("public", {}, true);
       add_node("public", {0}, true);
       add_node("public", {0, 1}, true);
-      for (int home = 0; home < 2; ++home) add_node("home", {0, 1, 2}, true);
+      for (std::size_t home = 0; home < options_.homes; ++home) add_node("home", {0, 1, 2}, true);
     } else if (options_.shape == Shape::kRelay) {
       add_node("source", {}, false);
       add_node("public", {0}, true);

@@ -8,7 +8,7 @@ namespace larkspur::lab {
 
 struct CapacityOptions {
   enum class Shape : std::uint8_t {
-    kNetwork,  // three public nodes and two home nodes, with wallets at each
+    kNetwork,  // three public nodes and some home nodes, with wallets at each
     kRelay,    // a peer feeds a source, which feeds the public node under test; a home node and stand-ins
                // listen to that
     kWallets,  // one public node and its wallets; a home node listens
@@ -18,6 +18,7 @@ struct CapacityOptions {
   Workload::Options load;
   std::filesystem::path program;
   std::vector<std::string> node_flags;
+  std::size_t homes = 2;  // in `kNetwork`
   std::size_t peers = 8;  // of the node under test in `kRelay`
   double block_seconds = 2;
   double drain_seconds = 30;

@@ -12,9 +12,6 @@
 namespace larkspur::lab {
 namespace {
 
-// Signing and funding come before the first payment is due, and a wallet may date one an hour ahead.
-constexpr Minute kLifeMinutes = 50;
-
 // The same for the same arguments, on any thread.
 void fill_randomly(std::span<std::uint8_t> out, std::uint64_t seed, std::uint64_t purpose,
                    std::uint64_t index) {
@@ -79,7 +76,7 @@ Workload::Workload(const Options& options)
                                               .amount = 1 + (chance % 1'000'000 >> chance % 20),
                                               .fee = entry.size + chance % entry.size,
                                               .nonce = entry.nonce,
-                                              .expiry = static_cast<Minute>(due / 60) + kLifeMinutes,
+                                              .expiry = static_cast<Minute>(due / 60) + options.life,
                                               .memo = std::move(memo)});
     std::ranges::copy(raw.bytes(), &bytes_[entry.offset]);
     entry.id = raw.id();

@@ -24,6 +24,8 @@ class Workload {
     std::uint32_t accounts = 1'000'000;
     double skew = 0.8;
     std::uint64_t seed = 1;
+    // Signing and funding come before the first payment is due, and take their time out of this.
+    Minute life = 50;
   };
   enum class Stage : std::uint8_t { kUnanswered, kRefused, kAcknowledged };
   struct Entry {

@@ -104,6 +104,8 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   number("--accounts", options->load.accounts, 1, 1e8, "Funded accounts");
   number("--skew", options->load.skew, 0, 10, "Zipf exponent of the payers");
   number("--seed", options->load.seed, 0, 0x1p63, "Of the keys and the payments");
+  number("--life", options->load.life, 6, 59, "Minutes until a payment expires, less the time to sign all");
+  number("--homes", options->homes, 0, 100, "Home nodes in the network, beside three public ones");
   number("--peers", options->peers, 2, 1000, "Of the node that relays");
   number("--block-every", options->block_seconds, 0.1, 50, "Seconds");
   number("--drain", options->drain_seconds, 0, 3600, "Seconds to wait for missing payments");

@@ -79,7 +79,7 @@ void ShopEvents::start() {
   // A pool that has been removed starts again from position 0.
   notes.looked_through = std::min(notes.looked_through, pool_.end());
   if (notes != log_.notes()) log_.set_notes(notes, /*at_once=*/true);
-  const bool must_flush = log_.notes() != found;
+  const bool must_flush = note_delivered(ledger_.missed()) || log_.notes() != found;
   report_snapshot();
   if (notes.unscanned_through > pool_.gone_through()) search_.want_all();
   for (StreamNumber stream = 0; stream < log_.stream_count(); ++stream) {
@@ -261,11 +261,17 @@ void ShopEvents::taken(const Block& piece) {
     position ? search_.note_confirmed(entry_at(pool_, *position).expiry, piece.height)
              : absent.push_back({piece.height, id});
   }
-  if (absent.empty()) return;
-  for (const MissedPayment& had : pool_.remove_delivered(absent)) {
+  if (!absent.empty()) note_delivered(std::move(absent));
+}
+
+// A later start may no longer know that the pool had these. Returns whether it had any.
+bool ShopEvents::note_delivered(std::vector<MissedPayment> absent) {
+  const std::vector<MissedPayment> delivered = pool_.remove_delivered(absent);
+  for (const MissedPayment& had : delivered) {
     note_no_news(had.id.fingerprint(), had.height);
     search_.note_confirmed(0, had.height);
   }
+  return !delivered.empty();
 }
 
 void ShopEvents::note_no_news(Fingerprint key, std::uint64_t height) {

@@ -113,6 +113,7 @@ class ShopEvents {
   bool search();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
+  bool note_delivered(std::vector<MissedPayment> absent);
   void note_no_news(Fingerprint key, std::uint64_t height);
   bool is_news(const MissedPayment& missed) const;
   void report_gaps();

@@ -98,6 +98,7 @@ class DurableLedger final : public Ledger {
 
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();
+  std::vector<MissedPayment> missed() const { return {missed_.begin(), missed_.end()}; }
   // The last height in the same generation as this one. Nothing during a rollback.
   std::optional<std::uint64_t> generation_ends_at(std::uint64_t height) const;
   // Has the writer read what these blocks of one generation confirmed, and the pool lacked. One read at a

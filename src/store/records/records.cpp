@@ -154,9 +154,7 @@ const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
 
 std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry) const {
   if (const PaymentRecord* record = active(id)) return *record;
-  auto own = own_log_.get(ItemKind::kOwn, id, expiry);
-  if (own && may_be_stale(*own)) own.reset();
-  auto record = merge(own, shop_log_.get(ItemKind::kSale, id, expiry));
+  auto record = merge(own_log_.get(ItemKind::kOwn, id, expiry), shop_log_.get(ItemKind::kSale, id, expiry));
   // Any other is an old version that damage or a clock has brought to light. No block has reached it since.
   return record && record->is_confirmed() ? record : std::nullopt;
 }
@@ -208,6 +206,14 @@ Place PaymentRecords::update(PaymentRecord record, const Transaction& body) {
       put_own(record, !own_part_is_done(record), body.raw().bytes());
   keep(record, /*unwritten=*/false);
   return place;
+}
+
+void PaymentRecords::erase_given_up(const Item& version) {
+  const auto last = own_log_.get(ItemKind::kOwn, version.id, version.expiry);
+  auto record = last && last->place == version.place ? decode(version) : std::nullopt;
+  if (!record) return;
+  record->settlement = {};
+  put_own(*record, /*pinned=*/false);
 }
 
 void PaymentRecords::carry(const PaymentRecord& sale) { keep(sale, /*unwritten=*/true); }

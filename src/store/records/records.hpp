@@ -87,6 +87,8 @@ class PaymentRecords {
   void update(const PaymentRecord& record);
   // The same, for a record that has `own`. It writes the body too, and returns where.
   Place update(PaymentRecord record, const Transaction& body);
+  // Takes the settlement from an own record that has been given up, which a clock may yet bring back.
+  void erase_given_up(const Item& version);
   // The shops' log gets each changed record once in a batch. Call this before that log is sealed.
   void put_sales();
   // Has `put_sales` write it again.

@@ -37,7 +37,8 @@ Settlement Settlements::judge(const PaymentRecord& record) {
   const Settlement& so_far = record.settlement;
   if (undoing_ || (so_far.kind == kConfirmed && so_far.height != 0)) return so_far;
   const auto at = [&](SettlementKind kind, std::uint64_t height) {
-    return Settlement{height != 0 ? std::min(height, height_) : height_, wall_minute_(), kind};
+    return Settlement{height != 0 ? std::min(height, height_) : height_,
+                      kind == kConfirmed ? wall_minute_() : 0, kind};
   };
   const Header header = record.header();
   const auto position = pool_.find(record.id.fingerprint());
@@ -173,7 +174,9 @@ void Settlements::erase_next() {
   const auto item = walks_.back().next();
   if (walks_.back().done()) walks_.pop_back();
   if (!item || item->height <= fork_) return;
-  if (const auto record = records_.find(item->id, item->expiry)) erase(*record);
+  const auto record = records_.find(item->id, item->expiry);
+  if (item->kind == ItemKind::kOwn && !(record && record->own)) records_.erase_given_up(*item);
+  if (record) erase(*record);
 }
 
 bool Settlements::work(bool reviewing) {

@@ -132,9 +132,11 @@ void Shop::take_missed(const Payment& payment) {
        (was_reset_ || (!history.reported && model_.started_at > *history.given_at && history.listed_late)));
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
-  // Excuse: a node whose clock is wrong refuses good payments (operating.md).
+  // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
+  // may also find the gap of a dropped block, from when no peer had the payment.
   if (history.published_at && *history.published_at <= history.listed_at && model_.is_in_date(payment) &&
-      model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr)
+      model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr &&
+      !history.listed_unpublished)
     wrong("a gap for a payment that a peer holds", &payment);
 }
 
@@ -164,6 +166,7 @@ void Shop::check_sale(const Payment& payment) {
       wrong("a silent rival", &payment);
   }
   history.could_be = 0;
+  history.listed_unpublished = false;
   history.could_be_in.clear();
 }
 
