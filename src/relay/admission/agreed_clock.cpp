@@ -73,7 +73,9 @@ bool AgreedClock::follow(Now wall) {
   if (steps_from(followed_)) step_stands_at_ = now + probation_;
   if (leaps_from(std::exchange(followed_, offset))) believed_from_ = now + tuning::kClockLeapBelievedAfter;
 
-  if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), *passed_));
+  if (passed_)
+    reckoning_ =
+        std::max(reckoning_, std::min({offset_of(wall), *passed_, has_quorum_ ? *chain_ : *passed_}));
   const bool has_stood = now - believed_from_ >= probation_ && (confirmed_ || !overruled_);
   if (leaps_from(reckoning_) ? has_stood : !steps_from(reckoning_) || now >= step_stands_at_)
     reckoning_ = offset;
