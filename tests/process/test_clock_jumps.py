@@ -23,7 +23,7 @@ class WallClock:
 
     def set(self, minute):
         draft = self.file.with_suffix(".new")
-        draft.write_text(str(minute * 60))
+        draft.write_text(str(round(minute * 60)))
         draft.replace(self.file)
 
 
@@ -46,7 +46,7 @@ def offer_again(node, payments, marker):
 
 def test_what_expired_does_not_return_when_the_clock_goes_back(network, wallet, clock):
     brief, lasting, markers = wallet.pay(minutes=20), wallet.pay(minutes=40), wallet.pay_many(2, minutes=40)
-    clock.set(expiry(brief) - 1)
+    clock.set(expiry(brief) - 1 / 60)  # so the clock only ticks; after a step, the node would delete nothing yet
     node = network.public(env=clock.env)
     plant(node, [brief, lasting])
     clock.set(expiry(brief))
