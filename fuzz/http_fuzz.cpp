@@ -89,6 +89,7 @@ struct Node {
           blocks,
           PoolFeed(*store, relay),
           changes,
+          PolicyAnswers({io, larkspur_node(), settings, relay.policy(), keeper, *store, blocks, watch}),
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, discovery},
           {"chain.token", kChainToken}};

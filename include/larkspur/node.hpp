@@ -54,6 +54,12 @@ struct NodeProgram {
     std::function<std::uint64_t(const Policy&)> read;
   };
 
+  // A JSON document of the chain's own, which the API serves at a path such as "/v1/prices".
+  struct Page {
+    std::string path;
+    std::function<std::string(const Policy&)> write;
+  };
+
   // How the API answers a wallet whose transaction is refused.
   struct Answer {
     unsigned status = 422;
@@ -71,14 +77,17 @@ struct NodeProgram {
   // Called once the flags and the file have been read.
   std::function<Setup(std::string_view network, const OptionValues& options)> set_up;
 
-  // The next four add a chain's own accounts, gauges, refusals and description to the API. Those gains were
-  // not measured. They are off, since only the chain can supply them. Give each that your wallets or
+  // The next six add a chain's own accounts, gauges, pages, refusals and description to the API. Those gains
+  // were not measured. They are off, since only the chain can supply them. Give each that your wallets or
   // operators need. journal/node-for-any-chain.md
 
   // The names of an account's two numbers (`PolicyData`), in posted blocks and at /v1/accounts/KEY. Without
   // them the node keeps no accounts.
   std::optional<std::array<std::string, 2>> account_fields;
+  // The names of the same two in `Policy::pending_account`. Without them /v1/accounts/KEY leaves that out.
+  std::optional<std::array<std::string, 2>> pending_fields{};
   std::vector<Gauge> gauges;
+  std::vector<Page> pages{};
   // May change the library's answer to a refusal. The policy is the one that the chain made. `submitted` are
   // the wallet's bytes, which may be anything at all, and are left out if they are not to blame.
   std::function<void(const Refusal& refusal, ByteView submitted, const Policy& policy, Answer& answer)>

@@ -44,6 +44,7 @@ struct PolicyRefusal {
   std::string_view explanation;  // for people
   // A newer block may lift it. A node whose ledger may be old then says `ledger-behind` in its place.
   bool rests_on_ledger = false;
+  std::uint64_t needed = 0;  // what would have been enough, for `NodeProgram::explain`
   bool operator==(const PolicyRefusal&) const = default;
 };
 using Refusal = std::variant<Invalid, Busy, PolicyRefusal>;
@@ -52,6 +53,15 @@ std::string_view code(const Refusal& refusal);  // as the HTTP API spells it
 // One sender's transactions that this node has taken from wallets and that have not reached its pool yet, by
 // conflict key.
 using InFlight = std::multimap<std::uint64_t, Header>;
+
+// Whether a wallet means its transaction to take the place of one that it conflicts with.
+enum class Intent : std::uint8_t { kPay, kReplace };
+
+// Which of a sender's unsettled transactions an answer counts.
+struct Unsettled {
+  InFlight in_flight;
+  Position before = UINT64_MAX;  // the pool's entries below this
+};
 
 // The chain might not confirm what a pool holds of this sender, from this conflict key on.
 struct Doubt {
@@ -105,6 +115,11 @@ class Policy {
   // As `judge`, for a wallet's transaction, and at least as strict. A conflict with one that is `in_flight`
   // must not be refused, or the answer would reveal a stem.
   virtual std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const;
+  // The same, with `Intent::kReplace`. It may allow one conflict, and must refuse a second, in flight or not.
+  // By default it allows none.
+  virtual std::optional<Refusal> judge_replacement(const Header& header, const InFlight& in_flight) const {
+    return in_flight.contains(header.conflict_key) ? Busy::kConflict : judge_own(header, in_flight);
+  }
   // These were deferred, and each would now be accepted. They have one sender, and are in order of conflict
   // key. Says which of them would fit together, so that the rest need not be fetched.
   virtual std::vector<bool> fit_together(std::span<const Header> headers) const;
@@ -167,6 +182,18 @@ class Policy {
   virtual std::optional<Doubt> poll_doubt() { return std::nullopt; }
   // The open entries of the sender that a peer's doubt names, in order of conflict key.
   virtual std::vector<KeyedEntry> entries_of(const wire::SenderTag& /*sender*/) const { return {}; }
+
+  // Only a node's HTTP API uses the next three. It calls the first until that returns true, before it asks
+  // the others or writes a `NodeProgram::Page`. So a policy may make its index then, a few milliseconds at a
+  // time.
+  virtual bool survey() { return true; }
+  // The sender's account as it would be if the chain confirmed what is unsettled.
+  virtual PolicyData pending_account(const Sender& sender, const Unsettled& /*counted*/) const {
+    return ledger().account(sender);
+  }
+  // Open entries of at most so many bytes that one block could confirm in this order, the best-paying first.
+  // Nothing if the policy can't tell.
+  virtual std::optional<std::vector<Position>> best(std::size_t /*bytes*/) const { return std::nullopt; }
 
  protected:
   Now now() const { return now_; }

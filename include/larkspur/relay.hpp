@@ -62,16 +62,19 @@ class Relay final : public Endpoint {
   ~Relay() override;
 
   // A pool that drops entries must keep this one from now on, even if a peer brought it first.
-  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw);
+  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay);
+  // Those of this sender that `submit` has taken, and the pool has yet to.
+  const InFlight& in_flight(const Sender& sender) const;
   // The checks that `submit` makes of a new payment, for a node whose own payments leave by another way.
   // `in_flight` are its sender's that are on their way, and `bytes_to_come` is the size of everybody's.
   tl::expected<Transaction, Refusal> vet(Now now, RawTx raw, const InFlight& in_flight,
-                                         std::size_t bytes_to_come) const;
+                                         std::size_t bytes_to_come, Intent intent = Intent::kPay) const;
   void outbox_synced(Now now, const TxId& id);
   // An acknowledged payment that the pool has lost is in the outbox again, and synced.
   void restore(Now now, const Transaction& payment);
   // Every pool entry before `end` is on disk.
   void pool_synced(Position end);
+  bool is_synced(Position position) const;
   // From now on wallets are refused, and the shell refuses those that still wait.
   void disk_failed();
   std::optional<Action> poll_action();

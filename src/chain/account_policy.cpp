@@ -17,6 +17,7 @@ AccountPolicy::AccountPolicy(const Context& context)
       first_of_this_run_(context.pool.end()),
       heard_(context.secret),
       payers_(context.secret),
+      market_(context.settings.chain_ledger),
       rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
@@ -25,6 +26,7 @@ void AccountPolicy::reload() {
     if (payer != nullptr && payer->doubt != kNoDoubt) doubts_.push({payer->key});
   }
   payers_.clear();
+  market_ = FeeMarket(settings().chain_ledger);
   queue_.clear();
   previews_.clear();
   next_place_.reset();
@@ -83,7 +85,7 @@ SpendVerdict AccountPolicy::affords(const Terms& terms) const {
 bool AccountPolicy::would_be_shown(const Terms& terms) const {
   const Payer* payer = find(terms.payer);
   return payer != nullptr && terms.nonce < payer->pending.covered_end() &&
-         (!payer->lowest_aside || terms.nonce < payer->lowest_aside->spend.nonce);
+         (!payer->lowest_aside || terms.nonce < payer->lowest_aside->conflict_key);
 }
 
 Verdict AccountPolicy::judge(const Header& header) const {
@@ -109,10 +111,12 @@ void AccountPolicy::prefetch(const Header& header) const {
 SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_flight,
                                          const PendingSpends& pending) {
   if (const SpendVerdict alone = pending.verdict(terms); alone != SpendVerdict::kTake) return alone;
-  Exposure more{terms.cost, terms.size};
+  Exposure more = pending.spends().added_by(terms);
   // The balance is already without what the lower nonces spent.
   for (auto each = in_flight.lower_bound(pending.next_nonce()); each != in_flight.end();) {
-    const Coins held = pending.spends().at(each->first).cost;  // by a rival, which `pending` counts already
+    // By a rival that is counted already. The chain will take only one of the two.
+    const Coins held =
+        std::max<Coins>(pending.spends().at(each->first).cost, each->first == terms.nonce ? terms.cost : 0);
     Coins dearest = held;
     for (const std::uint64_t nonce = each->first; each != in_flight.end() && each->first == nonce; ++each) {
       dearest = std::max<Coins>(dearest, Terms::of(each->second).cost);
@@ -120,8 +124,6 @@ SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_
     }
     more.cost += dearest - held;
   }
-  // A conflict with a stem may not be refused, and the chain will take only one of the two.
-  if (in_flight.contains(terms.nonce)) more.cost = terms.cost;
   return pending.room_for(more);
 }
 
@@ -163,11 +165,43 @@ const PendingSpends& AccountPolicy::preview(const PublicKey& key, const Payer& p
 }
 
 std::optional<Refusal> AccountPolicy::judge_own(const Header& header, const InFlight& in_flight) const {
-  const Terms terms = Terms::of(header);
+  return judge_terms(Terms::of(header), in_flight, Policy::judge_own(header, in_flight));
+}
+
+std::optional<Refusal> AccountPolicy::judge_replacement(const Header& header,
+                                                        const InFlight& in_flight) const {
+  return judge_terms(Terms::of(header), in_flight, judge_rivals(header, in_flight));
+}
+
+std::optional<Refusal> AccountPolicy::judge_rivals(const Header& replacement,
+                                                   const InFlight& in_flight) const {
+  const Terms terms = Terms::of(replacement);
+  const std::vector<Position> entries = pool().conflicts(replacement);
+  if (any_settled(entries)) return Busy::kConflict;
+  std::map<TxId, std::uint64_t> fees;
+  for (const Position position : entries) {
+    if (const auto raw = pool().body(position)) fees[raw->id()] = Terms::of(*raw).fee;
+  }
+  for (auto [each, end] = in_flight.equal_range(terms.nonce); each != end; ++each)
+    fees[each->second.id] = Terms::of(each->second).fee;
+  if (fees.empty()) return std::nullopt;
+  const bool has_another =
+      counts_as_rival(pool().last_expired(terms.payer, terms.nonce), now().minute) ||
+      (heard_.first_in_doubt(terms.payer, terms.nonce) == terms.nonce && !heard_.has(replacement));
+  if (fees.size() > 1 || has_another) return kReplacedAlready;
+  const Coins needed = 2 * Coins{fees.begin()->second};
+  if (terms.fee >= needed) return std::nullopt;
+  PolicyRefusal refusal = kFeeNotDoubled;
+  refusal.needed = static_cast<std::uint64_t>((needed + terms.size - 1) / terms.size);
+  return refusal;
+}
+
+std::optional<Refusal> AccountPolicy::judge_terms(const Terms& terms, const InFlight& in_flight,
+                                                  std::optional<Refusal> by_rivals) const {
   const bool chained = settings().chain_ledger;
   if (chained && !pays(terms, kChainFeePerByte)) return kFeeTooLow;
   if (terms.nonce < account(terms.payer).next_nonce) return Busy::kConflict;
-  if (const auto conflict = Policy::judge_own(header, in_flight)) return conflict;
+  if (by_rivals) return by_rivals;
   const SpendVerdict found = chained ? affords_own(terms, in_flight) : SpendVerdict::kTake;
   if (found == SpendVerdict::kUnfunded) return kUnfunded;
   if (found != SpendVerdict::kTake) return Busy::kQueueFull;
@@ -178,6 +212,45 @@ std::optional<Refusal> AccountPolicy::judge_own(const Header& header, const InFl
 }
 
 std::uint64_t AccountPolicy::min_fee() const { return least_fee(settings(), pool().bytes()); }
+
+bool AccountPolicy::survey() {
+  if (!started_) {
+    start();
+    surveying_ = true;
+  }
+  if (surveying_) work();
+  surveying_ &= has_work();
+  return !surveying_;
+}
+
+PolicyData AccountPolicy::pending_account(const PublicKey& key, const Unsettled& counted) const {
+  std::vector<std::pair<std::uint64_t, std::uint64_t>> costs;  // with their nonces
+  const auto count = [&](const SpendsByNonce::Entry& entry) {
+    if (entry.handle < counted.before && entry.spend.expiry > expired_through_)
+      costs.emplace_back(entry.spend.nonce, entry.spend.cost);
+  };
+  if (const Payer* payer = find(key)) {
+    for (const auto& [nonce, entry] : payer->pending.spends().entries()) count(entry);
+    if (!settings().chain_ledger) std::ranges::for_each(payer->others, count);  // they only await a review
+  }
+  for (const auto& [nonce, header] : counted.in_flight) costs.emplace_back(nonce, Terms::of(header).cost);
+  if (!std::ranges::is_sorted(costs)) std::ranges::sort(costs);
+
+  const Account settled = account(key);
+  Account pending = settled;
+  for (auto each = costs.begin(); each != costs.end(); ++each) {
+    const auto [nonce, cost] = *each;
+    if (nonce < settled.next_nonce || (each + 1 != costs.end() && each[1].first == nonce)) continue;
+    pending.balance -= std::min(pending.balance, cost);
+    if (nonce == pending.next_nonce && nonce < UINT64_MAX) ++pending.next_nonce;
+  }
+  return pending;
+}
+
+std::optional<std::vector<Position>> AccountPolicy::best(std::size_t bytes) const {
+  const Minute soon = now().minute + (now().rest_of_minute() <= tuning::kPromisedSpread ? 1 : 0);
+  return market_.best(payers_, bytes, std::max(soon, expired_through_));
+}
 
 std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) const {
   const Payer* payer = find(headers.front().sender);
@@ -244,11 +317,11 @@ void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered)
 
 void AccountPolicy::show_or_set_aside(const PublicKey& key, const Payer& payer) {
   if (!payer.lowest_aside) return;
-  const auto& [spend, position, covered_since] = *payer.lowest_aside;
+  const auto [nonce, position] = *payer.lowest_aside;
   const PoolEntry entry = entry_at(pool(), position);
   const bool may_be_covered_elsewhere =
-      pool().dropped(key) != nullptr && heard_.first_in_doubt(key, payer.pending.next_nonce()) <= spend.nonce;
-  const bool shown = spend.nonce < payer.pending.covered_end() || may_be_covered_elsewhere;
+      pool().dropped(key) != nullptr && heard_.first_in_doubt(key, payer.pending.next_nonce()) <= nonce;
+  const bool shown = nonce < payer.pending.covered_end() || may_be_covered_elsewhere;
   if (entry.present && !is_settled(entry.fate)) change_fate(position, shown ? Fate::kOpen : Fate::kDeferred);
 }
 
@@ -276,8 +349,8 @@ void AccountPolicy::update_doubt(const PublicKey& key, Payer& payer, std::uint64
   // An own payment that was set aside from the start is in no other pool, so naming its payer would give it
   // away. It is marked as a backlog, and a restart loses that mark.
   if (const auto& aside = payer.lowest_aside;
-      aside && aside->handle >= first_of_this_run_ && !entry_at(pool(), aside->handle).backlog)
-    doubt = std::min(doubt, aside->spend.nonce);
+      aside && aside->position >= first_of_this_run_ && !entry_at(pool(), aside->position).backlog)
+    doubt = std::min(doubt, aside->conflict_key);
   if (const std::uint64_t before = std::exchange(payer.doubt, doubt); before != doubt)
     doubts_.push({key, doubt, before < payer.pending.next_nonce()});
 }
@@ -330,7 +403,8 @@ void AccountPolicy::appended(Position position, const Header& header) {
   if (!started_) return;
   previews_.erase(header.sender);
   Policy::appended(position, header);
-  const Terms terms = Terms::of(header);
+  Terms terms = Terms::of(header);
+  terms.settled = is_settled(fate_of(position));
   heard_.remove(header);  // even if it is settled, since its block may be dropped
   if (terms.nonce < account(terms.payer).next_nonce) return;
   // A review now would miss the payer's spends that have yet to be loaded.
@@ -351,10 +425,12 @@ void AccountPolicy::appended(Position position, const Header& header) {
     payer.add_other(terms, position);
   } else {
     payer.add_pending(terms, position, now().minute);
+    market_.added(payer, terms);
     doubt_if_rival_expired(terms.payer, payer, terms.nonce);
   }
   // The pool may have dropped the entry that is to be shown.
-  if (payer.lowest_aside && !entry_at(pool(), payer.lowest_aside->handle).present) return review(terms.payer);
+  if (payer.lowest_aside && !entry_at(pool(), payer.lowest_aside->position).present)
+    return review(terms.payer);
   show_or_set_aside(terms.payer, payer);
   update_cover(terms.payer, payer);
 }
@@ -395,10 +471,11 @@ void AccountPolicy::review(const PublicKey& key) {
   Payer& payer = *payers_.find(key);
   const Spends all = in_review_order(payer);
   for (const SpendsByNonce::Entry& each : all) pool().prefetch(each.handle);
+  market_.withdraw(payer);
   static_cast<PayerSpends&>(payer) = {
       .pending = nothing_pending(key), .passed = std::move(payer.passed), .doubt = payer.doubt};
   const std::uint64_t next_nonce = payer.pending.next_nonce();
-  for (const auto& [spend, position, covered_since] : all) {
+  for (auto [spend, position, covered_since] : all) {
     if (spend.nonce < next_nonce && covered_since != kNever) payer.passed.push_back({position, now().time});
     const PoolEntry entry = entry_at(pool(), position);
     if (!entry.present) continue;
@@ -409,10 +486,12 @@ void AccountPolicy::review(const PublicKey& key) {
     if (fate == Fate::kDeferred) {
       payer.add_aside(spend, position);
     } else {
+      spend.settled = is_settled(fate);
       payer.add_pending(spend, position, now().minute).covered_since = covered_since;
       doubt_if_rival_expired(key, payer, spend.nonce);
     }
   }
+  market_.enter(payer);
   payer.others.shrink_to_fit();
   show_or_set_aside(key, payer);
   update_cover(key, payer);
@@ -448,11 +527,27 @@ void AccountPolicy::block_added(const Block& block) {
     const AccountUpdate& next = some_way_after(update, block.accounts);
     payers_.prefetch_place(some_way_after(next, block.accounts).key);
     payers_.prefetch(next.key);
-    const Payer* payer = find(update.key);
+    Payer* payer = payers_.find(update.key);
     if (payer == nullptr) continue;
-    is_done(*payer, account(update.key)) ? payers_.erase(*payer) : review_later(update.key);
+    if (!is_done(*payer, account(update.key))) {
+      review_later(update.key);
+      continue;
+    }
+    market_.withdraw(*payer);
+    payers_.erase(*payer);
   }
+  if (!settings().chain_ledger) review_payers_of(block);
+  confirmed_in_block_ += block.since ? 0 : block.confirmed.size();
+  block_is_whole_ = !block.partial;
   if (!block.partial) work();
+}
+
+// With an open ledger, a chain need not state the accounts that its block has changed.
+void AccountPolicy::review_payers_of(const Block& block) {
+  for (const TxId& id : block.confirmed) {
+    const auto position = pool().find(id);
+    if (const auto raw = position ? pool().body(*position) : std::nullopt) review_later(raw->header().sender);
+  }
 }
 
 void AccountPolicy::rolled_back(const Rollback& rollback) {
@@ -568,6 +663,8 @@ void AccountPolicy::work() {
                                  : sweep_next();
   }
   if (reopening_.done() && !rolled_back_.empty()) rolled_back_.clear();
+  if (!has_work() && std::exchange(block_is_whole_, false))
+    market_.block_ended(std::exchange(confirmed_in_block_, 0));
 }
 
 void AccountPolicy::minute_changed() {

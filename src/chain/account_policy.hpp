@@ -46,6 +46,7 @@
 #include <deque>
 #include <set>
 
+#include "chain/fee_market.hpp"
 #include "chain/heard_spends.hpp"
 #include "chain/payer_table.hpp"
 #include "relay/containers/fifo.hpp"
@@ -57,6 +58,10 @@ namespace larkspur {
 inline constexpr PolicyRefusal kUnfunded{
     "unfunded", "The payer can't cover this and its other unsettled payments.", true};
 inline constexpr PolicyRefusal kFeeTooLow{"fee-too-low", "The fee for each byte is below this node's least."};
+inline constexpr PolicyRefusal kFeeNotDoubled{
+    "fee-too-low", "A replacement must pay at least twice the fee of the payment that it replaces."};
+inline constexpr PolicyRefusal kReplacedAlready{
+    "conflict", "This nonce has two spends already, and a third would make its payer a cheat."};
 
 class AccountPolicy final : public Policy {
  public:
@@ -82,6 +87,14 @@ class AccountPolicy final : public Policy {
   Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
+  // Once `survey` has returned true.
+  const FeeMarket& market() const { return market_; }
+  bool survey() override;
+  // The lowest nonce that has no spend, and the balance less the dearest spend of each nonce. What is set
+  // aside does not count.
+  PolicyData pending_account(const PublicKey& key, const Unsettled& counted) const override;
+  // Without those in their last ten seconds, which may expire before the block is made.
+  std::optional<std::vector<Position>> best(std::size_t bytes) const override;
 
   Verdict judge(const Header& header) const override;
   void prefetch(const Header& header) const override;
@@ -89,6 +102,9 @@ class AccountPolicy final : public Policy {
   // chain has spent is a conflict, and a payer at its cap finds the queue full. So does one that lacks
   // money only for its higher nonces: it may have signed those on a block that the ledger has yet to get.
   std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const override;
+  // It needs twice the fee of the one other spend of its nonce. Any that the node knows of counts as a
+  // second: set aside, turned away, or only just expired. If it knows none, this is a payment like any other.
+  std::optional<Refusal> judge_replacement(const Header& header, const InFlight& in_flight) const override;
   std::vector<bool> fit_together(std::span<const Header> headers) const override;
   std::size_t most_in_stems(const PublicKey& key) const override;
 
@@ -117,7 +133,7 @@ class AccountPolicy final : public Policy {
   };
 
   Pass whole_pool() const { return {pool().begin(), pool().end()}; }
-  // A node on an open ledger pays nothing for all this until it hears of a block.
+  // A node on an open ledger pays nothing for all this until it hears of a block, or is surveyed.
   void start();
   PendingSpends nothing_pending(const PublicKey& key) const;
   const Payer* find(const PublicKey& key) const { return payers_.find(key); }
@@ -132,6 +148,11 @@ class AccountPolicy final : public Policy {
   static SpendVerdict room_for(const Terms& terms, const InFlight& in_flight, const PendingSpends& pending);
   const PendingSpends& preview(const PublicKey& key, const Payer& payer) const;
   SpendVerdict affords_own(const Terms& terms, const InFlight& in_flight) const;
+  // What a new payment and a replacement share.
+  std::optional<Refusal> judge_terms(const Terms& terms, const InFlight& in_flight,
+                                     std::optional<Refusal> by_rivals) const;
+  std::optional<Refusal> judge_rivals(const Header& replacement, const InFlight& in_flight) const;
+  void review_payers_of(const Block& block);
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
   void resumed() override { may_lag_ = true; }
@@ -166,6 +187,7 @@ class AccountPolicy final : public Policy {
   void note_coverage_change(Position position);
 
   bool started_ = false;
+  bool surveying_ = false;
   bool may_lag_ = true;  // no block has come since the start, since a freeze, or since `block_due_`
   Time block_at_ = kLongAgo;
   Duration block_took_{};
@@ -176,6 +198,9 @@ class AccountPolicy final : public Policy {
   Fifo<Doubt> doubts_;
   HeardSpends heard_;
   PayerTable payers_;
+  FeeMarket market_;
+  std::size_t confirmed_in_block_ = 0;  // that the market has yet to hear the end of
+  bool block_is_whole_ = false;
   Pass loading_;                                           // entries that `payers_` has yet to hear of
   Pass reopening_;                                         // entries that a dropped block may have replaced
   ShardedMap<PublicKey, bool, SaltedHasher> rolled_back_;  // the payers that such blocks named

@@ -36,6 +36,17 @@ NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::Opti
 
 std::uint64_t min_fee(const Policy& policy) { return AccountPolicy::of(policy).min_fee(); }
 
+std::string fees_page(const Policy& policy) {
+  const FeeMarket& market = AccountPolicy::of(policy).market();
+  std::vector<std::string> bands;
+  for (FeeBand band = market.histogram().end(); band-- > 0;) {
+    if (const std::int64_t bytes = market.histogram()[band]; bytes > 0)
+      bands.push_back(fmt::format(R"({{"fee_per_byte":{},"bytes":{}}})", least_in(band), bytes));
+  }
+  return fmt::format(R"({{"min_fee":{},"suggested":{},"histogram":[{}]}})", min_fee(policy),
+                     std::max(min_fee(policy), market.suggested()), fmt::join(bands, ","));
+}
+
 // The field to blame, and a sentence about it.
 std::pair<const char*, std::string> why_malformed(ByteView bytes) {
   if (bytes.size() < layout::kMinSize)
@@ -71,10 +82,13 @@ void explain(const Refusal& refusal, ByteView submitted, const Policy& policy, N
     std::tie(answer.field, answer.detail) = why_malformed(submitted);
   } else if (refusal == Refusal(kUnfunded)) {
     answer.field = "payer";
-  } else if (refusal == Refusal(kFeeTooLow)) {
+  } else if (code(refusal) == kFeeTooLow.code) {
     answer.field = "fee";
     answer.status = 402;
-    answer.numbers["min_fee"] = min_fee(policy);
+    answer.numbers["min_fee"] = std::max(min_fee(policy), std::get<PolicyRefusal>(refusal).needed);
+  } else if (refusal == Refusal(kReplacedAlready)) {
+    answer.field = "nonce";
+    answer.status = 409;
   } else if (refusal == Refusal(Invalid::kTooLarge)) {
     answer.detail = "A transaction is at most 1,024 bytes.";
   } else if (refusal == Refusal(Invalid::kBadSignature)) {
@@ -104,7 +118,9 @@ const NodeProgram& larkspur_node() {
             "auto (the default) uses AVX-512 if it can; libsodium never does"}},
       .set_up = set_up,
       .account_fields = {{"balance", "next_nonce"}},
+      .pending_fields = {{"available", "pending_nonce"}},
       .gauges = {{"min_fee", "The least fee that a wallet must pay for each byte.", min_fee}},
+      .pages = {{"/v1/fees", fees_page}},
       .explain = explain,
       .openapi = kOpenApi};
   return kProgram;

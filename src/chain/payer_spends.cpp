@@ -32,8 +32,8 @@ void PayerSpends::add_spent(const Spend& spend, Position position) {
 
 void PayerSpends::add_aside(const Spend& spend, Position position) {
   add_other(spend, position);
-  if (lowest_aside && spend.nonce >= lowest_aside->spend.nonce) return;
-  lowest_aside = others.back();
+  if (lowest_aside && spend.nonce >= lowest_aside->conflict_key) return;
+  lowest_aside = {spend.nonce, position};
   review_at = std::min(review_at, spend.expiry);  // it can't be shown after that, so another must be
 }
 

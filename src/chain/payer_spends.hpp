@@ -2,6 +2,7 @@
 // doubt, and when the clock may next change that. account_policy.hpp defines those words.
 #pragma once
 
+#include "chain/fee_bands.hpp"
 #include "chain/pending_spends.hpp"
 #include "larkspur/policy.hpp"
 
@@ -13,6 +14,15 @@ struct PayerSpends {
   static constexpr Minute kLeastMinutesAhead = 3;
   static constexpr Minute kMostMinutesAhead = 65;
 
+  // How far `FeeMarket` has followed its run.
+  struct Run {
+    static constexpr FeeBand kNoBid = UINT16_MAX;
+
+    std::uint64_t spent = 0;
+    std::uint32_t length = 0;  // in nonces
+    FeeBand lowest = kNoBid;
+  };
+
   // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
   // balance, until the account has moved past it.
   PendingSpends pending;
@@ -20,7 +30,8 @@ struct PayerSpends {
   std::vector<Prerequisite> passed;           // by blocks, since the lowest spend was covered
   std::uint64_t first_in_doubt = UINT64_MAX;  // for a rival in the pool, and not in `HeardSpends`
   std::uint64_t first_untimely = UINT64_MAX;  // for its own expiry
-  std::optional<SpendsByNonce::Entry> lowest_aside;
+  std::optional<KeyedEntry> lowest_aside;
+  Run run;
   std::uint64_t covered_end = 0;   // the lowest nonce that is not covered
   std::uint64_t doubt = kNoDoubt;  // as `poll_doubt` gives it
   Minute review_at = ~Minute{0};   // when time alone may first change any of this

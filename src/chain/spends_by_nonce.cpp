@@ -10,8 +10,9 @@ Terms Terms::of(const Header& header) {
                     .cost = amount + std::min(fee, UINT64_MAX - amount),
                     .size = header.size,
                     .underpaid = fee < kChainFeePerByte * header.size,
-                    .expiry = header.expiry};
-  return {spend, header.sender, fee};
+                    .expiry = header.expiry,
+                    .fee = fee};
+  return {spend, header.sender};
 }
 
 // Spends mostly come in order, so it looks at the last two first.

@@ -20,14 +20,15 @@ inline constexpr std::uint64_t kChainFeePerByte = 1;
 struct Spend {
   std::uint64_t nonce = 0;
   std::uint64_t cost = 0;  // amount plus fee
-  std::uint32_t size : 31 = 0;
+  std::uint32_t size : 30 = 0;
   bool underpaid : 1 = false;  // by the chain's least fee
+  bool settled : 1 = false;    // though the account has yet to move past it
   Minute expiry = 0;
+  std::uint64_t fee = 0;
 };
 
 struct Terms : Spend {
   PublicKey payer{};
-  std::uint64_t fee = 0;
 
   static Terms of(const Header& header);
   static Terms of(const RawTx& raw) { return of(raw.header()); }

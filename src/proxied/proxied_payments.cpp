@@ -42,6 +42,7 @@ struct ProxiedPayments::Parts {
   Payment& add(const Transaction& transaction, Time kept_until);
   void set_in_flight(Payment& payment, bool wanted);
   tl::expected<Transaction, Refusal> vet(Now now, const RawTx& raw);
+  tl::expected<Transaction, Refusal> vet_replacement(Now now, const RawTx& raw);
   void send(Time now, Payment& payment);
   void retry_if_due(Time now, Payment& payment);
   // Returns when to look again, or nothing if the payment is done with.
@@ -84,6 +85,18 @@ tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet(Now now, const Ra
     return pool.find(each.second.id) || relay.policy().judge(each.second) == Verdict::kReject;
   });
   return gone == 0 ? verdict : relay.vet(now, raw, still, in_flight.bytes());
+}
+
+// A rival that no longer fits may have got out all the same.
+tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet_replacement(Now now, const RawTx& raw) {
+  InFlight counted;
+  for (const auto& [id, payment] : payments) {
+    const Header& other = payment.transaction.header();
+    if (other.sender == raw.header().sender && !pool.find(id) && other.expiry > relay.agreed(now).minute &&
+        (payment.in_flight || other.conflict_key == raw.header().conflict_key))
+      counted.emplace(other.conflict_key, other);
+  }
+  return relay.vet(now, raw, counted, in_flight.bytes(), Intent::kReplace);
 }
 
 void ProxiedPayments::Parts::send(Time now, Payment& payment) {
@@ -145,7 +158,11 @@ void ProxiedPayments::restore(Now now, const Transaction& payment) {
 
 ProxiedPayments::~ProxiedPayments() = default;
 
-tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
+const InFlight& ProxiedPayments::in_flight(const Sender& sender) const {
+  return parts_->in_flight.of(sender).headers;
+}
+
+tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw, Intent intent) {
   Parts& parts = *parts_;
   const auto own = parts.payments.find(raw.id());
   const auto position = parts.pool.find(raw.id());
@@ -157,7 +174,7 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
     return parts.repeats.answer(raw.id(), stage, position, parts.disk_failed);
   }
 
-  const auto transaction = parts.vet(now, raw);
+  const auto transaction = intent == Intent::kReplace ? parts.vet_replacement(now, raw) : parts.vet(now, raw);
   if (!transaction) return tl::unexpected(transaction.error());
   if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
   parts.visitor.proxy_wanted(now.time);

@@ -52,7 +52,8 @@ class ProxiedPayments {
   ~ProxiedPayments();
 
   // These stand in for `Relay`'s calls of the same names. The relay still needs `pool_synced` too.
-  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw);
+  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay);
+  const InFlight& in_flight(const Sender& sender) const;
   void outbox_synced(Now now, const TxId& id);
   void restore(Now now, const Transaction& payment);
   void pool_synced(Position end);

@@ -26,6 +26,13 @@ def height(node):
     return node.status()["chain"]["height"]
 
 
+def settled_account(node, wallet):
+    """Of a wallet that has nothing pending."""
+    account = node.get(f"/v1/accounts/{wallet.account(0)['key']}")
+    assert (account.pop("available"), account.pop("pending_nonce")) == (account["balance"], account["next_nonce"])
+    return account
+
+
 def conflicts(node, payment):
     return node.get(f"/v1/transactions/{tx_id(payment)}")["conflicts"]
 
@@ -62,7 +69,7 @@ def test_a_snapshot_holds_the_ids_of_seventy_minutes_at_the_normal_load(lone):
 
 def test_repeats_change_nothing_and_only_a_snapshot_may_leave_a_gap(lone, wallet):
     def account():
-        return lone.get(f"/v1/accounts/{wallet.account(0)['key']}")
+        return settled_account(lone, wallet)
 
     assert account() == wallet.account(0) | {"height": 0}
     lone.take_block(1, accounts=[wallet.account(5)])
@@ -97,7 +104,7 @@ def test_several_chain_processes_may_post_the_same_blocks_at_once(lone, wallet):
 
     with ThreadPoolExecutor(6) as threads:
         list(threads.map(post_all, range(6)))
-    assert lone.get(f"/v1/accounts/{wallet.account(0)['key']}") == wallet.account(20) | {"height": 20}
+    assert settled_account(lone, wallet) == wallet.account(20) | {"height": 20}
 
 
 def test_a_huge_block_fits_and_wallets_are_answered_meanwhile(lone, wallet):

@@ -15,6 +15,7 @@ DOCUMENT = json.loads((ROOT / "src/node/api/openapi.json").read_text())
 OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
 PAY, BATCH, BLOCKS = "/v1/transactions", "/v1/transactions/batch", "/v1/chain/blocks"
 WATCH = "/v1/watches/{name}"
+LOOKUP = "/v1/transactions/lookup"
 ANY = "0" * 64
 
 
@@ -80,6 +81,12 @@ def pay_and_settle(witness, network):
     witness.ask(node, "POST", PAY, won, {"Content-Type": "text/plain"})
     for listed in [won.hex(), payer.pay(nonce=2, fee=1).hex(), "not hex"], [""] * 1001, None:
         witness.ask(node, "POST", BATCH, json.dumps({"transactions": listed}))
+    assert witness.ask(node, "POST", PAY, payer.pay(nonce=0, fee=900), query="?replace=true").status == 409
+    assert witness.ask(node, "GET", "/v1/fees").body["histogram"]
+    for query in "?max_bytes=999", "?max_bytes=999&hex=false&terms=false", "":
+        witness.ask(node, "GET", "/v1/pool/best", query=query)
+    for listed in [tx_id(won), ANY], [ANY] * 10_001, None:
+        witness.ask(node, "POST", LOOKUP, json.dumps({"ids": listed}))
     assert "conflicts" in witness.ask(node, "GET", "/v1/pool").body["entries"][1]
 
     witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
@@ -123,6 +130,15 @@ def watch(witness, network):
 def exhaust(witness, network):
     disk = network.folder / "disk"
     node = network.public(flags=["--ledger", "chain"], env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk)))
+    payer = Wallet()
+    node.take_block(1, accounts=[payer.account(10**6)])
+    long = json.dumps({"ids": [tx_id(*plant(node, [payer.pay(size=1024)]))] * 10_000})
+    with ExitStack() as readers:
+        for _ in range(32):
+            readers.enter_context(node.connection()).request("POST", LOOKUP, long)
+        wait_for(lambda: witness.ask(node, "GET", "/v1/pool/best", query="?max_bytes=1").status == 503
+                 or readers.enter_context(node.connection()).request("POST", LOOKUP, long), "the answers to be too many")
+        witness.ask(node, "POST", LOOKUP, '{"ids": []}')
     with ExitStack() as readers:
         for _ in range(512):
             reader = readers.enter_context(connect(node.api))
@@ -131,8 +147,6 @@ def exhaust(witness, network):
         witness.ask(node, "GET", "/v1/pool/changes")
         witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
         witness.ask(node, "GET", f"{WATCH}/events")
-    payer = Wallet()
-    node.take_block(1, accounts=[payer.account(10**6)])
     disk.with_suffix(".fails").touch()
     witness.ask(node, "POST", PAY, unsaved := payer.pay())
     witness.ask(node, "GET", "/v1/transactions/{id}", name=tx_id(unsaved))
@@ -167,7 +181,8 @@ def test_every_answer_fits_the_document_and_every_response_in_it_happens(network
 
 
 def test_the_document_has_exactly_the_paths_that_the_code_routes():
-    routed = set(re.findall(r'"(/[\w/.*]+)"', (ROOT / "src/node/api/api.cpp").read_text()))
+    code = (ROOT / "src/node/api/api.cpp").read_text() + (ROOT / "src/chain/larkspur_node.cpp").read_text()
+    routed = set(re.findall(r'"(/[\w/.*]+)"', code))
     assert routed == {re.sub(r"\{\w+\}", "*", path) for path in DOCUMENT["paths"]}
 
 

@@ -10,6 +10,7 @@ namespace larkspur {
 namespace {
 
 constexpr std::string_view kBatch = "/v1/transactions/batch";
+constexpr std::string_view kLookup = "/v1/transactions/lookup";
 constexpr std::string_view kBlocks = "/v1/chain/blocks";
 
 struct Route {
@@ -49,18 +50,15 @@ void account_state(Api& api, const HttpRequest& request, HttpReply reply) {
   if (!api.program.account_fields) return reply(nothing_here());
   const auto key = TxId::parse(last_segment(request.path));
   if (!key) return reply(HttpResponse::bad_field("key", "must be 64 hex digits"));
-  api.blocks.between_blocks([&api, key = *key, reply = std::move(reply)] {
-    if (api.health.watch.half_applied())
-      return reply(HttpResponse::problem(503, "disk-failed", "The disk failed."));
-    const auto& fields = *api.program.account_fields;
-    const Ledger& ledger = api.store.ledger();
-    const PolicyData account = ledger.account(key.bytes);
-    boost::json::object document{
-        {"key", key.hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}};
-    // The status may be from another moment, or from another node behind a proxy.
-    if (api.health.settings.chain_ledger) document["watching"] = api.health.watch.watching(read_clocks());
-    reply(HttpResponse::json(200, document));
-  });
+  api.answers.account(key->bytes, std::move(reply));
+}
+
+void best_block(Api& api, const HttpRequest& request, HttpReply reply) {
+  api.answers.best(request, api.lists, std::move(reply));
+}
+
+void page_of_the_chain(Api& api, const HttpRequest& request, HttpReply reply) {
+  api.answers.page(*chain_page(api.program, request.path), std::move(reply));
 }
 
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
@@ -83,14 +81,19 @@ const std::vector<Route>& routes() {
   using Request = const HttpRequest&;
   static const std::vector<Route> kRoutes{
       {.path = "/v1/transactions",
+       .parameters = {"replace"},
        .post = [](Api& api, Request request) { return api.submissions.prepare(request); }},
-      {.path = kBatch, .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
+      {.path = kBatch,
+       .parameters = {"replace"},
+       .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
+      {.path = kLookup, .post = [](Api& api, Request request) { return api.lists.prepare_lookup(request); }},
       {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},
       {.path = "/v1/transactions/*", .get = one_transaction},
       {.path = "/v1/accounts/*", .get_later = account_state},
       {.path = "/v1/pool",
        .parameters = {"after", "limit", "payee", "hex", "terms", "settled", "epoch"},
        .get = [](Api& api, Request request) { return api.feed.answer(request, api.readers); }},
+      {.path = "/v1/pool/best", .parameters = {"max_bytes", "hex", "terms"}, .get_later = best_block},
       {.path = "/v1/pool/changes",
        .parameters = {"after", "limit", "hex", "terms"},
        .get = [](Api& api, Request request) { return api.changes.answer(request, api.readers); }},
@@ -117,12 +120,18 @@ const std::vector<Route>& routes() {
   return kRoutes;
 }
 
+const Route* find_route(const Api& api, std::string_view path) {
+  static const Route kPage{.get_later = page_of_the_chain};
+  const auto found = std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(path); });
+  if (found != routes().end()) return &*found;
+  return chain_page(api.program, path) != nullptr ? &kPage : nullptr;
+}
+
 PreparedRequest route(Api& api, const HttpRequest& request) {
-  const auto found =
-      std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(request.path); });
+  const Route* found = find_route(api, request.path);
   if (request.path == "*")
     return tl::unexpected(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
-  if (found == routes().end()) return tl::unexpected(nothing_here());
+  if (found == nullptr) return tl::unexpected(nothing_here());
   const bool reads = request.method == "GET" || request.method == "HEAD";
   if (found->post ? request.method != found->posted_by : !reads)
     return tl::unexpected(list_methods(request, found->post ? found->posted_by : "GET, HEAD"));
@@ -154,10 +163,11 @@ std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
 
 BodyAllowance Api::allow_body(const HttpRequest& head) const {
   const bool is_watch = head.path.starts_with(Watches::kPath);
-  if (head.path != kBlocks && head.path != kBatch && !is_watch) return BodyLimits{};
+  if (head.path != kBlocks && head.path != kBatch && head.path != kLookup && !is_watch) return BodyLimits{};
   if (auto refused = refusal(head)) return tl::unexpected(std::move(*refused));
   if (is_watch) return Watches::kBodies;
   if (head.path == kBlocks) return BodyLimits{BlockIntake::kLargestBody, BlockIntake::kAllBodies};
+  if (head.path == kLookup) return BodyLists::kLookupBodies;
   return BodyLimits{Batches::largest_body(store.chain()), Batches::kAllBodies};
 }
 

@@ -5,6 +5,7 @@
 #include "node/api/batches.hpp"
 #include "node/api/block_intake.hpp"
 #include "node/api/health.hpp"
+#include "node/api/policy_answers.hpp"
 #include "node/api/pool_changes.hpp"
 #include "node/api/pool_feed.hpp"
 #include "node/api/watches.hpp"
@@ -23,11 +24,13 @@ struct Api {
   BlockIntake& blocks;
   PoolFeed feed;
   PoolChanges& changes;
+  PolicyAnswers answers;
   Health health;
   Token chain_token;
   std::optional<Token> token;  // for every request but a block
   FeedReaders readers{DescriptorShares::kMostReaders};
   Watches watches{store};
+  BodyLists lists{store.pool(), store.chain()};
   bool suspects_proxy = false;  // and has said so
 
   void handle(const HttpRequest& request, HttpReply reply) {

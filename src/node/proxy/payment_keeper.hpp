@@ -13,11 +13,16 @@ class PaymentKeeper {
 
   const SendProxy* proxy() const { return proxy_; }
   Now agreed(Now now) const { return relay_.agreed(now); }
+  bool is_synced(Position position) const { return relay_.is_synced(position); }
   const Policy& policy() const { return relay_.policy(); }
 
   // larkspur/relay.hpp says what these mean.
-  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw) {
-    return proxy_ ? proxy_->payments().submit(now, std::move(raw)) : relay_.submit(now, std::move(raw));
+  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay) {
+    return proxy_ ? proxy_->payments().submit(now, std::move(raw), intent)
+                  : relay_.submit(now, std::move(raw), intent);
+  }
+  const InFlight& in_flight(const Sender& sender) const {
+    return proxy_ ? proxy_->payments().in_flight(sender) : relay_.in_flight(sender);
   }
   void outbox_synced(Now now, const TxId& id) {
     proxy_ ? proxy_->payments().outbox_synced(now, id) : relay_.outbox_synced(now, id);

@@ -1,0 +1,72 @@
+#include "chain/fee_estimator.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kBlocksRemembered = 16;
+constexpr std::int64_t kBlocksAimedAt = 2;
+// Until one has been full, a block is taken to hold fifty payments at least. Or a single generous payer
+// would set the fee on a quiet chain.
+constexpr std::int64_t kSmallestAssumedBlock = 16 << 10;
+// A couple of dozen payments may miss any block by bad luck.
+constexpr std::int64_t kSmallestBacklog = 8 << 10;
+
+}  // namespace
+
+void FeeEstimator::block_ended(std::int64_t bytes) {
+  BytesByBand gone;
+  BytesByBand passed_over;  // they were there before the block before, so its maker must have had them
+  for (FeeBand band = 0; band < waiting_.end(); ++band) {
+    gone.add(band, std::max<std::int64_t>(left_[band] + arrived_[band] - waiting_[band], 0));
+    passed_over.add(band, std::clamp<std::int64_t>(waiting_[band] - arrived_[band], 0, waiting_[band]));
+  }
+  // Some of those that are gone may have expired, and some of the block may never have been here.
+  const std::int64_t size = std::min(bytes, gone.total());
+  if (size == 0) return;
+  left_ = waiting_;
+  arrived_before_ = std::exchange(arrived_, {});
+  if (sizes_.size() == kBlocksRemembered) sizes_.erase(sizes_.begin());
+  sizes_.push_back(size);
+
+  const FeeBand median = gone.at_depth(size / 2);
+  const std::int64_t outbid = left_.below(median + 1);
+  const bool ignored_fees = passed_over.at_depth(size / 4) > gone.at_depth(size / 10);
+  const bool full =
+      !ignored_fees && outbid > kSmallestBacklog && (outbid > size || passed_over.below(median) > size / 20);
+  full_ = full ? std::min(full_ + 1, sizes_.size()) : 0;
+}
+
+FeeBand FeeEstimator::lowest_within(std::int64_t bytes) const {
+  std::int64_t left = 0;
+  std::int64_t better = 0;  // of those that have arrived, and the same a block earlier
+  std::int64_t better_before = 0;
+  for (FeeBand above = waiting_.end(); above > 0; --above) {
+    const FeeBand band = above - 1;
+    const std::int64_t fresh = std::max<std::int64_t>(waiting_[band] - left_[band], 0);
+    left += waiting_[band] - fresh;
+    const std::int64_t ahead = left + fresh + kBlocksAimedAt * std::max(better, better_before);
+    if (ahead > kBlocksAimedAt * bytes) return above;
+    better += fresh;
+    better_before += arrived_before_[band];
+  }
+  return 0;
+}
+
+std::uint64_t FeeEstimator::suggested() const {
+  std::int64_t room = kSmallestAssumedBlock;
+  if (full_ > 0) {
+    const auto count = static_cast<std::int64_t>(full_);
+    room = std::reduce(sizes_.end() - count, sizes_.end()) / count;
+  } else {
+    for (const std::int64_t size : sizes_) room = std::max(room, size);
+    const std::int64_t demand = std::max(waiting_.total() - left_.total(), arrived_before_.total());
+    if (demand <= room * 5 / 4) return 0;  // nothing shows that blocks can be no larger
+  }
+  return least_in(lowest_within(room * 2 / 3));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,45 @@
+// The fee for each byte that should get a payment into one of the next three blocks. journal/fees.md
+//
+// It sees only the *bids*: the payments that a block could take now. So nobody can raise it with payments
+// that will never be paid for. No chain says how large its blocks may be, so that is learnt from those that
+// came.
+//
+// A payment has two things ahead of it: the bids that pay as much, and the better ones that will come while
+// it waits. The suggestion is the least fee at which both fit well into two blocks. The third is the margin.
+// While blocks take all that waits, any fee will do.
+//
+// A chain may be slow without being full. Bids then wait whatever they pay, and wallets that followed the
+// suggestion would outbid each other for ever. So a block counts as full only if it has left cheaper bids
+// behind, and has not passed over better ones.
+#pragma once
+
+#include "chain/fee_bands.hpp"
+
+namespace larkspur {
+
+class FeeEstimator {
+ public:
+  // Bids have come or gone. It is `news` if a new payment is the cause.
+  void add(FeeBand band, std::int64_t bytes, bool news) {
+    waiting_.add(band, bytes);
+    if (news) arrived_.add(band, bytes);
+  }
+  // The bids that a block has settled are gone. It had about this many bytes. One that took none shows
+  // nothing.
+  void block_ended(std::int64_t bytes);
+  // It may be below the least that the node takes.
+  std::uint64_t suggested() const;
+
+ private:
+  // The lowest band that has no more than this ahead of it in each block.
+  FeeBand lowest_within(std::int64_t bytes) const;
+
+  BytesByBand waiting_;
+  BytesByBand left_;                 // by the last block
+  BytesByBand arrived_;              // since then
+  BytesByBand arrived_before_;       // between the last two blocks
+  std::vector<std::int64_t> sizes_;  // of the newest blocks that took any bid, the newest last
+  std::size_t full_ = 0;             // how many of the last of those had no room for more
+};
+
+}  // namespace larkspur

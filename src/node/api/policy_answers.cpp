@@ -1,0 +1,80 @@
+#include "node/api/policy_answers.hpp"
+
+#include <boost/asio/post.hpp>
+
+#include "node/service/logging.hpp"
+#include "tx/decimal.hpp"
+
+namespace larkspur {
+namespace {
+
+// Ten seconds of the designed peak. Choosing more would hold up the node for over a tenth of a second.
+constexpr std::size_t kLargestBestBlock = std::size_t{32} << 20;
+
+}  // namespace
+
+HttpResponse page_response(const NodeProgram::Page& page, const Policy& policy) {
+  return {.content_type = "application/json", .body = page.write(policy) + '\n'};
+}
+
+boost::json::object account_json(const NodeProgram& program, const Policy& policy, const Ledger& ledger,
+                                 const Sender& key, const Unsettled& counted) {
+  const auto& fields = program.account_fields.value();
+  const PolicyData account = ledger.account(key);
+  boost::json::object document{
+      {"key", to_hex(key)}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}};
+  if (const auto& names = program.pending_fields) {
+    const PolicyData pending = policy.pending_account(key, counted);
+    document.insert({{(*names)[0], pending[0]}, {(*names)[1], pending[1]}});
+  }
+  return document;
+}
+
+const NodeProgram::Page* chain_page(const NodeProgram& program, std::string_view path) {
+  const auto found = std::ranges::find(program.pages, path, &NodeProgram::Page::path);
+  return found != program.pages.end() ? &*found : nullptr;
+}
+
+void PolicyAnswers::when_current(HttpReply reply, std::function<HttpResponse()> answer) {
+  parts_.blocks.between_blocks([this, reply = std::move(reply), answer = std::move(answer)] {
+    if (parts_.watch.half_applied())
+      return reply(HttpResponse::problem(503, "disk-failed", "The disk failed."));
+    // This may run outside its connection's turn, so the server would not catch what the chain throws.
+    try {
+      if (parts_.policy.survey()) return reply(answer());
+    } catch (const std::exception& error) {
+      log_exception("a question to the policy", error);
+      return reply(HttpResponse::problem(503, "queue-full", "The node failed to answer."));
+    }
+    boost::asio::post(parts_.io, [this, reply, answer] { when_current(reply, answer); });
+  });
+}
+
+void PolicyAnswers::account(const Sender& key, HttpReply reply) {
+  when_current(std::move(reply), [this, key] {
+    boost::json::object document = account_json(parts_.program, parts_.policy, parts_.store.ledger(), key,
+                                                {.in_flight = parts_.keeper.in_flight(key)});
+    // The status may be from another moment, or from another node behind a proxy.
+    if (parts_.settings.chain_ledger) document["watching"] = parts_.watch.watching(read_clocks());
+    return HttpResponse::json(200, document);
+  });
+}
+
+void PolicyAnswers::page(const NodeProgram::Page& page, HttpReply reply) {
+  when_current(std::move(reply), [this, &page] { return page_response(page, parts_.policy); });
+}
+
+void PolicyAnswers::best(const HttpRequest& request, BodyLists& lists, HttpReply reply) {
+  const auto shown = FeedQuery::parse(request);
+  if (!shown) return reply(shown.error().response());
+  const auto bytes = parse_decimal<std::size_t>(request.parameter("max_bytes").value_or(""));
+  if (!bytes) return reply(HttpResponse::bad_field("max_bytes", "must be given, as a whole number"));
+  when_current(std::move(reply), [this, &lists, bytes = *bytes, hex = shown->hex, terms = shown->terms] {
+    if (auto refusal = lists.refusal()) return std::move(*refusal);
+    auto block = parts_.policy.best(std::min(bytes, kLargestBestBlock));
+    if (!block) return HttpResponse::problem(404, "not-found", "This chain does not rank its transactions.");
+    return lists.entries(std::move(*block), parts_.store.ledger().height(), {.hex = hex, .terms = terms});
+  });
+}
+
+}  // namespace larkspur
