@@ -93,6 +93,11 @@ void add_dev_command(CLI::App& app, ExitStatus& status) {
       ->type_name("HOST:PORT");
   command.add_flag("--json", options->json, "Print the address and the accounts as one line of JSON");
   command
+      .add_option("--block-bytes", options->network.blocks.bytes,
+                  "The most that a block takes (default 8 MiB); small blocks make fees rise")
+      ->type_name("BYTES")
+      ->check(CLI::Range(0, 8 << 20).description(""));
+  command
       .add_option("--confirm-after", options->confirm_after,
                   "Keep each payment out of blocks for this long, to try shipping before it is confirmed")
       ->type_name("SECONDS")

@@ -17,30 +17,39 @@ BlockMaker::BlockMaker(const Balances& balances, Duration confirm_after) : confi
   for (const auto& [key, balance] : balances) accounts_[key].balance = balance;
 }
 
-void BlockMaker::show(const RawTx& payment, Time now) {
-  const Header& header = payment.header();
-  waiting_.emplace(std::pair(header.sender, header.conflict_key),
-                   Waiting{header, payee_of(payment), amount_of(payment), fee_of(payment), now});
+std::vector<TxId> BlockMaker::propose(std::vector<TxId> ids, Time now) {
+  proposal_ = std::move(ids);
+  std::vector<TxId> lacking;
+  auto before = std::exchange(waiting_, {});
+  for (const TxId& id : proposal_) {
+    waiting_.insert(before.extract(id));
+    if (!waiting_.try_emplace(id, Waiting{.since = now}).first->second.payment) lacking.push_back(id);
+  }
+  return lacking;
+}
+
+void BlockMaker::show(const RawTx& payment) {
+  if (const auto found = waiting_.find(payment.id()); found != waiting_.end())
+    found->second.payment = payment;
 }
 
 Block BlockMaker::make_block(Now now) {
   Block block{.height = ++height_, .parent = tip_};
   block.time.emplace(std::chrono::minutes(now.minute) + std::chrono::seconds(now.second));
   std::set<PublicKey> changed;
-  std::erase_if(waiting_, [&](const auto& item) {
-    const Waiting& payment = item.second;
-    const std::uint64_t nonce = payment.header.conflict_key;
-    Account& payer = accounts_[payment.header.sender];
-    if (nonce < payer.next_nonce || payment.header.expiry <= now.minute) return true;
-    const std::uint64_t cost = payment.amount + payment.fee;
-    if (nonce > payer.next_nonce || cost > payer.balance || now.time < payment.since + confirm_after_)
-      return false;
-    payer = {payer.balance - cost, nonce + 1};
-    accounts_[payment.payee].balance += payment.amount;
-    changed.insert({payment.header.sender, payment.payee});
-    block.confirmed.push_back(payment.header.id);
-    return true;
-  });
+  for (const TxId& id : proposal_) {
+    const auto& [payment, since] = waiting_.at(id);
+    if (!payment || now.time < since + confirm_after_) continue;
+    const Header& header = payment->header();
+    Account& payer = accounts_[header.sender];
+    const std::uint64_t cost = amount_of(*payment) + fee_of(*payment);
+    if (header.conflict_key != payer.next_nonce || cost > payer.balance || header.expiry <= now.minute)
+      continue;
+    payer = {payer.balance - cost, payer.next_nonce + 1};
+    accounts_[payee_of(*payment)].balance += amount_of(*payment);
+    changed.insert({header.sender, payee_of(*payment)});
+    block.confirmed.push_back(id);
+  }
   block.accounts = accounts();
   if (height_ > 1)
     std::erase_if(block.accounts, [&](const AccountUpdate& update) { return !changed.contains(update.key); });

@@ -1,9 +1,8 @@
-// The simplest chain that wallets can pay on: accounts, and blocks of the payments that it was shown. It is
-// pure. `StandInChain` settles only what a scenario has planned, and this settles anybody's payments.
+// The simplest chain that wallets can pay on: accounts, and blocks of the payments that a node proposes. It
+// is pure. `StandInChain` settles only what a scenario has planned, and this settles anybody's payments.
 //
-// A block confirms each payer's payments in the order of their nonces, with no gaps, for as long as its money
-// lasts. Of two with one nonce, the first to be shown wins. The payee gets the amount, and the fee is burnt.
-// No block is ever dropped.
+// A block takes the latest proposal in its order, but checks each payment's nonce, funds and expiry for
+// itself. The payee gets the amount, and the fee is burnt. No block is ever dropped.
 #pragma once
 
 #include <map>
@@ -17,11 +16,13 @@ using Balances = std::map<PublicKey, std::uint64_t>;
 
 class BlockMaker {
  public:
-  // The first block states these balances. A payment waits `confirm_after` from when it was shown.
+  // The first block states these balances. A payment waits `confirm_after` from when it was proposed.
   explicit BlockMaker(const Balances& balances, Duration confirm_after = {});
 
-  // The payment must be valid. Repeats do no harm.
-  void show(const RawTx& payment, Time now);
+  // It forgets any earlier proposal. Returns the ids whose payments it has yet to be shown.
+  std::vector<TxId> propose(std::vector<TxId> ids, Time now);
+  // The payment must be valid.
+  void show(const RawTx& payment);
   Block make_block(Now now);
 
   std::uint64_t height() const { return height_; }
@@ -29,17 +30,14 @@ class BlockMaker {
 
  private:
   struct Waiting {
-    Header header;
-    PublicKey payee{};
-    std::uint64_t amount = 0;
-    std::uint64_t fee = 0;
+    std::optional<RawTx> payment;
     Time since;
   };
 
   Duration confirm_after_;
   std::map<PublicKey, Account> accounts_;
-  // By payer and nonce, and then in the order shown.
-  std::multimap<std::pair<PublicKey, std::uint64_t>, Waiting> waiting_;
+  std::vector<TxId> proposal_;
+  std::map<TxId, Waiting> waiting_;
   std::uint64_t height_ = 0;
   BlockHash tip_{};
 };

@@ -40,7 +40,8 @@ std::filesystem::path log_of(const LiveChain::Node& node) { return node.folder.s
 }  // namespace
 
 DevNetwork::DevNetwork(const Options& options)
-    : accounts_(make_accounts(folder_.path())), chain_(loop_, balances_of(accounts_), options.confirm_after) {
+    : accounts_(make_accounts(folder_.path())),
+      chain_(loop_, balances_of(accounts_), options.confirm_after, options.blocks) {
   std::vector<std::string> links;  // each node dials all the public nodes before it
   const auto with_links = [&](std::vector<std::string> flags) {
     flags.insert(flags.end(), links.begin(), links.end());

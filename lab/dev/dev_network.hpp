@@ -20,6 +20,7 @@ class DevNetwork {
     // The node's own switch, which node/service/config.hpp explains.
     std::vector<std::string> allowed_origins;
     Duration confirm_after{};
+    BlockPace blocks{};
   };
   // The same in every run, so that a tutorial or a test can name them.
   struct FundedAccount {

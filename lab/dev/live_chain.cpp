@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kReadPoolEvery = std::chrono::milliseconds(200);
 constexpr Duration kPostAgainAfter = std::chrono::milliseconds(200);
+constexpr std::size_t kLargestLookup = 10'000;
 
 }  // namespace
 
@@ -39,19 +40,35 @@ void LiveChain::step(std::span<const Node> nodes) {
   }
 }
 
-// `settled=true` also lists the payments that a node has set aside, which may be affordable later.
 void LiveChain::read_pool(Follower& follower, std::uint16_t port) {
   follower.reading = true;
-  const auto target =
-      fmt::format("/v1/pool?after={}&limit=10000&settled=true&terms=false", follower.pool_after);
-  follower.client.get(port, target, [this, &follower](const std::optional<ApiClient::Reply>& reply) {
+  const auto target = fmt::format("/v1/pool/best?max_bytes={}&hex=false&terms=false", pace_.bytes);
+  follower.client.get(port, target, [this, &follower, port](const std::optional<ApiClient::Reply>& reply) {
     follower.reading = false;
     if (!reply || reply->status != 200) return;
-    const boost::json::value page = boost::json::parse(reply->body);
-    for (const boost::json::value& entry : page.at("entries").as_array())
-      maker_.show(larkspur_tx(from_hex(entry.at("hex").as_string()).value()), monotonic_time());
-    follower.pool_after = page.at("next_after").to_number<std::uint64_t>();
+    const boost::json::value best = boost::json::parse(reply->body);
+    std::vector<TxId> ids;
+    for (const boost::json::value& entry : best.at("entries").as_array())
+      ids.push_back(TxId::parse(entry.at("id").as_string()).value());
+    look_up(follower, port, maker_.propose(std::move(ids), monotonic_time()));
   });
+}
+
+// Any beyond one request's worth are asked for after the next reading.
+void LiveChain::look_up(Follower& follower, std::uint16_t port, std::span<const TxId> ids) {
+  if (ids.empty()) return;
+  boost::json::array asked;
+  for (const TxId& id : ids.first(std::min(ids.size(), kLargestLookup))) asked.emplace_back(id.hex());
+  follower.reading = true;
+  const auto answered = [this, &follower](const std::optional<ApiClient::Reply>& reply) {
+    follower.reading = false;
+    if (!reply || reply->status != 200) return;
+    const boost::json::value answer = boost::json::parse(reply->body);
+    for (const boost::json::value& hex : answer.at("found").as_array())
+      maker_.show(larkspur_tx(from_hex(hex.as_string()).value()));
+  };
+  follower.client.post_json(port, "/v1/transactions/lookup", "",
+                            boost::json::serialize(boost::json::object{{"ids", std::move(asked)}}), answered);
 }
 
 void LiveChain::post_next_block(Follower& follower, const Node& node) {
@@ -72,7 +89,6 @@ void LiveChain::post_next_block(Follower& follower, const Node& node) {
     if (!reply || reply->status != 409) return;
     // It has lost its disk.
     follower.height = boost::json::parse(reply->body).at("height").to_number<std::uint64_t>();
-    follower.pool_after = 0;
   };
   follower.client.post_json(node.api_port, "/v1/chain/blocks",
                             read_line(node.folder / kChainTokenFile).value_or(""),

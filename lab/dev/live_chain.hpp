@@ -1,7 +1,8 @@
 // Runs a `BlockMaker` beside real nodes, through their HTTP APIs alone, as a chain's own software would.
 //
-// Every two seconds it makes a block of what the first running node has in its pool. Each node gets every
-// block in order, and one that was down catches up when it returns.
+// Every two seconds it makes a block of the best that the first running node has in its pool. It looks up
+// only the payments that it lacks. Each node gets every block in order, and one that was down catches up when
+// it returns.
 #pragma once
 
 #include <filesystem>
@@ -15,6 +16,7 @@ namespace larkspur::lab {
 struct BlockPace {
   Duration every = std::chrono::seconds(2);
   std::size_t kept = 2100;  // 70 minutes' worth, which is as long as any payment lives
+  std::size_t bytes = 8 << 20;
 };
 
 // For its loop's thread only. The loop must not run again once this is destroyed.
@@ -40,13 +42,13 @@ class LiveChain {
  private:
   struct Follower {
     ApiClient client;
-    std::uint64_t height = 0;      // that it has taken
-    std::uint64_t pool_after = 0;  // the last entry of its pool that the maker was shown
+    std::uint64_t height = 0;  // that it has taken
     bool posting = false, reading = false;
     Time post_at = kLongAgo;
   };
 
   void read_pool(Follower& follower, std::uint16_t port);
+  void look_up(Follower& follower, std::uint16_t port, std::span<const TxId> ids);
   void post_next_block(Follower& follower, const Node& node);
   // Of the whole chain, for a node that is further behind than the blocks that are kept.
   Block snapshot() const;

@@ -16,13 +16,16 @@ class BlockMakerTest : public ::testing::Test {
   TxId show(const SigningKey& payer, const SigningKey& payee, std::uint64_t amount, std::uint64_t nonce) {
     const RawTx raw =
         payer.sign({.payee = payee.public_key(), .amount = amount, .fee = 1, .nonce = nonce, .expiry = 20});
-    maker.show(raw, now.time);
+    proposal.push_back(raw.id());
+    EXPECT_THAT(maker.propose(proposal, now.time), ElementsAre(raw.id()));
+    maker.show(raw);
     return raw.id();
   }
   std::vector<TxId> confirm() { return maker.make_block(now).confirmed; }
 
   SigningKey alice{{1}}, bob{{2}};
   BlockMaker maker{{{alice.public_key(), 100}}};
+  std::vector<TxId> proposal;
   Now now{Time{}, 0};
 };
 
@@ -48,12 +51,19 @@ TEST_F(BlockMakerTest, APaymentWaitsForTheNoncesBeforeItAndForItsFunds) {
   EXPECT_THAT(confirmed, ElementsAre(first, second, onward));
 }
 
-TEST_F(BlockMakerTest, OfTwoSpendsOfANonceOnlyTheFirstShownIsConfirmedHoweverOftenItIsShown) {
+TEST_F(BlockMakerTest, OfTwoSpendsOfANonceOnlyTheFirstIsConfirmedHoweverOftenItIsProposed) {
   const TxId first = show(alice, bob, 10, 0);
   show(alice, alice, 10, 0);
   EXPECT_THAT(confirm(), ElementsAre(first));
-  show(alice, bob, 10, 0);
+  EXPECT_THAT(maker.propose(proposal, now.time), IsEmpty());
   EXPECT_THAT(confirm(), IsEmpty());
+}
+
+TEST_F(BlockMakerTest, WhatIsNoLongerProposedIsNotConfirmed) {
+  show(alice, bob, 10, 0);
+  proposal.clear();
+  const TxId rival = show(alice, alice, 10, 0);
+  EXPECT_THAT(confirm(), ElementsAre(rival));
 }
 
 TEST_F(BlockMakerTest, AnExpiredPaymentIsNeverConfirmed) {
