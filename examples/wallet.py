@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "clients/python"))  # unless it is installed
-from larkspur import Key, Node, Payment, Refused
+from larkspur import FeeTooHigh, Key, Node, Payment, Refused, fee_for
 
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("payee", type=bytes.fromhex)
@@ -23,7 +23,7 @@ parser.add_argument("--api", default="127.0.0.1:7401")
 parser.add_argument("--network", default="test", choices=["test", "lark"])
 parser.add_argument("--file", default="wallet.json", help="the key and its used nonces; made if missing")
 parser.add_argument("--seed", help="the secret for a new file, such as one that `larkspur-lab dev` prints")
-parser.add_argument("--most-fee", type=int, default=100_000, help="give up rather than pay more")
+parser.add_argument("--most-fee", type=int, default=100_000, help="it pays the suggested fee, up to this")
 parser.add_argument("--until", default="seen", choices=["seen", "confirmed"])
 args = parser.parse_args()
 if len(args.payee) != 32:
@@ -120,11 +120,11 @@ def sign():
         if earlier.nonce != nonce:  # so the chain could confirm both
             sys.exit(f"the node can't tell whether {earlier.id} was paid. Ask the payee, and then take this out of `aside` "
                      f"in {args.file}:\n{earlier.hex}")
-    payment = key.sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo,
-                       nonce=nonce, fee_per_byte=node.status()["min_fee"])
-    if payment.fee > args.most_fee:
-        sys.exit(f"not paid: the fee would be {payment.fee}")
-    return payment
+    try:
+        fee = fee_for(node.fees(), 163 + len(args.memo.encode()), args.most_fee)
+    except FeeTooHigh as error:
+        sys.exit(f"not paid: {error}")
+    return key.sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo, nonce=nonce, fee=fee)
 
 
 def finish(payment):

@@ -7,6 +7,7 @@
 #include "chain/larkspur_node.hpp"
 #include "cli/commands.hpp"
 #include "cli/help_examples.hpp"
+#include "cli/replace.hpp"
 #include "node/service/config.hpp"
 #include "program/standard_streams.hpp"
 #include "program/typed_path.hpp"
@@ -66,6 +67,10 @@ class CommandLine {
     add_command(wallet, "new", "Make a wallet with a new key",
                 [this] { return exit_status(new_wallet(context_)); });
     add_pay(wallet);
+    add_replacement(wallet, "bump", "Raise the fee of a payment that waits for a block", bump);
+    add_replacement(wallet, "cancel", "Try to take back a payment that waits for a block", cancel)
+        .add_option("--timeout", replace_.timeout, "Seconds to wait for the chain (default 120)")
+        ->transform(whole_number(0, UINT32_MAX));
     add_status(wallet);
     add_watch(wallet);
     for (CLI::App* command : wallet.get_subcommands({})) {
@@ -121,14 +126,28 @@ class CommandLine {
     });
   }
 
+  static void add_fee_choice(CLI::App& command, FeeChoice& fee, const char* help) {
+    command.add_option("--fee", fee.exactly, help)->transform(whole_number(0));
+    command.add_option("--max-fee", fee.limit, "The most to pay without --fee (default: 256 for each byte)")
+        ->envname("LARKSPUR_MAX_FEE")
+        ->transform(whole_number(0));
+  }
+
+  CLI::App& add_replacement(CLI::App& wallet, const char* name, const char* help, decltype(&bump) action) {
+    CLI::App& command = add_wallet_client(
+        wallet, name, help, [this, action](auto& backend) { return action(context_, backend, replace_); });
+    command.add_option("id", replace_.id, "The payment's id")->type_name("ID")->required()->check(kHexKey);
+    add_fee_choice(command, replace_.fee,
+                   "The new fee (default: the suggested one, and at least twice the old)");
+    return command;
+  }
+
   void add_pay(CLI::App& wallet) {
     CLI::App& command = add_wallet_client(wallet, "pay", "Sign a payment and send it",
                                           [this](auto& backend) { return pay(context_, backend, pay_); });
     command.add_option("payee,--to", pay_.payee, "Whom to pay")->type_name("KEY")->required()->check(kHexKey);
     command.add_option("amount,--amount", pay_.amount, "How much")->required()->transform(whole_number(1));
-    command
-        .add_option("--fee", pay_.fee, "The fee (default: the node's least, and at least 1 for each byte)")
-        ->transform(whole_number(0));
+    add_fee_choice(command, pay_.fee, "The fee (default: the suggested one)");
     command.add_option("--memo", pay_.memo, "A note that everyone can read")
         ->check([](const std::string& memo) {
           constexpr std::size_t kLongest = layout::kMaxSize - layout::kMinSize;
@@ -167,6 +186,7 @@ class CommandLine {
   std::function<int()> chosen_;
   CommandContext context_;
   PayRequest pay_;
+  ReplaceRequest replace_;
   WatchRequest watch_;
   std::string id_;
 };

@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 #include <thread>
 
+#include "cli/funds.hpp"
 #include "cli/wallet_file.hpp"
 
 namespace larkspur {
@@ -16,7 +17,9 @@ std::string_view meaning(std::string_view state) {
   if (state == "relaying") return ": safe on the node's disk, and on its way to the network";
   if (state == "seen") return ": in the pool";
   if (state == "confirmed") return ": the chain has settled it";
-  if (state == "replaced") return ": the chain has spent its nonce otherwise, so it will never be paid";
+  if (state == "replaced")
+    return ": the chain has spent its nonce otherwise, so it will never be paid. If it was bumped, ask about "
+           "its rival";
   return "";
 }
 
@@ -101,11 +104,17 @@ Outcome show_status(const CommandContext& context, const ApiClient& node, const 
     show(context, {{"key", hex}, {"node", nullptr}}, "key   " + hex);
     return tl::unexpected(account.error().message);
   }
-  const std::string funds = account->at("height") == 0
-                                ? ""
-                                : fmt::format("\nchain balance {} at height {}", text(account->at("balance")),
-                                              text(account->at("height")));
-  show(context, {{"key", hex}, {"node", *status}, {"account", *account}},
+  const auto incoming = incoming_money(node, key->public_key());
+  std::string funds = funds_lines(*account);
+  if (incoming != 0U)
+    funds += "\nin    " +
+             (incoming ? fmt::format("{} pending, which is not yours until it is confirmed", *incoming)
+                       : incoming.error().message);
+  show(context,
+       {{"key", hex},
+        {"node", *status},
+        {"account", *account},
+        {"incoming", incoming ? json::value(*incoming) : nullptr}},
        fmt::format("key   {}\nnode  {} on network {}, with {} outbound and {} inbound peers\npool  {} "
                    "transactions; least fee {} for each byte{}{}",
                    hex, status->at("ready") == true ? "ready" : "not ready", text(status->at("network")),

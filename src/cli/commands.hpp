@@ -1,6 +1,7 @@
 // The commands that talk to a running node. Each prints for people, or one JSON document a line.
 #pragma once
 
+#include "cli/fee_choice.hpp"
 #include "cli/wallet_backend.hpp"
 
 namespace larkspur {
@@ -19,7 +20,7 @@ struct CommandContext {
 struct PayRequest {
   std::string payee;  // 64 hex digits
   std::uint64_t amount = 0;
-  std::optional<std::uint64_t> fee;  // the node's least, if not given
+  FeeChoice fee;
   std::string memo;
   Minute expires_in = 20;
   // Frees a command that is stuck on an old payment. That gain was not measured. Off, since the old one may

@@ -28,6 +28,12 @@ Exit status: 0 done, 1 failed, 2 bad usage.)"},
     {"pay", R"(
   larkspur wallet pay KEY 25 --memo 'two coffees' --wait
   larkspur wallet pay --to KEY --amount 25 --data home --json)"},
+    {"bump", R"(
+  larkspur wallet bump ID
+  larkspur wallet bump ID --fee 20000 --json)"},
+    {"cancel", R"(
+  larkspur wallet cancel ID
+  larkspur wallet cancel ID --max-fee 50000 --timeout 600)"},
     {"status", R"(
   larkspur wallet status
   larkspur wallet status ID --data home --json)"},

@@ -35,6 +35,23 @@ struct WalletHistory {
     std::erase_if(unfinished, [&](const RawTx& payment) { return is_same_order(payment, named); });
   }
 
+  // A bump is one more attempt at the order.
+  void replace(const RawTx& replacement) {
+    const auto found = uses.find(replacement.header().conflict_key);
+    if (found == uses.end()) return;
+    NonceUse& use = found->second;
+    use.replacement = replacement;
+    use.expiry = std::max(use.expiry, replacement.header().expiry);
+    if (!use.reported && !use.is_cancelled()) unfinished.push_back(replacement);
+  }
+
+  void forget_replacement(NonceUse& use, const std::string& id) {
+    if (!use.payment || !use.replacement || use.replacement->id().hex() != id) return;
+    std::erase_if(unfinished, [&](const RawTx& payment) { return payment.id().hex() == id; });
+    use.replacement.reset();
+    use.expiry = use.payment->header().expiry;
+  }
+
   // The node has refused the latest payment with this nonce.
   void forget(std::uint64_t nonce) {
     if (const auto use = uses.extract(nonce))
@@ -48,8 +65,11 @@ void take_line(const WalletLine& line, Network network, WalletHistory& history) 
     const auto use = history.uses.find(line.nonce);
     const bool names_it =
         use != history.uses.end() && use->second.payment && use->second.payment->id().hex() == line.id;
+    if (use != history.uses.end()) history.forget_replacement(use->second, line.id);
     if (names_it || line.id.empty()) history.forget(line.nonce);
   }
+  if (line.kind == WalletLine::Kind::kReplacement && line.payment && is_for(*line.payment, network))
+    history.replace(*line.payment);
   if (line.kind != WalletLine::Kind::kUsed) return;
   if (line.payment) history.elsewhere = !is_for(*line.payment, network);
   if (history.elsewhere) return;
@@ -66,6 +86,17 @@ WalletHistory read_history(std::string_view lines, Network network) {
 }
 
 }  // namespace
+
+std::vector<RawTx> NonceUse::spends() const {
+  std::vector<RawTx> all;
+  if (payment) all.push_back(*payment);
+  if (payment && replacement) all.push_back(*replacement);
+  return all;
+}
+
+bool NonceUse::is_cancelled() const {
+  return payment && replacement && !is_same_order(*payment, *replacement);
+}
 
 ByteView memo_in(const RawTx& payment) {
   return payment.bytes().subspan(layout::kMemo, payment.size() - layout::kMinSize);

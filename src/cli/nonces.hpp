@@ -13,10 +13,14 @@
 namespace larkspur {
 
 struct NonceUse {
-  Minute expiry = 0;
+  Minute expiry = 0;             // the latest of its spends
   std::optional<RawTx> payment;  // none if it is not this wallet's
   bool reported = false;
+  std::optional<RawTx> replacement{};  // its bump or its cancellation
 
+  // The payment and then its replacement, as far as it has them.
+  std::vector<RawTx> spends() const;
+  bool is_cancelled() const;
   bool holds(const RawTx& other) const { return payment && payment->id() == other.id(); }
 };
 using NonceUses = std::map<std::uint64_t, NonceUse>;

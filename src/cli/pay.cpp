@@ -8,6 +8,8 @@
 // A dead payment stays unfinished, since a reorganisation may bring it back. So an order is signed again only
 // with the nonce of its earlier attempts. Then no branch can confirm two of them, whatever the clocks say.
 //
+// A bump is one more attempt at its order, with the same nonce: cli/replace.hpp.
+//
 // A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
 // Without them, no block could take it.
 //
@@ -56,14 +58,17 @@ class Paying {
   Outcome run() {
     const NonceUse* live = find_live_attempt();
     for (const RawTx& payment : attempts_) {
-      if (live != nullptr && live->holds(payment)) continue;
+      if (live != nullptr && live->spends().back().id() == payment.id()) continue;
       const auto state = backend_.state_of(payment.id());
       if (!state) return unfinished(state.error().message, payment);
       if (*state != "confirmed") continue;
       resumed_ = true;
       return report(payment, "the chain has confirmed it", false);
     }
-    return live != nullptr ? resume(*live->payment) : pay_unless_in_doubt();
+    if (live == nullptr) return pay_unless_in_doubt();
+    const std::vector<RawTx> spends = live->spends();
+    if (live->is_cancelled()) return cancelled(spends.front(), spends.back());
+    return resume(spends.back(), live->replacement ? Submission::kReplace : Submission::kNew);
   }
 
  private:
@@ -99,10 +104,10 @@ class Paying {
   Outcome check_not_a_correction() const {
     for (const auto& [nonce, use] : uses_ | std::views::reverse) {
       if (!use.payment || !is_requested(*use.payment) || use.expiry + kLateBlocks <= terms_.minute) continue;
-      if (request_.again || !request_.fee || request_.fee == fee_of(*use.payment)) break;
+      if (request_.again || !request_.fee.exactly || request_.fee.exactly == fee_of(*use.payment)) break;
       return signed_nothing(fmt::format(
-          "this is the payment {0} with only another fee, and both would be paid. A fee can't be changed: "
-          "follow that payment with `larkspur wallet status {0}`. To pay a second time, add --again.",
+          "this is the payment {0} with only another fee, and both would be paid. To raise its fee, use "
+          "`larkspur wallet bump {0}`. To pay a second time, add --again.",
           use.payment->id().hex()));
     }
     return {};
@@ -114,7 +119,7 @@ class Paying {
     if (request_.again) return {};
     for (const auto& [nonce, use] : uses_) {
       if (!use.payment || !is_requested(*use.payment) || !may_be_held_back(*use.payment)) continue;
-      if (backend_.state_of(use.payment->id()) == "confirmed") continue;
+      if (std::ranges::any_of(use.spends(), std::bind_front(&Paying::is_confirmed, this))) continue;
       return signed_nothing(
           fmt::format("this is the same order as payment {}, which may yet be confirmed. To pay a second "
                       "time, add --again.",
@@ -124,7 +129,20 @@ class Paying {
   }
 
   bool may_be_held_back(const RawTx& payment) const {
-    return !backend_.is_trusted() && payment.header().expiry + kLateBlocks > terms_.minute;
+    const auto use = uses_.find(payment.header().conflict_key);
+    const Minute expiry =
+        use != uses_.end() && use->second.holds(payment) ? use->second.expiry : payment.header().expiry;
+    return !backend_.is_trusted() && expiry + kLateBlocks > terms_.minute;
+  }
+
+  bool is_confirmed(const RawTx& payment) const { return backend_.state_of(payment.id()) == "confirmed"; }
+
+  Outcome cancelled(const RawTx& payment, const RawTx& cancellation) {
+    if (is_confirmed(cancellation))
+      return in_doubt(payment, "not paid: it was cancelled. But a reorganisation could still confirm it.");
+    return in_doubt(payment,
+                    "a cancellation of this payment was sent, but the chain has not been seen to confirm it. "
+                    "`larkspur wallet cancel` waits for that.");
   }
 
   static Outcome signed_nothing(const std::string& why) {
@@ -165,6 +183,7 @@ class Paying {
       if (!use.payment || (use.reported && !backend_.is_trusted())) continue;
       const std::string id = use.payment->id().hex();
       if (!use.reported) fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
+      if (use.replacement && !backend_.submit(*use.replacement, Submission::kReplace)) continue;
       // After a conflict, somebody else's payment fills the gap.
       if (const auto unsent = backend_.submit(*use.payment, Submission::kNew);
           unsent && unsent->error.status != 409) {
@@ -179,7 +198,10 @@ class Paying {
 
   Outcome check_free(std::uint64_t nonce) const {
     const auto use = uses_.find(nonce);
-    return use != uses_.end() && use->second.payment ? check_dead(*use->second.payment) : Outcome();
+    for (const RawTx& spend : use != uses_.end() ? use->second.spends() : std::vector<RawTx>()) {
+      if (Outcome dead = check_dead(spend); !dead) return dead;
+    }
+    return {};
   }
 
   // A payment is dead by this machine's clock, which may be ahead.
@@ -195,12 +217,12 @@ class Paying {
 
   // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
   Outcome sign_and_submit(std::uint64_t nonce) {
-    const auto fee_per_byte =
-        std::max<std::uint64_t>(terms_.fees.at("min_fee").to_number<std::uint64_t>(), 1);
+    const auto fee = request_.fee.choose(terms_.fees, layout::kMinSize + memo().size());
+    if (!fee) return signed_nothing(fee.error());
     Payment payment{.network = terms_.nonces.network,
                     .payee = payee(),
                     .amount = request_.amount,
-                    .fee = request_.fee.value_or(fee_per_byte * (layout::kMinSize + memo().size())),
+                    .fee = *fee,
                     .nonce = nonce,
                     .expiry = read_clocks().minute + request_.expires_in,
                     .memo = memo()};
@@ -215,8 +237,10 @@ class Paying {
       const Outcome closed =
           wallet_.add(error.status == 409 ? used_nonce_line(nonce, payment.expiry) : refused_line(raw));
       if (!closed) return unfinished(error.message + "\n" + closed.error(), raw);
-      if (!error.min_fee || request_.fee || attempt == kSubmitAttempts) return refused(error, raw);
-      payment.fee = *error.min_fee * raw.size();
+      if (!error.min_fee || request_.fee.exactly || attempt == kSubmitAttempts) return refused(error, raw);
+      const auto raised = request_.fee.choose(terms_.fees, raw.size(), *error.min_fee * raw.size());
+      if (!raised) return tl::unexpected(raised.error());
+      payment.fee = *raised;
     }
   }
 
@@ -231,13 +255,13 @@ class Paying {
   }
 
   // No refusal is final now, since an earlier attempt may have got through.
-  Outcome resume(const RawTx& payment) {
+  Outcome resume(const RawTx& payment, Submission kind) {
     resumed_ = true;
     if (!may_give_up(payment))
       fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
-    if (request_.fee && request_.fee != fee_of(payment))
+    if (request_.fee.exactly && request_.fee.exactly != fee_of(payment))
       fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee_of(payment));
-    const auto unsent = backend_.submit(payment, Submission::kNew);
+    const auto unsent = backend_.submit(payment, kind);
     const auto state = backend_.state_of(payment.id());
     if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
     if (*state == "replaced") return replaced(payment);

@@ -29,7 +29,11 @@ tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& paye
   if (!account) return tl::unexpected(account.error().message);
   const auto network = parse_network(text(status->at("network")));
   if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
-  return PaymentTerms::of(minute, *network, *account, {{"min_fee", status->at("min_fee")}});
+  auto fees = node_.get("/v1/fees");
+  if (!fees && fees.error().status == 404)  // the node, or a proxy's list of paths, is older
+    fees = boost::json::object{{"min_fee", status->at("min_fee")}, {"suggested", status->at("min_fee")}};
+  if (!fees) return tl::unexpected(fees.error().message);
+  return PaymentTerms::of(minute, *network, *account, *fees);
 }
 
 std::optional<Unsent> NodeBackend::submit(const RawTx& payment, Submission kind) {

@@ -20,18 +20,18 @@ constexpr std::size_t kIdDigits = 2 * sizeof(TxId);
 bool is_hex(std::string_view word) { return word.find_first_not_of("0123456789abcdef") == std::string::npos; }
 
 // The words are those after the nonce, less any full stop.
-bool read_use(Words words, WalletLine& line) {
+bool read_use(Kind kind, Words words, WalletLine& line) {
   if (words.empty()) return line.cut_short;
   const auto expiry = parse_decimal<Minute>(words[0]);
   if (!expiry || words.size() > 2) return false;
   line.expiry = *expiry;
   if (words.size() == 1) {
-    if (!line.cut_short) line.kind = Kind::kUsed;
-    return true;
+    if (!line.cut_short) line.kind = kind;
+    return line.cut_short || kind == Kind::kUsed;
   }
   RawTx payment = larkspur_tx(from_hex(words[1]).value_or(Bytes()));
   if (!payment.readable() || 2 * payment.size() != words[1].size()) return line.cut_short && is_hex(words[1]);
-  line.kind = Kind::kUsed;
+  line.kind = kind;
   line.payment = std::move(payment);
   return line.payment->header().conflict_key == line.nonce && line.payment->header().expiry == line.expiry;
 }
@@ -41,6 +41,11 @@ bool read_end(Kind kind, Words words, WalletLine& line) {
   if (words.size() > 1 || !is_hex(line.id) || line.id.size() > kIdDigits) return false;
   if (kind == Kind::kReported ? !line.id.empty() : !line.cut_short) line.kind = kind;
   return line.cut_short || line.id.size() == kIdDigits || (kind == Kind::kFree && line.id.empty());
+}
+
+std::string line_with(std::string_view word, const RawTx& payment) {
+  return fmt::format("{} {} {} {} .\n", word, payment.header().conflict_key, payment.header().expiry,
+                     to_hex(payment.bytes()));
 }
 
 }  // namespace
@@ -54,14 +59,15 @@ std::optional<WalletLine> WalletLine::parse(std::string_view text) {
   const auto is = [&](std::string_view word) {
     return words.size() == 1 ? word.starts_with(words[0]) : word == words[0];
   };
-  if (!is("used-nonce") && !is("reported") && !is("free-nonce")) return std::nullopt;
+  const bool is_use = is("used-nonce") || is("replacement");
+  if (!is_use && !is("reported") && !is("free-nonce")) return std::nullopt;
   if (words.size() == 1) return line;
   const auto nonce = parse_decimal<std::uint64_t>(words[1]);
   if (!nonce) return std::nullopt;
   line.nonce = *nonce;
   const Words rest = Words(words).subspan(2);
-  const bool sound = is("used-nonce") ? read_use(rest, line)
-                                      : read_end(is("reported") ? Kind::kReported : Kind::kFree, rest, line);
+  const bool sound = is_use ? read_use(is("used-nonce") ? Kind::kUsed : Kind::kReplacement, rest, line)
+                            : read_end(is("reported") ? Kind::kReported : Kind::kFree, rest, line);
   return sound ? std::optional(std::move(line)) : std::nullopt;
 }
 
@@ -94,10 +100,8 @@ tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::stri
   return cut_short;
 }
 
-std::string signed_line(const RawTx& payment) {
-  return fmt::format("used-nonce {} {} {} .\n", payment.header().conflict_key, payment.header().expiry,
-                     to_hex(payment.bytes()));
-}
+std::string signed_line(const RawTx& payment) { return line_with("used-nonce", payment); }
+std::string replacement_line(const RawTx& payment) { return line_with("replacement", payment); }
 std::string reported_line(const RawTx& payment) {
   return fmt::format("reported {} {} .\n", payment.header().conflict_key, payment.id().hex());
 }

@@ -1,6 +1,7 @@
 // The lines that follow the key in a wallet's file:
 //
 //   used-nonce N EXPIRY HEX .   this payment was signed, and may have been sent
+//   replacement N EXPIRY HEX .  so was this bump or cancellation of it
 //   reported N ID .             its command has told the user how it ended
 //   free-nonce N ID .           the node refused it for good, and it never travelled
 //   used-nonce N EXPIRY .       somebody else holds N, as when the file was copied
@@ -18,7 +19,7 @@
 namespace larkspur {
 
 struct WalletLine {
-  enum class Kind : std::uint8_t { kNothing, kUsed, kReported, kFree };
+  enum class Kind : std::uint8_t { kNothing, kUsed, kReplacement, kReported, kFree };
 
   // A line that was cut short says nothing, unless it has a whole payment or reports one. That errs on the
   // safe side: the first may have been sent, and the second was true before its first byte was written.
@@ -38,6 +39,7 @@ struct WalletLine {
 tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::string_view lines);
 
 std::string signed_line(const RawTx& payment);
+std::string replacement_line(const RawTx& payment);
 std::string reported_line(const RawTx& payment);
 std::string refused_line(const RawTx& payment);
 std::string used_nonce_line(std::uint64_t nonce, Minute expiry);

@@ -2,8 +2,10 @@
 
 from .backend import Backend
 from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
+from .fees import FeeTooHigh, TooLate, bump, cancel, fee_for
 from .node import Node
 from .payment import Key, Payment
 from .watch import Watch
 
 __all__ = ["Backend", "Forgotten", "Key", "LarkspurError", "Node", "NotPaid", "Payment", "Refused", "TimedOut", "Watch"]
+__all__ += ["FeeTooHigh", "TooLate", "bump", "cancel", "fee_for"]

@@ -9,7 +9,10 @@ class Backend(Protocol):
     def account(self, key: str) -> dict:
         """As `/v1/accounts` has it."""
 
-    def submit(self, payment: Payment) -> str:
+    def fees(self) -> dict:
+        """As `/v1/fees` has it."""
+
+    def submit(self, payment: Payment, replace: bool = False) -> str:
         """Returns its id. A retry sends the same bytes, so it can't pay twice."""
 
     def state(self, payment_id: str) -> str:

@@ -21,6 +21,7 @@ RETRY_SECONDS = 1
 POLL_SECONDS = 0.2
 LATE_BLOCK_SECONDS = 65  # a node's clock may be a minute fast, and a block may take 5 s to reach it
 LARGEST_BATCH = 1000
+LARGEST_LOOKUP = 10_000
 TERMS = "payer", "payee", "amount", "fee", "nonce", "expiry", "hex"
 
 
@@ -79,8 +80,27 @@ class Node:
         return self._get("/v1/status", _deadline(self._timeout))
 
     def account(self, key: str) -> dict:
-        """Its `balance` and `next_nonce` as of the newest block, so without its unsettled payments."""
+        """Its `balance` and `next_nonce` as of the newest block. `available` and `pending_nonce` count unsettled payments too."""
         return self._get(f"/v1/accounts/{quote(key, safe='')}", _deadline(self._timeout))
+
+    def fees(self) -> dict:
+        """`min_fee` and `suggested`, for each byte, and the `histogram` of what waits."""
+        return self._get("/v1/fees", _deadline(self._timeout))
+
+    def best(self, max_bytes: int, *, ids_only: bool = False) -> dict:
+        """The `entries` that a block after this `height` could confirm in this order, the best-paying first."""
+        query = f"max_bytes={max_bytes:d}" + ("&hex=false&terms=false" if ids_only else "")
+        return self._get(f"/v1/pool/best?{query}", _deadline(self._timeout))
+
+    def lookup(self, ids: Sequence[str]) -> dict:
+        """The hex of those that are `found` in the pool, and the ids that are `missing`, each in the order given."""
+        answer: dict[str, list[str]] = {"found": [], "missing": []}
+        for start in range(0, len(ids), LARGEST_LOOKUP):
+            body = json.dumps({"ids": list(ids[start : start + LARGEST_LOOKUP])})
+            part = self._get("/v1/transactions/lookup", _deadline(self._timeout), body)
+            for name, listed in answer.items():
+                listed += part[name]
+        return answer
 
     def transaction(self, payment_id: str) -> dict | None:
         """Its `state`, `covered_for_ms` and fields, or None if the node knows no such payment."""
@@ -90,14 +110,14 @@ class Node:
         """Its `state` alone, or `unknown`."""
         return (self.transaction(payment_id) or {"state": "unknown"})["state"]
 
-    def submit(self, payment: Payment) -> str:
+    def submit(self, payment: Payment, replace: bool = False) -> str:
         """Returns its id once the node has it on disk. A retry sends the same bytes, so it can't pay twice."""
-        [result] = self.submit_batch([payment])
+        [result] = self.submit_batch([payment], replace)
         if isinstance(result, LarkspurError):
             raise result
         return result
 
-    def submit_batch(self, payments: Sequence[Payment]) -> list[str | LarkspurError]:
+    def submit_batch(self, payments: Sequence[Payment], replace: bool = False) -> list[str | LarkspurError]:
         """For each payment, in order: its id, or the error that `submit` would have raised."""
         results: dict[int, str | LarkspurError] = {}
 
@@ -105,7 +125,7 @@ class Node:
             rest = [index for index in range(len(payments)) if index not in results]
             for start in range(0, len(rest), LARGEST_BATCH):
                 indices, busy = rest[start : start + LARGEST_BATCH], None
-                for index, answer in zip(indices, self._send([payments[index] for index in indices])):
+                for index, answer in zip(indices, self._send([payments[index] for index in indices], replace)):
                     if isinstance(answer, Refused) and answer.status >= 500:
                         busy = busy or answer
                     else:
@@ -226,13 +246,14 @@ class Node:
                 if event["type"] == "seen" and event["id"] == payment_id:
                     return {name: event[name] for name in TERMS}
 
-    def _send(self, payments):
+    def _send(self, payments, replace):
         """One try. For each payment: its id, or its refusal."""
         for payment in payments:
             doubt.note_try(payment.id)
         body = json.dumps({"transactions": [payment.hex for payment in payments]})
+        target = "/v1/transactions/batch" + ("?replace=true" if replace else "")
         try:
-            with self._open("/v1/transactions/batch", body, {"Content-Type": "application/json"}) as response:
+            with self._open(target, body, {"Content-Type": "application/json"}) as response:
                 answers = _document(response.read(), "results")["results"]
         except Refused as refused:
             for payment in () if refused.code.startswith("http-") else payments:  # a proxy may have passed it on
@@ -253,9 +274,9 @@ class Node:
                 raise
             return None
 
-    def _get(self, target, deadline):
+    def _get(self, target, deadline, body=None):
         def ask():
-            with self._open(target) as response:
+            with self._open(target, body, body and {"Content-Type": "application/json"}) as response:
                 return _document(response.read())
 
         return self._retry(ask, deadline)

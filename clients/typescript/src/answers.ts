@@ -20,11 +20,14 @@ export interface Status {
   send_proxy?: { up: boolean; problem?: string; waiting: number; recipients: number };
 }
 
-/** As of the newest block, so without the account's unsettled payments. */
 export interface Account {
   key: string;
+  /** These two are as of the newest block. */
   balance: bigint;
   next_nonce: bigint;
+  /** These two count its unsettled payments too. Older nodes don't say. */
+  available: bigint;
+  pending_nonce: bigint;
   height: number;
   /** On a node that follows a chain. Only if it is true does `next_nonce` show that a nonce is unspent. */
   watching?: boolean;

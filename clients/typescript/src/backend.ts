@@ -1,12 +1,14 @@
 // A wallet's way to the network: its own `LarkspurNode`, or other people's `Gateways`.
 import type { Account, Transaction } from "./answers.js";
+import type { Fees } from "./fees.js";
 import type { Payment } from "./payment.js";
 
 export type State = Transaction["state"] | "unknown";
 
 export interface Backend {
   account(key: string): Promise<Account>;
+  fees(): Promise<Fees>;
   /** Gives its id. A retry sends the same bytes, so it can't pay twice. */
-  submit(payment: Payment): Promise<string>;
+  submit(payment: Payment, options?: { replace?: boolean }): Promise<string>;
   state(id: string): Promise<State>;
 }

@@ -2,7 +2,8 @@
 export type * from "./answers.js";
 export type { Backend, State } from "./backend.js";
 export { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
-export { LarkspurNode, type Expected, type Resuming } from "./node.js";
+export { bump, cancel, feeFor, type Fees, FeeTooHigh, type Replacing, TooLate } from "./fees.js";
+export { type Best, LarkspurNode, type Expected, type Resuming } from "./node.js";
 export { Key, readPayment, type Order, type Payment } from "./payment.js";
 export type { NodeOptions } from "./transport.js";
 export { Watch, type Page, type WatchEvent, type WatchOptions } from "./watch.js";

@@ -3,12 +3,20 @@ import type { Account, PoolChange, Problem, ShopEvent, Status, Terms, Transactio
 import type { Backend, State } from "./backend.js";
 import { mayTravel, NOT_KEPT, noteRefusal, noteTry } from "./doubt.js";
 import { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
+import type { Fees } from "./fees.js";
 import type { Payment } from "./payment.js";
 import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } from "./transport.js";
 
 const POLL_MS = 200;
 const LATE_BLOCK_MS = 65_000; // a node's clock may be a minute fast, and a block may take 5 s to reach it
 const LARGEST_BATCH = 1000;
+const LARGEST_LOOKUP = 10_000;
+
+/** What a block after this `height` could confirm in this order, the best-paying first. */
+export interface Best<Entry> {
+  height: number;
+  entries: Entry[];
+}
 
 export interface Expected {
   payee: string;
@@ -34,9 +42,10 @@ function termsOf(answer?: Partial<Terms>): Terms | undefined {
 }
 
 function accountOf(text: string): Account {
-  // As JSON numbers, these two would lose digits beyond 53 bits.
-  const account = JSON.parse(text.replace(/("(?:balance|next_nonce)":)(\d+)/g, '$1"$2"'));
-  return { ...account, balance: BigInt(account.balance), next_nonce: BigInt(account.next_nonce) };
+  // As JSON numbers, these would lose digits beyond 53 bits.
+  const account = JSON.parse(text.replace(/("(?:balance|next_nonce|available|pending_nonce)":)(\d+)/g, '$1"$2"'));
+  for (const name of ["balance", "next_nonce", "available", "pending_nonce"]) if (name in account) account[name] = BigInt(account[name]);
+  return account;
 }
 
 export class LarkspurNode implements Backend {
@@ -55,6 +64,29 @@ export class LarkspurNode implements Backend {
     return accountOf(await this.#get(`/v1/accounts/${encodeURIComponent(key)}`));
   }
 
+  async fees(): Promise<Fees> {
+    return JSON.parse(await this.#get("/v1/fees"));
+  }
+
+  best(maxBytes: number): Promise<Best<{ id: string } & Terms>>;
+  best(maxBytes: number, options: { idsOnly: boolean }): Promise<Best<{ id: string }>>;
+  async best(maxBytes: number, { idsOnly } = { idsOnly: false }): Promise<Best<{ id: string }>> {
+    return JSON.parse(await this.#get(`/v1/pool/best?max_bytes=${maxBytes}${idsOnly ? "&hex=false&terms=false" : ""}`));
+  }
+
+  /** The hex of those that are `found` in the pool, and the ids that are `missing`, each in the order given. */
+  async lookup(ids: readonly string[]): Promise<{ found: string[]; missing: string[] }> {
+    const all = { found: [] as string[], missing: [] as string[] };
+    for (let start = 0; start < ids.length; start += LARGEST_LOOKUP) {
+      const body = JSON.stringify({ ids: ids.slice(start, start + LARGEST_LOOKUP) });
+      const ask = () => this.#http.text("/v1/transactions/lookup", body);
+      const part: typeof all = JSON.parse(await this.#http.retry(ask, this.#http.usualPatience(body.length)));
+      all.found.push(...part.found);
+      all.missing.push(...part.missing);
+    }
+    return all;
+  }
+
   /** Undefined if the node knows no such payment. */
   transaction(id: string): Promise<Transaction | undefined> {
     return this.#transaction(id, this.#http.usualPatience());
@@ -65,21 +97,21 @@ export class LarkspurNode implements Backend {
   }
 
   /** Gives its id once the node has it on disk. A retry sends the same bytes, so it can't pay twice. */
-  async submit(payment: Payment): Promise<string> {
-    const [result] = await this.submitBatch([payment]);
+  async submit(payment: Payment, options: { replace?: boolean } = {}): Promise<string> {
+    const [result] = await this.submitBatch([payment], options);
     if (typeof result !== "string") throw result;
     return result;
   }
 
   /** For each payment, in order: its id, or the error that `submit` would have thrown. */
-  async submitBatch(payments: readonly Payment[]): Promise<(string | LarkspurError)[]> {
+  async submitBatch(payments: readonly Payment[], { replace = false } = {}): Promise<(string | LarkspurError)[]> {
     if (!payments.every((payment) => payment.hex)) throw new TypeError("not a Payment; readPayment(hex) makes one from saved hex");
     const items = payments.map((payment) => ({ payment, result: undefined as string | Refused | undefined }));
     const sendTheRest = async () => {
       for (const rest = items.filter((item) => !item.result); rest.length > 0; ) {
         const batch = rest.splice(0, LARGEST_BATCH);
         let busy: Refused | undefined;
-        for (const [index, result] of (await this.#send(batch.map((item) => item.payment))).entries()) {
+        for (const [index, result] of (await this.#send(batch.map((item) => item.payment), replace)).entries()) {
           if (result instanceof Refused && result.status >= 500) busy = result;
           else batch[index]!.result = result;
         }
@@ -200,10 +232,10 @@ export class LarkspurNode implements Backend {
   }
 
   /** One try. For each payment: its id, or its refusal. */
-  async #send(payments: readonly Payment[]): Promise<(string | Refused)[]> {
+  async #send(payments: readonly Payment[], replace: boolean): Promise<(string | Refused)[]> {
     for (const { id } of payments) noteTry(id);
     const body = JSON.stringify({ transactions: payments.map((payment) => payment.hex) });
-    const text = await this.#http.text("/v1/transactions/batch", body).catch((error: unknown) => {
+    const text = await this.#http.text(`/v1/transactions/batch${replace ? "?replace=true" : ""}`, body).catch((error: unknown) => {
       const fromNode = error instanceof Refused && !error.code.startsWith("http-"); // a proxy may have passed it on
       if (fromNode) for (const { id } of payments) noteRefusal(id);
       throw error;

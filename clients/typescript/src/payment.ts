@@ -6,9 +6,9 @@ import { noteSigned } from "./doubt.js";
 
 const AT = { network: 1, payer: 5, payee: 37, amount: 69, fee: 77, nonce: 85, expiry: 93, memoSize: 97, memo: 99 };
 const SIGNATURE_SIZE = 64;
-const SMALLEST = AT.memo + SIGNATURE_SIZE;
+export const SMALLEST = AT.memo + SIGNATURE_SIZE;
 const LARGEST = 1024;
-const USUAL_LIFE_MINUTES = 20;
+export const USUAL_LIFE_MINUTES = 20;
 
 export interface Payment {
   /** All of it. Save this before you submit it. */

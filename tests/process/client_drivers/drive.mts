@@ -1,5 +1,5 @@
 // drive.mjs API CALL < ARGUMENTS: makes one call with the installed TypeScript client. test_clients.py says what it prints.
-import { Key, LarkspurError, LarkspurNode, Refused, TimedOut, readPayment } from "larkspur-client";
+import { Key, LarkspurError, LarkspurNode, Refused, TimedOut, bump, cancel, feeFor, readPayment } from "larkspur-client";
 
 declare const process: { argv: string[]; stdin: AsyncIterable<unknown> };
 
@@ -25,6 +25,11 @@ const node = new LarkspurNode(api, {
   timeoutMs: (given.retry_for ?? 60) * 1000,
   onRetry: (why) => say({ retry: why.message }),
 });
+const maxFee = given.max_fee ? BigInt(given.max_fee) : undefined;
+const replacing = (by: typeof cancel) => async () => {
+  const how = { saved: given.saved && readPayment(given.saved), maxFee, timeoutMs: given.timeout && given.timeout * 1000 };
+  return (await by(node, new Key(given.seed), readPayment(given.payment), { ...how, save: ({ hex }) => say({ saved: hex }) })).id;
+};
 const calls: Record<string, () => Promise<unknown>> = {
   async sign() {
     const memo = Uint8Array.from(given.memo.match(/../g) ?? [], (digits: string) => parseInt(digits, 16));
@@ -41,6 +46,11 @@ const calls: Record<string, () => Promise<unknown>> = {
     while (results.length < given.times) results.push(described((await node.submitBatch([payment]))[0]));
     return results;
   },
+  fee: async () => Number(feeFor(await node.fees(), given.size, maxFee)),
+  bump: replacing(bump),
+  cancel: replacing(cancel),
+  best: () => node.best(given.max_bytes, { idsOnly: true }),
+  lookup: () => node.lookup(given.ids),
   async events() {
     for await (const event of node.events(given.payee, { after: given.after })) say(event);
   },

@@ -3,7 +3,7 @@
 import json
 import sys
 
-from larkspur import Key, LarkspurError, Node, Payment
+from larkspur import Key, LarkspurError, Node, Payment, bump, cancel, fee_for
 
 
 def say(value):
@@ -28,6 +28,11 @@ def submit_in_turn(order, times):
     return [described(node.submit_batch([payment])[0]) for _ in range(times)]
 
 
+def replace(seed, payment, saved=None, **more):
+    return {"bump": bump, "cancel": cancel}[call](node, Key(seed), Payment.from_hex(payment), save=lambda it: say({"saved": it.hex}),
+                                                  saved=saved and Payment.from_hex(saved), **more).id
+
+
 def events(payee, after=None):
     for event in node.events(payee, after):
         say(event)
@@ -42,6 +47,11 @@ calls = {
     "submit": lambda payment: node.submit(Payment.from_hex(payment)),
     "batch": lambda payments: list(map(described, node.submit_batch(list(map(Payment.from_hex, payments))))),
     "sign_and_submit": submit_in_turn,
+    "fee": lambda size, max_fee: fee_for(node.fees(), size, max_fee),
+    "bump": replace,
+    "cancel": replace,
+    "best": lambda max_bytes: node.best(max_bytes, ids_only=True),
+    "lookup": node.lookup,
     "events": events,
     "changes": lambda: [say(change) for change in node.pool_changes()],
     "up_to_date": node.is_up_to_date,
