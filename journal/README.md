@@ -42,6 +42,8 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A rival also travels as evidence](evidence.md) | One node that is 2 s fast let a shop count for over 90 s beside a rival. The count now stops within 2 s. |
 | [Settled entries stay in the log](settlement.md) | Nodes agree on tallies without having heard of the same blocks. |
 | [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
+| [A fee is suggested by the bids to come](fees.md) | By what waits alone, as few as 7% got in during a spike. |
+| [The best block is chosen on request](best-block.md) | No node keeps its pool sorted. |
 | [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock loses nothing. It closed five known issues. |
 | [A copy of the pool is a walk and a short log](pool-changes.md) | A maker of blocks keeps an exact copy through forks, and the node keeps nothing for it on disk. |
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |
