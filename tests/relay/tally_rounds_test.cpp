@@ -336,9 +336,10 @@ TEST_F(Questioned, EachLinkHasItsOwnSalt) {
 }
 
 // A public node that is level with its one source. Strangers have hinted, and each owes it a whole tally.
-class Hinted : public ::testing::Test {
- protected:
-  Hinted() {
+struct HintedNode {
+  static constexpr int kStrangers = 20;
+
+  HintedNode() {
     network.dial(node, network.add(listening()));
     network.run(kSettle);
     for (TestLink* stranger : strangers) network.say(*stranger, wire::ResyncHint{});
@@ -362,32 +363,36 @@ class Hinted : public ::testing::Test {
 
   TestNetwork network;
   TestNode& node = network.add(in_small_steps());
-  std::vector<TestLink*> strangers = network.scripts(node, kInbound, 20);
+  std::vector<TestLink*> strangers = network.scripts(node, kInbound, kStrangers);
 };
+class Hinted : public ::testing::Test, protected HintedNode {};
+
+std::size_t heap_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 
 TEST_F(Hinted, ATallyThatComesLateCostsLittleMemoryHoweverMuchThePoolHasGrown) {
-  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
   network.inject(node, payments(0, 50'000));
   network.run(kSettle);
-  const std::size_t before = heap();
+  const std::size_t before = heap_in_use();
   answer(wire::kMaxBuckets);
   network.run(2s);
   EXPECT_TRUE(all_were_asked_for_a_list());
-  EXPECT_LE(heap(), before + strangers.size() * (512 << 10));
+  EXPECT_LE(heap_in_use(), before + strangers.size() * (512 << 10));
 }
 
-using KnownIssueHinted = Hinted;
-
-TEST_F(KnownIssueHinted, AStrangersTallyCostsLittleMemoryAtAnyRateOfPayments) {
-  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
-  network.inject(node, payments(0, 50'000));
-  network.run(200ms);
-  const std::size_t before = heap();
-  answer(wire::kMaxBuckets);
-  network.run(2s);
-  ASSERT_TRUE(all_were_asked_for_a_list());
-  if (before == 0) GTEST_SKIP() << "a sanitizer has its own heap";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(heap(), before + strangers.size() * (512 << 10)), "heap");
+// The burst is still being announced, which takes memory too. So the tallies' cost is a difference.
+TEST(FalseTallies, CostLittleMemoryAtAnyRateOfPayments) {
+  const auto growth = [](bool answered) {
+    HintedNode hinted;
+    hinted.network.inject(hinted.node, payments(0, 50'000));
+    hinted.network.run(200ms);
+    const std::size_t before = heap_in_use();
+    if (answered) hinted.answer(wire::kMaxBuckets);
+    hinted.network.run(2s);
+    EXPECT_EQ(hinted.all_were_asked_for_a_list(), answered);
+    return static_cast<std::ptrdiff_t>(heap_in_use() - before);
+  };
+  const std::ptrdiff_t without = growth(false);
+  EXPECT_LE(growth(true), without + HintedNode::kStrangers * (512 << 10));
 }
 
 TEST_F(Hinted, TalliesThatAllComeAtOnceAreNotAllComparedInOneTick) {
