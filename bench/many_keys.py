@@ -10,6 +10,7 @@ both nodes, are then held against the chain.
 import argparse
 import itertools
 import json
+import math
 import multiprocessing
 import random
 import sys
@@ -73,6 +74,8 @@ class Run:
         self.blocks = [json.dumps({"height": 1, "confirmed": [], "accounts": [it.account(BALANCE) for it in WALLETS]})]
         self.confirmed: dict[str, tuple[int, float]] = {}  # each sale's height, and when that was made
         self.acknowledged, self.started, self.over = 0, 0.0, threading.Event()
+        self.shipped_at: dict[int, float] = {}
+        self.answered_at: list[float] = []  # each batch
         self.refusals: Counter[str] = Counter()
 
     def add_keys(self, books: Path) -> None:
@@ -130,12 +133,12 @@ class Run:
         with ThreadPoolExecutor(5) as chain, ThreadPoolExecutor(16) as wallets:
             work = [chain.submit(self.post_blocks, node) for node in (self.hub, *self.ours)]
             try:
-                wait_for(lambda: all(node.status()["watching"] for node in (self.hub, *self.ours)), "the first block")
                 self.started = time.time()
                 blocks, fault = chain.submit(self.make_blocks), chain.submit(self.kill_and_restart)
                 waits = []
                 for wait in wallets.map(self.send, range(0, len(self.ids), BATCH)):
                     waits.append(wait)
+                    self.answered_at.append(time.time())
                     self.acknowledged = min(self.acknowledged + BATCH, len(self.ids))
                 rate = self.acknowledged / (time.time() - self.started)
                 print(f"{rate:.0f} payments a second; slowest answer {max(waits):.2f} s; refused {dict(self.refusals)}")
@@ -154,7 +157,7 @@ class Run:
     def check_shipping(self, log: Path) -> bool:
         lines = [line.replace(",", "").replace(":", "").split() for line in log.read_text().splitlines()]
         shipped = [line for line in lines if line[2] == "SHIPPED"]
-        times = Counter(int(line[1]) for line in shipped)
+        self.shipped_at = times = {int(line[1]): float(line[0]) for line in shipped}
         faults = {
             "missed": len(set(self.sales.values()) - times.keys()),
             "twice": len(shipped) - len(times),
@@ -167,18 +170,29 @@ class Run:
         return not any(faults.values())
 
     def check_events(self, node: Node, above: int) -> bool:
-        began, seen, heights, wrong = time.time(), set(), {}, 0
+        began = time.time()
+        told: dict[str, list[dict[str, Any]]] = {}
         for event in all_events(node, f"from_height={above}"):
-            sale = event.get("id", "")
-            wrong += sale not in self.sales or event["payee"] != self.keys[self.sales[sale]]
-            wrong += (event["type"] == "seen") == (sale in seen)
-            seen.add(sale)
-            if event["type"] == "confirmed":
-                heights[sale] = event["height"]
-        due = {sale: height for sale, (height, _) in self.confirmed.items() if height > above or sale in seen}
-        wrong += len(due.items() ^ heights.items())
-        print(f"{node.data.name}, above block {above}: {len(seen)} sales in {time.time() - began:.2f} s; {wrong} wrong")
-        return wrong == 0
+            if node is self.ours[0] and event.get("reason") == "late-key":
+                continue  # it did get the keys late that were made while it was down
+            told.setdefault(event.get("id", ""), []).append(event)
+        took = time.time() - began
+        wrong = [f"no sale: {told[each]}" for each in told.keys() - self.sales.keys()]
+        for index, sale in enumerate(self.ids):
+            if sale in self.sales and not self.is_right(index, told.get(sale, []), above):
+                wrong.append(f"payment {index}, of block {self.confirmed[sale][0]}: {told.get(sale)}")
+        print(f"{node.data.name}, above block {above}: {len(told)} sales in {took:.2f} s; {len(wrong)} wrong")
+        sys.stdout.writelines(f"  {line[:2000]}\n" for line in wrong[:5])
+        return not wrong
+
+    def is_right(self, index: int, events: list[dict[str, Any]], above: int) -> bool:
+        order, (height, _) = self.sales[self.ids[index]], self.confirmed[self.ids[index]]
+        if not events:  # the processor drops the key of a shipped order, so a second payment may come too late
+            return height <= above or self.shipped_at.get(order, math.inf) < self.answered_at[index // BATCH] + 1
+        types = [event["type"] for event in events]
+        payees = {event["payee"] for event in events}
+        found = types[0], types.count("seen"), types[-1], events[-1].get("height"), payees
+        return found == ("seen", 1, "confirmed", height, {self.keys[order]})
 
 
 def main() -> int:
@@ -194,6 +208,8 @@ def main() -> int:
         flags = [*flags, "--ledger", "chain"]
         hub = network.public(flags=flags)
         run = Run(options, hub, [network.home(hub, flags=flags).wait_ready() for _ in range(2)])
+        for node in network.nodes:
+            node.wait_watching(**json.loads(run.blocks[0]))
         books = network.folder / "books.db"
         run.add_keys(books)
         with in_background(serve, [node.api for node in run.ours], books, options.orders):

@@ -153,6 +153,7 @@ def test_a_height_before_the_watch_or_an_incomplete_snapshot_begins_with_a_gap(l
     hears(lone, "from_height=1", ("seen", waiting))
     lone.take_block(9, snapshot=True, since=5)
     hears(lone, "from_height=1", "skipped-blocks", ("seen", waiting), "skipped-blocks")
+    assert read(lone, "from_height=0")[0][0].items() >= {"reason": "late-watch", "height": 9}.items()
     hears(lone, "from_height=9", ("seen", waiting))
 
 

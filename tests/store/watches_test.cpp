@@ -71,6 +71,9 @@ TEST(Watches, KeepTheirKeysThroughCleaningAndPowerCutsAndAChangeIsWholeOrNotAtAl
         ASSERT_TRUE(node.catch_up());
       }
       acknowledged = asked;
+      std::size_t count = 0;
+      for (const auto& [name, keys] : asked.keys) count += keys.size();
+      EXPECT_EQ(node.events.log().keys().size(), count);
       ASSERT_EQ(NaiveWatches::of(node.events.log()).keys, asked.keys);
       EXPECT_LT(node.bytes_of_events(), 3 * kKept);
       folder.fail_after(random() % 4);

@@ -97,7 +97,8 @@ class Watch:
     def pages(self, after: str = "") -> Iterator[Page]:
         """All events, for ever. It changes nodes if one fails, and some events then come again."""
         # Every node can go on from `height`. None has been read for the blocks up to `began`.
-        cursor, height, began = after.split("/") if after else ("", "", "")
+        cursor, height, began = after.split("/") if after else ("", "0", "")
+        self._try_each(self._well(), lambda copy: copy.post({}))  # so that it begins early everywhere
         has_keys = False
         while True:
             try:
@@ -115,7 +116,7 @@ class Watch:
             events, cursor, tip = page["events"], page["next_after"], status["chain"]["height"]
             caught_up = len(events) < PAGE_SIZE
             reason = events[0].get("reason") if events else None
-            has_keys = not (has_keys and reason in ("late-watch", "unknown-cursor"))  # its disk may be new
+            has_keys = not (has_keys and reason == "late-watch")  # its disk may be new
             began = began or str(tip)
             if reason in ("late-watch", "late-key") and events[0]["height"] <= int(began):
                 del events[0]
@@ -135,7 +136,7 @@ class Watch:
         """The status comes first, so the page is at least as new."""
         self._current.deliver()
         status = self.node.request("GET", "/v1/status", timeout=0)
-        query = urlencode({"after": cursor, "limit": PAGE_SIZE} | ({"from_height": height} if height else {}))
+        query = urlencode({"after": cursor, "from_height": height, "limit": PAGE_SIZE})
         return status, self.node.request("GET", f"{self._current.path}/events?{query}", timeout=0)
 
     def _try_each(self, copies: list[_Copy], attempt: Callable[[_Copy], object]) -> list[_Copy]:

@@ -121,7 +121,8 @@ export class Watch {
   /** All events, for ever. It changes nodes if one fails, and some events then come again. */
   async *pages({ after = "", signal }: Resuming = {}): AsyncGenerator<Page> {
     // Every node can go on from `height`. None has been read for the blocks up to `began`.
-    let [cursor = "", height = "", began = ""] = after.split("/");
+    let [cursor = "", height = "0", began = ""] = after.split("/");
+    await tryEach(this.#well(), (copy) => copy.post({})); // so that it begins early everywhere
     for (let hasKeys = false; ; ) {
       signal?.throwIfAborted();
       let status: Status, events: WatchEvent[];
@@ -138,7 +139,7 @@ export class Watch {
       }
       const caughtUp = events.length < PAGE_SIZE;
       const gap = events[0]?.type === "gap" ? events[0] : { reason: "", height: 0 };
-      hasKeys = !(hasKeys && ["late-watch", "unknown-cursor"].includes(gap.reason)); // its disk may be new
+      hasKeys = !(hasKeys && gap.reason === "late-watch"); // its disk may be new
       began ||= String(status.chain.height);
       if (["late-watch", "late-key"].includes(gap.reason) && Number(gap.height) <= Number(began)) events.shift();
       if (caughtUp && status.watching && !status.missed_payments) {
@@ -160,7 +161,7 @@ export class Watch {
     const copy = this.#current;
     await copy.deliver();
     const status = await copy.get<Status>("/v1/status");
-    const query = new URLSearchParams({ after, limit: String(PAGE_SIZE), ...(height ? { from_height: height } : {}) });
+    const query = new URLSearchParams({ after, from_height: height, limit: String(PAGE_SIZE) });
     return { status, ...(await copy.get<{ events: WatchEvent[]; next_after: string }>(`${copy.path}/events?${query}`)) };
   }
 

@@ -68,11 +68,11 @@ void EventWalk::seek(std::uint64_t height) {
   const auto cut = 1 + static_cast<std::uint64_t>(first_above - after_start.begin());
   const auto at_cut = log_.at(stream_, cut);
   place_ = {at_cut ? at_cut->cursor : at_cut.error(), cut};
-  // The gravest is shown.
+  // The gravest reason is shown, with the greatest height.
   for (const ReadersGap gap : {ReadersGap{"late-key", events_.keys_began_at(stream_)},
                                ReadersGap{"skipped-blocks", log_.notes().snapshot},
                                ReadersGap{"late-watch", log_.head(stream_).began_at}}) {
-    if (gap.height > height) gap_ = gap;
+    if (gap.height > height) gap_ = {gap.reason, std::max(gap.height, gap_.value_or(gap).height)};
   }
   if (!at_cut) gap_ = kEventsTooOld;
 }

@@ -5,6 +5,7 @@ namespace {
 
 // So that a step of cleaning stays short.
 constexpr std::size_t kMostKeysInList = 64;
+constexpr std::size_t kKeysSweptAtOnce = 2048;
 // Beside the stream's number, in a list's id.
 constexpr std::uint64_t kListAdds = std::uint64_t{1} << 32;
 
@@ -31,12 +32,25 @@ void FollowedKeys::vacate(const Seat& seat) {
   table_.set(last, {});
 }
 
+bool FollowedKeys::contains(const Recipient& key) const {
+  bool found = false;
+  visit_streams(key, [&](StreamNumber) { found = true; });
+  return found;
+}
+
 void FollowedKeys::remove_all(StreamNumber stream) {
-  std::vector<Seat> seats;
-  table_.for_each([&](const Seat& seat, const Follower& each) {
-    if (each.stream == stream) seats.push_back(seat);
+  table_.for_each([stream, &keys = leaving_[stream]](const Seat& seat, const Follower& each) {
+    if (each.stream == stream) keys.push_back(seat.key);
   });
-  for (const Seat& seat : seats) vacate(seat);
+}
+
+bool FollowedKeys::sweep() {
+  if (leaving_.empty()) return false;
+  auto& [stream, keys] = *leaving_.begin();
+  for (std::size_t done = 0; done < kKeysSweptAtOnce && !keys.empty(); ++done, keys.pop_back())
+    vacate(seat_of(stream, keys.back()));
+  if (keys.empty()) leaving_.erase(leaving_.begin());
+  return true;
 }
 
 std::vector<Recipient> FollowedKeys::add(StreamNumber stream, std::vector<Recipient> keys) {
@@ -72,6 +86,7 @@ void FollowedKeys::play(const Item& list) {
 }
 
 void FollowedKeys::carry(const Item& list) {
+  if (leaving_.contains(stream_of(list))) return;
   std::vector<Recipient> keys = keys_in(list);
   std::erase_if(keys, [&](const Recipient& key) {
     return table_.get(seat_of(stream_of(list), key)).file != list.place.file;

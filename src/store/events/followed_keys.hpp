@@ -15,9 +15,11 @@ class FollowedKeys {
   explicit FollowedKeys(KeyedLog& log) : log_(log) {}
 
   std::size_t size() const { return table_.size(); }
-  bool contains(const Recipient& key) const { return table_.find({key}) != nullptr; }
+  bool contains(const Recipient& key) const;
   void visit_streams(const Recipient& key, const auto& visit) const {
-    for (Seat seat{key}; const Follower* found = table_.find(seat); ++seat.rank) visit(found->stream);
+    for (Seat seat{key}; const Follower* found = table_.find(seat); ++seat.rank) {
+      if (!leaving_.contains(found->stream)) visit(found->stream);
+    }
   }
 
   // These two write nothing, since the stream's head says as much.
@@ -25,6 +27,8 @@ class FollowedKeys {
     table_.set(seat_of(stream, key), {stream});
   }
   void remove_all(StreamNumber stream);
+  // Frees the memory of some of those, and returns whether there are more.
+  bool sweep();
 
   // Returns those that are new to the stream.
   std::vector<Recipient> add(StreamNumber stream, std::vector<Recipient> keys);
@@ -54,6 +58,7 @@ class FollowedKeys {
 
   KeyedLog& log_;
   FlatTable<Seat, Follower, FreshHasher> table_;
+  std::map<StreamNumber, std::deque<Recipient>> leaving_;
 };
 
 }  // namespace larkspur::store

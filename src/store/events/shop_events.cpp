@@ -317,6 +317,7 @@ void ShopEvents::update(const IsCovered& covered) {
   follow_clock();
   report_snapshot();
   bool more = !search_.idle() && search();
+  more |= log_.keys().sweep();
   for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
     timed_.erase(timers_.begin()->second);
     changed(timers_.begin()->second);
