@@ -62,7 +62,8 @@ class Run:
         self.options, self.hub, self.ours = options, hub, ours
         self.keys = [random.randbytes(32).hex() for _ in range(options.keys)]
         count = options.rate * options.seconds
-        self.payers = random.choices(range(PAYERS), [(rank + 1) ** -0.8 for rank in range(PAYERS)], k=count)
+        weights = [(rank + 1) ** (-options.skew / 10) for rank in range(PAYERS)]
+        self.payers = random.choices(range(PAYERS), weights, k=count)
         # Some customers pay twice.
         orders = [random.randrange(options.keys) if random.random() < 0.1 else None for _ in range(count)]
         self.nonces = [next(WALLETS[payer].nonces) for payer in self.payers]
@@ -202,6 +203,7 @@ def main() -> int:
         rate=(10_000, "payments a second"),
         seconds=(90, "of load"),
         lag=(1, "blocks that a payment waits; with 8, sales ship on `safe`"),
+        skew=(8, "of the payers, as tenths in Zipf's law; with a long lag, the busiest must not reach its cap"),
         orders=(50, "fresh ones a second, at most"),
     )
     with started_network(options) as (network, flags):
@@ -224,7 +226,7 @@ def main() -> int:
         began = time.time()
         survivor.restart().status()
         print(f"its restart after a kill: {time.time() - began:.2f} s, and then {survivor.private_mib():.0f} MiB")
-        right += [run.check_events(node, above) for node in run.ours for above in (0, max(0, len(run.blocks) - 20))]
+        right += [run.check_events(node, above) for node in run.ours for above in (1, max(1, len(run.blocks) - 20))]
         began = time.time()
         right.append(survivor.request("DELETE", WATCH).status == 204)
         print(f"deleting the watch: {time.time() - began:.2f} s")

@@ -42,6 +42,11 @@ A start does not know when the earlier blocks' payments expire, and takes them a
 Beyond 16 waiting keys, a search read every body in the pool. With fresh keys all the time it would never have ended, and no page would have been called up to date.
 It now notes four bytes of each payee, and reads a body once. A reader waits only for the keys that came before it.
 
+## Only a watch gets `safe`
+
+At first a key's own stream had it too, since shops are told to ignore unknown types. But our own `shop.mjs`, which people were invited to copy, asks only while a payment's last event is `covered`. Its test showed that it then waited for the block.
+Hiding the event from such readers would leave holes in `seq`. So that stream stays as it was, and a shop that wants `safe` makes a watch of one key.
+
 ## The clients poll
 
 They read pages ten times a second, and no stream. A frozen node then shows in 5 s and not 30, a page is one transaction of the caller's database, and each page comes with the status that dates it.

@@ -117,11 +117,12 @@ TEST(Watches, FreshKeysFindWhatThePoolHoldsWithoutReadingItAgain) {
   EXPECT_THAT(types_in(node, watch), ElementsAre(kStart, kSeen, kSeen));
 }
 
-TEST(SafeEvent, ComesOnceForEachCoverWhenTheCountReachesTenSeconds) {
+TEST(SafeEvent, ComesToAWatchOnceForEachCoverWhenTheCountReachesTenSeconds) {
   FragileFolder folder;
   BusyShop node(folder, kPlentyKept);
   Time counts_from = node.time + 2s;
   node.events.time_cover_by([&](const TxId&) { return node.time - std::min(node.time, counts_from); });
+  node.events.change_watch("a", {PublicKey{1}}, {});
   node.follow(1);
   const Transaction sale = make({.payee = 1});
   node.pool.append(sale, false);
@@ -143,6 +144,7 @@ TEST(SafeEvent, ComesOnceForEachCoverWhenTheCountReachesTenSeconds) {
   last_after(5s, true);
   last_after(1min, true);
   EXPECT_THAT(types_in(node, 0), ElementsAre(kStart, kSeen, kCovered, kSafe, kUncovered, kCovered, kSafe));
+  EXPECT_THAT(types_in(node, 1), ElementsAre(kStart, kSeen, kCovered, kUncovered, kCovered));
 }
 
 // From any cursor that it ever gave, a stream has the same next event, or says that it has been deleted.

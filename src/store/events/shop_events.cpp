@@ -435,6 +435,8 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
       if (type == EventType::kConfirmed) event.hash = ledger_.hash_at(event.height);
       tell(telling, std::move(event));
     }
+    // Shops that read a key's own stream take any event after `covered` for the end of that.
+    if (log_.head(telling.stream).kind != EventLog::StreamHead::Kind::kWatch) continue;
     const bool was_safe = telling.safe;
     telling.safe = truth == Told::kCovered && (was_safe || is_safe(record.id));
     if (telling.safe && !was_safe) tell(telling, {.type = EventType::kSafe, .id = record.id});
