@@ -280,8 +280,7 @@ TxHistory Store::history(const TxId& id) const {
   const auto record = parts.records.find(id.fingerprint());
   using enum store::PaymentState;
   // A record that was made during a rollback has no verdict until that ends. An old one may have lost it.
-  const bool is_old = record && !record->sale && record->expiry <= parts.pool.lapsed_through() &&
-                      parts.records.has_outlasted(record->own.value().body.file);
+  const bool is_old = record && !record->sale && parts.records.has_outlasted(record->own.value().body.file);
   const bool lags = record && record->settlement.kind == store::Settlement::Kind::kUnjudged &&
                     (is_old || history.fate == Fate::kConfirmed || parts.ledger.confirmed(id));
   const auto state = record && record->id == id && !lags

@@ -82,12 +82,6 @@ PaymentRecords::~PaymentRecords() {
   own_log_.write(/*urgent=*/false);
 }
 
-bool PaymentRecords::may_be_stale(const Item& own) const {
-  const Place body = own.as<OwnValue>().body;
-  const auto file = own_log_.files().find(body == Place{} ? own.place.file : body.file);
-  return file != own_log_.files().end() && has_outlasted(file->first) && own.expiry < file->second.expiry;
-}
-
 // A crash may have let only one of the logs have a settlement.
 void PaymentRecords::recover(const Item& pinned) {
   if (active(pinned.id) != nullptr) return;
@@ -96,8 +90,7 @@ void PaymentRecords::recover(const Item& pinned) {
   const auto sale = is_own ? shop_log_.get(ItemKind::kSale, pinned.id, pinned.expiry) : pinned;
   auto record = merge(own, sale);
   if (!record) return;
-  if (record->own && !record->sale &&
-      (may_be_stale(*own) || (own_log_.loss() && record->settlement.kind == Settlement::Kind::kNone)))
+  if (record->own && !record->sale && own_log_.loss() && record->settlement.kind == Settlement::Kind::kNone)
     record->settlement = {.kind = Settlement::Kind::kUnjudged};
   const Settlement& settled = record->settlement;
   if (record->own && settled.kind > Settlement::Kind::kUnjudged &&
@@ -196,7 +189,8 @@ void PaymentRecords::update(const PaymentRecord& record) {
   const PaymentRecord before = known != nullptr ? *known : PaymentRecord{};
   const bool resettled = known == nullptr || before.settlement != record.settlement;
   if (record.own && (resettled || before.own != record.own)) put_own(record, !own_part_is_done(record));
-  if (!record.own && before.own && !is_over(before)) put_own(before, /*pinned=*/false);
+  // Unless its file is about to go, a start must not take it for a record that has heard of every block.
+  if (!record.own && before.own && !is_over(before.own->body.file)) put_own(before, /*pinned=*/false);
   if (!record.sale && before.sale) put_sale(before, /*pinned=*/false);
   keep(record, record.sale && (resettled || before.sale != record.sale));
 }
@@ -319,6 +313,11 @@ void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
 
 bool PaymentRecords::has_outlasted(std::uint32_t file) const {
   return running_.seconds() >= file + kFileSeconds + tuning::kLongestLifetime / std::chrono::seconds(1);
+}
+
+bool PaymentRecords::is_over(std::uint32_t file) const {
+  return !own_log_.files().contains(file) ||
+         (own_log_.files().at(file).expiry <= now_ && has_outlasted(file));
 }
 
 LogWalk::LogWalk(const KeyedLog& log, const std::function<bool(const KeyedLog::Summary&)>& wanted)

@@ -119,8 +119,7 @@ class PaymentRecords {
 
   Spend spend_of(const auto& payment) const { return {hasher_(payment.sender), payment.conflict_key}; }
   std::optional<PaymentRecord> merge(const std::optional<Item>& own, const std::optional<Item>& sale) const;
-  // Only a neighbour keeps its file. So it may have been given up, and have missed blocks and forks since.
-  bool may_be_stale(const Item& own) const;
+  bool is_over(std::uint32_t file) const;
   void recover(const Item& pinned);
   void keep(const PaymentRecord& record, bool unwritten);
   void recover_notes(const Item& item);
