@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "chain/account_policy.hpp"
+#include "program/roomy_heap.hpp"
 #include "store/store.hpp"
 
 namespace larkspur {
@@ -199,7 +200,9 @@ void carry_load(const Plan& plan) {
 
 void restart(const Plan& plan) {
   const double begun = seconds_on(CLOCK_MONOTONIC);
+  std::optional<RoomyHeap> heap(std::in_place);
   const Node node(plan, plan.minutes * 1min);
+  heap.reset();
   fmt::print("A restart takes {:.1f} s ({:.1f} s of the processor), and then {} MiB.\n",
              seconds_on(CLOCK_MONOTONIC) - begun, seconds_on(CLOCK_PROCESS_CPUTIME_ID), resident_mib());
   std::ifstream samples(plan.folder / "samples");

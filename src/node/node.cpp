@@ -1,6 +1,5 @@
 #include "node/node.hpp"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
@@ -17,6 +16,7 @@
 #include "node/service/line_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
+#include "program/roomy_heap.hpp"
 #include "program/version.hpp"
 #include "store/events/shop_events.hpp"
 
@@ -34,8 +34,6 @@ constexpr std::size_t kPoolBytesPerRecentByte = 32;
 // docs/hardening.md has the bound on the disk that follows from this.
 constexpr std::size_t kPoolsOfSetAside = 2;
 constexpr std::size_t kCoverageChangesAtOnce = 16'384;
-constexpr int kSpareHeap = 512 << 10;
-constexpr int kUsualMostMappings = 65'536;  // glibc's
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(20);
@@ -326,18 +324,9 @@ void set_up_process() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
-// A start reads gigabytes through buffers that it frees at once. Fresh pages for each would take five times
-// as long as the reading.
 auto open_store(const Chain& chain, const StoreOptions& options) {
-  mallopt(M_TRIM_THRESHOLD, INT_MAX);
-  mallopt(M_MMAP_MAX, 0);
-  auto store = Store::open(chain, options);
-  // With less, the heap would shrink after every page and every sync, and the next would fault it in again.
-  mallopt(M_TRIM_THRESHOLD, kSpareHeap);
-  mallopt(M_MMAP_THRESHOLD, kSpareHeap);
-  mallopt(M_MMAP_MAX, kUsualMostMappings);
-  malloc_trim(0);
-  return store;
+  const RoomyHeap heap;
+  return Store::open(chain, options);
 }
 
 // Nothing if an exception has ended it, and it should start again.

@@ -35,6 +35,25 @@ class PositionTable {
     ++size_;
   }
 
+  // Millions of values go in faster a shard at a time, since that fits in the cache. Nothing finds them until
+  // `insert_staged`, which shows `meet` each one with each candidate for its hash.
+  void stage(std::uint64_t hash, std::uint32_t value) {
+    staged_.resize(kShards);
+    staged_[shard_of(hash)].push_back(slot_of(hash, value));
+  }
+  void insert_staged(const auto& meet) {
+    const auto all = [](std::uint32_t) { return true; };
+    for (; !staged_.empty(); staged_.pop_back()) {
+      const std::uint64_t number = staged_.size() - 1;
+      rebuild(number, all, staged_.back().size());
+      for (const Slot slot : staged_.back()) {
+        const std::uint64_t hash = (number << 32 | slot >> 32) << (32 - kShardBits);
+        candidates(hash, [&](std::uint32_t other) { meet(static_cast<std::uint32_t>(slot), other); });
+        insert(hash, static_cast<std::uint32_t>(slot), all);
+      }
+    }
+  }
+
   void erase(std::uint64_t hash, std::uint32_t value) {
     Shard& shard = shards_[shard_of(hash)];
     if (shard.used == 0) return;
@@ -62,8 +81,9 @@ class PositionTable {
     prefetch_bytes(shard.slots.data() + shard.home(slot_of(hash, 0)), 2 * kCacheLine);
   }
 
-  // Sizes a shard for the values that are still wanted. Returns how many it has looked at.
-  std::size_t rebuild(std::size_t number, const auto& wanted) {
+  // Sizes a shard for the values that are still wanted, and this many `more`. Returns how many it has looked
+  // at.
+  std::size_t rebuild(std::size_t number, const auto& wanted, std::size_t more = 0) {
     Shard& shard = shards_[number];
     Shard old = std::exchange(shard, {});
     for (const Slot slot : old.slots) {
@@ -72,7 +92,7 @@ class PositionTable {
           static_cast<unsigned>(slot != kEmpty) & unsigned{wanted(static_cast<std::uint32_t>(slot))};
     }
     size_ -= old.used - shard.used;
-    shard.homes = static_cast<std::uint32_t>(kLeastHomes + std::size_t{shard.used} * 100 / kRebuiltPercent);
+    shard.homes = static_cast<std::uint32_t>(kLeastHomes + (shard.used + more) * 100 / kRebuiltPercent);
     homes_ = homes_ + shard.homes - old.homes;
     shard.slots.assign(shard.homes + 1 + shard.homes / 256, kEmpty);
     std::size_t at = 0;
@@ -116,6 +136,7 @@ class PositionTable {
   }
 
   std::vector<Shard> shards_ = std::vector<Shard>(kShards);
+  std::vector<std::vector<Slot>> staged_;
   std::size_t size_ = 0;
   std::size_t homes_ = 0;
 };

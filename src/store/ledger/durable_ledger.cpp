@@ -106,11 +106,13 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   for (const Confirmation& one : record.confirmed) {
     pool_.prefetch(some_way_after(one, record.confirmed).id);
     const Fingerprint id = one.id.fingerprint();
-    if (const Minute expiry = pool_.restore_cold(id, record.height)) {
+    const bool is_gone = one.expiry != FateRecord::kUnknownExpiry && one.expiry <= pool_.gone_through();
+    if (const Minute expiry = is_gone ? 0 : pool_.restore_cold(id, record.height)) {
       if (expiry != one.expiry) keep_block_for(record.height, expiry);
       continue;
     }
-    if (!pool_.has_confirmed(id)) pool_.note_height(id, record.height);  // a snapshot may list it again
+    // A snapshot may list it again.
+    if (is_gone || !pool_.has_confirmed(id)) pool_.note_height(id, record.height, is_gone);
     if (pool_.is_unreported(id, one.expiry)) pool_.note_missed({record.height, one.id});
     if (const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt)
       keep_block_for(record.height, entry_at(pool_, *position).expiry);

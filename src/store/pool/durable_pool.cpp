@@ -42,6 +42,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
             }
           },
           std::bind_front(&DurablePool::skim, this)) {
+  index_.added_all();
   if (log_.clock_memory().dated)
     expiry_minute_ = log_.clock_memory().minute;  // even if the wall clock is behind
   std::ranges::sort(unfollowed_);
@@ -65,7 +66,6 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
   const Minute now = minute();
   for (std::size_t each = 0; each < rows->size(); ++each) {
     const PoolIndex::Row& row = (*rows)[each];
-    index_.prefetch(some_way_after(row, *rows).id);
     const Minute expiry = row.expiry;
     use.add_entry(expiry, sizeof(Stamp) + row.size());
     if (is_gone(row)) {
@@ -73,7 +73,6 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
       if (counts_as_rival(expiry, expired_through)) index_.add_expired(row);
       continue;
     }
-    if (const auto first = find(row.id)) index_.drop(*first);
     index_.add_filed(segment.first + each, row);
     if (!row.own) latest_recovered_ = std::max(latest_recovered_, expiry);
   }
@@ -206,7 +205,9 @@ bool DurablePool::is_unreported(Fingerprint id, Minute expiry) const {
 
 bool DurablePool::restore(const FateRecord& record) {
   if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
-    expired_.add(record.id, record.fate, /*delivered=*/!is_unreported(record.id, record.expiry));
+    // A sale that was only replaced may have been forgotten since, and a block that names it is then a gap.
+    expired_.add(record.id, record.fate,
+                 /*delivered=*/record.fate == Fate::kConfirmed && !is_unreported(record.id, record.expiry));
     return true;
   }
   const auto position = find(record.id);
@@ -261,8 +262,8 @@ void DurablePool::tell_of_rivals(Position position) {
   for (const Position spend : index_.likely_spends(row.spend_tag)) listener_->changed(index_.at(spend).id);
 }
 
-void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
-  if (const auto position = find(id)) index_.set_height(*position, height);
+void DurablePool::note_height(Fingerprint id, std::uint64_t height, bool is_gone) {
+  if (const auto position = is_gone ? std::nullopt : find(id)) index_.set_height(*position, height);
   if (listener_ != nullptr) listener_->confirmed(id, height);
 }
 

@@ -138,7 +138,7 @@ class DurablePool final : public Pool {
   // Whether one of those steps is under way.
   bool tidying() const { return filing_ || dropping_ || log_.rewriting(); }
   // The block at this height names the transaction, which the pool need not hold.
-  void note_height(Fingerprint id, std::uint64_t height);
+  void note_height(Fingerprint id, std::uint64_t height, bool is_gone = false);
   // The ledger's record of this entry's replacement goes with the block at this height. 0 if it keeps none.
   void note_replaced(Fingerprint id, std::uint64_t height);
   // Of the block that confirmed or replaced this entry.

@@ -85,6 +85,7 @@ class ExpiredIds {
 
   // Of these, it confirms those that it has. It adds none.
   void confirm(std::span<const Fingerprint> ids) {
+    if (ids.empty()) return;
     boost::unordered_flat_map<std::uint64_t, std::uint64_t*> by_key(ids_.size());
     for (std::uint64_t& entry : ids_) by_key[entry >> kFateBits << kFateBits] = &entry;
     for (const Fingerprint id : ids) {

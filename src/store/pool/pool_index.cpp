@@ -289,27 +289,46 @@ void PoolIndex::add_filed(Position position, Row row) {
   chunk.note_cold(row.expiry);
   row.fate_bits = static_cast<std::uint8_t>(Fate::kConfirmed);
   count_in(position, row, +1);
-  by_id_.insert(hash(row.id), low_half(position), is_in_a_chunk());
+  by_id_.stage(hash(row.id), low_half(position));
   if (row.contested()) thaw(position);
+}
+
+void PoolIndex::added_all() {
+  std::vector<Position> repeated;
+  by_id_.insert_staged([&](std::uint32_t one, std::uint32_t other) {
+    if (const Row row = stored_at(widen(one)); row.id == stored_at(widen(other)).id)
+      repeated.push_back(std::min(widen(one), widen(other)));
+  });
+  for (const Position position : repeated) drop(position);
+  guesses_.resize(has_filed_ ? kGuesses : 0);
 }
 
 // Its rival may have come after its file was written.
 Minute PoolIndex::claim(Fingerprint id, std::uint64_t height) {
+  if (guesses_.empty()) return 0;
   Minute expiry = 0;
-  by_id_.candidates(hash(id), [&](std::uint32_t low) {
+  const auto attempt = [&](std::uint32_t low) {
     const Position position = widen(low);
     Chunk* chunk = chunk_of(position);
     if (chunk == nullptr || chunk->mark_at(position) != kUnclaimed) return;
-    by_spend_.prefetch(filed_(position + 8).spend_tag);  // blocks mostly list entries in the order they came
     const Row row = filed_(position);
-    if (row.id == id && spends(row.spend_tag).empty() && chunk->mark_cold(position % kChunkSize, height))
-      expiry = row.expiry;
-  });
+    if (row.id != id || !spends(row.spend_tag).empty() || !chunk->mark_cold(position % kChunkSize, height))
+      return;
+    expiry = row.expiry;
+    by_spend_.prefetch(filed_(position + 8).spend_tag);
+    if (guessed_until_ > position + kGuesses / 20) return;
+    for (guessed_until_ = std::max(guessed_until_, position); guessed_until_ < position + kGuesses / 16;
+         ++guessed_until_)
+      guesses_[filed_(guessed_until_).id.low % kGuesses] = low_half(guessed_until_);
+  };
+  attempt(guesses_[id.low % kGuesses]);
+  if (expiry == 0) by_id_.candidates(hash(id), attempt);
   greatest_height_ = std::max(greatest_height_, height);
   return expiry;
 }
 
 void PoolIndex::thaw_unclaimed() {
+  guesses_ = std::vector<std::uint32_t>();
   for (std::uint64_t number = first_chunk_; number < first_chunk_ + chunks_.size(); ++number) {
     const Chunk* chunk = chunks_[number - first_chunk_].get();
     for (std::size_t slot = 0; chunk != nullptr && slot < chunk->marks.size(); ++slot) {

@@ -98,7 +98,9 @@ class PoolIndex {
     };
     by_id_.candidates(hash(id), check, 32);
   }
-  void prefetch(Fingerprint id) const { by_id_.prefetch(hash(id)); }
+  void prefetch(Fingerprint id) const {
+    guesses_.empty() ? by_id_.prefetch(hash(id)) : prefetch_one(guesses_[id.low % kGuesses]);
+  }
   void prefetch(Position position) const {
     const Chunk* chunk = chunk_of(position);
     if (chunk != nullptr && chunk->rows.size() == kChunkSize)
@@ -146,6 +148,8 @@ class PoolIndex {
   Position next_warm(Position from) const;
   // A start adds a file's rows as *unclaimed*: open, and yet cold, since the ledger will confirm nearly all.
   void add_filed(Position position, Row row);
+  // All rows have been added. If an entry came again, and a crash then undid its drop, this drops it again.
+  void added_all();
   // Confirms such an entry, and returns its expiry. Or it returns 0, if that takes `settle`.
   Minute claim(Fingerprint id, std::uint64_t height);
   void thaw_unclaimed();
@@ -300,6 +304,11 @@ class PoolIndex {
   std::uint64_t first_chunk_ = 0;
   PositionTable<10> by_id_;
   PositionTable<6> by_spend_;
+  // Blocks list entries roughly as they came. So a start guesses each one's position from a table that fits
+  // in the cache, and has the rows just ahead of the last claim.
+  static constexpr std::size_t kGuesses = std::size_t{1} << 19;
+  std::vector<std::uint32_t> guesses_;
+  Position guessed_until_ = 0;
   ExpiredSpends expired_;
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
