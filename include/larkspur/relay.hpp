@@ -24,6 +24,7 @@ struct Recovered {
   std::vector<Transaction> outbox;
   RouteMemory routes;
   std::vector<MissedPayment> missed;  // in order of height
+  std::vector<Transaction> guests{};  // the payments that were saved for guests alone
 };
 
 struct PeerStatus {
@@ -72,6 +73,11 @@ class Relay final : public Endpoint {
   void outbox_synced(Now now, const TxId& id);
   // An acknowledged payment that the pool has lost is in the outbox again, and synced.
   void restore(Now now, const Transaction& payment);
+  // The same three for a gateway's guests, who are wallets with no node. Their payments go on like peers'
+  // stems, and the answer depends on no stem or own payment. Acknowledge one when its `Save` is synced.
+  std::optional<Refusal> submit_for_guest(Now now, RawTx raw);
+  void guest_synced(Now now, const TxId& id);
+  void restore_for_guest(Now now, const Transaction& payment);
   // Every pool entry before `end` is on disk.
   void pool_synced(Position end);
   bool is_synced(Position position) const;

@@ -172,14 +172,17 @@ Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
 Recovered Store::recovered() {
   return {parts_->outbox->payments(/*proxied=*/false), parts_->records.notes().routes,
-          parts_->ledger.take_missed()};
+          parts_->ledger.take_missed(), parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true)};
 }
 std::vector<Transaction> Store::proxied_outbox() const { return parts_->outbox->payments(/*proxied=*/true); }
 void Store::set_outbox_proxied(bool proxied) { parts_->outbox->set_proxied(proxied); }
 
 void Store::save(const Transaction& transaction) { parts_->outbox->save(transaction); }
+void Store::save_for_guest(const Transaction& transaction) { parts_->outbox->save_for_guest(transaction); }
 void Store::witness(const TxId& id) { parts_->outbox->witness(id); }
-void Store::retire(const action::Retire& retire) { parts_->outbox->retire(retire.id, retire.witnessed); }
+void Store::retire(const action::Retire& retire) {
+  parts_->outbox->retire(retire.id, retire.witnessed, retire.for_guest);
+}
 tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->outbox->claim(id); }
 bool Store::claiming(const TxId& id) const { return parts_->outbox->claiming(id); }
 bool Store::has_acknowledged(const RawTx& raw, bool searches_disk) const {
@@ -257,6 +260,8 @@ StoreNews Store::poll(bool reviewing) {
   news.saved = std::move(kept.saved);
   news.claimed = std::move(kept.claimed);
   news.returned = std::move(kept.returned);
+  news.saved_for_guests = std::move(kept.saved_for_guests);
+  news.returned_for_guests = std::move(kept.returned_for_guests);
   news.failure = parts.alarm.take();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
   // After a piece, to look at what the relay sets aside for it.
@@ -283,7 +288,7 @@ TxHistory Store::history(const TxId& id) const {
   const bool is_old = record && !record->sale && parts.records.has_outlasted(record->own.value().body.file);
   const bool lags = record && record->settlement.kind == store::Settlement::Kind::kUnjudged &&
                     (is_old || history.fate == Fate::kConfirmed || parts.ledger.confirmed(id));
-  const auto state = record && record->id == id && !lags
+  const auto state = record && record->id == id && (record->is_ours() || record->sale) && !lags
                          ? std::optional(state_of(*record, parts.pool.lapsed_through()))
                          : std::nullopt;
   if (state == kUnvouched) history = {};
@@ -301,7 +306,7 @@ TxHistory Store::history(const TxId& id) const {
   if (history.state != State::kSyncing) history.state = State::kSeen;
   if (state == kExpired) history.state = State::kExpired;
   if (state == kRelaying) history.state = State::kOwn;
-  if (!is_settled(history.fate) && state != kSeen && record->own &&
+  if (!is_settled(history.fate) && state != kSeen && record->is_ours() &&
       !parts.records.own_log().is_synced(record->own->body))
     history.state = State::kSaving;
   if (const auto body = !history.raw && record->own ? parts.records.body(*record) : std::nullopt) {

@@ -65,9 +65,11 @@ struct StoreNews {
   std::optional<Block> taken;  // by the ledger just now: a block or a piece of one, for `Relay::settle`
   std::vector<TxId> saved;     // for `Relay::outbox_synced`
   std::vector<TxId> claimed;   // for the wallets that `claim` told to wait
-  std::vector<Transaction> returned;    // to the outbox, since the pool has lost them; for `Relay::restore`
-  std::optional<Position> pool_synced;  // for `Relay::pool_synced`; pages have grown
-  std::optional<std::string> failure;   // for `Relay::disk_failed`; a sentence for the operator
+  std::vector<Transaction> returned;     // to the outbox, since the pool has lost them; for `Relay::restore`
+  std::optional<Position> pool_synced;   // for `Relay::pool_synced`; pages have grown
+  std::optional<std::string> failure;    // for `Relay::disk_failed`; a sentence for the operator
+  std::vector<TxId> saved_for_guests{};  // for `Relay::guest_synced`
+  std::vector<Transaction> returned_for_guests{};  // for `Relay::restore_for_guest`
 };
 
 class Store {
@@ -99,6 +101,7 @@ class Store {
   void prefetch_own(const Header& header) const;
   // The relay's actions.
   void save(const Transaction& transaction);
+  void save_for_guest(const Transaction& transaction);
   void retire(const action::Retire& retire);
   void remember_routes(RouteMemory routes);
   void report_gap(const action::ReportGap& gap);

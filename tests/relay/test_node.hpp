@@ -91,12 +91,14 @@ struct TestNode {
   void start(Now now) {
     Recovered recovered{.routes = routes};
     for (const auto& [id, transaction] : outbox) recovered.outbox.push_back(transaction);
+    for (const auto& [id, transaction] : guests) recovered.guests.push_back(transaction);
     for (const Rollback& block : ledger.undos) {
       for (const TxId& id : block.unconfirmed) {
         if (!pool.find(id)) recovered.missed.push_back({block.height + 1, id, kToday + 70});
       }
     }
     unsynced.clear();
+    unsynced_guests.clear();
     relay = std::make_unique<Relay>(now, settings, pool, chain != nullptr ? *chain : signatures,
                                     seed_of(seed++), std::move(recovered), ledger);
   }
@@ -108,14 +110,20 @@ struct TestNode {
       outbox.emplace(transaction.id(), transaction);
       relay->outbox_synced(now, transaction.id());
     }
+    for (const Transaction& transaction : std::exchange(unsynced_guests, {})) {
+      guests.emplace(transaction.id(), transaction);
+      relay->guest_synced(now, transaction.id());
+    }
     relay->pool_synced(pool.end());
     take_actions();
   }
 
   void take_actions() {
     while (const auto action = relay->poll_action()) {
-      if (const auto* save = std::get_if<action::Save>(&*action)) unsynced.push_back(save->transaction);
-      if (const auto* retire = std::get_if<action::Retire>(&*action)) outbox.erase(retire->id);
+      if (const auto* save = std::get_if<action::Save>(&*action))
+        (save->for_guest ? unsynced_guests : unsynced).push_back(save->transaction);
+      if (const auto* retire = std::get_if<action::Retire>(&*action))
+        (retire->for_guest ? guests : outbox).erase(retire->id);
       if (const auto* done = std::get_if<action::Acknowledge>(&*action)) acknowledged.insert(done->id);
       if (const auto* memory = std::get_if<action::RememberRoutes>(&*action)) routes = memory->routes;
       if (const auto* gap = std::get_if<action::ReportGap>(&*action))
@@ -137,6 +145,8 @@ struct TestNode {
   bool disk_works = true;
   std::vector<Transaction> unsynced;
   std::map<TxId, Transaction> outbox;
+  std::vector<Transaction> unsynced_guests;
+  std::map<TxId, Transaction> guests;
   RouteMemory routes;
   std::multiset<TxId> acknowledged;
   std::vector<action::ReportGap> gaps;

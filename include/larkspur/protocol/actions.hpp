@@ -20,12 +20,14 @@ namespace action {
 // Add to the outbox, sync, and then call `outbox_synced`.
 struct Save {
   Transaction transaction;
+  bool for_guest = false;  // then call `guest_synced`, after a sync even if the outbox has it already
 };
 
 // Remove from the outbox. No hurry, and no harm if a crash undoes it.
 struct Retire {
   TxId id;
   bool witnessed = false;  // as `Relay::witnessed` says; if not, it has expired, or is settled or set aside
+  bool for_guest = false;  // if it is an own payment too, it stays
 };
 
 // Answer every wallet that waits for this id.

@@ -33,10 +33,11 @@ Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements
   pool_.set_owner(this);
 }
 
-std::vector<Transaction> Outbox::payments(bool proxied) const {
+std::vector<Transaction> Outbox::payments(bool proxied, bool for_guests) const {
   std::vector<Transaction> found;
-  for (const Fingerprint id : records_.select(
-           [&](const PaymentRecord& each) { return is_in_outbox(each) && each.own->proxied == proxied; })) {
+  for (const Fingerprint id : records_.select([&](const PaymentRecord& each) {
+         return is_in_outbox(each) && each.own->proxied == proxied && each.own->for_guest == for_guests;
+       })) {
     if (auto body = records_.body(*records_.active(id))) found.push_back(std::move(*body));
   }
   std::ranges::sort(found, {}, &Transaction::id);
@@ -48,7 +49,7 @@ void Outbox::set_proxied(bool proxied) {
   if (!proxied) return;
   for (const Fingerprint id : records_.select(is_in_outbox)) {
     PaymentRecord::Own own = records_.active(id)->own.value();
-    own.proxied = true;
+    own.proxied = !own.for_guest;
     change(*records_.active(id), own);
   }
   log_.write(/*urgent=*/true);
@@ -59,11 +60,11 @@ void Outbox::remember_routes(RouteMemory routes) {
   log_.write(/*urgent=*/true);
 }
 
-Place Outbox::add(PaymentRecord record, const Transaction& body, bool in_outbox, bool witnessed) {
-  size_ += (in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
-  record.own = {.proxied = proxied_, .in_outbox = in_outbox, .witnessed = witnessed};
+Place Outbox::add(PaymentRecord record, const Transaction& body, const PaymentRecord::Own& own) {
+  size_ += (own.in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
+  record.own = own;
   const Place place = records_.update(record, body);
-  added_++ == 0 ? log_.write(/*urgent=*/true) : wake_();
+  sync_soon();
   return place;
 }
 
@@ -74,13 +75,28 @@ void Outbox::change(PaymentRecord record, const PaymentRecord::Own& own) {
   records_.update(record);
 }
 
-void Outbox::save(const Transaction& transaction) {
-  const Fingerprint id = transaction.id().fingerprint();
-  PaymentRecord record =
-      records_.active(id) != nullptr ? *records_.active(id) : settlements_.new_record(transaction.header());
+PaymentRecord Outbox::record_for(const Header& header) {
+  const Fingerprint id = header.id.fingerprint();
+  const PaymentRecord record =
+      records_.active(id) != nullptr ? *records_.active(id) : settlements_.new_record(header);
   // Only a confirmed record can be on disk alone, and searching for each new payment would be dear.
-  if (record.is_confirmed()) record = records_.find(id, record.expiry).value_or(record);
-  saving_.push_back({transaction.id(), add(record, transaction, /*in_outbox=*/true, /*witnessed=*/false)});
+  return record.is_confirmed() ? records_.find(id, record.expiry).value_or(record) : record;
+}
+
+void Outbox::save(const Transaction& transaction) {
+  saving_.push_back({transaction.id(), add(record_for(transaction.header()), transaction,
+                                           {.proxied = proxied_, .in_outbox = true})});
+}
+
+void Outbox::save_for_guest(const Transaction& transaction) {
+  const PaymentRecord record = record_for(transaction.header());
+  // What was kept for a send proxy would not be sent by a node that has none.
+  const bool kept = record.own && (proxied_ || !record.own->proxied) &&
+                    (record.own->in_outbox || pool_.find(record.id.fingerprint()));
+  const Place place =
+      kept ? records_.write_again(record) : add(record, transaction, {.in_outbox = true, .for_guest = true});
+  if (kept) sync_soon();
+  saving_.push_back({.id = transaction.id(), .place = place, .for_guest = true});
 }
 
 void Outbox::witness(const TxId& id) {
@@ -91,9 +107,9 @@ void Outbox::witness(const TxId& id) {
   change(*record, own);
 }
 
-void Outbox::retire(const TxId& id, bool witnessed) {
+void Outbox::retire(const TxId& id, bool witnessed, bool for_guest) {
   const PaymentRecord* record = records_.active(id.fingerprint());
-  if (record == nullptr || !is_in_outbox(*record)) return;
+  if (record == nullptr || !is_in_outbox(*record) || record->is_ours() == for_guest) return;
   PaymentRecord::Own own = record->own.value();
   own.in_outbox = false;
   own.witnessed |= witnessed;
@@ -104,8 +120,8 @@ void Outbox::retire(const TxId& id, bool witnessed) {
 
 bool Outbox::has_acknowledged(const RawTx& raw) const {
   const auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
-  const auto body =
-      record && record->own && log_.is_synced(record->own->body) ? records_.body(*record) : std::nullopt;
+  const auto body = record && record->is_ours() && log_.is_synced(record->own->body) ? records_.body(*record)
+                                                                                     : std::nullopt;
   // An id need not cover every byte. What was kept for a send proxy would not be sent by a node that has
   // none.
   return body && std::ranges::equal(body->raw().bytes(), raw.bytes()) &&
@@ -119,7 +135,7 @@ tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
   const PoolEntry entry = entry_at(pool_, *position);
   const auto known = records_.find(entry.id, entry.expiry);
   // What was kept for a send proxy would not be sent by a node that has none.
-  const bool kept = known && known->own && (proxied_ || !known->own->proxied);
+  const bool kept = known && known->is_ours() && (proxied_ || !known->own->proxied);
   if (kept && log_.is_synced(known->own->body) && !claiming(id)) return Accepted::kDurable;
   if (alarm_.raised()) return tl::unexpected(Busy::kDiskFailed);
   if (claiming(id)) return Accepted::kAfterSync;
@@ -128,10 +144,10 @@ tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
   auto raw = pool_.body(*position);
   if (!raw) return tl::unexpected(Busy::kDiskFailed);
   if (!proxied_) pool_.mark_own(*position);
-  const Place place =
-      kept ? known->own->body
-           : add(known ? *known : settlements_.new_record(raw->header()), Transaction::checked_earlier(*raw),
-                 /*in_outbox=*/false, /*witnessed=*/true);
+  const Place place = kept
+                          ? known->own->body
+                          : add(known ? *known : settlements_.new_record(raw->header()),
+                                Transaction::checked_earlier(*raw), {.proxied = proxied_, .witnessed = true});
   look_again(entry.id);
   claiming_[entry.id] = {id, place, *position};
   return Accepted::kAfterSync;
@@ -168,8 +184,9 @@ void Outbox::look_at(Fingerprint id, News& news) {
   some_wait_ |= wanted && !may_return;
   if (auto body = wanted && may_return ? records_.body(record) : std::nullopt) {
     own.in_outbox = true;
-    own.proxied |= proxied_;
-    if (own.proxied == proxied_) news.returned.push_back(std::move(*body));
+    own.proxied |= proxied_ && !own.for_guest;
+    if (own.for_guest || own.proxied == proxied_)
+      (own.for_guest ? news.returned_for_guests : news.returned).push_back(std::move(*body));
   }
   change(record, own);
 }
@@ -289,13 +306,14 @@ Outbox::News Outbox::poll() {
   if (!to_look_at_.empty() || walk_ || new_minute_) wake_();
 
   for (; !saving_.empty() && log_.is_synced(saving_.front().place); saving_.pop_front())
-    news.saved.push_back(saving_.front().id);
+    (saving_.front().for_guest ? news.saved_for_guests : news.saved).push_back(saving_.front().id);
   std::erase_if(claiming_, [&](const auto& each) {
     const bool done = log_.is_synced(each.second.place) && each.second.position < pool_.synced();
     if (done) news.claimed.push_back(each.second.id);
     return done;
   });
-  if (!news.saved.empty() || !news.claimed.empty()) pool_.measure_disk_soon();
+  if (!news.saved.empty() || !news.saved_for_guests.empty() || !news.claimed.empty())
+    pool_.measure_disk_soon();
   return news;
 }
 

@@ -17,6 +17,9 @@
 // keeps. So those are never marked. The pool drops them like any other, and they are returned at once. A node
 // that runs without its send proxy *withholds* the payments that were meant for it.
 //
+// A gateway's guests have their payments kept in the same way, but those are handed over apart, and never go
+// to a send proxy. A payment that is both an own one and a guest's counts as own.
+//
 // Without a ledger, every entry looks unaffordable. So the pool drops nothing that it held when the node
 // started without one. That was on the disk already, and nothing more is admitted until there is a ledger.
 // The same protects the entries whose claims a damaged log may have lost.
@@ -38,6 +41,8 @@ class Outbox final : private PoolOwner {
     std::vector<TxId> saved;
     std::vector<TxId> claimed;  // the record and the entry are both on disk
     std::vector<Transaction> returned;
+    std::vector<TxId> saved_for_guests;
+    std::vector<Transaction> returned_for_guests;
   };
 
   // Call before anything is set aside in the pool. It calls `wake` when `poll` has work.
@@ -45,15 +50,17 @@ class Outbox final : private PoolOwner {
          const Alarm& alarm, bool has_ledger, std::function<void()> wake);
 
   // Those that may leave only through a send proxy, or the others.
-  std::vector<Transaction> payments(bool proxied) const;
+  std::vector<Transaction> payments(bool proxied, bool for_guests = false) const;
   // Whether the node has a send proxy. If so, all that the outbox holds or is given is meant for it.
   void set_proxied(bool proxied);
   void remember_routes(RouteMemory routes);
 
   void save(const Transaction& transaction);
+  // It always takes a sync, or its speed would show what the outbox holds.
+  void save_for_guest(const Transaction& transaction);
   // Peers have shown that they hold it.
   void witness(const TxId& id);
-  void retire(const TxId& id, bool witnessed);
+  void retire(const TxId& id, bool witnessed, bool for_guest = false);
   bool has_acknowledged(const RawTx& raw) const;
   // A wallet is about to be acknowledged. After `kAfterSync`, it must wait until `poll` names the id.
   tl::expected<Accepted, Refusal> claim(const TxId& id);
@@ -67,13 +74,16 @@ class Outbox final : private PoolOwner {
     TxId id;
     Place place;
     Position position = 0;  // of a claim
+    bool for_guest = false;
   };
 
   bool is_own(const TxId& id) const override;
   void dropping(const RawTx& raw) override { look_again(raw.id().fingerprint()); }
   void expiring(Minute now) override;
 
-  Place add(PaymentRecord record, const Transaction& body, bool in_outbox, bool witnessed);
+  PaymentRecord record_for(const Header& header);
+  Place add(PaymentRecord record, const Transaction& body, const PaymentRecord::Own& own);
+  void sync_soon() { added_++ == 0 ? log_.write(/*urgent=*/true) : wake_(); }
   void change(PaymentRecord record, const PaymentRecord::Own& own);
   void look_at(Fingerprint id, News& news);
   void recall(const Item& item);

@@ -3,12 +3,15 @@
 namespace larkspur::store {
 namespace {
 
+// How an own record's payment leaves. These numbers are on disk.
+enum class Way : std::uint8_t { kFirstHop, kProxy, kForGuest };
+
 // The head of a record's item has its expiry and its settlement's height. These are the values.
 struct OwnValue {
   Place body;  // zero if the body follows
   Minute confirmed_at = 0;
   Settlement::Kind kind = Settlement::Kind::kNone;
-  bool proxied = false;
+  Way way = Way::kFirstHop;
   bool in_outbox = false;
   bool witnessed = false;
 };
@@ -118,8 +121,8 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   }
   if (item.kind != ItemKind::kOwn) return std::nullopt;
   const auto value = item.as<OwnValue>();
-  const PaymentRecord::Own own{value.body == Place{} ? item.place : value.body, value.proxied,
-                               value.in_outbox, value.witnessed};
+  const PaymentRecord::Own own{value.body == Place{} ? item.place : value.body, value.way == Way::kProxy,
+                               value.in_outbox, value.witnessed, value.way == Way::kForGuest};
   const auto payment = body({.own = own});
   if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
   PaymentRecord record = PaymentRecord::of(payment->header());
@@ -210,6 +213,8 @@ void PaymentRecords::erase_given_up(const Item& version) {
   put_own(*record, /*pinned=*/false);
 }
 
+Place PaymentRecords::write_again(const PaymentRecord& own) { return put_own(own, !own_part_is_done(own)); }
+
 void PaymentRecords::carry(const PaymentRecord& sale) { keep(sale, /*unwritten=*/true); }
 
 void PaymentRecords::keep(const PaymentRecord& record, bool unwritten) {
@@ -254,10 +259,11 @@ Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteV
 
 Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {
   const PaymentRecord::Own& own = record.own.value();
+  const Way way_of_ours = own.proxied ? Way::kProxy : Way::kFirstHop;
   const OwnValue value{body.empty() ? own.body : Place{},
                        record.settlement.confirmed_at,
                        record.settlement.kind,
-                       own.proxied,
+                       own.for_guest ? Way::kForGuest : way_of_ours,
                        own.in_outbox,
                        own.witnessed};
   return put_in_own_log(

@@ -89,6 +89,8 @@ class PaymentRecords {
   Place update(PaymentRecord record, const Transaction& body);
   // Takes the settlement from an own record that has been given up, which a clock may yet bring back.
   void erase_given_up(const Item& version);
+  // Without its body, and unchanged. Returns where.
+  Place write_again(const PaymentRecord& own);
   // The shops' log gets each changed record once in a batch. Call this before that log is sealed.
   void put_sales();
   // Has `put_sales` write it again.
