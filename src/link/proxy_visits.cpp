@@ -10,12 +10,14 @@ static_assert(kMostReceived > wire::kMaxAddresses * sizeof(NetAddress) + 1024);
 
 }  // namespace
 
-ProxyVisits::ProxyVisits(boost::asio::io_context& io, const Chain& chain, const Tcp::endpoint& proxy,
-                         std::vector<Address> seeds, Ended ended)
+ProxyVisits::ProxyVisits(boost::asio::io_context& io, const Chain& chain,
+                         const std::optional<Tcp::endpoint>& proxy, std::vector<Address> seeds, Ended ended,
+                         GatewayFound gateway)
     : io_(io),
       context_{.owner = *this, .chain = chain, .proxy = proxy},
       seeds_(std::move(seeds)),
       ended_(std::move(ended)),
+      gateway_(std::move(gateway)),
       alarm_(io, [this] { end_overdue(); }) {}
 
 ProxyVisits::~ProxyVisits() {
@@ -31,7 +33,8 @@ void ProxyVisits::start(ProxyVisit visit) {
   link->ends_at = monotonic_time() + ProxyVisit::kTimeout;
   visits_.emplace(link->plan.id, link);
   alarm_.ring_by(link->ends_at);
-  link->dial_through_proxy(address, link->plan.circuit);
+  context_.proxy ? link->dial_through_proxy(address, link->plan.circuit)
+                 : link->dial(address, 0, ProxyVisit::kTimeout);
 }
 
 void ProxyVisits::writable(PeerSocket& link) {
@@ -52,6 +55,10 @@ void ProxyVisits::readable(PeerSocket& link) {
     if (link.closed()) return;
     if (!message) return failed(link, message.error());
     if (!*message || std::holds_alternative<wire::Unknown>(**message)) continue;
+    if (const auto* gateway = std::get_if<wire::GatewayPort>(&**message); gateway != nullptr && gateway_) {
+      gateway_(static_cast<Visit&>(link).plan.to, gateway->port);
+      continue;
+    }
     const auto* answer = std::get_if<wire::Addresses>(&**message);
     return answer != nullptr ? end(link, *answer) : failed(link, CloseReason::kMisbehaved);
   } while (link.has_message());

@@ -4,6 +4,8 @@
 // proxy nor the far end is trusted: a visit reads little more than one answer, and is over within
 // `ProxyVisit::kTimeout`.
 //
+// Only a wallet that looks for gateways may do without the proxy.
+//
 // A visit speaks as soon as the far end's greeting has come. That saves one round trip through Tor.
 #pragma once
 
@@ -17,10 +19,15 @@ namespace larkspur {
 class ProxyVisits final : private PeerSocket::Owner {
  public:
   using Ended = std::function<void(VisitId, const VisitResult&)>;
+  using GatewayFound = std::function<void(const Destination&, std::uint16_t port)>;
 
   // `chain` must outlive it. `ended` is called from the event loop, once for each visit.
   ProxyVisits(boost::asio::io_context& io, const Chain& chain, const Tcp::endpoint& proxy,
-              std::vector<Address> seeds, Ended ended);
+              std::vector<Address> seeds, Ended ended)
+      : ProxyVisits(io, chain, proxy, std::move(seeds), std::move(ended), {}) {}
+  // `gateway` is called before `ended`, for a node that answers a `GetGateway`.
+  ProxyVisits(boost::asio::io_context& io, const Chain& chain, const std::optional<Tcp::endpoint>& proxy,
+              std::vector<Address> seeds, Ended ended, GatewayFound gateway);
   ~ProxyVisits() override;
 
   void start(ProxyVisit visit);
@@ -46,6 +53,7 @@ class ProxyVisits final : private PeerSocket::Owner {
   PeerSocket::Context context_;
   std::vector<Address> seeds_;
   Ended ended_;
+  GatewayFound gateway_;
   std::map<VisitId, std::shared_ptr<Visit>> visits_;
   std::optional<CloseReason> last_failure_;
   Alarm alarm_;

@@ -156,6 +156,8 @@ void Discovery::answer(Now now, PeerId peer, const wire::Introduce& introduction
   } else {
     at(peer).stage = Stage::kLeaving;
   }
+  if (!admitted && at(peer).asks_for_gateway && gateway_port_ != 0)
+    send(peer, wire::GatewayPort{gateway_port_});
   send(peer, wire::Addresses{admitted ? kWelcome : kGoodbye,
                              server_.answer(now.time, asker, introduction.wanted, wants_link && !admitted)});
   if (options_.discovers && introduction.listens_at.port != 0 && !banned_.has(now.time, machine_of(asker))) {
@@ -209,6 +211,9 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   const auto* addresses = std::get_if<wire::Addresses>(&message);
   const auto* stem = std::get_if<wire::Stem>(&message);
   const auto* hello = std::get_if<wire::Hello>(&message);
+  if (stage == Stage::kAnswering && std::holds_alternative<wire::GetGateway>(message) &&
+      !std::exchange(at(peer).asks_for_gateway, true))
+    return;
   if (stage == Stage::kAnswering && stem != nullptr) return take_visitors_stem(now, peer, *stem);
   if (stage == Stage::kAnswering && introduction != nullptr) return answer(now, peer, *introduction);
   if (stage == Stage::kCalling && addresses != nullptr) return take_answer(now, peer, *addresses);

@@ -68,6 +68,8 @@ class Discovery final : public Endpoint {
 
   // Where a public node listens. With no IP address, peers take the one that they see.
   void advertise(const NetAddress& address) { own_ = address; }
+  // Visitors who ask are told that it serves wallets there.
+  void advertise_gateway(std::uint16_t port) { gateway_port_ = port; }
   // The relay's lasting first hops. The first that is linked keeps its slot whatever its rank.
   void keep_first_hop(std::span<const AddressKey> first_hops);
 
@@ -114,7 +116,8 @@ class Discovery final : public Endpoint {
   enum class Stage : std::uint8_t { kClosed, kCalling, kAnswering, kLeaving, kRelaying };
   struct Peer {
     Stage stage = Stage::kClosed;
-    bool lacks_ledger = false;   // as it last told the relay
+    bool lacks_ledger = false;  // as it last told the relay
+    bool asks_for_gateway = false;
     std::uint8_t news_left = 0;  // addresses that we may still send it, or take from it, unasked
     std::uint16_t wanted = 0;    // addresses that we asked it for
     Fifo<wire::Message> output;
@@ -159,6 +162,7 @@ class Discovery final : public Endpoint {
   QuietPlaces quiet_places_;
   AddressServer server_;
   std::optional<NetAddress> own_;
+  std::uint16_t gateway_port_ = 0;
   BanList banned_;
 };
 

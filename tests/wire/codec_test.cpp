@@ -57,6 +57,8 @@ std::vector<Example> examples() {
       {Pulse{258, 3, 4, 5, {ShortId{6}}}, joined("1b 02010000 03000000 04 05 01 06000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
+      {GetGateway{}, "28"},
+      {GatewayPort{7402}, joined("29 ea1c")},
       {GetDisputes{true}, joined("13 01")},
       {Disputes{{{{{9}, 5}, 7}}}, joined("14 01 09" + std::string(62, '0') + "0500000000000000 07000000")},
       {GetEvidence{{{{{9}, 5}, {1, 2}}}},
