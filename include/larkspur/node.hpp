@@ -54,7 +54,8 @@ struct NodeProgram {
     std::function<std::uint64_t(const Policy&)> read;
   };
 
-  // A JSON document of the chain's own, which the API serves at a path such as "/v1/prices".
+  // A JSON object of the chain's own, which the API serves at a path such as "/v1/prices". A gateway shows it
+  // to anybody.
   struct Page {
     std::string path;
     std::function<std::string(const Policy&)> write;

@@ -75,7 +75,7 @@ class Relay final : public Endpoint {
   void restore(Now now, const Transaction& payment);
   // The same three for a gateway's guests, who are wallets with no node. Their payments go on like peers'
   // stems, and the answer depends on no stem or own payment. Acknowledge one when its `Save` is synced.
-  std::optional<Refusal> submit_for_guest(Now now, RawTx raw);
+  std::optional<Refusal> submit_for_guest(Now now, RawTx raw, Intent intent = Intent::kPay);
   void guest_synced(Now now, const TxId& id);
   void restore_for_guest(Now now, const Transaction& payment);
   // Every pool entry before `end` is on disk.

@@ -9,10 +9,11 @@
 
 namespace larkspur {
 
-// These two exist only while the node serves, or after it was killed. The API's is written last,
+// These three exist only while the node serves, or after it was killed. The API's is written last,
 // and is held. Another node may have the port of one that was killed.
 inline constexpr const char* kApiAddressFile = "api.address";
 inline constexpr const char* kListenAddressFile = "listen.address";
+inline constexpr const char* kPublicApiAddressFile = "public-api.address";
 inline constexpr const char* kApiTokenFile = "api.token";
 inline constexpr const char* kChainTokenFile = "chain.token";
 

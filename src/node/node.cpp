@@ -10,6 +10,7 @@
 #include "node/api/api.hpp"
 #include "node/book_file.hpp"
 #include "node/contact_files.hpp"
+#include "node/gateway/gateway.hpp"
 #include "node/http/http_server.hpp"
 #include "node/http/loop_thread.hpp"
 #include "node/service/clock_log.hpp"
@@ -93,6 +94,10 @@ class Node {
         line_log_(io, relay_),
         events_alarm_(io, [this] { store_.wake(); }),
         stop_alarm_(io, [this] { stop(); }) {
+    if (config.public_api)
+      gateway_ = std::make_unique<Gateway>(io, api_, relay_, workers_, descriptors_.gateway_connections,
+                                           [this] { relay_changed(); });
+    api_.more_metrics = [this] { return Gateway::metrics(gateway_.get()); };
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
     store.keep_blocks_from(relay_.lowest_sought());
@@ -114,6 +119,7 @@ class Node {
       if (config_.advertise || !config_.proxy)
         advertiser_.emplace(io_, discovery_, config_.advertise.value_or(*bound), bound->literal().value());
     }
+    if (Outcome opened = open_gateway(); !opened) return opened;
     api_.feed.epochs().begin(config_.data, store_.pool().end());
     auto api = server_.listen(config_.api.value_or(kUsualApi));
     if (!api && !config_.api) api = server_.listen({kUsualApi.host, 0});
@@ -143,17 +149,23 @@ class Node {
     const StoreNews news = store_.poll(relay_.reviewing());
     const Now now = read_clocks();
     if (news.undone || news.taken) watch_.block_begun(now.time);
-    if (news.undone) submissions_.reorganisation_begun();
+    if (news.undone) tell_submissions(&Submissions::reorganisation_begun);
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
+    for (const TxId& id : news.saved_for_guests) {
+      relay_.guest_synced(now, id);
+      gateway_->submissions().acknowledge(id);
+    }
+    for (const Transaction& payment : news.returned_for_guests) relay_.restore_for_guest(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     const bool may_seek_more = store_.keeps_missed();
     if (may_seek_more) relay_.seek(store_.take_missed(relay_.seeks_few()));
     if (!relay_.reviewing()) blocks_.store_changed();
-    if (!watch_.half_applied()) submissions_.reorganisation_ended(blocks_.branch_goes_on_until());
+    if (!watch_.half_applied())
+      tell_submissions(&Submissions::reorganisation_ended, blocks_.branch_goes_on_until());
     relay_changed();
     if (may_seek_more || (news.taken && !news.taken->partial))
       store_.keep_blocks_from(relay_.lowest_sought());
@@ -164,7 +176,7 @@ class Node {
     outcome_ = tl::unexpected(*news.failure);
     keeper_.disk_failed();
     api_.health.disk_failed = true;
-    submissions_.refuse_waiting(Busy::kDiskFailed);
+    tell_submissions(&Submissions::refuse_waiting, Busy::kDiskFailed);
     blocks_.disk_failed();
     stop_alarm_.ring_by(now.time + kStopAfterDiskFailure);
     return false;
@@ -172,7 +184,8 @@ class Node {
 
   // Wallets that wait for the disk get their answers first. So do batches, whose rest is refused.
   void stop() {
-    submissions_.stop([this] { server_.stop([this] { io_.stop(); }); });
+    const auto stop_api = [this] { submissions_.stop([this] { server_.stop([this] { io_.stop(); }); }); };
+    gateway_ ? gateway_->stop(stop_api) : stop_api();
   }
 
   const Outcome& outcome() const { return outcome_; }
@@ -215,6 +228,23 @@ class Node {
             .threw = [](const std::exception& error) { log_exception("a peer's link", error); }};
   }
 
+  void tell_submissions(auto news, auto... details) {
+    (submissions_.*news)(details...);
+    if (gateway_) (gateway_->submissions().*news)(details...);
+  }
+
+  Outcome open_gateway() {
+    if (!gateway_) return {};
+    return gateway_->listen(*config_.public_api).and_then([&](const Address& bound) {
+      // Visitors take it to be at the address that they have dialled.
+      if (bound.host == config_.listen->host || bound.literal()->address().is_unspecified())
+        discovery_.advertise_gateway(bound.port);
+      log_event(spdlog::level::info, "gateway-open", {{"address", bound.text()}},
+                "serving anybody's wallets at http://" + bound.text());
+      return write_line(config_.data / kPublicApiAddressFile, bound.text());
+    });
+  }
+
   Outcome announce(const Address& api, const std::optional<Address>& listening) {
     const std::string_view network = config_.network;
     log_event(spdlog::level::info, "started",
@@ -236,7 +266,7 @@ class Node {
 
   void remove_address_files() const {
     std::error_code ignored;
-    for (const char* file : {kApiAddressFile, kListenAddressFile}) {
+    for (const char* file : {kApiAddressFile, kListenAddressFile, kPublicApiAddressFile}) {
       std::filesystem::remove(config_.data / file, ignored);
     }
   }
@@ -267,7 +297,9 @@ class Node {
     store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
     events_alarm_.ring_by(store_.events().next_due());
   }
-  void carry_out(const action::Save& save) { store_.save(save.transaction); }
+  void carry_out(const action::Save& save) {
+    save.for_guest ? store_.save_for_guest(save.transaction) : store_.save(save.transaction);
+  }
   void carry_out(const action::Retire& retire) { store_.retire(retire); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
   void carry_out(const action::ReportGap& gap) { store_.report_gap(gap); }
@@ -299,6 +331,7 @@ class Node {
   Api api_;
   HttpServer server_;
   std::optional<LoopThread> api_thread_;
+  std::unique_ptr<Gateway> gateway_;  // if it is one
   std::shared_ptr<LineHold> api_address_;
   ClockLog clock_log_;
   LineLog line_log_;

@@ -47,10 +47,7 @@ HttpResponse list_methods(const HttpRequest& request, std::string_view methods) 
 }
 
 void account_state(Api& api, const HttpRequest& request, HttpReply reply) {
-  if (!api.program.account_fields) return reply(nothing_here());
-  const auto key = TxId::parse(last_segment(request.path));
-  if (!key) return reply(HttpResponse::bad_field("key", "must be 64 hex digits"));
-  api.answers.account(key->bytes, std::move(reply));
+  api.answers.account(request, std::move(reply));
 }
 
 void best_block(Api& api, const HttpRequest& request, HttpReply reply) {
@@ -69,6 +66,12 @@ HttpResponse one_transaction(Api& api, const HttpRequest& request) {
 HttpResponse description(Api& api, const HttpRequest& /*request*/) {
   if (api.program.openapi.empty()) return nothing_here();
   return {.content_type = "application/json", .body = api.program.openapi};
+}
+
+HttpResponse all_metrics(Api& api, const HttpRequest& /*request*/) {
+  HttpResponse response = api.health.metrics();
+  response.body += api.more_metrics();
+  return response;
 }
 
 template <auto kAnswer>
@@ -114,7 +117,7 @@ const std::vector<Route>& routes() {
        .parameters = {"watching"},
        .get = [](Api& api, Request request) { return api.health.readiness(request); }},
       {.path = "/livez", .get = from_health<&Health::liveness>},
-      {.path = "/metrics", .get = from_health<&Health::metrics>},
+      {.path = "/metrics", .get = all_metrics},
       {.path = "/openapi.json", .get = description},
   };
   return kRoutes;

@@ -31,6 +31,7 @@ struct Api {
   FeedReaders readers{DescriptorShares::kMostReaders};
   Watches watches{store};
   BodyLists lists{store.pool(), store.chain()};
+  std::function<std::string()> more_metrics = [] { return ""; };
   bool suspects_proxy = false;  // and has said so
 
   void handle(const HttpRequest& request, HttpReply reply) {

@@ -31,7 +31,8 @@ class PolicyAnswers {
 
   explicit PolicyAnswers(const Parts& parts) : parts_(parts) {}
 
-  void account(const Sender& key, HttpReply reply);
+  // With `published_end`, which is for a gateway, only the pool's entries before that count.
+  void account(const HttpRequest& request, HttpReply reply, std::optional<Position> published_end = {});
   void page(const NodeProgram::Page& page, HttpReply reply);
   void best(const HttpRequest& request, BodyLists& lists, HttpReply reply);
 

@@ -9,7 +9,9 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "node/http/callers.hpp"
 #include "node/http/message_heads.hpp"
+#include "peers/network_group.hpp"
 
 namespace larkspur {
 namespace {
@@ -73,6 +75,12 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     socket_.set_option(Tcp::no_delay(true), ignored);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
                  sizeof kUnsentInKernel);
+    if (const auto& open = server_.hooks_.open) {
+      far_end_ = net_address(socket_.remote_endpoint(ignored));
+      may_send_proxy_line_ = may_forward_ = trusted_ =
+          std::ranges::count(open->trusted_proxies, NetAddress{far_end_.ip}) > 0;
+      beat_timer_ = std::make_unique<asio::steady_timer>(server_.sockets_);
+    }
     list_ = &server_.strangers_;
     place_ = list_->insert(list_->end(), shared_from_this());
     await_request();
@@ -84,6 +92,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     socket_.close(ignored);
     response_ = {};
     abandon_exchange();
+    count_against(std::nullopt);
     refund();
     std::exchange(list_, nullptr)->erase(place_);
     server_.pace_listener();
@@ -138,6 +147,38 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (budget_) std::exchange(budget_, nullptr)->used -= charged_;
   }
 
+  // Returns how many connections that caller has.
+  std::size_t count_against(const std::optional<NetAddress>& caller) {
+    auto& counts = server_.connections_of_;
+    if (caller_ && --counts[*caller_] == 0 && caller != caller_) counts.erase(*caller_);
+    caller_ = caller;
+    return caller ? ++counts[*caller] : 0;
+  }
+
+  void know_caller(HttpRequest& request, const OpenToAnybody& open) {
+    const auto named = may_forward_ ? caller_in_forwarded_for(request.forwarded_for) : std::nullopt;
+    request.caller = machine_of({named.value_or(far_end_).ip, 1});
+    request.trusted = trusted_;
+    one_too_many_ = count_against(request.caller) > open.connections_of_a_caller;
+    request.crowded = one_too_many_ || server_.answering_.size() > server_.max_connections_ / 8 * 7;
+    beat_ = open.beat(request);
+    came_at_ = std::chrono::steady_clock::now();
+  }
+
+  // False if more must be read first.
+  bool take_proxy_line() {
+    const std::string_view start(static_cast<const char*>(input_.data().data()),
+                                 std::min(input_.size(), kLongestProxyLine));
+    const std::size_t end = start.find('\n');
+    if (end == std::string_view::npos && start.size() < kLongestProxyLine) return false;
+    may_send_proxy_line_ = false;
+    if (end == std::string_view::npos || !start.starts_with(kProxyLineStart)) return true;
+    far_end_ = caller_in_proxy_line(start.substr(0, end)).value_or(far_end_);
+    may_forward_ = false;  // all that follows is the caller's own
+    input_.consume(end + 1);
+    return true;
+  }
+
   void await_request() {
     wait_for_client();
     awaited_since_ = monotonic_time();
@@ -147,6 +188,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     parser_->body_limit(UINT64_MAX);  // until the head has been seen
     head_sent_ = head_only_ = keep_alive_ = continued_ = false;
     head_size_ = 0;
+    beat_ = {};
     headers_.clear();
     parse();
   }
@@ -182,10 +224,20 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
                       });
   }
 
-  // From here on it is the client that we wait for, so the connection may be pushed out.
   void write_last() {
-    wait_for_client();
     if (!charge(server_.answers_, output_.capacity())) return close();
+    if (beat_ == Duration{}) return release_last();
+    if (stranger_) wait_for_client();
+    // Rounded, so that a busy server wakes once for many.
+    const auto beats = 1 + (std::chrono::steady_clock::now() - came_at_) / beat_;
+    beat_timer_->expires_at(std::chrono::ceil<std::chrono::milliseconds>(came_at_ + beats * beat_));
+    beat_timer_->async_wait(
+        [self = shared_from_this()](error_code) { self->guarded(&Connection::release_last); });
+  }
+
+  // From here on it is the client that we wait for, so the connection may be pushed out.
+  void release_last() {
+    wait_for_client();
     write(&Connection::finish);
   }
 
@@ -209,6 +261,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void parse() {
     if (input_.size() > 0 && !large_) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
+    if (may_send_proxy_line_ && !take_proxy_line()) return read(&Connection::parse);
     for (std::size_t reads = 0; !parser_->is_done();) {
       if (input_.size() == 0 && large_ && ++reads < kLargeReadsPerTurn) read_what_has_come();
       if (input_.size() == 0) break;
@@ -272,6 +325,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     request.movable_body = &message.body();
     request.awaited_since = awaited_since_;
     request.client_has_closed = [this] { return client_has_closed(); };
+    if (server_.hooks_.open) know_caller(request, *server_.hooks_.open);
     PreparedRequest prepared = server_.hooks_.prepare(request);
     if (!prepared) return respond(std::move(prepared.error()));
     exchange->handler = std::move(*prepared);
@@ -311,7 +365,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     parser_.reset();
     if (std::exchange(large_, false)) input_.shrink_to_fit();
     // A caller who may not use the API gets one answer for each connection, so it can't pile them up.
-    const bool let_pass = response.status != 401 && response.status != 403;
+    const bool greedy = response.status == 429 || one_too_many_;
+    const bool let_pass = response.status != 401 && response.status != 403 && !greedy;
+    stranger_ |= greedy;
     keep_alive_ &= let_pass && !server_.stopped_;
     if (owed_ && let_pass && !preflight_) stranger_ = false;
     response_ = std::move(response);
@@ -327,6 +383,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void send_whole(std::string_view body) {
     add_head(response_.status == 204 ? "" : fmt::format("Content-Length: {}\r\n", body.size()));
     if (!head_only_) output_ += body;
+    if (const auto& open = server_.hooks_.open; open && caller_) open->answered(*caller_, body.size());
     write_last();
   }
 
@@ -392,6 +449,17 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool head_sent_ = false;
   bool continued_ = false;
   bool large_ = false;  // the gate has allowed this request a large body
+
+  // The rest is for a server that is open to anybody.
+  NetAddress far_end_;  // or whom that has named in a PROXY line
+  bool trusted_ = false;
+  bool may_send_proxy_line_ = false;
+  bool may_forward_ = false;
+  bool one_too_many_ = false;
+  std::optional<NetAddress> caller_;
+  Duration beat_{};
+  std::chrono::steady_clock::time_point came_at_;
+  std::unique_ptr<asio::steady_timer> beat_timer_;
 };
 
 HttpServer::HttpServer(asio::io_context& io, asio::io_context& sockets, std::size_t max_connections,
@@ -436,8 +504,10 @@ void HttpServer::pace_listener() {
 
 bool HttpServer::make_room(const Budget& budget, std::size_t bytes) {
   const auto fits = [&] { return budget.used + bytes <= budget.most; };
-  for (auto next = waiting_.begin(); !fits() && next != waiting_.end();) {
-    if (const ConnectionPtr connection = *next++; connection->draws_on(budget)) connection->close();
+  for (Connections* list : {&strangers_, &waiting_}) {
+    for (auto next = list->begin(); !fits() && next != list->end();) {
+      if (const ConnectionPtr connection = *next++; connection->draws_on(budget)) connection->close();
+    }
   }
   return fits();
 }

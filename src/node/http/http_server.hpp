@@ -17,6 +17,9 @@
 // A connection is a stranger's until the gate or the handler has let a request of it pass. While strangers
 // have half of the room, a newcomer pushes out one of them. So they can't end a wallet's keep-alive.
 //
+// A server may be open to anybody. It then tells callers apart. A connection is a stranger's again, and ends
+// after its answer, if that is 429 or its caller has too many.
+//
 // The handler answers HEAD as it would GET, and the body is left out here. A stream of events ends within a
 // second once its reader has closed its side.
 //
@@ -37,6 +40,13 @@ class HttpServer {
   static constexpr std::size_t kMostUntakenBytes = std::size_t{64} << 20;
 
   using Gate = std::function<BodyAllowance(const HttpRequest& head)>;
+  struct OpenToAnybody {
+    std::vector<NetAddress> trusted_proxies;  // without ports
+    std::size_t connections_of_a_caller = 0;
+    // An answer leaves a whole number of these after its request came. Its body must come in one piece.
+    std::function<Duration(const HttpRequest&)> beat;
+    std::function<void(const NetAddress& caller, std::size_t bytes)> answered;
+  };
   // They run on the sockets' thread.
   struct Hooks {
     // Does whatever needs none of the node's state. So a stranger never reaches the node's loop.
@@ -44,6 +54,7 @@ class HttpServer {
     Gate gate;
     // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
     std::function<std::string(const HttpRequest& head)> headers;
+    std::optional<OpenToAnybody> open{};
   };
 
   // Every call comes from the thread of `io`. `sockets` must not run before `listen` has returned.
@@ -97,8 +108,9 @@ class HttpServer {
   Connections strangers_;  // these two wait for their clients, the longest first
   Connections waiting_;
   Connections answering_;
-  std::size_t with_handlers_ = 0;         // requests whose answers have not begun
-  std::map<std::string, Budget> bodies_;  // by the paths that the gate allows large ones
+  std::size_t with_handlers_ = 0;                     // requests whose answers have not begun
+  std::map<std::string, Budget> bodies_;              // by the paths that the gate allows large ones
+  std::map<NetAddress, std::size_t> connections_of_;  // by the caller of their last request
   Budget answers_{kMostUntakenBytes};
   std::function<void()> stopped_;
   Time stop_by_ = kNever;

@@ -78,6 +78,7 @@ tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::requ
         return refuse(known, "is given twice");
     }
     if (is_it("Accept")) request.accept.append(request.accept.empty() ? "" : ",").append(value);
+    if (is_it("X-Forwarded-For")) request.forwarded_for = value;
     if (std::ranges::any_of(kProxyHeaders, is_it))
       request.forwarded |= !Address{std::string(value)}.is_loopback();
     if (is_it("Transfer-Encoding") && !iequals(value, "chunked"))

@@ -1,5 +1,5 @@
 // Whoever keeps the node's own payments: the relay, or else `SendProxy`. With a send proxy, this is what
-// keeps wallets and the outbox away from the relay.
+// keeps wallets and the outbox away from the relay. A gateway has one of its own, which only submits.
 #pragma once
 
 #include "node/proxy/send_proxy.hpp"
@@ -10,7 +10,13 @@ class PaymentKeeper {
  public:
   // `proxy` is null if there is none. Both must outlive it.
   PaymentKeeper(Relay& relay, SendProxy* proxy) : relay_(relay), proxy_(proxy) {}
+  static PaymentKeeper of_guests(Relay& relay) {
+    PaymentKeeper keeper(relay, nullptr);
+    keeper.serves_guests_ = true;
+    return keeper;
+  }
 
+  bool serves_guests() const { return serves_guests_; }
   const SendProxy* proxy() const { return proxy_; }
   Now agreed(Now now) const { return relay_.agreed(now); }
   bool is_synced(Position position) const { return relay_.is_synced(position); }
@@ -18,6 +24,11 @@ class PaymentKeeper {
 
   // larkspur/relay.hpp says what these mean.
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay) {
+    if (serves_guests_) {
+      if (const auto refusal = relay_.submit_for_guest(now, std::move(raw), intent))
+        return tl::unexpected(*refusal);
+      return Accepted::kAfterSync;
+    }
     return proxy_ ? proxy_->payments().submit(now, std::move(raw), intent)
                   : relay_.submit(now, std::move(raw), intent);
   }
@@ -51,6 +62,7 @@ class PaymentKeeper {
  private:
   Relay& relay_;
   SendProxy* proxy_;
+  bool serves_guests_ = false;
 };
 
 }  // namespace larkspur

@@ -90,6 +90,13 @@ Outcome set_dial_from(NodeConfig& config, Text text) {
   return error ? tl::unexpected(fmt::format("'{}' is not an IP address", text)) : Outcome();
 }
 
+Outcome add_trusted_proxy(NodeConfig& config, Text text) {
+  const auto proxy = Address{text}.literal();
+  if (!proxy) return tl::unexpected(fmt::format("'{}' is not an IP address", text));
+  config.trusted_proxies.push_back(net_address(*proxy));
+  return {};
+}
+
 Outcome set_log_format(NodeConfig& config, Text text) {
   config.log.json = text == "json";
   if (config.log.json || text == "text") return {};
@@ -155,6 +162,18 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
       {"advertise", Kind::kText, "HOST:PORT", "Where others reach this public node, if not at --listen",
        [](NodeConfig& config, Text text) { return set_peer(config.advertise, text); }},
       {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
+  };
+}
+
+std::vector<NodeOption> gateway_options() {
+  return {
+      {"public_api", Kind::kText, "HOST:PORT", "Be a gateway: serve anybody's wallets here, with no token",
+       [](NodeConfig& config, Text text) { return set_address(config.public_api, text); }},
+      {"public_api_rate", Kind::kNumber, "N",
+       "Requests a second that each caller of the gateway may make (default 50)",
+       [](NodeConfig& config, Text text) { return set_number(config.public_api_rate, text, 1, 1'000'000); }},
+      {"trusted_proxy", Kind::kList, "IP",
+       "A proxy in front of the gateway, which may say who its callers are", add_trusted_proxy},
   };
 }
 
@@ -281,6 +300,7 @@ Outcome check_onions(const NodeConfig& config) {
         {"--seed-node", config.seeds, for_seeds},
         {"--listen", listed(config.listen), kForListeners},
         {"--api", listed(config.api), kForListeners},
+        {"--public-api", listed(config.public_api), kForListeners},
         {"--advertise", listed(config.advertise),
          "can't be passed on, since peers take only IP addresses"}}) {
     const auto onion = std::ranges::find_if(addresses, &Address::is_onion);
@@ -307,6 +327,7 @@ std::string NodeOption::flag() const {
 std::vector<NodeOption> node_options(const NodeProgram& program) {
   std::vector<NodeOption> options = basic_options(program);
   std::ranges::transform(program.options, std::back_inserter(options), chain_option);
+  std::ranges::move(gateway_options(), std::back_inserter(options));
   std::ranges::move(further_options(), std::back_inserter(options));
   return options;
 }
@@ -331,6 +352,9 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   if (config.data.empty()) return tl::make_unexpected("--data is required");
   if (auto allowed = check_dial_as_inbound(program, config); !allowed) return tl::unexpected(allowed.error());
   if (auto usable = check_onions(config); !usable) return tl::unexpected(usable.error());
+  if (config.public_api && !config.listen) return tl::make_unexpected("--public-api needs --listen");
+  if (!config.trusted_proxies.empty() && !config.public_api)
+    return tl::make_unexpected("--trusted-proxy needs --public-api");
   if (config.advertise && !config.listen) return tl::make_unexpected("--advertise needs --listen");
   if (config.advertise && !config.advertise->literal() && config.proxy)
     return tl::make_unexpected(

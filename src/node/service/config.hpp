@@ -26,6 +26,15 @@ struct NodeConfig {
   // takes an open port and about 9 Mbit/s of upload (docs/operators/operating.md). Turn it on if the machine
   // has both, and stays up. journal/node-cost.md
   std::optional<Address> listen;
+  // Makes a public node a gateway, so that wallets with no node can pay through it. One serves 10,000 of
+  // them. Off, since it opens a port on which strangers make the node write to its disk. Turn it on if the
+  // node stays up, and you want to serve phones. journal/gateway.md
+  std::optional<Address> public_api;
+  std::size_t public_api_rate = 50;  // a second, for each caller
+  // These may say who their callers are, so that each has a limit of its own. Off, since a proxy that passes
+  // headers on unchanged would let callers choose their names. Turn it on behind nginx or Tor, set up as in
+  // docs/operators/gateway.md. journal/gateway.md
+  std::vector<NetAddress> trusted_proxies;
   // Dials only these peers, so the operator chooses them. That gain was not measured. Off, since the node
   // then can't find others when they fail. Turn it on for a fixed network or a test. journal/discovery.md has
   // the default that it replaces.

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMostApiConnections = 8192;
 constexpr std::size_t kFewestApiConnections = 64;
+constexpr std::size_t kMostGatewayConnections = 32'768;
 constexpr std::size_t kFewestVisits = 256;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 
@@ -31,8 +32,11 @@ DescriptorShares DescriptorShares::take(const NodeConfig& config) {
     spare -= shares.quiet_places;
   }
   if (config.send_proxy) shares.visits = std::clamp(spare / 2, kFewestVisits, ProxyVisit::kMostOpen);
-  shares.api_connections =
-      std::clamp(spare - std::min(spare, shares.visits), kFewestApiConnections, kMostApiConnections);
+  spare -= std::min(spare, shares.visits);
+  if (config.public_api)
+    shares.gateway_connections = std::clamp(spare / 4 * 3, kFewestApiConnections, kMostGatewayConnections);
+  shares.api_connections = std::clamp(spare - std::min(spare, shares.gateway_connections),
+                                      kFewestApiConnections, kMostApiConnections);
   shares.readers = std::min(kMostReaders, 2 * shares.api_connections / 3);
   if (shares.readers < kMostReaders) {
     spdlog::warn(

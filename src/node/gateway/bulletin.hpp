@@ -1,0 +1,78 @@
+// What a gateway has published of its pool, by id and by payee.
+//
+// When and in which order entries reached a node would help spies to find where they came from. So the pool's
+// end is noted twice a second, and what lay before it is published half a second later, as one batch. A batch
+// is in the order of its keys and then its ids, which says nothing of arrival.
+//
+// An entry costs 16 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
+// After a start the older entries are read again, newest first, while new ones are already being published.
+#pragma once
+
+#include <deque>
+
+#include "larkspur/chain.hpp"
+#include "node/gateway/publishing.hpp"
+
+namespace larkspur {
+
+class Bulletin {
+ public:
+  static constexpr std::size_t kMostEntries = std::size_t{1} << 22;
+
+  enum class List : std::uint8_t { kIds, kPayees };
+  struct Row {
+    std::uint32_t key = 0;     // its first four bytes, the first of them highest
+    std::uint32_t offset = 0;  // from the batch's `begin`
+  };
+  struct Batch {
+    Position begin = 0;
+    Position end = 0;
+    Time published_at = kLongAgo;
+    std::vector<Row> ids{};
+    std::vector<Row> payees{};
+
+    const std::vector<Row>& rows(List list) const { return list == List::kIds ? ids : payees; }
+  };
+  using BatchNumber = std::uint64_t;
+
+  // `secret` must be fresh. Numbers begin there, so those of another run or gateway are out of range.
+  Bulletin(const Pool& pool, const Chain& chain, std::uint64_t secret,
+           std::size_t most_entries = kMostEntries);
+
+  static std::uint32_t key_of(ByteView bytes);
+
+  // Call once in each period.
+  void note_end();
+  // Takes a step of a few milliseconds. Returns whether there is more to do.
+  bool work(Time now);
+
+  BatchNumber begin() const { return first_; }
+  BatchNumber end() const { return first_ + batches_.size(); }
+  const Batch& at(BatchNumber number) const { return batches_.at(number - first_); }
+  // No entry from here on has been published.
+  Position published_end() const { return published_end_; }
+  bool rereading() const { return rereading_; }
+  // Whether the pool has entries that are too old for any batch.
+  bool lacks_older() const { return oldest_ > pool_.begin(); }
+  // The longest prefix that a wallet can ask for without naming its payment.
+  unsigned prefix_bits(Time now) const;
+
+  const Pool& pool() const { return pool_; }
+  const Chain& chain() const { return chain_; }
+
+ private:
+  Batch read(Position begin, Position end) const;
+
+  const Pool& pool_;
+  const Chain& chain_;
+  std::size_t most_entries_;
+  std::deque<Batch> batches_;
+  BatchNumber first_;
+  Position oldest_ = pool_.end();  // each of these four is no later than the next
+  Position published_end_ = oldest_;
+  Position due_end_ = oldest_;
+  Position noted_end_ = oldest_;
+  bool rereading_ = lacks_older();
+};
+
+}  // namespace larkspur

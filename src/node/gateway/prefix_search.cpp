@@ -1,0 +1,175 @@
+#include "node/gateway/prefix_search.hpp"
+
+#include <fmt/format.h>
+
+#include "node/api/pool_feed.hpp"
+#include "tx/decimal.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kMostIdsListed = 1000;
+constexpr std::size_t kMostPaymentsListed = 256;
+constexpr std::size_t kMostRowsSearched = 2 * kMostIdsListed;
+constexpr std::size_t kMostBytesListed = 96 << 10;
+constexpr std::size_t kSearchStepsAtOnce = 64;
+constexpr std::size_t kLongestWaitSeconds = 55;  // nginx gives up after 60
+
+using CursorBytes = std::array<std::uint8_t, sizeof(PrefixQuery::Cursor)>;
+
+class PrefixSearch final : public BodySource {
+ public:
+  PrefixSearch(const PrefixQuery& query, const Bulletin& bulletin)
+      : query_(query), bulletin_(bulletin), at_(query.cursor) {
+    using enum PrefixQuery::From;
+    if (query.from != kCursor) at_.batch = query.from == kOldest ? bulletin.begin() : bulletin.end();
+    began_at_ = at_;
+    at_.batch -= backwards() ? 1 : 0;
+    gap_ = query.from == kOldest && bulletin.lacks_older();
+  }
+
+  Next produce(std::string& out) override {
+    if (!backwards() && (at_.batch < bulletin_.begin() || at_.batch > bulletin_.end())) return Next::kRefused;
+    bool more = false;
+    for (std::size_t steps = 0; !more && at_.batch >= bulletin_.begin() && at_.batch < bulletin_.end();) {
+      if (++steps > kSearchStepsAtOnce) return Next::kMore;
+      more = !step();
+    }
+    if (listed_ == 0 && !more && !gap_ && !backwards() && monotonic_time() < give_up_at_) return Next::kLater;
+    write(more || (backwards() && bulletin_.lacks_older()), out);
+    return Next::kDone;
+  }
+
+  HttpResponse refusal() const override {
+    return HttpResponse::problem(
+        410, "stale-cursor",
+        "The cursor is too old, or is from before a restart or from another gateway. "
+        "Start again without it.");
+  }
+
+ private:
+  bool backwards() const { return query_.from == PrefixQuery::From::kNewestBackwards; }
+  bool of_ids() const { return query_.list == Bulletin::List::kIds; }
+
+  bool matches(const Recipient& key) const {
+    const auto [ours, theirs] = std::ranges::mismatch(query_.prefix, key);
+    return theirs == key.end() ||
+           std::cmp_greater_equal(
+               (8 * (theirs - key.begin())) + std::countl_zero<std::uint8_t>(*ours ^ *theirs), query_.bits);
+  }
+
+  // Takes one row, or goes on to the next batch. False if the answer has no room for that row.
+  bool step() {
+    const Bulletin::Batch& batch = bulletin_.at(at_.batch);
+    const auto& rows = batch.rows(query_.list);
+    const std::uint32_t free = query_.bits < 32 ? UINT32_MAX >> query_.bits : 0;
+    const std::uint32_t lowest = Bulletin::key_of(query_.prefix) & ~free;
+    if (at_.row < rows.size() && rows[at_.row].key < lowest) {
+      at_.row = static_cast<std::uint32_t>(std::ranges::lower_bound(rows, lowest, {}, &Bulletin::Row::key) -
+                                           rows.begin());
+    }
+    if (at_.row >= rows.size() || rows[at_.row].key > (lowest | free)) {
+      at_.row = 0;
+      backwards() ? --at_.batch : ++at_.batch;
+      return true;
+    }
+    if (listed_ == query_.limit || items_.size() > kMostBytesListed || ++searched_ > kMostRowsSearched)
+      return false;
+    add(batch.begin + rows[at_.row++].offset);
+    return true;
+  }
+
+  void add(Position position) {
+    const auto raw = bulletin_.pool().body(position);
+    gap_ |= !raw && query_.from == PrefixQuery::From::kCursor;
+    if (!raw ||
+        !matches(of_ids() ? raw->id().bytes : bulletin_.chain().recipient(*raw).value_or(Recipient{})))
+      return;
+    // What is set aside may be an own payment that nobody else has had.
+    const Fate fate = entry_at(bulletin_.pool(), position).fate;
+    if (fate == Fate::kDeferred) return;
+    items_.append(listed_++ > 0 ? "," : "").append(R"({"id":")").append(raw->id().hex());
+    items_.append(R"(","state":")").append(state_name(fate));
+    if (!of_ids()) items_.append(R"(","hex":")").append(to_hex(raw->bytes()));
+    items_ += R"("})";
+  }
+
+  void write(bool more, std::string& out) const {
+    out += fmt::format(R"({{"{}":[{}],"more":{},"next_after":"{}")", of_ids() ? "ids" : "entries", items_,
+                       more, to_hex(std::bit_cast<CursorBytes>(backwards() ? began_at_ : at_)));
+    if (of_ids()) out += fmt::format(R"(,"prefix_bits":{})", bulletin_.prefix_bits(monotonic_time()));
+    out += gap_ ? ",\"gap\":true}\n" : "}\n";
+  }
+
+  PrefixQuery query_;
+  const Bulletin& bulletin_;
+  PrefixQuery::Cursor at_;
+  PrefixQuery::Cursor began_at_;
+  Time give_up_at_ = monotonic_time() + query_.wait;
+  std::string items_;
+  std::size_t listed_ = 0;
+  std::size_t searched_ = 0;
+  bool gap_ = false;
+};
+
+// Leaves `number` as it is if the parameter is absent.
+std::optional<BadField> read_bounded(const HttpRequest& request, const char* name, std::size_t least,
+                                     std::size_t most, std::size_t& number) {
+  const auto text = request.parameter(name);
+  const auto parsed = text ? parse_decimal(*text, least, most) : number;
+  if (!parsed) return BadField{name, fmt::format("must be a whole number from {} to {}", least, most)};
+  number = *parsed;
+  return std::nullopt;
+}
+
+std::optional<BadField> read_start(std::optional<std::string_view> after, PrefixQuery& query) {
+  using enum PrefixQuery::From;
+  const auto list = query.cursor.list = static_cast<std::uint32_t>(query.list);
+  if (!after && query.list == Bulletin::List::kIds) query.from = kNewestBackwards;
+  if (after == "now") query.from = kNow;
+  if (!after || after->empty() || after == "now") return std::nullopt;
+  const Bytes bytes = from_hex(*after).value_or(Bytes());
+  if (bytes.size() != sizeof(CursorBytes) || load<PrefixQuery::Cursor>(bytes, 0).list != list)
+    return BadField{"after", "must be `now`, or a `next_after` of this list"};
+  query.from = kCursor;
+  query.cursor = load<PrefixQuery::Cursor>(bytes, 0);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::span<const std::string_view> PrefixQuery::parameters(Bulletin::List list) {
+  static constexpr std::array<std::string_view, 5> kOfIds{"prefix", "bits", "limit", "after", "wait"};
+  static constexpr std::array<std::string_view, 5> kOfPayees{"payee_prefix", "bits", "limit", "after",
+                                                             "wait"};
+  return list == Bulletin::List::kIds ? kOfIds : kOfPayees;
+}
+
+tl::expected<PrefixQuery, BadField> PrefixQuery::parse(const HttpRequest& request, Bulletin::List list) {
+  const std::string_view name = parameters(list).front();
+  const auto digits = request.parameter(name);
+  const auto prefix = digits ? from_hex(fmt::format("{:0<64}", *digits)) : std::nullopt;
+  if (!digits || !prefix || prefix->size() != sizeof(Recipient))
+    return wrong_field(std::string(name), "must be given, with at most 64 hex digits");
+  PrefixQuery query{.list = list,
+                    .prefix = load<Recipient>(*prefix, 0),
+                    .bits = 4 * digits->size(),
+                    .limit = list == Bulletin::List::kIds ? kMostIdsListed : kMostPaymentsListed};
+  std::size_t seconds = 0;
+  for (const auto& problem : {read_bounded(request, "bits", 0, query.bits, query.bits),
+                              read_bounded(request, "limit", 1, query.limit, query.limit),
+                              read_bounded(request, "wait", 0, kLongestWaitSeconds, seconds),
+                              read_start(request.parameter("after"), query)}) {
+    if (problem) return tl::unexpected(*problem);
+  }
+  if (!request.crowded) query.wait = std::chrono::seconds(seconds);
+  return query;
+}
+
+HttpResponse PrefixQuery::answer(const Bulletin& bulletin) const {
+  if (from == From::kOldest && bulletin.rereading())
+    return HttpResponse::problem(503, "queue-full", "The gateway has just started, and is reading its pool.");
+  return {.content_type = "application/json", .source = std::make_unique<PrefixSearch>(*this, bulletin)};
+}
+
+}  // namespace larkspur
