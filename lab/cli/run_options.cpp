@@ -77,6 +77,8 @@ tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options
         fmt::format("{}: network.transport: only `sim` has a model of lossy lines", options.file));
   if (scenario && scenario->network.send_proxy > 0)
     return tl::unexpected(fmt::format("{}: network.send_proxy: only `sim` has a model of Tor", options.file));
+  if (scenario && scenario->network.light_wallets > 0)
+    return tl::unexpected(fmt::format("{}: network.light_wallets: only `sim` has those", options.file));
   if (scenario && scenario->wallets_retry())
     return tl::unexpected(fmt::format("{}: load.retry_for: only `sim` has wallets that retry", options.file));
   if (!scenario || scenario->size_limit() == layout::kMaxSize) return scenario;

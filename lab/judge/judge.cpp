@@ -6,6 +6,7 @@
 
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
+#include "lab/judge/named_wallets.hpp"
 #include "lab/judge/privacy_verdict.hpp"
 #include "lab/judge/record/limits.hpp"
 #include "lab/judge/shops/caution.hpp"
@@ -168,6 +169,7 @@ Result judge(const Plan& plan, const Record& record) {
   if (!plan.spam.empty()) result.spam = judge_spam(evidence, result.violations);
   result.overhead = find_overhead(plan, record, findings);
   result.work = record.work;
+  result.light_wallets = name_light_wallets(plan, record);
   judge_privacy(plan, result);
   return result;
 }

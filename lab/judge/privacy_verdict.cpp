@@ -70,6 +70,8 @@ void judge_privacy(const Plan& plan, Result& result) {
       hold(name, only ? privacy.senders_of[*only] : privacy.senders,
            std::max(privacy.best.*figure, stayed_up.*figure));
   }
+  if (const auto& light = result.light_wallets)
+    hold("hit_rate for light wallets", light->wallets, light->hit_rate);
   hold("hit_rate_proxied", privacy.senders_proxied, privacy.best.hit_rate_proxied);
 }
 

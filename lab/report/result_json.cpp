@@ -51,6 +51,14 @@ json::object to_json(const PrivacyFigures& figures) {
   return out;
 }
 
+json::object to_json(const LightWalletFigures& light) {
+  return {{"wallets", light.wallets},
+          {"payments", light.payments},
+          {"sent_again", light.sent_again},
+          {"given_to_spies", light.given_to_spies},
+          {"hit_rate", light.hit_rate}};
+}
+
 json::object intervals_of(const PrivacyFigures& figures) {
   json::object out;
   for (const auto& [name, interval] : figures.intervals) out[name] = json::array{interval.low, interval.high};
@@ -238,6 +246,7 @@ json::object to_json(const Result& result) {
     privacy["judged"] = result.privacy_judged;
     privacy["notes"] = json::value_from(result.privacy_notes);
   }
+  if (const auto& light = result.light_wallets) out["light_wallets"] = to_json(*light);
   if (result.discovery) out["discovery"] = to_json(*result.discovery);
   if (result.chain) out["chain"] = to_json(*result.chain);
   if (result.shops) out["shops"] = to_json(*result.shops);

@@ -127,6 +127,7 @@ void gather(const Result& result, std::vector<Figure>& figures) {
       add("  its precision", percent, first_spy->second.precision);
     }
   }
+  if (result.light_wallets) add("light wallets named", percent, result.light_wallets->hit_rate);
   std::size_t refused = 0;
   for (const auto& [code, times] : result.refused) refused += times;
   add("refused", count, static_cast<double>(refused));
@@ -194,6 +195,11 @@ std::string summary(const Result& result) {
             graph_line("  at the start", discovery->at_start) + graph_line("  at the end", discovery->at_end);
   }
   text += chain_lines(result);
+  if (const auto& light = result.light_wallets) {
+    text += line("light wallets", fmt::format("{} payments: {} sent again, {} given to a spy, {} named",
+                                              light->payments, percent(light->sent_again),
+                                              percent(light->given_to_spies), percent(light->hit_rate)));
+  }
   if (result.privacy) text += privacy_table(*result.privacy);
   const Cost& cost = result.cost;
   text += line("cost", fmt::format("{} deliveries in {:.1f} s, with {:.1f} CPU s and {:.0f} MiB",

@@ -60,6 +60,7 @@ Scenario rehearsed_scenario(const Plan& real) {
                     .adversaries = given.adversaries};
   shrink(scenario.network);
   scenario.network.send_proxy = 0;
+  scenario.network.light_wallets = 0;
   scenario.network.pool_mb = Scenario::Network().pool_mb;
   scenario.load = {rehearsed_load(real, scenario.network.public_nodes + scenario.network.home_nodes)};
   for (Scenario::Adversary& adversary : scenario.adversaries) adversary.behaviour.poisons = false;

@@ -5,6 +5,7 @@
 
 #include "lab/sim/chain_driver.hpp"
 #include "lab/sim/graph_watch.hpp"
+#include "lab/sim/light_wallets.hpp"
 #include "lab/sim/probe_watch.hpp"
 #include "lab/sim/traffic_meter.hpp"
 
@@ -27,7 +28,7 @@ Simulation::Simulation(Stage& stage)
   tbb::parallel_for(HostIndex{0}, stage.hosts(),
                     [&](HostIndex host) { hosts_[host] = std::make_unique<Host>(stage, host, start_); });
   for (TxIndex index = 0; index < stage.plan.transactions(); ++index) {
-    hosts_[stage.plan.submission(index).node]->will_submit(index);
+    if (!stage.plan.is_light(index)) hosts_[stage.plan.submission(index).node]->will_submit(index);
   }
   const std::size_t count =
       std::clamp<std::size_t>(hosts_.size() / kLeastHostsPerGroup, 1, threads * kGroupsPerThread);
@@ -53,6 +54,7 @@ void Simulation::run(const std::function<void(double)>& progress) {
   GraphWatch graph(stage_, hosts_, start_);
   ProbeWatch probes(stage_, hosts_);
   ChainDriver chain(stage_, hosts_);
+  LightWallets light_wallets(stage_, hosts_);
   for (Duration end = start_ + stage_.window; end < plan.end + stage_.window; end += stage_.window) {
     chain.advance(end - stage_.window, end);
     run_window(end);
@@ -62,6 +64,7 @@ void Simulation::run(const std::function<void(double)>& progress) {
     meter.advance(end, delivered);
     graph.advance(end);
     probes.advance(end);
+    light_wallets.advance(end, mailbags_.front());
     // Nearly all the work is done while there is load.
     if (progress && end > Duration{}) {
       progress(0.9 * std::min(1.0, to_seconds(end) / to_seconds(plan.load_end + 1s)) +

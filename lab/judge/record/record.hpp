@@ -26,6 +26,12 @@ struct Answer {
 
   Duration first_sent() const { return earlier.empty() ? sent : earlier.front().sent; }
   bool acknowledged() const { return answered != kForever && refusal.empty(); }
+  // From one of several gateways. The first acknowledgement stands, even if it is a lie.
+  void hear(Duration at, std::string_view code = "") {
+    if (acknowledged()) return;
+    answered = at;
+    refusal = code;
+  }
 };
 
 // One entry of a node's pool stream. What a crash or power loss took before it showed there is left out.
@@ -78,6 +84,17 @@ struct OutboundLink {
   Span span;
 };
 
+// What a light wallet has shown to one of its gateways.
+struct GatewayCall {
+  TxIndex tx = 0;
+  NodeIndex gateway = 0;
+  bool posted = false;    // the payment itself; or else it asked for a prefix of its id
+  bool needless = false;  // it was posted to a gateway whose pool had it, and so went no further
+  std::uint32_t id = 0;   // its first bits
+  unsigned prefix_bits = 0;
+  Span paid_within{};  // as the time of such a question shows
+};
+
 struct Record {
   Duration unix_time_at_start{};  // the true wall clock at time 0, which fixes when transactions expire
   Duration end{};                 // until when the pools were watched
@@ -96,7 +113,8 @@ struct Record {
   // As that, for links that carry only the node's own stems. They are not peers, and spies are not told of
   // them.
   std::vector<std::vector<OutboundLink>> quiet_links;
-  Probes probes;  // if spies made any
+  std::vector<GatewayCall> gateway_calls;  // in order of time
+  Probes probes;                           // if spies made any
 
   // One for each node, or empty if it was not measured. It runs from the first submission to the last
   // delivery, and leaves out the supernode's links.

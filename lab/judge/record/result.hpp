@@ -149,6 +149,15 @@ struct SpamFigures {
   std::size_t most_bytes_held = 0;  // unsettled, by one honest node at one time
 };
 
+struct LightWalletFigures {
+  std::size_t wallets = 0;
+  std::size_t payments = 0;
+  // The rest are shares of those payments.
+  double sent_again = 0;
+  double given_to_spies = 0;
+  double hit_rate = 0;  // those, and the ones that spies work out from wallets' checks
+};
+
 struct Result {
   std::string scenario;
   std::uint64_t seed = 0;
@@ -182,6 +191,7 @@ struct Result {
   std::optional<ShopFigures> shops;
   std::optional<DoubleSpendFigures> double_spends;
   std::optional<SpamFigures> spam;
+  std::optional<LightWalletFigures> light_wallets;
   Cost cost;
   std::optional<Details> details;  // only if the shell was asked for them
   std::string replay;              // the command that runs it again; the command line fills this in

@@ -11,6 +11,7 @@ struct Chore {
     kFault,
     kSubmit,
     kOutboxSynced,
+    kGuestSynced,
     kPoolSynced,
     kDialTimeout,
     kWritable,

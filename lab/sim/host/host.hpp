@@ -60,6 +60,7 @@ class Host {
   void run(const Chore& chore);
   void read(Packet&& packet);
   void take_visit(const Packet& packet);
+  void take_guest(const Packet& packet);
   OwnSide own_side();
   void submit(TxIndex submission);
   void await_block();

@@ -58,13 +58,24 @@ void SimWallet::plan_retries(TxIndex submission) {
     chores_.schedule(first + std::chrono::seconds(seconds), {Chore::Kind::kSubmit, submission});
 }
 
-void SimWallet::save(const TxId& id, std::uint32_t process) {
+void SimWallet::save(const action::Save& save, std::uint32_t process) {
   // Group commit: a record joins the commit that has yet to start.
   if (clock_.time() > commit_starts_)
     commit_starts_ = std::max(clock_.time(), commit_starts_ + kOutboxSyncTime);
-  const TxIndex tx = stage_.catalogue.find(id);
-  outbox_[tx] = commit_starts_ + kOutboxSyncTime;
-  chores_.schedule(outbox_[tx], {Chore::Kind::kOutboxSynced, tx, process});
+  const TxIndex tx = stage_.catalogue.find(save.transaction.id());
+  const Duration synced_at = outbox_[{tx, save.for_guest}] = commit_starts_ + kOutboxSyncTime;
+  chores_.schedule(synced_at,
+                   {save.for_guest ? Chore::Kind::kGuestSynced : Chore::Kind::kOutboxSynced, tx, process});
+}
+
+void SimWallet::submit_for_guest(const RawTx& raw, Relay& relay) {
+  if (const auto refusal = relay.submit_for_guest(clock_.now(), raw))
+    stage_.record.answer(stage_.catalogue.find(raw.id())).hear(clock_.time(), code(*refusal));
+}
+
+void SimWallet::guest_synced(TxIndex tx, Relay& relay) {
+  relay.guest_synced(clock_.now(), stage_.catalogue.raw(tx).id());
+  stage_.record.answer(tx).hear(clock_.time());
 }
 
 void SimWallet::acknowledge(const TxId& id) {
@@ -75,8 +86,11 @@ void SimWallet::acknowledge(const TxId& id) {
 }
 
 void SimWallet::recover(Recovered& recovered) const {
-  for (const auto& saved : outbox_)
-    recovered.outbox.push_back(Transaction::checked_earlier(stage_.catalogue.raw(saved.first)));
+  for (const auto& saved : outbox_) {
+    const auto [tx, for_guest] = saved.first;
+    (for_guest ? recovered.guests : recovered.outbox)
+        .push_back(Transaction::checked_earlier(stage_.catalogue.raw(tx)));
+  }
 }
 
 void SimWallet::lose_unsynced(Duration at) {

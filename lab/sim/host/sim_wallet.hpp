@@ -1,5 +1,6 @@
 // A wallet beside a simulated node, and the outbox on the node's disk that keeps its payments. It submits the
 // plan's payments, and records the answers. If its phase says so, it tries again each second after a 503.
+// It does the same for the light wallets that use the node as their gateway, but they retry by themselves.
 #pragma once
 
 #include <map>
@@ -24,9 +25,13 @@ class SimWallet {
 
   // `process` tags the chores that say when something has reached the disk.
   void submit(TxIndex submission, OwnSide node, std::uint32_t process);
-  void save(const TxId& id, std::uint32_t process);
-  void retire(const TxId& id) { outbox_.erase(stage_.catalogue.find(id)); }
+  void save(const action::Save& save, std::uint32_t process);
+  void retire(const action::Retire& retire) {
+    outbox_.erase({stage_.catalogue.find(retire.id), retire.for_guest});
+  }
   void acknowledge(const TxId& id);
+  void submit_for_guest(const RawTx& raw, Relay& relay);
+  void guest_synced(TxIndex tx, Relay& relay);
   // Whether any payment is in the outbox or waits for an answer.
   bool busy() const { return !outbox_.empty() || !unanswered_.empty(); }
 
@@ -45,7 +50,8 @@ class SimWallet {
   Chores& chores_;
   const SimPool& pool_;
   const LedgerAge& ledger_age_;
-  std::map<TxIndex, Duration> outbox_;  // with the time that each is synced by
+  // By payment, and whether it is a guest's: the time that it is synced by.
+  std::map<std::pair<TxIndex, bool>, Duration> outbox_;
   Duration commit_starts_ = Duration::min();
   std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction
   std::set<TxIndex> to_retry_;                  // submissions whose last answer was a 503

@@ -1,0 +1,103 @@
+#include "lab/sim/light_wallets.hpp"
+
+#include "node/gateway/publishing.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+constexpr Span kFirstCheck{1500ms, 3s};
+constexpr std::array<Duration, 4> kChecksAfterFirst{0s, 1s, 3s, 5s};
+// Places in a wallet's list. The others only check.
+constexpr std::array<std::size_t, 4> kCarriers{0, 2, 4, 5};
+
+}  // namespace
+
+LightWallets::LightWallets(Stage& stage, std::span<const std::unique_ptr<Host>> hosts)
+    : stage_(stage), hosts_(hosts), dice_(stage.plan.scenario.seed, "checks at gateways") {
+  for (TxIndex tx = 0; tx < stage.plan.submissions.size(); ++tx) {
+    if (!stage.plan.is_light(tx)) continue;
+    const Duration at = stage.plan.submissions[tx].at;
+    const double wait = dice_.uniform(to_seconds(kFirstCheck.begin), to_seconds(kFirstCheck.end));
+    errands_.set(Time(at), {.tx = tx, .first_check = at + from_seconds(wait)});
+  }
+}
+
+void LightWallets::advance(Duration now, Mailbag& mailbag) {
+  while (const auto errand = errands_.poll(Time(now)))
+    errand->step == Errand::Step::kPost ? post(now, *errand, mailbag) : look(*errand);
+}
+
+bool LightWallets::reaches(NodeIndex wallet, NodeIndex gateway, Duration at) const {
+  return stage_.plan.faults.running(gateway, at) && !stage_.plan.faults.cut(wallet, gateway, at);
+}
+
+void LightWallets::post(Duration now, Errand errand, Mailbag& mailbag) {
+  const NodeIndex wallet = stage_.plan.submissions[errand.tx].node;
+  const std::vector<NodeIndex>& gateways = stage_.plan.nodes[wallet].gateways;
+  while (errand.posts < kCarriers.size() && kCarriers.at(errand.posts) < gateways.size()) {
+    const NodeIndex gateway = gateways[kCarriers.at(errand.posts++)];
+    const Duration arrives = now + 3 * stage_.latency(wallet, gateway);  // after TCP's handshake
+    if (!reaches(wallet, gateway, arrives)) continue;
+    Answer& answer = stage_.record.answer(errand.tx);
+    if (!answer.acknowledged()) answer = {.sent = now};
+    stage_.record.gateway_calls.push_back(
+        {.tx = errand.tx,
+         .gateway = gateway,
+         .posted = true,
+         .needless = hosts_[gateway]->pool().holds(errand.tx),
+         .id = static_cast<std::uint32_t>(stage_.catalogue.id(errand.tx).short_id())});
+    if (stage_.plan.nodes[gateway].behaviour.swallows_stems()) {
+      answer.hear(arrives);
+    } else {
+      mailbag.post({.at = arrives,
+                    .to = gateway,
+                    .from = stage_.hosts(),
+                    .sequence = sequence_++,
+                    .kind = Packet::Kind::kGuest,
+                    .message = wire::Stem{{stage_.catalogue.raw(errand.tx)}}});
+    }
+    return plan_check(errand);
+  }
+}
+
+void LightWallets::plan_check(Errand errand) {
+  if (errand.checks == kChecksAfterFirst.size()) return;
+  errand.step = Errand::Step::kLook;
+  const Duration delay = from_seconds(to_seconds(publishing::kPeriod) * dice_.uniform(1, 2));
+  errands_.set(Time(errand.first_check + kChecksAfterFirst.at(errand.checks) - delay), errand);
+}
+
+NodeIndex LightWallets::checker(const Errand& errand) const {
+  const auto& gateways = stage_.plan.nodes[stage_.plan.submissions[errand.tx].node].gateways;
+  return gateways[errand.checks > 0 && gateways.size() > 3 ? 3
+                                                           : std::min<std::size_t>(1, gateways.size() - 1)];
+}
+
+unsigned LightWallets::prefix_bits(Duration at) const {
+  const auto made_by = [&](Duration time) {
+    return std::ranges::lower_bound(stage_.plan.submissions, time, {}, &Submission::at);
+  };
+  return publishing::prefix_bits_among(
+      static_cast<std::size_t>(made_by(at) - made_by(at - publishing::kRecent)));
+}
+
+void LightWallets::look(Errand errand) {
+  const Submission& payment = stage_.plan.submissions[errand.tx];
+  const NodeIndex gateway = checker(errand);
+  const Duration asked_at = errand.first_check + kChecksAfterFirst.at(errand.checks++);
+  const bool answers = reaches(payment.node, gateway, asked_at);
+  if (answers) {
+    stage_.record.gateway_calls.push_back(
+        {.tx = errand.tx,
+         .gateway = gateway,
+         .id = static_cast<std::uint32_t>(stage_.catalogue.id(errand.tx).short_id()),
+         .prefix_bits = prefix_bits(payment.at),
+         .paid_within = {errand.first_check - kFirstCheck.end, errand.first_check - kFirstCheck.begin}});
+  }
+  if (answers && stage_.plan.nodes[gateway].honest() && hosts_[gateway]->pool().holds(errand.tx)) return;
+  if (errand.checks == 1) return plan_check(errand);  // for a second opinion
+  errand.step = Errand::Step::kPost;
+  errands_.set(Time(asked_at + 4 * stage_.latency(payment.node, gateway)), errand);
+}
+
+}  // namespace larkspur::lab
