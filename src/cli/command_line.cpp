@@ -6,6 +6,8 @@
 
 #include "chain/larkspur_node.hpp"
 #include "cli/commands.hpp"
+#include "cli/gateway_commands.hpp"
+#include "cli/gateway_flags.hpp"
 #include "cli/help_examples.hpp"
 #include "cli/replace.hpp"
 #include "node/service/config.hpp"
@@ -78,8 +80,9 @@ class CommandLine {
           ->type_name("FILE")
           ->envname("LARKSPUR_WALLET");
     }
-    add_client(app_, "peers", "List a node's peers",
-               [this](const auto& node) { return show_peers(context_, node); });
+    add_node_flags(add_command(app_, "peers", "List a node's peers", [this] {
+      return at_node([this](const ApiClient& node) { return show_peers(context_, node); });
+    }));
     add_examples(app_);
     read_paths_as_typed(app_);
   }
@@ -102,13 +105,13 @@ class CommandLine {
     return command;
   }
 
-  CLI::App& add_client(CLI::App& parent, const char* name, const char* help,
-                       const std::function<Outcome(const ApiClient&)>& action) {
-    CLI::App& command = add_command(parent, name, help, [this, action] {
-      const auto node = ApiClient::locate(context_.node);
-      if (!node) return fail(context_.node.data.empty() ? kBadUsage : kFailed, node.error());
-      return exit_status(action(*node));
-    });
+  int at_node(const std::function<Outcome(const ApiClient&)>& action) const {
+    const auto node = ApiClient::locate(context_.node);
+    if (!node) return fail(context_.node.data.empty() ? kBadUsage : kFailed, node.error());
+    return exit_status(action(*node));
+  }
+
+  CLI::App& add_node_flags(CLI::App& command) {
     command.add_option("--api", context_.node.api, "The node's API (default " + kUsualApi.text() + ")")
         ->type_name("HOST:PORT")
         ->envname("LARKSPUR_API");
@@ -118,12 +121,22 @@ class CommandLine {
     return command;
   }
 
-  CLI::App& add_wallet_client(CLI::App& wallet, const char* name, const char* help,
-                              const std::function<Outcome(WalletBackend&)>& action) {
-    return add_client(wallet, name, help, [action](const ApiClient& node) {
+  // `action` is given a `NodeBackend` or a `GatewayBackend`.
+  CLI::App& add_wallet_client(CLI::App& wallet, const char* name, const char* help, const auto& action) {
+    const auto with_node = [action](const ApiClient& node) {
       NodeBackend backend(node);
       return action(backend);
-    });
+    };
+    const auto either_way = [this, action, with_node] {
+      const auto options = gateway_flags_.read();
+      if (!options) return fail(kBadUsage, options.error());
+      if (!options->any()) return at_node(with_node);
+      auto gateways = choose_gateways(*options, context_.wallet);
+      return gateways ? exit_status(action(*gateways)) : fail(kFailed, gateways.error());
+    };
+    CLI::App& command = add_node_flags(add_command(wallet, name, help, either_way));
+    gateway_flags_.add_to(command);
+    return command;
   }
 
   static void add_fee_choice(CLI::App& command, FeeChoice& fee, const char* help) {
@@ -164,17 +177,17 @@ class CommandLine {
   }
 
   void add_status(CLI::App& wallet) {
-    add_client(wallet, "status", "Show a payment's state, or the wallet's key and its node",
-               [this](const auto& node) { return show_status(context_, node, id_); })
+    add_wallet_client(wallet, "status", "Show a payment's state, or the wallet's key and its node",
+                      [this](auto& backend) { return show_status(context_, backend, id_); })
         .add_option("id", id_, "A payment's id")
         ->type_name("ID")
         ->check(kHexKey);
   }
 
   void add_watch(CLI::App& wallet) {
-    CLI::App& command = add_client(
+    CLI::App& command = add_wallet_client(
         wallet, "watch", "Print payments to this wallet as they reach the pool, and double-spend alerts",
-        [this](const auto& node) { return watch(context_, node, watch_); });
+        [this](auto& backend) { return watch(context_, backend, watch_); });
     auto* payee = command.add_option("--payee", watch_.payee, "Payments to this key instead");
     payee->type_name("KEY")->check(kHexKey);
     command.add_flag("--all", watch_.all, "Everyone's payments")->excludes(payee);
@@ -185,6 +198,7 @@ class CommandLine {
   CLI::App app_{"Larkspur relays payments quickly, and hides where they came from.", "larkspur"};
   std::function<int()> chosen_;
   CommandContext context_;
+  GatewayFlags gateway_flags_;
   PayRequest pay_;
   ReplaceRequest replace_;
   WatchRequest watch_;

@@ -13,16 +13,6 @@ namespace {
 
 namespace json = boost::json;
 
-std::string_view meaning(std::string_view state) {
-  if (state == "relaying") return ": safe on the node's disk, and on its way to the network";
-  if (state == "seen") return ": in the pool";
-  if (state == "confirmed") return ": the chain has settled it";
-  if (state == "replaced")
-    return ": the chain has spent its nonce otherwise, so it will never be paid. If it was bumped, ask about "
-           "its rival";
-  return "";
-}
-
 Outcome show_payment(const CommandContext& context, const ApiClient& node, const std::string& id) {
   const auto answer = node.get("/v1/transactions/" + id);
   if (!answer && answer.error().code == "not-found") {
@@ -66,6 +56,16 @@ void show_entry(const CommandContext& context, const json::value& entry, std::st
 
 }  // namespace
 
+std::string_view meaning(std::string_view state) {
+  if (state == "relaying") return ": safe on the node's disk, and on its way to the network";
+  if (state == "seen") return ": in the pool";
+  if (state == "confirmed") return ": the chain has settled it";
+  if (state == "replaced")
+    return ": the chain has spent its nonce otherwise, so it will never be paid. If it was bumped, ask about "
+           "its rival";
+  return "";
+}
+
 std::string text(const json::value& value) {
   return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
 }
@@ -93,7 +93,8 @@ Outcome new_wallet(const CommandContext& context) {
   });
 }
 
-Outcome show_status(const CommandContext& context, const ApiClient& node, const std::string& id) {
+Outcome show_status(const CommandContext& context, const NodeBackend& backend, const std::string& id) {
+  const ApiClient& node = backend.api();
   if (!id.empty()) return show_payment(context, node, id);
   const auto key = read_wallet(context.wallet);
   if (!key) return tl::unexpected(key.error());
@@ -124,13 +125,17 @@ Outcome show_status(const CommandContext& context, const ApiClient& node, const 
   return {};
 }
 
-Outcome watch(const CommandContext& context, const ApiClient& node, const WatchRequest& request) {
-  std::string payee = to_hex(from_hex(request.payee).value());  // in lower case
-  if (payee.empty() && !request.all) {
-    const auto key = read_wallet(context.wallet);
-    if (!key) return tl::unexpected(key.error());
-    payee = to_hex(key->public_key());
-  }
+tl::expected<std::string, std::string> watched_key(const CommandContext& context,
+                                                   const WatchRequest& request) {
+  if (!request.payee.empty() || request.all) return to_hex(from_hex(request.payee).value());
+  return read_wallet(context.wallet).map([](const SigningKey& key) { return to_hex(key.public_key()); });
+}
+
+Outcome watch(const CommandContext& context, const NodeBackend& backend, const WatchRequest& request) {
+  const ApiClient& node = backend.api();
+  const auto key = watched_key(context, request);
+  if (!key) return tl::unexpected(key.error());
+  const std::string& payee = *key;
   if (const auto status = node.get("/v1/status"); !status) return tl::unexpected(status.error().message);
   if (!context.json)
     fmt::print(stderr, "Watching payments to {}. Ctrl-C stops.\n", request.all ? "anyone" : payee);

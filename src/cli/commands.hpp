@@ -46,6 +46,11 @@ struct WatchRequest {
 
 // A string as it is, and anything else as JSON.
 std::string text(const boost::json::value& value);
+// What follows a payment's state, for people.
+std::string_view meaning(std::string_view state);
+// In lower case. Empty for everyone's.
+tl::expected<std::string, std::string> watched_key(const CommandContext& context,
+                                                   const WatchRequest& request);
 // What the node's status says of its send proxy, after a line break. Empty if it has none.
 std::string send_proxy_line(const boost::json::value& status);
 void show(const CommandContext& context, const boost::json::value& document, std::string_view for_people);
@@ -53,8 +58,8 @@ void show(const CommandContext& context, const boost::json::value& document, std
 Outcome new_wallet(const CommandContext& context);
 Outcome pay(const CommandContext& context, WalletBackend& backend, const PayRequest& request);
 // Of one payment or, without an id, of the wallet and its node.
-Outcome show_status(const CommandContext& context, const ApiClient& node, const std::string& id);
-Outcome watch(const CommandContext& context, const ApiClient& node, const WatchRequest& request);
+Outcome show_status(const CommandContext& context, const NodeBackend& backend, const std::string& id);
+Outcome watch(const CommandContext& context, const NodeBackend& backend, const WatchRequest& request);
 Outcome show_peers(const CommandContext& context, const ApiClient& node);
 
 }  // namespace larkspur

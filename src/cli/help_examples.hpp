@@ -27,7 +27,8 @@ Exit status: 0 done, 1 failed, 2 bad usage.)"},
   larkspur wallet new --wallet shop.wallet --json)"},
     {"pay", R"(
   larkspur wallet pay KEY 25 --memo 'two coffees' --wait
-  larkspur wallet pay --to KEY --amount 25 --data home --json)"},
+  larkspur wallet pay --to KEY --amount 25 --data home --json
+  larkspur wallet pay KEY 25 --seed-node 192.0.2.1:7400 --proxy 127.0.0.1:9050)"},
     {"bump", R"(
   larkspur wallet bump ID
   larkspur wallet bump ID --fee 20000 --json)"},

@@ -20,6 +20,7 @@
 #include <ranges>
 #include <thread>
 
+#include "chain/spends_by_nonce.hpp"
 #include "cli/commands.hpp"
 #include "cli/nonces.hpp"
 #include "cli/wallet_file.hpp"
@@ -183,9 +184,9 @@ class Paying {
       if (!use.payment || (use.reported && !backend_.is_trusted())) continue;
       const std::string id = use.payment->id().hex();
       if (!use.reported) fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
-      if (use.replacement && !backend_.submit(*use.replacement, Submission::kReplace)) continue;
+      if (use.replacement && !backend_.submit_again(*use.replacement, Submission::kReplace)) continue;
       // After a conflict, somebody else's payment fills the gap.
-      if (const auto unsent = backend_.submit(*use.payment, Submission::kNew);
+      if (const auto unsent = backend_.submit_again(*use.payment, Submission::kNew);
           unsent && unsent->error.status != 409) {
         return tl::unexpected(
             fmt::format("{}\nThat was the answer to the earlier payment {}. No later one can "
@@ -215,10 +216,30 @@ class Paying {
                     payment.id().hex(), *state));
   }
 
+  // A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
+  Outcome check_acceptable(std::uint64_t fee, std::uint64_t nonce) const {
+    if (backend_.is_trusted() || !terms_.chained) return {};
+    const Coins least =
+        Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + memo().size());
+    if (fee < least) return tl::unexpected(fmt::format("this payment needs a fee of {}.", least));
+    Coins cost = Coins{request_.amount} + fee;
+    for (const auto& [earlier, use] : uses_) {
+      if (earlier >= terms_.nonces.next_nonce && earlier < nonce && use.payment)
+        cost += Terms::of(use.spends().back()).cost;
+    }
+    const auto balance = terms_.account.at("balance").to_number<std::uint64_t>();
+    if (cost <= balance) return {};
+    return tl::unexpected(
+        fmt::format("the gateway says that the balance is {}. With fees, and any earlier payments that are "
+                    "open, this needs {}.",
+                    balance, cost));
+  }
+
   // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
   Outcome sign_and_submit(std::uint64_t nonce) {
     const auto fee = request_.fee.choose(terms_.fees, layout::kMinSize + memo().size());
-    if (!fee) return signed_nothing(fee.error());
+    const Outcome fit = fee.and_then([&](std::uint64_t whole) { return check_acceptable(whole, nonce); });
+    if (!fit) return signed_nothing(fit.error());
     Payment payment{.network = terms_.nonces.network,
                     .payee = payee(),
                     .amount = request_.amount,
@@ -261,7 +282,7 @@ class Paying {
       fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
     if (request_.fee.exactly && request_.fee.exactly != fee_of(payment))
       fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee_of(payment));
-    const auto unsent = backend_.submit(payment, kind);
+    const auto unsent = backend_.submit_again(payment, kind);
     const auto state = backend_.state_of(payment.id());
     if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
     if (*state == "replaced") return replaced(payment);

@@ -109,7 +109,7 @@ class Replacing {
     }
     fmt::print(stderr, "A payment gets one replacement, and this one has it. Its fee stays {}.\n",
                fee_of(both.replacement));
-    const auto unsent = backend_.submit(both.replacement, Submission::kReplace);
+    const auto unsent = backend_.submit_again(both.replacement, Submission::kReplace);
     const std::string state = backend_.state_of(both.replacement.id()).value_or("");
     if (state == "confirmed") return both;
     if (state == "replaced" || state == "expired")

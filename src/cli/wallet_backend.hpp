@@ -41,6 +41,10 @@ class WalletBackend {
   virtual tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) = 0;
   // It sends the same bytes every time, so that a retry can never pay twice.
   virtual std::optional<Unsent> submit(const RawTx& payment, Submission kind) = 0;
+  // The same, for a payment that an earlier command may have sent.
+  virtual std::optional<Unsent> submit_again(const RawTx& payment, Submission kind) {
+    return submit(payment, kind);
+  }
   // `unknown` if no such payment is known.
   virtual tl::expected<std::string, ApiError> state_of(const TxId& id) = 0;
   // What may keep an acknowledged payment from leaving, after a line break. Empty if nothing is known.
@@ -51,6 +55,7 @@ class NodeBackend final : public WalletBackend {
  public:
   explicit NodeBackend(ApiClient node) : node_(std::move(node)) {}
 
+  const ApiClient& api() const { return node_; }
   bool is_trusted() const override { return true; }
   tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) override;
   std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "link/proxy_address.hpp"
 #include "program/text_file.hpp"
 #include "program/typed_path.hpp"
 #include "tx/decimal.hpp"
@@ -43,14 +44,8 @@ Outcome add_peer(std::vector<Address>& peers, Text text) {
   return set_peer(peer, text).map([&] { peers.push_back(*peer); });
 }
 
-// Looking up its name would be a look-up, which is what a proxy's user is promised never happens.
 Outcome set_proxy(std::optional<Tcp::endpoint>& proxy, Text text) {
-  return Address::parse(text).and_then([&](Address address) -> Outcome {
-    if (address.host == "localhost") address.host = "127.0.0.1";
-    proxy = address.literal();
-    if (proxy && address.port != 0) return {};
-    return tl::unexpected(fmt::format("'{}' needs an IP address or localhost, and a port above 0", text));
-  });
+  return parse_proxy(text).map([&](const Tcp::endpoint& endpoint) { proxy = endpoint; });
 }
 
 Outcome set_data(NodeConfig& config, Text text) {

@@ -1,0 +1,83 @@
+// A wallet with no node. docs/shops-and-wallets/light-wallets.md has what it shows to whom.
+//
+// The gateways have lasting roles, by their place in the list. The second and fourth are *checkers*, and the
+// others are *carriers*. The first carrier that answers is the wallet's *own*, and the next its *stand-in*.
+//
+// - Only the own gateway is asked what names a key.
+// - A payment is out once a checker lists it under a prefix. A checker can't make up an id that it has not
+//   seen. If neither lists it, the same bytes go to one carrier after another.
+// - A checker is never given a payment, or a spy there would only have to say "not out". With just two
+//   gateways, the second has to do both.
+// - A fee above the chain's least, and a payment's state, take the word of two gateways.
+//
+// A hostile gateway can cost one `ApiClient`'s timeout and one bounded answer for each request.
+// clients/ has the same rules, and tests/process/test_lying_gateways.py holds all three to them.
+#pragma once
+
+#include <set>
+
+#include "cli/wallet_backend.hpp"
+
+namespace larkspur {
+
+class GatewayBackend final : public WalletBackend {
+ public:
+  static constexpr std::size_t kMostGateways = 6;
+
+  // At least one, in their lasting order.
+  GatewayBackend(std::vector<ApiClient> gateways, Network network);
+
+  bool is_trusted() const override { return false; }
+  tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) override;
+  // Returns once it is out.
+  std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
+  // A checker lists only recent ids, so one that came out long ago would be shown to every carrier.
+  std::optional<Unsent> submit_again(const RawTx& payment, Submission kind) override {
+    return state_of(payment.id()).value_or("unknown") == "unknown" ? submit(payment, kind) : std::nullopt;
+  }
+  tl::expected<std::string, ApiError> state_of(const TxId& id) override;
+
+  Network network() const { return network_; }
+  // It stays the same until a request to it has failed.
+  tl::expected<Address, ApiError> own_gateway();
+  // Asks the own gateway, which may take `wait` longer than usual.
+  ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait = {});
+
+ private:
+  using Places = std::vector<std::size_t>;  // in `gateways_`
+
+  struct Quote {
+    std::size_t from = 0;
+    std::uint64_t min_fee = 0;
+    std::uint64_t suggested = 0;
+    unsigned prefix_bits = 0;
+  };
+  struct Listing {
+    std::string state = "unknown";
+    bool cut = false;  // it is not listed, but older ids were left out
+  };
+  struct Delivery {
+    Places waiting;  // the carriers that have yet to be given it
+    Places takers;
+    int refusals = 0;
+    bool denied = false;  // the last check was answered, and did not list it
+    std::optional<ApiError> trouble;
+  };
+
+  tl::expected<Quote, ApiError> first_quote(const Places& places) const;
+  tl::expected<Listing, ApiError> first_listing(const Places& places, const TxId& id, unsigned bits) const;
+  bool is_checker(std::size_t place) const { return gateways_.size() > 2 && (place == 1 || place == 3); }
+  Places carriers_from(std::size_t first) const;
+  Places checkers(const Places& unused) const;
+  Places seconders() const;
+  std::string second_opinion(const TxId& id) const;
+  bool hand_on(Delivery& delivery, const RawTx& payment, Submission kind) const;
+  bool takers_outvote_the_rest(const Delivery& delivery, const TxId& id) const;
+
+  std::vector<ApiClient> gateways_;
+  Network network_;
+  std::optional<Quote> own_;
+  std::set<TxId> known_out_;
+};
+
+}  // namespace larkspur

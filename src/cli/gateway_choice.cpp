@@ -1,0 +1,175 @@
+#include "cli/gateway_choice.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <iterator>
+#include <sstream>
+
+#include "cli/wallet_file.hpp"
+#include "link/gateway_search.hpp"
+#include "node/contact_files.hpp"
+#include "program/text_file.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kEnoughGateways = 3;  // its own, the checker and a stand-in
+
+struct KnownGateway {
+  Address address;
+  Network network = Network::kLark;
+
+  bool operator==(const KnownGateway&) const = default;
+};
+using KnownGateways = std::vector<KnownGateway>;
+
+tl::expected<KnownGateways, std::string> read_known_gateways(const std::filesystem::path& file) {
+  if (std::error_code error; !std::filesystem::exists(file, error) && !error) return {};
+  const auto lines = read_text_file(file);
+  if (!lines) return tl::unexpected(lines.error());
+  KnownGateways known;
+  std::istringstream in(*lines);
+  std::size_t number = 1;
+  for (std::string line; std::getline(in, line); ++number) {
+    std::istringstream rest(line);
+    const std::vector<std::string> words(std::istream_iterator<std::string>(rest), {});
+    if (words.empty()) continue;
+    const auto address = Address::parse(words.front());
+    const auto network = parse_network(words.back());
+    if (words.size() != 2 || !address || !network) {
+      return tl::unexpected(
+          fmt::format("line {} of {} is not a HOST:PORT, a space, and lark or test", number, file.string()));
+    }
+    known.push_back({*address, *network});
+  }
+  return known;
+}
+
+class GatewayChoice {
+ public:
+  GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, KnownGateways known)
+      : options_(options), named_(options.gateways), known_(std::move(known)) {
+    const auto key = read_wallet(wallet);
+    if (!key) return;
+    std::ranges::sort(named_, {},
+                      [&](const Address& address) { return key->secret_hash(address.text()).bytes; });
+  }
+
+  const KnownGateways& known() const { return known_; }
+
+  tl::expected<GatewayBackend, std::string> choose() {
+    const auto network = find_network();
+    if (!network) return tl::unexpected(network.error());
+    learn(named_, *network);
+    if (!searched_ && usable(*network).size() < kEnoughGateways) learn(search(*network), *network);
+    if (usable(*network).empty()) return none_found();
+    GatewayBackend gateways(usable(*network), *network);
+    if (options_.seeds.empty() || gateways.own_gateway()) return gateways;
+    // Only what a seed answers shows that the gateways are gone, and not our own line.
+    const std::vector<Address> found = search(*network);
+    if (found.empty() || gateways.own_gateway()) return gateways;
+    std::erase_if(known_, [&](const KnownGateway& each) { return each.network == *network; });
+    learn(found, *network);
+    return GatewayBackend(usable(*network), *network);
+  }
+
+ private:
+  static tl::unexpected<std::string> none_found() {
+    return tl::unexpected<std::string>("the seed nodes led to no gateway; name some with --gateway");
+  }
+
+  bool is_allowed(const KnownGateway& gateway) const {
+    return !options_.seeds.empty() || std::ranges::count(named_, gateway.address) > 0;
+  }
+
+  std::vector<ApiClient> usable(Network network) const {
+    std::vector<ApiClient> gateways;
+    for (const KnownGateway& each : known_) {
+      if (each.network == network && is_allowed(each) &&
+          std::ranges::count(gateways, each.address, &ApiClient::address) == 0)
+        gateways.push_back(ApiClient::of_gateway(each.address, options_.proxy));
+    }
+    return gateways;
+  }
+
+  void learn(const std::vector<Address>& addresses, Network network) {
+    for (const Address& address : addresses) {
+      if (std::ranges::count(known_, KnownGateway{address, network}) == 0)
+        known_.push_back({address, network});
+    }
+  }
+
+  std::vector<Address> search(Network network) {
+    searched_ = true;
+    if (options_.seeds.empty()) return {};
+    return find_gateways(larkspur_chain(network), options_.seeds, options_.proxy,
+                         GatewayBackend::kMostGateways);
+  }
+
+  tl::expected<Network, std::string> find_network() {
+    if (options_.network) return *options_.network;
+    std::set<Network> networks;
+    for (const KnownGateway& each : known_) {
+      if (is_allowed(each)) networks.insert(each.network);
+    }
+    if (networks.size() > 1)
+      return tl::make_unexpected("the wallet has gateways of both networks; give --network");
+    if (!networks.empty()) return *networks.begin();
+    if (!named_.empty()) return ask_network();
+    for (const Network network : {Network::kLark, Network::kTest}) {
+      learn(search(network), network);
+      if (!known_.empty()) return network;
+    }
+    return none_found();
+  }
+
+  tl::expected<Network, std::string> ask_network() const {
+    std::vector<Address> asked = named_;
+    if (asked.size() > 2) std::rotate(asked.begin() + 1, asked.begin() + 2, asked.end());  // the checker last
+    std::vector<Network> said;
+    std::string troubles = "no gateway can be used:";
+    for (auto address = asked.begin(); address != asked.end() && said.size() < 2; ++address) {
+      const auto fees = ApiClient::of_gateway(*address, options_.proxy).get("/v1/fees");
+      const boost::json::value* word = fees ? fees->as_object().if_contains("network") : nullptr;
+      const auto network =
+          word != nullptr && word->is_string() ? parse_network(word->get_string()) : std::nullopt;
+      if (network) said.push_back(*network);
+      troubles +=
+          "\n  " + (fees ? address->text() + " answered, but not as a gateway does" : fees.error().message);
+    }
+    if (said.empty()) return tl::unexpected(troubles);
+    if (said.front() != said.back())
+      return tl::make_unexpected("the gateways name different networks; give --network");
+    return said.front();
+  }
+
+  const GatewayOptions& options_;
+  std::vector<Address> named_;
+  KnownGateways known_;
+  bool searched_ = false;
+};
+
+}  // namespace
+
+tl::expected<GatewayBackend, std::string> choose_gateways(const GatewayOptions& options,
+                                                          const std::filesystem::path& wallet) {
+  const std::filesystem::path file = wallet.string() + ".gateways";
+  const auto before = read_known_gateways(file);
+  if (!before) return tl::unexpected(before.error());
+  GatewayChoice choice(options, wallet, *before);
+  auto gateways = choice.choose();
+  // Somebody who only looks, and has no wallet, gets the named gateways in the order given.
+  const bool lasts = std::filesystem::exists(wallet) || !options.seeds.empty();
+  if (!gateways || !lasts || choice.known() == *before) return gateways;
+  std::string lines;
+  for (const auto& [address, network] : choice.known())
+    lines += fmt::format("{}{} {}", lines.empty() ? "" : "\n", address.text(), name(network));
+  const std::string draft =
+      fmt::format("{}.{}", file.string(), ::getpid());  // another command may be saving too
+  if (const auto saved = write_line(draft, lines); !saved) return tl::unexpected(saved.error());
+  std::filesystem::rename(draft, file);
+  return gateways;
+}
+
+}  // namespace larkspur
