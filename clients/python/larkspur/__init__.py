@@ -1,11 +1,14 @@
 """A client for a Larkspur node: sign and send payments, and know when a shop can ship."""
 
 from .backend import Backend
-from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
+from .errors import Forgotten, InDoubt, LarkspurError, NotPaid, Refused, TimedOut
 from .fees import FeeTooHigh, TooLate, bump, cancel, fee_for
+from .gateways import Gateways
 from .node import Node
 from .payment import Key, Payment
+from .wallet import Wallet
 from .watch import Watch
 
 __all__ = ["Backend", "Forgotten", "Key", "LarkspurError", "Node", "NotPaid", "Payment", "Refused", "TimedOut", "Watch"]
 __all__ += ["FeeTooHigh", "TooLate", "bump", "cancel", "fee_for"]
+__all__ += ["Gateways", "InDoubt", "Wallet"]

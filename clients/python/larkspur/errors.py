@@ -35,3 +35,13 @@ class NotPaid(LarkspurError):
 
 class Forgotten(LarkspurError):
     """The payment is past its expiry, and the node can no longer say enough about it. It may have been paid."""
+
+
+class InDoubt(LarkspurError):
+    """A wallet has signed nothing, since the earlier payment `id` may pay the same order."""
+
+    may_travel = True
+
+    def __init__(self, payment_id: str, why: str):
+        super().__init__(f"payment {payment_id} {why}")
+        self.id = payment_id

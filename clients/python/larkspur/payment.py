@@ -7,7 +7,8 @@ import struct
 import time
 from dataclasses import dataclass, field
 
-from nacl.signing import SigningKey
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
 
 from . import doubt
 from .access import secret_in
@@ -16,6 +17,7 @@ HEAD = struct.Struct("<B4s32s32sQQQIH")
 SIGNATURE_SIZE = 64
 SMALLEST, LARGEST = HEAD.size + SIGNATURE_SIZE, 1024
 USUAL_LIFE_MINUTES = 20
+LATE_BLOCK_MINUTES = 5  # a block that confirmed a payment at the last moment may take this long to reach a node
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,15 @@ class Payment:
         payment_id = hashlib.blake2b(raw, digest_size=32).hexdigest()
         memo = raw[HEAD.size : -SIGNATURE_SIZE]
         return cls(raw.hex(), payment_id, network.decode(), payer.hex(), payee.hex(), *numbers, memo)
+
+    def is_signed(self) -> bool:
+        """Whether the signature is its payer's."""
+        raw = bytes.fromhex(self.hex)
+        try:
+            VerifyKey(bytes.fromhex(self.payer)).verify(raw[:-SIGNATURE_SIZE], raw[-SIGNATURE_SIZE:])
+        except BadSignatureError:
+            return False
+        return True
 
 
 class Key:

@@ -7,7 +7,7 @@ export type State = Transaction["state"] | "unknown";
 
 export interface Backend {
   account(key: string): Promise<Account>;
-  fees(): Promise<Fees>;
+  fees(): Promise<Omit<Fees, "histogram">>;
   /** Gives its id. A retry sends the same bytes, so it can't pay twice. */
   submit(payment: Payment, options?: { replace?: boolean }): Promise<string>;
   state(id: string): Promise<State>;

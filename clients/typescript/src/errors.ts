@@ -40,3 +40,13 @@ export class NotPaid extends LarkspurError {
 export class Forgotten extends LarkspurError {
   override name = "Forgotten";
 }
+
+/** A wallet has signed nothing, since the earlier payment `id` may pay the same order. */
+export class InDoubt extends LarkspurError {
+  override name = "InDoubt";
+  override mayTravel = true;
+
+  constructor(readonly id: string, why: string) {
+    super(`payment ${id} ${why}`);
+  }
+}

@@ -9,6 +9,8 @@ const SIGNATURE_SIZE = 64;
 export const SMALLEST = AT.memo + SIGNATURE_SIZE;
 const LARGEST = 1024;
 export const USUAL_LIFE_MINUTES = 20;
+/** A block that confirmed a payment at the last moment may take this long to reach a node. */
+export const LATE_BLOCK_MINUTES = 5;
 
 export interface Payment {
   /** All of it. Save this before you submit it. */
@@ -59,11 +61,17 @@ export function readPayment(hex: string): Payment {
   };
 }
 
+/** Whether the signature is its payer's. */
+export function isSigned({ hex, payer }: Payment): boolean {
+  const raw = hexToBytes(hex);
+  return ed25519.verify(raw.subarray(-SIGNATURE_SIZE), raw.subarray(0, -SIGNATURE_SIZE), payer, { zip215: false });
+}
+
 function demand(holds: boolean, rule: string): void {
   if (!holds) throw new RangeError(rule);
 }
 
-function keyBytes(name: string, hex: string): Uint8Array {
+export function keyBytes(name: string, hex: string): Uint8Array {
   demand(/^[0-9a-f]{64}$/i.test(hex), `${name} must be 64 hex digits`);
   return hexToBytes(hex);
 }

@@ -1,0 +1,156 @@
+"""A stranger's gateway. Each request is one try, of bounded time and size, and its answer's form is checked."""
+
+import http.client
+import json
+import re
+import socket
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, TypeVar
+from urllib.parse import quote, urlencode
+
+from .access import checked_url
+from .errors import Refused, TimedOut
+from .payment import Payment
+
+ANSWER_SECONDS = 3
+LONG_POLL_SECONDS = 55  # nginx waits for 60
+LARGEST_ANSWER = 1 << 20
+MOST_PREFIX_BITS = 12  # right for 60,000 payments a second
+WHOLE_ID_BITS = 256
+LISTED_IDS = 300  # at least 10 s of them
+PAYEE_DIGITS = 16  # as good as all 64, and each poll is shorter
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Page:
+    payments: list[tuple[Payment, str]]
+    """Each with its state. Those that are forged, or to somebody else, are left out."""
+    next_after: str
+    more: bool
+    gap: bool
+
+
+def _numbers(document: dict[str, Any], *members: str) -> dict[str, Any]:
+    if not all(type(document[member]) is int and 0 <= document[member] < 2**64 for member in members):
+        raise ValueError("not a number")
+    return {member: document[member] for member in members}
+
+
+def _state(entry: dict[str, Any]) -> str:
+    return str(entry["state"]) if entry["state"] in ("confirmed", "replaced") else "seen"
+
+
+def _printable(words: str) -> str:
+    return re.sub(r"[^ !#-~]", "?", words[:200])
+
+
+def _hang_up(connection: socket.socket) -> None:
+    with suppress(OSError):
+        connection.shutdown(socket.SHUT_RDWR)
+
+
+class Gateway:
+    def __init__(self, address: str):
+        self._url = checked_url(address)
+        self.name = self._url.netloc.lower() + self._url.path.rstrip("/")
+        self._kept: list[http.client.HTTPConnection] = []  # from the last poll, since a handshake costs more than one
+
+    def fees(self) -> dict[str, Any]:
+        def read(answer: dict[str, Any]) -> dict[str, Any]:
+            fees = _numbers(answer, "min_fee", "suggested", "prefix_bits")
+            return fees | {"prefix_bits": min(fees["prefix_bits"], MOST_PREFIX_BITS), "network": answer["network"]}
+
+        return self._ask("/v1/fees", read)
+
+    def account(self, key: str) -> dict[str, Any]:
+        def read(answer: dict[str, Any]) -> dict[str, Any]:
+            account = {"key": key} | _numbers(answer, "balance", "next_nonce", "height", "pending_nonce", "available")
+            return account | ({"watching": answer["watching"] is True} if "watching" in answer else {})
+
+        return self._ask(f"/v1/accounts/{quote(key, safe='')}", read)
+
+    def submit(self, payment: Payment, replace: bool) -> None:
+        self._ask(
+            "/v1/transactions" + "?replace=true" * replace, lambda answer: str(answer["id"]), bytes.fromhex(payment.hex)
+        )
+
+    def listing(self, payment_id: str, bits: int) -> str | None:
+        """Its state, asked by that much of its id. None if it is not listed, but older ids were left out."""
+
+        def read(answer: dict[str, Any]) -> str | None:
+            states = (_state(entry) for entry in answer["ids"] if entry["id"] == payment_id)
+            return next(states, None if answer["more"] else "unknown")
+
+        hidden = WHOLE_ID_BITS - bits
+        prefix = f"{int(payment_id, 16) >> hidden << hidden:064x}"[: (bits + 3) // 4]
+        return self._ask(f"/v1/ids?prefix={prefix}&bits={bits}&limit={LISTED_IDS}", read)
+
+    def payments(self, payee: str, after: str) -> Page:
+        """With a cursor, it waits for news."""
+
+        def read(answer: dict[str, Any]) -> Page:
+            payments = []
+            for entry in answer["entries"]:
+                with suppress(ValueError):
+                    payment = Payment.from_hex(entry["hex"])
+                    payments += [(payment, _state(entry))] if payment.payee == payee and payment.is_signed() else []
+            return Page(
+                payments, str(answer["next_after"]), bool(answer["more"] and answer["entries"]), "gap" in answer
+            )
+
+        wait = LONG_POLL_SECONDS if after else 0
+        query = urlencode(
+            {"payee_prefix": payee[:PAYEE_DIGITS]} | ({"after": after, "wait": str(wait)} if after else {})
+        )
+        return self._ask(f"/v1/payments?{query}", read, wait=wait)
+
+    def _ask(self, target: str, read: Callable[[dict[str, Any]], T], body: bytes | None = None, wait: int = 0) -> T:
+        try:
+            status, text = self._exchange(target, body, wait)
+            answer = json.loads(text)
+            if status < 300:
+                return read(answer)
+            code, detail = _printable(answer["code"]), f'the gateway {self.name} says "{_printable(answer["detail"])}"'
+        except (OSError, http.client.HTTPException) as why:
+            raise TimedOut(f"no answer from the gateway {self.name} ({_printable(str(why))})") from None
+        except (ValueError, LookupError, TypeError, RecursionError):
+            raise TimedOut(f"{self.name} answered, but not as a gateway does") from None
+        if status >= 500 or status in (408, 429):
+            raise TimedOut(detail, code)
+        raise Refused({"status": status, "code": code, "detail": detail}, may_travel=body is not None)
+
+    def _exchange(self, target: str, body: bytes | None, wait: int) -> tuple[int, bytes]:
+        connection = self._connection(reuse=wait > 0)
+        connection.sock.settimeout(None)
+        # A socket's own timeout would start again at each byte.
+        alarm = threading.Timer(ANSWER_SECONDS + wait, _hang_up, [connection.sock])
+        alarm.daemon = True
+        alarm.start()
+        is_kept = False
+        try:
+            headers = {"Content-Type": "application/octet-stream"} if body else {}
+            connection.request("POST" if body else "GET", self._url.path.rstrip("/") + target, body, headers)
+            with connection.getresponse() as response:
+                text = response.read(LARGEST_ANSWER)
+                is_kept = wait > 0 and response.isclosed() and connection.sock is not None
+                return response.status, text
+        finally:
+            alarm.cancel()
+            if is_kept:
+                self._kept.append(connection)
+            else:
+                connection.close()
+
+    def _connection(self, reuse: bool) -> http.client.HTTPConnection:
+        if reuse:
+            with suppress(IndexError):
+                return self._kept.pop()
+        kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
+        connection: http.client.HTTPConnection = kind(self._url.netloc, timeout=ANSWER_SECONDS)
+        connection.connect()
+        return connection

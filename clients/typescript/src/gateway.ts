@@ -1,0 +1,158 @@
+// A stranger's gateway. Each request is one try, of bounded time and size, and its answer's form is checked.
+import { hexToBytes } from "@noble/hashes/utils";
+import { checkedUrl } from "./access.js";
+import type { Account } from "./answers.js";
+import type { State } from "./backend.js";
+import { Refused, TimedOut } from "./errors.js";
+import { isSigned, type Payment, readPayment } from "./payment.js";
+import { unlessAborted } from "./transport.js";
+
+const ANSWER_MS = 3_000;
+const LONG_POLL_SECONDS = 55; // nginx waits for 60
+const LARGEST_ANSWER = 1 << 20;
+const MOST_PREFIX_BITS = 12; // right for 60,000 payments a second
+export const WHOLE_ID_BITS = 256;
+const LISTED_IDS = 300; // at least 10 s of them
+const PAYEE_DIGITS = 16; // as good as all 64, and each poll is shorter
+// A gateway learns nothing of the page, and can't send its requests elsewhere.
+const GUARDED: RequestInit = { credentials: "omit", referrerPolicy: "no-referrer", redirect: "error" };
+
+export interface Quote {
+  min_fee: number;
+  suggested: number;
+  prefix_bits: number;
+  network: unknown;
+}
+
+export interface Page {
+  /** Those that are forged, or to somebody else, are left out. */
+  payments: { payment: Payment; state: State }[];
+  nextAfter: string;
+  more: boolean;
+  gap: boolean;
+}
+
+type Document = Record<string, unknown>;
+
+function numberIn(document: Document, member: string): bigint {
+  const digits = document[member];
+  if (typeof digits !== "string" || !/^\d+$/.test(digits) || BigInt(digits) >= 2n ** 64n) throw new RangeError("not a number");
+  return BigInt(digits);
+}
+
+function stateOf({ state }: Document): State {
+  return state === "confirmed" || state === "replaced" ? state : "seen";
+}
+
+function printable(words: unknown): string {
+  return (words as string).slice(0, 200).replace(/[^ !#-~]/g, "?");
+}
+
+function soundPayments(entry: Document, payee: string): Page["payments"] {
+  try {
+    const payment = readPayment(entry.hex as string);
+    return payment.payee === payee && isSigned(payment) ? [{ payment, state: stateOf(entry) }] : [];
+  } catch {
+    return [];
+  }
+}
+
+export class Gateway {
+  readonly name: string;
+  readonly #base: string;
+
+  constructor(address: string) {
+    const url = checkedUrl(address);
+    this.#base = url.href.replace(/\/$/, "");
+    this.name = url.host + url.pathname.replace(/\/$/, "");
+  }
+
+  fees(): Promise<Quote> {
+    return this.#ask("/v1/fees", (answer) => ({
+      min_fee: Number(numberIn(answer, "min_fee")),
+      suggested: Number(numberIn(answer, "suggested")),
+      prefix_bits: Math.min(Number(numberIn(answer, "prefix_bits")), MOST_PREFIX_BITS),
+      network: answer.network,
+    }));
+  }
+
+  account(key: string): Promise<Account> {
+    return this.#ask(`/v1/accounts/${key}`, (answer) => ({
+      key,
+      balance: numberIn(answer, "balance"),
+      next_nonce: numberIn(answer, "next_nonce"),
+      pending_nonce: numberIn(answer, "pending_nonce"),
+      available: numberIn(answer, "available"),
+      height: Number(numberIn(answer, "height")),
+      ...("watching" in answer && { watching: answer.watching === true }),
+    }));
+  }
+
+  async submit(payment: Payment, replace: boolean): Promise<void> {
+    const post = { method: "POST", body: new Uint8Array(hexToBytes(payment.hex)), headers: { "Content-Type": "application/octet-stream" } };
+    await this.#ask(`/v1/transactions${replace ? "?replace=true" : ""}`, (answer) => printable(answer.id), post);
+  }
+
+  /** Its state, asked by that much of its id. Undefined if it is not listed, but older ids were left out. */
+  listing(id: string, bits: number): Promise<State | undefined> {
+    const hidden = BigInt(WHOLE_ID_BITS - bits);
+    const prefix = ((BigInt(`0x${id}`) >> hidden) << hidden).toString(16).padStart(64, "0").slice(0, Math.ceil(bits / 4));
+    return this.#ask(`/v1/ids?prefix=${prefix}&bits=${bits}&limit=${LISTED_IDS}`, (answer) => {
+      const entry = (answer.ids as Document[]).find((each) => each.id === id);
+      return entry ? stateOf(entry) : answer.more ? undefined : "unknown";
+    });
+  }
+
+  /** With a cursor, it waits for news. */
+  payments(payee: string, after: string, signal?: AbortSignal): Promise<Page> {
+    const query = new URLSearchParams({ payee_prefix: payee.slice(0, PAYEE_DIGITS), ...(after && { after, wait: `${LONG_POLL_SECONDS}` }) });
+    const read = (answer: Document): Page => {
+      const entries = answer.entries as Document[];
+      const payments = entries.flatMap((entry) => soundPayments(entry, payee));
+      return { payments, nextAfter: printable(answer.next_after), more: answer.more === true && entries.length > 0, gap: "gap" in answer };
+    };
+    return this.#ask(`/v1/payments?${query.toString()}`, read, { signal }, after ? LONG_POLL_SECONDS * 1000 : 0);
+  }
+
+  async #ask<T>(target: string, read: (answer: Document) => T, request: RequestInit = {}, waitMs = 0): Promise<T> {
+    const { status, text } = await this.#exchange(target, request, waitMs);
+    let code: string, detail: string;
+    try {
+      // As JSON numbers, these would lose digits beyond 53 bits.
+      const answer = JSON.parse(text.replace(/([{,]\s*"\w+":\s*)(\d+)(?=\s*[,}])/g, '$1"$2"')) as Document;
+      if (status < 300) return read(answer);
+      [code, detail] = [printable(answer.code), `the gateway ${this.name} says "${printable(answer.detail)}"`];
+    } catch {
+      throw new TimedOut(`${this.name} answered, but not as a gateway does`);
+    }
+    if (status >= 500 || status === 408 || status === 429) throw new TimedOut(detail, code);
+    throw new Refused({ status, code, detail }, request.body !== undefined);
+  }
+
+  async #exchange(target: string, request: RequestInit, waitMs: number): Promise<{ status: number; text: string }> {
+    request.signal?.throwIfAborted();
+    const connection = new AbortController();
+    const { signal } = connection;
+    const hangUp = () => connection.abort();
+    const timer = setTimeout(hangUp, ANSWER_MS + waitMs);
+    request.signal?.addEventListener("abort", hangUp);
+    let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+    try {
+      const response = await unlessAborted(fetch(this.#base + target, { ...request, ...GUARDED, signal }), signal);
+      reader = response.body?.getReader();
+      const decoder = new TextDecoder();
+      let text = "";
+      for (let piece; reader && text.length < LARGEST_ANSWER && !(piece = await unlessAborted(reader.read(), signal)).done; ) {
+        text += decoder.decode(piece.value, { stream: true });
+      }
+      return { status: response.status, text };
+    } catch (error) {
+      request.signal?.throwIfAborted();
+      throw new TimedOut(`no answer from the gateway ${this.name} (${printable(String(error))})`);
+    } finally {
+      clearTimeout(timer);
+      request.signal?.removeEventListener("abort", hangUp);
+      reader?.cancel().catch(() => undefined);
+    }
+  }
+}
