@@ -41,6 +41,7 @@ std::string describe_as_json(const DevNetwork& network) {
   const LiveChain::Node& home = network.nodes().back();
   boost::json::object document{
       {"api", api_of(home)}, {"accounts", accounts}, {"other_api", api_of(network.nodes().front())}};
+  document["gateways"] = boost::json::array(network.gateways().begin(), network.gateways().end());
   if (const auto token = token_of(home)) document["token"] = *token;
   return boost::json::serialize(document) + "\n";
 }
@@ -53,6 +54,8 @@ std::string describe_for_people(const DevNetwork& network, const std::filesystem
       "  Your node's API:  http://{}\n"
       "  Another node's:   http://{}  (to pay from elsewhere, or to try a double spend)\n",
       network.nodes().size(), api_of(home), api_of(network.nodes().front()));
+  text +=
+      fmt::format("  Gateways:         {}  (for wallets with no node)\n", fmt::join(network.gateways(), " "));
   if (const auto token = token_of(home)) text += fmt::format("  Your node's bearer token: {}\n", *token);
   text += fmt::format(
       "\nEach account starts with {}. The secret seeds are the same for everyone, so use them only "
@@ -91,6 +94,11 @@ void add_dev_command(CLI::App& app, ExitStatus& status) {
   const auto options = std::make_shared<DevCommand>();
   command.add_option("--api", options->network.api, "Serve your node's API here (default 127.0.0.1:7401)")
       ->type_name("HOST:PORT");
+  command
+      .add_option("--gateway", options->network.gateways,
+                  "Serve one of the three gateways here (default: a free port)")
+      ->type_name("HOST:PORT")
+      ->expected(1, DevNetwork::kPublicNodes);
   command.add_flag("--json", options->json, "Print the address and the accounts as one line of JSON");
   command
       .add_option("--block-bytes", options->network.blocks.bytes,

@@ -13,7 +13,6 @@ namespace larkspur::lab {
 namespace {
 
 constexpr int kDevAccounts = 10;
-constexpr int kDevPublicNodes = 3;
 constexpr Duration kDevStep = std::chrono::milliseconds(10);
 
 std::vector<DevNetwork::FundedAccount> make_accounts(const std::filesystem::path& folder) {
@@ -47,8 +46,10 @@ DevNetwork::DevNetwork(const Options& options)
     flags.insert(flags.end(), links.begin(), links.end());
     return flags;
   };
-  for (int count = 0; count < kDevPublicNodes; ++count) {
-    start_node(options, with_links({"--api=127.0.0.1:0", "--listen=127.0.0.1:0"}));
+  for (std::size_t count = 0; count < kPublicNodes; ++count) {
+    const std::string gateway = count < options.gateways.size() ? options.gateways[count] : "127.0.0.1:0";
+    start_node(options, with_links({"--api=127.0.0.1:0", "--listen=127.0.0.1:0", "--public-api=" + gateway}));
+    gateways_.push_back(read_line(nodes_.back().folder / kPublicApiAddressFile).value());
     links.push_back("--connect=" + read_line(nodes_.back().folder / kListenAddressFile).value());
   }
   start_node(options, with_links({"--api=" + options.api}));

@@ -1,4 +1,4 @@
-// A chain to develop against: three public nodes, a home node that serves the developer, funded accounts, and
+// A chain to develop against: three gateways, a home node that serves the developer, funded accounts, and
 // blocks. The nodes are the real program, on loopback, in a folder that goes when the lab does.
 //
 // It belongs to the main thread, and throws when a node fails.
@@ -13,10 +13,12 @@ namespace larkspur::lab {
 class DevNetwork {
  public:
   static constexpr std::uint64_t kBalance = 1'000'000'000;
+  static constexpr std::size_t kPublicNodes = 3;
 
   struct Options {
     std::filesystem::path node_program;
     std::string api = "127.0.0.1:7401";  // of the home node
+    std::vector<std::string> gateways;   // of the first public nodes. The others take free ports
     // The node's own switch, which node/service/config.hpp explains.
     std::vector<std::string> allowed_origins;
     Duration confirm_after{};
@@ -38,6 +40,7 @@ class DevNetwork {
   bool watching() const;
 
   const std::vector<FundedAccount>& accounts() const { return accounts_; }
+  const std::vector<std::string>& gateways() const { return gateways_; }
   // The home node comes last.
   const std::vector<LiveChain::Node>& nodes() const { return nodes_; }
 
@@ -50,6 +53,7 @@ class DevNetwork {
   std::vector<FundedAccount> accounts_;
   std::deque<ChildProcess> processes_;
   std::vector<LiveChain::Node> nodes_;
+  std::vector<std::string> gateways_;
   asio::io_context loop_{1};
   LiveChain chain_;
 };

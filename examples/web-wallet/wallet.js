@@ -1,0 +1,89 @@
+// A wallet in a web page, with no node. docs/shops-and-wallets/light-wallets.md says how to run it.
+// It keeps its key in the browser's storage, unencrypted, so use it only on a test network.
+import { Gateways, InDoubt, Key, Wallet } from "larkspur-client";
+
+const network = "test";
+const find = (selector) => document.querySelector(selector);
+const say = (words) => (find("#notice").textContent = words);
+let key, gateways, wallet;
+
+function open(settings) {
+  key = new Key(settings.seed);
+  gateways = new Gateways(settings.gateways, key, { network });
+  wallet = new Wallet(key, gateways, { network, storage: localStorage });
+  localStorage.setItem("settings", JSON.stringify(settings));
+  find("#key").textContent = key.public;
+  [find("#setup").hidden, find("main").hidden] = [true, false];
+  say("");
+  for (const task of [showBalance(), watch(), finishEarlierPayments()]) task.catch((error) => say(error.message));
+}
+
+async function showBalance() {
+  find("#balance").textContent = (await gateways.account(key.public)).balance.toLocaleString("en");
+}
+
+async function watch() {
+  for await (const event of gateways.incoming(key.public)) {
+    if (event.type === "gap") say("Some payments may be missing from the list. They count in the balance.");
+    else follow(event.payment);
+  }
+}
+
+// Lists a payment, and asks less and less often until two gateways agree on how it ended.
+async function follow({ id, payer, payee, amount, memo, expiry }) {
+  if (document.getElementById(id)) return;
+  const [row, what, state] = ["li", "span", "small"].map((tag) => document.createElement(tag));
+  const terms = payer === key.public ? `−${amount} to ${payee.slice(0, 8)}` : `+${amount} from ${payer.slice(0, 8)}`;
+  [row.id, what.textContent, state.textContent] = [id, `${terms} ${new TextDecoder().decode(memo)}`, "not confirmed"];
+  row.append(what, state);
+  find("#payments").prepend(row);
+  for (let pauseMs = 1000; Date.now() < expiry * 60_000; pauseMs = Math.min(1.5 * pauseMs, 60_000)) {
+    const end = await gateways.state(id).catch(() => "unknown");
+    if (end === "confirmed" || end === "replaced") {
+      state.textContent = end;
+      return showBalance().catch((error) => say(error.message));
+    }
+    await new Promise((wake) => setTimeout(wake, pauseMs));
+  }
+}
+
+async function pay(order) {
+  find("#pay button").disabled = true;
+  say("Sending…");
+  try {
+    follow(await wallet.pay(order));
+    find("#pay").reset();
+    say("Sent. It is out on the network.");
+  } catch (error) {
+    say(error.mayTravel ? `${error.message}. It may still be paid, so don't pay in any other way. Reload to finish it.` : error.message);
+    if (error instanceof InDoubt) await offerToGiveUp(error);
+  }
+  find("#pay button").disabled = false;
+}
+
+async function offerToGiveUp({ id, message }) {
+  say(message);
+  const isUnfinished = (await wallet.unfinished()).some((payment) => payment.id === id);
+  if (isUnfinished && confirm(`${message}. Give it up?`)) await wallet.giveUp(id).catch((error) => say(error.message));
+}
+
+async function finishEarlierPayments() {
+  for (const payment of await wallet.unfinished()) await pay(payment);
+}
+
+function onSubmit(selector, take) {
+  find(selector).addEventListener("submit", (event) => {
+    event.preventDefault();
+    try {
+      take(Object.fromEntries(new FormData(event.target)));
+    } catch (error) {
+      say(error.message);
+    }
+  });
+}
+
+onSubmit("#setup", (form) => open({ gateways: form.gateways.trim().split(/[\s,]+/), seed: form.seed || Key.generate().seed }));
+onSubmit("#pay", (form) => pay({ payee: form.payee.trim(), amount: BigInt(form.amount), memo: form.memo }));
+const saved = localStorage.getItem("settings");
+if (saved) open(JSON.parse(saved));
+else find("#setup").hidden = false;
