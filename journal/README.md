@@ -24,6 +24,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
 | [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
 | [Wallets with no node pay through gateways](gateway.md) | A gateway's answers rest on the fluff alone, and leave on a beat. |
+| [A light wallet believes no refusal](light-wallets.md) | An order gets one nonce, so no gateway can have it paid twice. |
 | [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |
 | [A link pays for every byte](one-budget.md) | A hostile peer costs a home node 2 GB a day, where it could cost 1,000. |
 | [Links leave out what the receiver can work out](compact-encoding.md) | With fewer packets too, overhead on a real wire fell from 14.5 to 6.5%. |

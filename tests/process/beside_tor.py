@@ -98,3 +98,11 @@ def test_the_status_says_why_nothing_gets_through(network, tor):
     tor("SafeSocks 1")
     node = network.home(flags=["--send-proxy", "127.0.0.1:9050", "--seed-node", "192.0.2.1:7400"])
     assert "forbid that address" in wait_for(lambda: node.status()["send_proxy"].get("problem"), "a problem")
+
+
+def test_a_light_wallet_with_a_proxy_looks_up_no_name(queries, tmp_path):
+    command = "wallet", "status", "ab" * 32, "--network", "test", "--gateway", "gateway.example:80"
+    larkspur(*command, "--seed-node", "wallets-seed.example:7400", "--proxy", "localhost:9050", cwd=tmp_path)
+    assert not [query for query in queries if b"gateway" in query or b"wallets-seed" in query or b"localhost" in query]
+    larkspur(*command, cwd=tmp_path)
+    assert any(b"gateway" in query for query in queries)

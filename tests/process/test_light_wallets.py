@@ -1,0 +1,163 @@
+"""Light wallets at real gateways: the guide, a web page, finding gateways, and a proxy."""
+
+import json
+import re
+import socket
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+
+from dev_chain import ApiOnly, dev_chain
+from light_wallets import KINDS, SHOP, LightWallet
+from mock_gateways import MockGateway, MockNetwork
+from nodes import BUILD, ROOT, larkspur, wait_for
+from pages import follow
+from payments import Wallet
+from socks_proxies import take_request
+from test_clients import installed  # noqa: F401
+from web_wallet import WebWallet, site_of
+
+GUIDE = ROOT / "docs/shops-and-wallets/light-wallets.md"
+GATEWAY = ["--public-api", "127.0.0.1:0"]
+
+
+def public_api(node):
+    return (node.data / "public-api.address").read_text().strip()
+
+
+def named(*nodes):
+    return [f"--gateway={public_api(node)}" for node in nodes]
+
+
+def wallet_says(folder, *words):
+    result = larkspur("wallet", *words, "--json", cwd=folder)
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def test_the_guide_prints_what_it_shows(tmp_path):
+    follow(GUIDE, tmp_path)
+
+
+def test_a_web_page_pays_through_nginx_and_sees_a_payment_arrive(installed, nginx, browser, tmp_path):  # noqa: F811
+    settings = re.search(r"```nginx\n(.*?)```", (ROOT / "docs/operators/gateway.md").read_text(), re.S)[1]
+    with dev_chain() as dev:
+        ours, theirs = dev["accounts"][:2]
+        fronts = [nginx(re.sub(r"127\.0\.0\.1:\d+", gateway, settings)) for gateway in dev["gateways"]]
+        page = WebWallet(browser, site := nginx(site_of(installed)), fronts, ours["seed"])
+        sent = page.paid(25, theirs["key"], memo="two coffees")
+        friend = LightWallet("typescript", installed, tmp_path / "friend", theirs["seed"], dev["gateways"])
+        received = friend.paid(700, payee=ours["key"])
+        browser.wait_for(lambda: page.state(sent) == page.state(received) == "confirmed")
+        assert page.rows()[received].startswith(f"+700 from {theirs['key'][:8]}")
+        payment = ApiOnly(dev["api"]).get(f"/v1/transactions/{sent}")
+        assert (payment["payer"], payment["payee"], payment["amount"]) == (ours["key"], theirs["key"], "25")
+        browser.wait_for(lambda: browser.text("#balance") == f"{10**9 + 700 - 25 - int(payment['fee']):,}")
+        requests = browser.requests()
+        assert {url.split("/")[2] for url in requests} <= {site, *fronts}
+        assert len({url.split("/")[2] for url in requests if ours["key"][:16] in url or sent in url}) == 1
+        assert not browser.overflows_sideways()
+        browser.screenshot(tmp_path / "page.png")
+        browser.open("about:blank")
+
+
+def test_each_wallet_pays_bumps_and_cancels_by_gateways_and_a_node_in_turn(installed, network, tmp_path):  # noqa: F811
+    def spend(kind):
+        wallet = LightWallet(kind, installed, tmp_path / kind, bytes(keys[kind].key).hex(), map(public_api, nodes))
+        first, second = wallet.paid(25), wallet.paid(40, api=hub.api)
+        bumped, said = wallet.run("bump", second)
+        assert hub.get(f"/v1/transactions/{second}")["conflicts"] == [bumped.get("id")], said
+        return first, threads.submit(wallet.run, "cancel", first)
+
+    def rival_of(payment):
+        return wait_for(lambda: hub.get(f"/v1/transactions/{payment}")["conflicts"], "the cancellation")[0]
+
+    keys, flags = {kind: Wallet() for kind in KINDS}, [*GATEWAY, "--ledger", "chain", "--block-timeout", 600]
+    hub = network.public(flags=flags)
+    nodes = [hub, network.public(hub, flags=flags), network.public(hub, flags=flags)]
+    for node in nodes:
+        node.wait_watching(1, accounts=[key.account(10**6) for key in keys.values()])
+    with ThreadPoolExecutor(6) as threads:
+        payments, cancelling = zip(*threads.map(spend, KINDS))
+        rivals = list(map(rival_of, payments))
+        assert not any(command.done() for command in cancelling)
+        for node in nodes:
+            node.post_block(
+                {"height": 2, "confirmed": rivals, "accounts": [key.account(10**5, 1) for key in keys.values()]}
+            )
+        assert [command.result()[0].get("id") for command in cancelling] == rivals
+
+
+def test_the_gateway_lasts_when_others_are_added_and_the_file_says_which_it_is(network, tmp_path):
+    first = network.public(flags=GATEWAY)
+    others = [network.public(first, flags=GATEWAY) for _ in range(3)]
+    wallet_says(tmp_path, "new")
+    for nodes in [first], [*others, first]:
+        assert wallet_says(tmp_path, "status", *named(*nodes))["gateway"] == public_api(first)
+    file = tmp_path / "larkspur.wallet.gateways"
+    file.write_text(f"\ufeff{public_api(others[1])}  test\r\n\r\n" + file.read_text())
+    assert wallet_says(tmp_path, "status", *named(first, *others))["gateway"] == public_api(others[1])
+    file.write_text("\n" + public_api(first))
+    assert "line 2 of" in larkspur("wallet", "status", *named(first), cwd=tmp_path).stderr
+
+
+def test_a_wallet_finds_gateways_through_a_proxy_keeps_them_and_finds_others_once_they_are_gone(
+    network, proxy, tmp_path
+):
+    def gateway_at(host):
+        flags = ["--public-api", f"{host}:0", "--seed-node", seed.listen]
+        return network.public(listen=f"{host}:0", flags=flags).wait_ready()
+
+    def own_gateway():
+        return json.loads(larkspur("wallet", "status", "--json", *flags, cwd=tmp_path).stdout or "{}").get("gateway")
+
+    seed = network.public()
+    first, flags = gateway_at("127.1.0.1"), ["--seed-node", seed.listen, *proxy.flags]
+    wallet_says(tmp_path, "new")
+    proxy.start()
+    assert wait_for(own_gateway, "the seed to know a gateway", 60) == public_api(first)
+    paid = wallet_says(tmp_path, "pay", SHOP, 25, *flags)
+    wait_for(lambda: paid["id"] in seed.pool_ids(), "the payment")
+    assert public_api(first) in proxy.log.read_text()
+    second = gateway_at("127.2.0.1")
+    assert own_gateway() == public_api(first)
+    first.stop()
+    assert wait_for(own_gateway, "another gateway", 60) == public_api(second)
+
+
+def test_a_proxy_that_is_down_is_never_bypassed(network, proxy, tmp_path):
+    wallet_says(tmp_path, "new")
+    result = larkspur("wallet", "status", *named(network.public(flags=GATEWAY)), *proxy.flags, cwd=tmp_path)
+    assert result.returncode == 1 and f"through the proxy at {proxy.address}" in result.stderr
+
+
+def test_names_go_to_the_proxy_unresolved_and_each_check_has_its_own_circuit(tmp_path):
+    mocks, circuits = MockNetwork(), {}
+    own, checker, stand_in = (MockGateway(mocks) for _ in range(3))
+    gateways = {"own.invalid": own, "a" * 56 + ".onion": checker, "stand-in.invalid": stand_in}
+    own.swallows = True
+    wallet_says(tmp_path, "new")
+    (tmp_path / "larkspur.wallet.gateways").write_text("".join(f"{name}:80 test\n" for name in gateways))
+    with socket.create_server(("127.0.0.1", 0)) as server, closing(own), closing(checker), closing(stand_in):
+        server.settimeout(0.1)
+        flags = [f"--gateway={name}:80" for name in gateways] + [f"--proxy=localhost:{server.getsockname()[1]}"]
+        with subprocess.Popen([BUILD / "larkspur", "wallet", "pay", SHOP, "25", *flags], cwd=tmp_path) as command:
+            while command.poll() is None:
+                with suppress(TimeoutError), server.accept()[0] as link:
+                    credentials, name = take_request(link)
+                    assert circuits.setdefault(credentials, gateway := gateways[name.decode()]) is gateway
+                    link.sendall(b"\5\0\0\1" + bytes(6))
+                    gateway.finish_request(link, link.getpeername())
+    assert command.returncode == 0 and list(circuits.values()).count(checker) == len(checker.requests) == 3
+
+
+def test_flags_that_would_leak_or_be_ignored_are_bad_usage(tmp_path):
+    for flags, cause in [
+        (["--gateway", "a" * 56 + ".onion:80"], "--proxy"),
+        (["--proxy", "127.0.0.1:1"], "--gateway"),
+        (["--gateway", "127.0.0.1:1", "--proxy", "proxy.invalid:9050"], "IP address"),
+        (["--gateway", "https://127.0.0.1:1"], "TLS"),
+        (["--gateway", "127.0.0.1:1", "--data", "home"], "--data"),
+    ]:
+        result = larkspur("wallet", "status", *flags, cwd=tmp_path)
+        assert result.returncode == 2 and cause in result.stderr, result.stderr
