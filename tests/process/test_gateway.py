@@ -6,6 +6,7 @@ import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from email.utils import parsedate_to_datetime
 
 from nodes import OCTETS, ROOT, connect, exchange, larkspur, preloading, wait_for
 from pages import follow
@@ -100,8 +101,8 @@ def test_it_serves_any_origin_with_no_token_and_nothing_but_its_five_requests(ne
         ("GET", "/v1/payments?payee_prefix=&after=1", 400),
         ("GET", "/v1/payments?payee=00", 400),
         ("GET", "/v1/accounts/00", 400),
-        *[("GET", path, 404) for path in ("/v1/status", "/v1/pool", "/v1/peers", "/metrics", "/readyz", "/openapi.json")],
-        *[("GET", path, 404) for path in (PAY, f"{PAY}/{'0' * 64}", "/v1/pool/best", "/v1/events", "/")],
+        *[("GET", path, 404) for path in ("/v1/status", "/v1/pool", "/v1/peers", "/metrics", "/readyz")],
+        *[("GET", path, 404) for path in (PAY, f"{PAY}/{'0' * 64}", "/v1/pool/best", "/v1/events", "/openapi.json")],
         *[("POST", path, 404) for path in (f"{PAY}/batch", f"{PAY}/lookup", "/v1/chain/blocks", "/v1/fees")],
     ]:
         answer = ask(node, target, method=method, headers=page | node.chain_header())
@@ -139,6 +140,12 @@ def test_a_copy_of_an_own_payment_waits_for_the_disk_like_any_other(network, wal
     codes = [ask(node, PAY, payment).body.get("code") for payment in (own, wallet.pay())]
     (tmp_path / "disk.hangs").unlink()
     assert codes == ["queue-full"] * 2
+
+
+def test_an_answer_is_dated_by_its_request_and_not_by_the_work_for_it(network):
+    node, asked_at = gateway(network), time.time()
+    answer = ask(node, "/v1/payments?payee_prefix=&wait=3")
+    assert asked_at - 2 < parsedate_to_datetime(answer.headers["Date"]).timestamp() <= time.time() - 3
 
 
 def test_a_payment_outlives_a_crash_and_leaves_as_a_stem_though_the_send_proxy_is_down(network, wallet, tmp_path):

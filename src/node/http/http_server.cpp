@@ -163,6 +163,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     request.crowded = one_too_many_ || server_.answering_.size() > server_.max_connections_ / 8 * 7;
     beat_ = open.beat(request);
     came_at_ = std::chrono::steady_clock::now();
+    came_on_ = std::time(nullptr);
   }
 
   // False if more must be read first.
@@ -237,6 +238,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   // From here on it is the client that we wait for, so the connection may be pushed out.
   void release_last() {
+    if (const auto& open = server_.hooks_.open; open && caller_) open->answered(*caller_, output_.size());
     wait_for_client();
     write(&Connection::finish);
   }
@@ -377,13 +379,14 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void add_head(std::string_view framing) {
     head_sent_ = true;
-    write_head(response_, keep_alive_, {headers_, framing}, output_);
+    // A date that followed the work would show when that had ended.
+    write_head(response_, keep_alive_, beat_ == Duration{} ? std::time(nullptr) : came_on_,
+               {headers_, framing}, output_);
   }
 
   void send_whole(std::string_view body) {
     add_head(response_.status == 204 ? "" : fmt::format("Content-Length: {}\r\n", body.size()));
     if (!head_only_) output_ += body;
-    if (const auto& open = server_.hooks_.open; open && caller_) open->answered(*caller_, body.size());
     write_last();
   }
 
@@ -459,6 +462,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<NetAddress> caller_;
   Duration beat_{};
   std::chrono::steady_clock::time_point came_at_;
+  std::time_t came_on_ = 0;
   std::unique_ptr<asio::steady_timer> beat_timer_;
 };
 

@@ -45,6 +45,7 @@ class HttpServer {
     std::size_t connections_of_a_caller = 0;
     // An answer leaves a whole number of these after its request came. Its body must come in one piece.
     std::function<Duration(const HttpRequest&)> beat;
+    // Called only as it leaves, so that nothing else shows when it was ready.
     std::function<void(const NetAddress& caller, std::size_t bytes)> answered;
   };
   // They run on the sockets' thread.

@@ -34,10 +34,10 @@ std::optional<std::string> percent_decoded(std::string_view text) {
   return plain;
 }
 
-const std::string& http_date() {
+const std::string& http_date(std::time_t now) {
   thread_local std::time_t written_at = 0;
   thread_local std::string text;
-  if (const std::time_t now = std::time(nullptr); std::exchange(written_at, now) != now)
+  if (std::exchange(written_at, now) != now)
     text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(now));
   return text;
 }
@@ -90,7 +90,7 @@ tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::requ
   return request;
 }
 
-void write_head(const HttpResponse& response, bool keep_alive,
+void write_head(const HttpResponse& response, bool keep_alive, std::time_t date,
                 std::initializer_list<std::string_view> further, std::string& out) {
   // A proxy that gathers or compresses a stream holds its events back. nginx does the first by default.
   const std::string_view handling = response.content_type == "text/event-stream"
@@ -100,7 +100,7 @@ void write_head(const HttpResponse& response, bool keep_alive,
       .append(std::to_string(response.status))
       .append(" ")
       .append(reason_phrase(response.status));
-  out.append("\r\nDate: ").append(http_date());
+  out.append("\r\nDate: ").append(http_date(date));
   if (!response.content_type.empty()) out.append("\r\nContent-Type: ").append(response.content_type);
   out.append("\r\nCache-Control: ").append(handling).append("\r\nX-Content-Type-Options: nosniff");
   out.append("\r\nConnection: ").append(keep_alive ? "keep-alive\r\n" : "close\r\n").append(response.headers);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/beast/http/message.hpp>
+#include <ctime>
 
 #include "node/http/http.hpp"
 
@@ -15,7 +16,7 @@ bool read_target(std::string_view target, HttpRequest& request);
 tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::request_header<>& head);
 
 // `further` are headers, each ending in CRLF.
-void write_head(const HttpResponse& response, bool keep_alive,
+void write_head(const HttpResponse& response, bool keep_alive, std::time_t date,
                 std::initializer_list<std::string_view> further, std::string& out);
 
 }  // namespace larkspur
