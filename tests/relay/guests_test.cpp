@@ -105,12 +105,26 @@ TEST(Guests, WhatItsSenderCannotAffordIsKeptUntilABlockPaysForIt) {
 TEST(Guests, CheatsWhoFillTheShelfHaveOnlyTheirOwnSurplusRefused) {
   WatchedGateway world(chained());
   for (const std::uint64_t payer : {7, 8, 9}) world.network.settle(world.node, funding(payer, 2500));
-  for (const RawTx& raw : spends(7, 0, tuning::kMostShelved + 10)) ASSERT_EQ(world.take(raw), std::nullopt);
+  for (const RawTx& raw : spends(7, 0, (2 * tuning::kMostShelved) + 100))
+    ASSERT_EQ(world.take(raw), std::nullopt);
   world.network.run(3s);
   for (const RawTx& raw : {spend(8, 0), spend(8, 1), spend(8, 1), spend(9, 0), spend(9, 0, 1)})
     EXPECT_EQ(world.take(raw), std::nullopt);
   for (const RawTx& raw : {spend(8, 2), spend(9, 0, 2)})
     EXPECT_EQ(world.take(raw), Refusal(Busy::kQueueFull));
+}
+
+TEST(Guests, PaymentsThatTheChainHasReplacedCannotCrowdOutNewOnes) {
+  WatchedGateway world(chained());
+  world.network.settle(world.node, funding(7, 2500));
+  const std::size_t most = tuning::kMostOwnPayments + tuning::kMostShelved;
+  for (const RawTx& raw : spends(7, 0, most)) ASSERT_EQ(world.take(raw), std::nullopt);
+  EXPECT_EQ(world.take(spend(7, most)), Refusal(Busy::kQueueFull));
+  world.node.disk_works = false;
+  world.network.settle(world.node, funding(7, 2500, most));
+  world.node.disk_works = true;
+  world.network.run(100ms);
+  EXPECT_EQ(world.take(spend(7, most)), std::nullopt);
 }
 
 }  // namespace

@@ -74,10 +74,13 @@ std::optional<Time> GuestPayments::look_at(Now now, Payment& payment) {
   set_stuck(payment, verdict != Verdict::kAccept);
   if (!payment.stuck) return send(now, payment);
   payment.stemmed_at = kLongAgo;
-  // The pool's log keeps it for less memory, and opens it again if the chain makes room for it.
-  if (!expired &&
-      (admission_.confirmed(header.id) || (verdict == Verdict::kDefer && stuck_ > 2 * tuning::kMostShelved)))
+  const bool crowded = stuck_ > 2 * tuning::kMostShelved;
+  if (!expired && (admission_.confirmed(header.id) || (crowded && verdict == Verdict::kDefer))) {
     admission_.keep(now, payment.transaction);
+    set_stuck(payment, !context_.pool.find(header.id));
+  } else if (crowded) {
+    return std::nullopt;
+  }
   return now.time + tuning::kAfterShelf;
 }
 

@@ -11,6 +11,8 @@
 // So a sender can be acknowledged more than it can afford. Whatever the pool would not take is *stuck*: it is
 // kept until it expires, and goes on if a block makes room for it. That costs its sender nothing. Once
 // `tuning::kMostShelved` are stuck, a sender's further surplus is refused. Only a cheat can notice that.
+// Beyond twice as many, they are left to the disk. The pool's log keeps those that are deferred, and the
+// shell restores a rejected one if the chain drops its rival's block.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

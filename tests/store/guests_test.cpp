@@ -1,0 +1,77 @@
+// The outbox keeps a gateway's guests' payments too, and never mistakes them for the node's own.
+#include <gtest/gtest.h>
+
+#include "tests/store/fragile_folder.hpp"
+#include "tests/store/keeping_node.hpp"
+
+namespace larkspur::store {
+namespace {
+
+struct HostingNode : KeepingNode {
+  using KeepingNode::KeepingNode;
+
+  void host(const Transaction& payment) {
+    store.save_for_guest(payment);
+    EXPECT_TRUE(eventually([&] { return store.poll().saved_for_guests == std::vector{payment.id()}; }));
+  }
+  void see_off(const Transaction& payment) { store.retire({.id = payment.id(), .for_guest = true}); }
+  std::size_t guests() { return store.recovered().guests.size(); }
+};
+
+TEST(GuestsOnDisk, OneOutlivesALossOfPowerAndIsNoOwnPaymentEvenWithASendProxy) {
+  for (const bool proxied : {false, true}) {
+    FragileFolder folder;
+    std::mt19937_64 random(proxied ? 1 : 2);
+    {
+      HostingNode node(folder, proxied);
+      node.host(make({1}));
+      folder.fail_after(0);
+    }
+    folder.lose_power(random);
+    folder.repair();
+    HostingNode node(folder, proxied);
+    EXPECT_EQ(node.guests(), 1);
+    EXPECT_TRUE(node.outbox().empty());
+    EXPECT_EQ(node.store.history(make({1}).id()).state, TxHistory::State::kUnknown);
+    EXPECT_FALSE(node.store.has_acknowledged(make({1}).raw()));
+    node.see_off(make({1}));
+    EXPECT_EQ(node.guests(), 0);
+  }
+}
+
+TEST(GuestsOnDisk, AnOwnPaymentStaysOneWhicheverCameFirstAndItsCopyStillTakesASync) {
+  for (const bool guest_first : {false, true}) {
+    FragileFolder folder;
+    {
+      HostingNode node(folder, /*proxied=*/true);
+      if (guest_first) node.host(make({1}));
+      node.store.save(make({1}));
+      ASSERT_TRUE(node.await(make({1})));
+      const std::size_t syncs = folder.syncs();
+      node.host(make({1}));
+      EXPECT_GT(folder.syncs(), syncs);
+      node.see_off(make({1}));
+    }
+    HostingNode node(folder, /*proxied=*/false);
+    EXPECT_EQ(node.store.proxied_outbox().size(), 1);
+    EXPECT_EQ(node.guests(), 0);
+  }
+}
+
+TEST(GuestsOnDisk, OneThatWasLeftToTheDiskReturnsAsAGuestsIfTheChainDropsItsRival) {
+  FragileFolder folder;
+  HostingNode node(folder, /*proxied=*/true, /*has_ledger=*/true, /*started_at=*/50);
+  const Transaction payment = make({1});
+  node.host(payment);
+  ASSERT_TRUE(node.take({.height = 2, .accounts = {{payment.sender(), {0, payment.conflict_key() + 1}}}}));
+  node.poll_all();
+  node.see_off(payment);
+  node.poll_all();
+  ASSERT_EQ(node.guests(), 0);
+  ASSERT_TRUE(node.take({.height = 2}, /*after=*/1));
+  EXPECT_TRUE(eventually([&] { return node.poll(), node.guests() == 1; }));
+  EXPECT_TRUE(node.returned.empty());
+}
+
+}  // namespace
+}  // namespace larkspur::store
