@@ -34,8 +34,10 @@ AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool 
 bool AgreedClock::disagrees(Now wall) const {
   const Offset own = offset_of(wall);
   const Duration most = overruled_ ? tuning::kClocksAgreeAgain : tuning::kClocksAgree;
-  // After a paused virtual machine, the older blocks seem more recent than they are.
-  if (within(most, own, *chain_) || (!blocks_.empty() && within(most, own, blocks_.back()))) return false;
+  // After a paused virtual machine, the older blocks seem more recent than they are. So the newest may bear
+  // the wall clock out alone, but not a slow one, if that block may simply have come late.
+  const bool newest_counts = !blocks_.empty() && (own > *chain_ || went_back_);
+  if (within(most, own, *chain_) || (newest_counts && within(most, own, blocks_.back()))) return false;
   return own < *chain_ || has_quorum_;
 }
 
@@ -46,7 +48,11 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
     const Offset offset =
         offset_of(wall.time, std::min<Duration>(time->time_since_epoch(), tuning::kLatestChainTime));
     passed_ = fresh ? offset : std::max(offset, passed_.value_or(offset));
-    if (fresh) blocks_.push_back(offset);
+    if (fresh) {
+      blocks_.push_back(offset);
+      went_back_ = *time < latest_;
+      latest_ = went_back_ && offset < chain_.value_or(offset) - tuning::kClocksAgree ? latest_ : *time;
+    }
   }
   if (time || fresh) dated_ = time || !blocks_.empty();
   if (fresh) take_median();
@@ -73,9 +79,9 @@ bool AgreedClock::follow(Now wall) {
   if (steps_from(followed_)) step_stands_at_ = now + probation_;
   if (leaps_from(std::exchange(followed_, offset))) believed_from_ = now + tuning::kClockLeapBelievedAfter;
 
-  if (passed_)
-    reckoning_ =
-        std::max(reckoning_, std::min({offset_of(wall), *passed_, has_quorum_ ? *chain_ : *passed_}));
+  // A block that is far ahead of both the wall clock and the other blocks bears out nothing.
+  const bool is_wild = has_quorum_ && passed_ > std::max(offset_of(wall), *chain_) + tuning::kClocksAgree;
+  if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), is_wild ? *chain_ : *passed_));
   const bool has_stood = now - believed_from_ >= probation_ && (confirmed_ || !overruled_);
   if (leaps_from(reckoning_) ? has_stood : !steps_from(reckoning_) || now >= step_stands_at_)
     reckoning_ = offset;

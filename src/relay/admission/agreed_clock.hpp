@@ -65,6 +65,8 @@ class AgreedClock {
   Duration probation_;
   boost::container::static_vector<Offset, tuning::kDatingBlocks> blocks_;  // the oldest first
   std::optional<Offset> chain_;
+  std::chrono::sys_seconds latest_;  // of the blocks that chain time still goes by
+  bool went_back_ = false;           // the newest is dated before that
   bool has_quorum_ = false;
   std::optional<Offset> passed_;  // by the blocks, the time is no earlier than this
   bool dated_;                    // the chain gives its time, as far as is known
