@@ -20,8 +20,9 @@ std::optional<EventType> next_event(Telling& sale, Told truth, std::span<const T
   if (sale.told != truth && !sale.is_open() && (sale.told != Told::kExpired || truth <= Told::kCovered))
     return tell(EventType::kUnsettled, Told::kOpen);
   if (sale.told == Told::kCovered && truth == Told::kOpen) return tell(EventType::kUncovered, truth);
-  if (sale.is_open() && !rivals.empty() &&
-      std::exchange(sale.rival, rivals.back().fingerprint().low) != rivals.back().fingerprint().low)
+  std::uint64_t named = 0;
+  for (const TxId& rival : rivals) named += rival.fingerprint().low;
+  if (sale.is_open() && !rivals.empty() && std::exchange(sale.rival, named) != named)
     return EventType::kConflict;
   if (sale.told == truth) return std::nullopt;
   if (truth == Told::kCovered) return tell(EventType::kCovered, truth);

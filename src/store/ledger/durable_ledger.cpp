@@ -318,7 +318,8 @@ void DurableLedger::prepare_record() {
     // A snapshot may list an id again, and dropping the snapshot must leave that one confirmed.
     const auto position = pool_.find(id.fingerprint());
     const PoolEntry entry = position ? entry_at(pool_, *position) : PoolEntry{};
-    if (position ? entry.fate == Fate::kConfirmed : confirmed(id)) continue;
+    if (position ? entry.fate == Fate::kConfirmed : confirmed(id) || pool_.has_confirmed(id.fingerprint()))
+      continue;
     record_->confirmed.push_back({id, position ? entry.expiry : FateRecord::kUnknownExpiry});
   }
   if (ids_looked_up_ < block.confirmed.size()) return wake_();

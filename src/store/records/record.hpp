@@ -42,7 +42,7 @@ struct Telling {
   Told told = Told::kOpen;
   bool safe = false;  // since its cover began, and in this run
   std::uint16_t unused = 0;
-  std::uint64_t rival = 0;  // the first bytes of the newest
+  std::uint64_t rival = 0;  // the sum of the first bytes of those that it was last told of
   // Only a watch needs these three.
   std::uint64_t last = 0;     // the `seq` of the sale's last event
   std::uint64_t reached = 0;  // the ledger's highest block by then
