@@ -26,24 +26,37 @@ bool verify_alone(const Signed& one) {
 using larkspur::lanes::Verifier;
 static_assert(kMostLanes == larkspur::lanes::kLanes);
 
-// Each lane gets a good signature, and then a damaged one among good ones.
-bool passes_self_test(const Verifier& verifier) {
-  const Bytes text(50 * kMostLanes, 'x');
+// Each lane's key has `torsion` added to it, unknown to its signer.
+std::array<Signed, kMostLanes> sign_in_each_lane(ByteView text, const larkspur::lanes::Plain& torsion) {
   std::array<Signed, kMostLanes> all;
   for (std::uint8_t lane = 0; lane < kMostLanes; ++lane) {
     Signed& one = all[lane];
     std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES> secret{};
     crypto_sign_seed_keypair(one.key.data(), secret.data(), std::array<std::uint8_t, 32>{lane}.data());
-    one.message = ByteView(text).subspan(std::size_t{50} * lane);
+    crypto_core_ed25519_add(one.key.data(), one.key.data(), std::bit_cast<decltype(one.key)>(torsion).data());
+    std::ranges::copy(one.key, secret.end() - std::ssize(one.key));
+    one.message = text.subspan(std::size_t{50} * lane);
     crypto_sign_detached(one.signature.data(), nullptr, one.message.data(), one.message.size(),
                          secret.data());
   }
+  return all;
+}
+
+// Each lane gets a good signature, and then a damaged one among good ones. Last come keys with a part of order
+// eight. libsodium takes one such signature in eight, where most other rules take all or none.
+bool passes_self_test(const Verifier& verifier) {
+  using larkspur::lanes::kSmallOrders;
+  const Bytes text(50 * kMostLanes, 'x');
+  const auto all = sign_in_each_lane(text, kSmallOrders.front());
+  const auto with_torsion = sign_in_each_lane(text, kSmallOrders.back());
+  unsigned taken = 0;
   for (unsigned lane = 0; lane < kMostLanes; ++lane) {
     auto damaged = all;
     damaged[lane].signature[std::size_t{8} * lane] ^= 1;
     if (verifier.verify(damaged) != (UINT8_MAX ^ 1U << lane)) return false;
+    taken |= verify_alone(with_torsion[lane]) ? 1U << lane : 0;
   }
-  return true;
+  return taken != 0 && taken != UINT8_MAX && verifier.verify(with_torsion) == taken;
 }
 
 // Null if the lanes are not to be used.
