@@ -12,6 +12,7 @@ using Request = http::request<http::string_body>;
 constexpr std::size_t kLargestReply = 64 << 20;
 // Beast reads no more than the buffer's spare room at a time.
 constexpr std::size_t kReadSize = 16 << 10;
+constexpr std::size_t kStreamReadSize = 256 << 10;
 
 Request make_request(http::verb verb, const std::string& target) {
   Request request(verb, target, 11);
@@ -116,14 +117,24 @@ void ApiClient::finish(std::shared_ptr<Connection> connection, std::shared_ptr<E
 struct ApiClient::Stream : std::enable_shared_from_this<Stream> {
   Stream(asio::io_context& loop, std::uint16_t port) : connection(loop, port) {
     parser.body_limit(UINT64_MAX);
+    parser.eager(true);
   }
 
+  // Beast's own read takes one chunk in a turn of the loop, and would fall ever further behind on a busy one.
   void read() {
-    http::async_read_some(connection.socket, connection.buffer, parser,
-                          [self = shared_from_this()](ErrorCode error, std::size_t) {
-                            if (error || !self->take_lines() || self->parser.is_done()) return self->on_end();
-                            self->read();
-                          });
+    connection.socket.async_read_some(connection.buffer.prepare(kStreamReadSize),
+                                      [self = shared_from_this()](ErrorCode error, std::size_t size) {
+                                        !error && self->take(size) ? self->read() : self->on_end();
+                                      });
+  }
+
+  // Returns whether the stream goes on.
+  bool take(std::size_t size) {
+    connection.buffer.commit(size);
+    ErrorCode error;
+    while (!error && !parser.is_done() && connection.buffer.size() > 0)
+      connection.buffer.consume(parser.put(connection.buffer.data(), error));
+    return take_lines() && (!error || error == http::error::need_more) && !parser.is_done();
   }
 
   bool take_lines() {

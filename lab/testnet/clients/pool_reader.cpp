@@ -12,8 +12,9 @@ namespace json = boost::json;
 using namespace std::chrono_literals;
 
 constexpr Duration kReadEvery = 500ms;
-// Small enough that parsing one doesn't hold up the wallets and live streams that share the thread.
+// Small enough that parsing one doesn't hold up the live streams that share the thread.
 constexpr std::size_t kPageSize = 2000;
+constexpr std::size_t kEventMemory = 1024;
 
 }  // namespace
 
@@ -129,7 +130,9 @@ void PoolReader::follow() {
 
 void PoolReader::take_event(std::string_view data) {
   try {
-    const auto [entry, id] = parse(json::parse(data));
+    std::array<unsigned char, kEventMemory> buffer;  // NOLINT(*member-init)
+    json::monotonic_resource memory(buffer.data(), buffer.size());
+    const auto [entry, id] = parse(json::parse(data, &memory));
     const Duration now = shared_.stopwatch.now(), awake_since = shared_.stopwatch.awake_since();
     if (awake_since > history_.running_since()) history_.resumed(awake_since);
     const bool is_news = entry.seq > history_.last_seq();

@@ -37,7 +37,7 @@ bool LinkEmulator::has_addresses_for(std::size_t hosts, const Placement& placeme
 
 LinkEmulator::LinkEmulator(Shape shape, std::size_t threads)
     : network_(std::make_unique<EmulatedNetwork>()),
-      workers_(threads),
+      workers_(threads, "links"),
       acceptor_(workers_.next(), Tcp::v4()) {
   for (Host host : shape.hosts) {
     if (!shape.placement.here(network_->hosts.size()))

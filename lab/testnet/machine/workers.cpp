@@ -27,12 +27,13 @@ Clock::time_point next_beat(Clock::time_point time) {
   return time + (kBeat - time.time_since_epoch() % kBeat);
 }
 
-Workers::Workers(std::size_t count) {
+Workers::Workers(std::size_t count, const char* name) {
   for (std::size_t index = 0; index < std::max<std::size_t>(count, 1); ++index) {
     threads_.emplace_back([&loop = loops_.emplace_back(1)] {
       const auto keep_running = asio::make_work_guard(loop);
       loop.run();
     });
+    pthread_setname_np(threads_.back().native_handle(), name);
   }
 }
 

@@ -27,7 +27,8 @@ Clock::time_point next_beat(Clock::time_point time);
 
 class Workers {
  public:
-  explicit Workers(std::size_t count);
+  // A profile shows their `name`.
+  explicit Workers(std::size_t count, const char* name = "lab");
   ~Workers() { stop(); }
 
   // Takes the loops in turn.

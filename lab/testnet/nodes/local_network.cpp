@@ -78,7 +78,8 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
       share_(options.share),
       links_(shape_of(plan, share_.placement, stopwatch), link_threads()),
       sent_(plan.transactions()),
-      workers_(client_threads()),
+      workers_(client_threads(), "wallets"),
+      reading_workers_(client_threads(), "readers"),
       wallets_(plan, stopwatch, sent_, share_, workers_),
       status_client_(workers_.next()),
       reading_{plan, stopwatch, sent_, share_, live_lag_, options.on_delivery},
@@ -117,7 +118,7 @@ void LocalNetwork::add_members(std::size_t watched_live) {
     const bool live = watched_live_ * honest <= honest_.size() * watched_live;
     watched_live_ += live ? 1 : 0;
     auto member = std::make_unique<HonestNode>(site_, node,
-                                               readers_.emplace_back(reading_, node, workers_.next(), live));
+                                               readers_.emplace_back(reading_, node, reading_workers_.next(), live));
     honest_.push_back(member.get());
     members_.push_back(std::move(member));
   }
@@ -127,6 +128,7 @@ LocalNetwork::~LocalNetwork() { stop_threads(); }
 
 void LocalNetwork::stop_threads() {
   workers_.stop();
+  reading_workers_.stop();
   for (HostileNode* node : gang_.members) node->pause();
 }
 

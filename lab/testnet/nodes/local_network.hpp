@@ -72,6 +72,7 @@ class LocalNetwork {
   SentTransactions sent_;
   Lateness live_lag_;
   Workers workers_;
+  Workers reading_workers_;  // so that a queue of wallets does not make a node's pool seem late
   Wallets wallets_;
   ApiClient status_client_;
   PoolReader::Shared reading_;
