@@ -40,9 +40,35 @@ Wrong guesses:
 - *The old count of the network's rate will do.* It left out whatever might be a replay. With a chain, one real node of five counted nearly nothing, and never refused.
   Now peers report their rates, and a node takes the lesser of their median and its own pool's. That replaced three rules against replays.
 - *After a cut the cap can simply rise again.* It took 13 s to get back to what the network carried. But a network that has lagged and caught up has carried just what was let in meanwhile, so the cap now jumps to that rate.
-- *A sample that has not come is in a queue.* Some are left to the tallies. They kept the cut on for seconds after the queues were gone.
+- *A sample that later ones have overtaken can be left out.* Those kept the cut on for seconds after the queues were gone, which looked like waste. [It was not](#samples-weigh-by-their-age).
 - *A token bucket in time will do.* Debt from a rate of 20 a second blocked wallets for 3 s after the cap had risen.
 - *The 10,000 refusals of `national.toml` are the network's.* The lab gave each node one key for fresh funds, which passed the payer's cap.
+
+## Samples weigh by their age
+
+At twice what the public uploads carry, payments were still late in many runs. A trace of every node's figures showed why. The network was 1.7 s of traffic behind, and measured 0.4 s, since a node's sources lack much of what it lacks.
+As soon as fresh payments flowed, the cap rose to fill the lines again. What had fallen behind then waited in the backlog's lane, and counted for nothing.
+
+`overload-of-public-uploads`, seeds 44 and 47. Each cell has the slowest payment's seconds, and how many were late.
+
+| which missing samples count | 44 | 47 | acknowledged, thousands |
+| --- | --- | --- | --- |
+| those of the last 2 s, unless eight later ones have come | 15.5, 351 | 11.8, 21 | 200, 191 |
+| that, or half of the oldest one's age beyond 2 s | 10.6, 3 | 11.8, 8 | 199, 185 |
+| all | 10.0, 0 | 10.2, 1 | 188, 191 |
+| all, times their age in units of 1 s | 9.9, 0 | 10.3, 7 | 188, 191 |
+| of 0.5 s | 8.4, 0 | 9.3, 0 | 195, 192 |
+| of 0.3 s | 7.7, 0 | 8.5, 0 | 185, 186 |
+
+We took 0.4 s. On the fresh seeds 61 to 67 nothing was late, the slowest took 6.8 to 9.0 s, and 173,000 to 194,000 were acknowledged. The first refusals still come after 1.5 s.
+It raises no false alarm in `national.toml`: with 0.3 s, no node heard of any lag on the one seed that we traced, and only those that returned measured over 0.1 s.
+
+## Quiet wallets
+
+To a node with a few payments a second, an overload by thousands like it looks like the rush after a fault, in which it must not refuse. So it was always spared, and such an overload grew without end.
+Now nobody is spared once the node and most of its peers are 4 s behind. That bounds the lag, but comes too late for the promise.
+In one run of 500 nodes that offered 7,500 a second, where the network carried about 3,000, two fifths were refused. Of the rest, 59% were late, and the slowest took 29 s.
+A lower threshold was not tried, since it would risk refusals at the peak.
 
 ## What it does
 
@@ -66,7 +92,8 @@ A simulated processor now takes 15 µs a payment, as the deciding thread does wi
 
 ## What remains
 
-- **Quiet wallets are never refused.** So thousands of nodes with under 20 payments a second each can overload a network unchecked. To such a node that looks like a stranger's flood, or the rush after a fault, in which it must not refuse.
+- **Quiet wallets are refused late**, as [above](#quiet-wallets).
+- **A busy wallet that begins just before a rush is refused.** Its node sees its wallets speed up, then the network, and then lag. That is just what it sees of a real overload, which it must answer within a second.
 - **The first cut is too deep.** It must drain what came before it, and near the floor that takes up to 8 s.
 - **The network runs near what its median node carries.** A node that is much slower falls behind, and one that returns has little room to catch up.
   The old cap kept that room. At 9,000 a second on home lines of 25 Mbit/s, the faults of `scripts/fault-runs` now make 272 and 1,420 payments late (seeds 10 and 15, 11 simulated nodes, 30 s), against none before, when over half were refused.

@@ -34,19 +34,17 @@ void Lag::receive(Time now, PeerId peer, const wire::Pulse& pulse) {
 Duration Lag::follow_samples(Time now, PeerId peer, std::span<const ShortId> ids, Duration period) {
   std::vector<Sample>& lacking = peers_[peer].lacking;
   for (const ShortId id : ids)
-    lacking.push_back(
-        {id, peers_[peer].samples++, now, std::min(period, tuning::kReviewInterval) / std::ssize(ids)});
+    lacking.push_back({id, now, std::min(period, tuning::kReviewInterval) / std::ssize(ids)});
   std::erase_if(lacking, [&](const Sample& sample) {
-    return now - sample.named_at > tuning::kPulseHolds || context_.pool.find(sample.id) ||
+    return now - sample.named_at > tuning::kLongestLag || context_.pool.find(sample.id) ||
            rejects_.covers(peer, wire::LongId{static_cast<std::uint32_t>(sample.id)}, false);
   });
   Duration traffic{};
-  std::size_t later = peers_[peer].samples;
-  for (auto sample = lacking.rbegin(); sample != lacking.rend(); ++sample) {
-    if (std::exchange(later, sample->number) - sample->number > tuning::kSamplesInARow) break;
-    traffic += sample->stands_for;
-  }
-  return traffic;
+  for (const Sample& sample : lacking)
+    traffic += sample.stands_for * std::max(now - sample.named_at, tuning::kSampleIsLate).count() /
+               tuning::kSampleIsLate.count();
+  return lacking.empty() ? traffic
+                         : std::min(traffic, now - lacking.front().named_at + tuning::kReviewInterval);
 }
 
 Duration Lag::follow_input(Duration period) {

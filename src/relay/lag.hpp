@@ -4,6 +4,8 @@
 // names a few of the entries that its pool has just taken. A node's *lag* behind a source is the time that
 // the pulse spent in queues, plus the traffic that those samples show the node to lack still. That counts
 // every queue from the source's pool to ours, whether a line, the event loop or the signatures are the cause.
+// A sample weighs more the longer it is missing. In a network with no room, a few payments wait for ever
+// behind fresh ones, and those are the ones that get late.
 // Stems are in no pool yet. So the time that input waits in this machine is lag too.
 //
 // Every figure is one that more than half of some peers reach, and a silent peer counts as zero:
@@ -19,7 +21,7 @@
 // overload.hpp limits what that gains them. Peers without `wire::kPulses` have no vote.
 //
 // A pulse is made from the pool and from peers' input, so it can't show a stem or an own payment. A source
-// can make it hold `tuning::kPulseHolds` of samples, and look those up twice in a `tuning::kPulseInterval`.
+// can make it hold `tuning::kLongestLag` of samples, and look those up twice in a `tuning::kPulseInterval`.
 #pragma once
 
 #include "relay/admission/recent_rejects.hpp"
@@ -52,7 +54,6 @@ class Lag {
  private:
   struct Sample {
     ShortId id{};
-    std::size_t number = 0;
     Time named_at{};
     Duration stands_for{};  // of the source's traffic
   };
@@ -65,7 +66,6 @@ class Lag {
     Duration reported{};  // that, or its diallers'
     Duration behind{};    // we are
     Time sampled_at = kLongAgo;
-    std::size_t samples = 0;
     std::vector<Sample> lacking;
   };
 

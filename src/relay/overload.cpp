@@ -30,7 +30,7 @@ double Overload::least_rate(Time now, double network_rate, bool may_rise) const 
   double share = taken_.per_second() * floor_ / std::max(network_rate, floor_ / 4);
   if (!may_rise) share = std::min(share, cap_->allowed);
   const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
-  return std::max({share, steady, tuning::kLeastWalletRate});
+  return is_dire() ? share : std::max({share, steady, tuning::kLeastWalletRate});
 }
 
 void Overload::review(Time now, const Signs& signs) {
@@ -50,6 +50,9 @@ void Overload::review(Time now, const Signs& signs) {
   } else if (!cut_off) {
     ease(now, period);
   }
+  if (spell_)
+    spell_->is_dire =
+        excess_ > 0 && (spell_->is_dire || std::min(signs.own_lag, signs.network_lag) >= tuning::kDireLag);
   // A node that lags or is cut off sees too low a rate.
   const bool may_rise = !cut_off && signs.own_lag < tuning::kTooMuchLag;
   cap_->allowed = std::max(cap_->rate, least_rate(now, rate, may_rise));
@@ -92,7 +95,8 @@ bool Overload::admit(Time now) {
   ++submitted_;
   if (cap_) {
     const double rate = cap_->shut ? tuning::kLeastWalletRate : cap_->allowed;
-    const double at_once = std::max<double>(tuning::kWalletBurst, rate * in_seconds(tuning::kPulseInterval));
+    const double at_once =
+        std::max<double>(is_dire() ? 1 : tuning::kWalletBurst, rate * in_seconds(tuning::kPulseInterval));
     credit_ = std::min(credit_ + rate * in_seconds(now - std::exchange(credited_at_, now)), at_once);
     if (credit_ < 1) {
       refused_at_ = now;

@@ -11,7 +11,10 @@
 //   - Lag counts only once the network's rate is above the floor.
 //   - The wallets keep their share of the floor, so liars can hold the network to that and no lower.
 //   - Wallets that go on as before the rate rose are not the cause. They are spared for ten seconds.
-//   - Quiet wallets are always spared, whoever floods the network.
+//   - Quiet wallets are spared, whoever floods the network.
+//
+// Thousands of such wallets can be the cause together. So nobody is spared once the lag is *dire*: this node
+// and most of its peers are so far behind that payments are about to be late.
 //
 // A node that loses half of its peers during an overload takes next to nothing from wallets that are still
 // too busy. It would have to send all that after the heal, on top of the overload.
@@ -55,13 +58,14 @@ class Overload {
     Time began_at{};
     double admitted = 0;
     Duration worst_lag = tuning::kTooMuchLag;
+    bool is_dire = false;  // payments are about to be late
   };
 
   // Returns whether the network is well ahead of the floor.
   bool measure(Time now, Duration period, double network_rate);
   // What the floor leaves to the wallets.
   double least_rate(Time now, double network_rate, bool may_rise) const;
-  bool takes_one(Time now);
+  bool is_dire() const { return spell_ && spell_->is_dire; }
   void cut(Time now, Duration period, Duration lag);
   void ease(Time now, Duration period);
 

@@ -42,8 +42,8 @@ std::array<Signed, kMostLanes> sign_in_each_lane(ByteView text, const larkspur::
   return all;
 }
 
-// Each lane gets a good signature, and then a damaged one among good ones. Last come keys with a part of order
-// eight. libsodium takes one such signature in eight, where most other rules take all or none.
+// Each lane gets a good signature, and then a damaged one among good ones. Last come keys with a part of
+// order eight. libsodium takes one such signature in eight, where most other rules take all or none.
 bool passes_self_test(const Verifier& verifier) {
   using larkspur::lanes::kSmallOrders;
   const Bytes text(50 * kMostLanes, 'x');

@@ -34,9 +34,14 @@ def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog(scenario):
     simulate(scenario)
 
 
-@always_fails
+# Fixed, and slow.
 def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
     simulate("overload-of-public-uploads")
+
+
+@always_fails
+def test_an_overload_by_quiet_wallets_makes_no_payment_late():
+    simulate("overload-by-quiet-wallets")
 
 
 # Fixed. It is here because it takes minutes on real processes.

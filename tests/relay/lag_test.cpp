@@ -64,6 +64,23 @@ TEST(Lag, ANodeWhoseLineIsTooSlowSaysSoButRefusesNobodyAndIsNoMajority) {
   for (const wire::Pulse& pulse : star.mesh[0]->back.all<wire::Pulse>()) EXPECT_EQ(pulse.diallers_lag, 0);
 }
 
+TEST(Lag, AFewPaymentsThatKeepWaitingBehindFreshOnesCountForMoreAndMoreButNotForEver) {
+  Star star(home(), 3);
+  const auto lag_after = [&](Duration time) {
+    star.load(time, 4000);
+    return last_pulse(star.feeds[0]->out).lag * wire::Pulse::kUnit;
+  };
+  ASSERT_EQ(lag_after(2s), 0s);
+  for (TestLink* feed : star.feeds) {
+    edit_pulses(feed->back, [left = 2](wire::Pulse& pulse) mutable {
+      if (left > 0 && !pulse.ids.empty()) pulse.ids.front() = static_cast<ShortId>(left--);
+    });
+  }
+  EXPECT_EQ(lag_after(400ms), 0s);
+  EXPECT_GE(lag_after(2s), tuning::kTooMuchLag);
+  EXPECT_EQ(lag_after(3200ms), 0s);
+}
+
 TEST(Lag, APublicNodePassesOnWhatMostOfItsHomeNodesReport) {
   Star star(home(), 1);
   std::vector<TestLink*> homes;

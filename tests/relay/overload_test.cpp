@@ -92,11 +92,11 @@ TEST(Overload, ANodeWhoseOwnWalletsSwampItsPeersCutsThoughItsPoolShowsLittle) {
   EXPECT_LT(network.run(25'000, 5s), 3500);
 }
 
-TEST(KnownIssue, ManyQuietWalletsCannotOverloadTheNetwork) {
+TEST(Overload, ManyQuietWalletsCannotOverloadTheNetwork) {
   Steady network = honest_network(20'000);
   network.nodes = 4000;
   network.run(40'000, 30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(network.worst_lag, tuning::kPromisedSpread), "worst_lag");
+  EXPECT_LT(network.worst_lag, tuning::kPromisedSpread);
 }
 
 // From here on, all peers feign lag.

@@ -117,8 +117,8 @@ void LocalNetwork::add_members(std::size_t watched_live) {
     }
     const bool live = watched_live_ * honest <= honest_.size() * watched_live;
     watched_live_ += live ? 1 : 0;
-    auto member = std::make_unique<HonestNode>(site_, node,
-                                               readers_.emplace_back(reading_, node, reading_workers_.next(), live));
+    auto member = std::make_unique<HonestNode>(
+        site_, node, readers_.emplace_back(reading_, node, reading_workers_.next(), live));
     honest_.push_back(member.get());
     members_.push_back(std::move(member));
   }
