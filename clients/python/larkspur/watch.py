@@ -34,26 +34,11 @@ class _Copy:
         self.node, self.path = node, f"/v1/watches/{quote(name, safe='')}"
         self.failed_at = -math.inf
         self._owed: dict[str, bool] = {}
-        self._unsure: set[str] = set()
         self._lock = threading.Lock()
 
     def owe(self, changes: dict[str, bool]) -> None:
         with self._lock:
             self._owed |= changes
-            self._unsure.difference_update(changes)
-
-    def doubt(self, keys: Iterable[str]) -> None:
-        """It probably has these, so they can wait."""
-        unsure = set(keys)
-        with self._lock:
-            self._unsure = unsure
-
-    def deliver_unsure(self) -> bool:
-        """Some of them. Returns whether there are more."""
-        with self._lock:
-            if self._unsure:
-                self.post({"add": [self._unsure.pop() for _ in range(min(MOST_KEYS, len(self._unsure)))]})
-            return bool(self._unsure)
 
     def deliver(self) -> None:
         with self._lock:
@@ -79,7 +64,7 @@ def _changes(keys: Iterable[str], watched: bool) -> dict[str, bool]:
 
 class Watch:
     def __init__(self, name: str, nodes: Sequence[Node], *, keys: Callable[[], Iterable[str]], depth: int = 20):
-        """`keys` lists all that should be watched now. A node is given those when its turn comes.
+        """`keys` lists all that should be watched now. A node is given those before it is read.
 
         After a change of nodes, the last `depth` blocks are read again. Choose more than your chain ever drops.
         """
@@ -114,17 +99,11 @@ class Watch:
         # Every node can go on from `height`. None has been read for the blocks up to `began`.
         cursor, height, began = after.split("/") if after else ("", "0", "")
         self._try_each(self._well(), lambda copy: copy.post({}))  # so that it begins early everywhere
-        has_keys = is_live = in_haste = False
+        has_keys = False
         while True:
             try:
                 if not has_keys:
-                    self._current.post({})
-                    self._current.doubt(self._keys())
-                while not is_live and self._current.deliver_unsure():
-                    pass
-                # After a change of nodes, sales don't wait for all the keys. So it reads twice.
-                was_in_haste, in_haste = in_haste, self._current.deliver_unsure()
-                cursor = "" if was_in_haste and not in_haste else cursor
+                    self._give_keys()
                 status, page = self._read(cursor, height)
             except (Refused, TimedOut) as why:
                 if isinstance(why, Refused) and why.code != "not-found":
@@ -134,20 +113,24 @@ class Watch:
                     self._current = self._copies[self._copies.index(self._current) - 1]
                     time.sleep(SWITCH_SECONDS)
                 continue
-            events, tip, is_live = page["events"], status["chain"]["height"], True
+            events, cursor, tip = page["events"], page["next_after"], status["chain"]["height"]
             caught_up = len(events) < PAGE_SIZE
             reason = events[0].get("reason") if events else None
-            has_keys = not (has_keys and cursor and reason == "late-watch")  # its disk may be new
-            cursor, began = page["next_after"], began or str(tip)
+            has_keys = not (has_keys and reason == "late-watch")  # its disk may be new
+            began = began or str(tip)
             if reason in ("late-watch", "late-key") and events[0]["height"] <= int(began):
                 del events[0]
-            if caught_up and not in_haste and status["watching"] and not status["missed_payments"]:
+            if caught_up and status["watching"] and not status["missed_payments"]:
                 height = str(max(0, tip - self._depth))
-            yield Page(events, f"{'' if in_haste else cursor}/{height}/{began}", caught_up)
+            yield Page(events, f"{cursor}/{height}/{began}", caught_up)
             if not status["watching"] and self._change_to_watching():
                 has_keys = False
-            elif caught_up and not in_haste:
+            elif caught_up:
                 time.sleep(POLL_SECONDS)
+
+    def _give_keys(self) -> None:
+        self._current.post({})
+        self._current.owe(_changes(self._keys(), True))
 
     def _read(self, cursor: str, height: str) -> tuple[dict[str, Any], dict[str, Any]]:
         """The status comes first, so the page is at least as new."""

@@ -22,7 +22,7 @@ export interface Page {
 }
 
 export interface WatchOptions {
-  /** Lists all that should be watched now. A node is given those when its turn comes. */
+  /** Lists all that should be watched now. A node is given those before it is read. */
   keys: () => Iterable<string> | Promise<Iterable<string>>;
   /** After a change of nodes, this many blocks are read again; 20 by default. Choose more than your chain ever drops. */
   depth?: number;
@@ -32,8 +32,6 @@ export interface WatchOptions {
 class Copy {
   readonly path: string;
   readonly owed = new Map<string, boolean>();
-  /** It probably has these, so they can wait. */
-  unsure = new Set<string>();
   failedAt = -Infinity;
   #turn: Promise<unknown> = Promise.resolve();
 
@@ -42,14 +40,8 @@ class Copy {
   }
 
   /** Calls take turns, so that a removal never overtakes an addition. */
-  #inTurn(work: () => Promise<void>): Promise<void> {
-    const done = this.#turn.then(work);
-    this.#turn = done.catch(() => undefined);
-    return done;
-  }
-
   deliver(): Promise<void> {
-    return this.#inTurn(async () => {
+    const done = this.#turn.then(async () => {
       const changes = [...this.owed];
       for (let start = 0; start < changes.length; start += MOST_KEYS) {
         const some = changes.slice(start, start + MOST_KEYS);
@@ -58,19 +50,8 @@ class Copy {
         for (const [key, watched] of some) if (this.owed.get(key) === watched) this.owed.delete(key);
       }
     });
-  }
-
-  /** Some of them. Gives whether there are more. */
-  async deliverUnsure(): Promise<boolean> {
-    await this.#inTurn(async () => {
-      const add: string[] = [];
-      for (const key of this.unsure) {
-        this.unsure.delete(key);
-        if (add.push(key) === MOST_KEYS) break;
-      }
-      if (add.length > 0) await this.post({ add });
-    });
-    return this.unsure.size > 0;
+    this.#turn = done.catch(() => undefined);
+    return done;
   }
 
   async post(body: object): Promise<void> {
@@ -142,20 +123,12 @@ export class Watch {
     // Every node can go on from `height`. None has been read for the blocks up to `began`.
     let [cursor = "", height = "0", began = ""] = after.split("/");
     await tryEach(this.#well(), (copy) => copy.post({})); // so that it begins early everywhere
-    for (let hasKeys = false, isLive = false, inHaste = false; ; ) {
+    for (let hasKeys = false; ; ) {
       signal?.throwIfAborted();
-      let status: Status, events: WatchEvent[], next: string;
+      let status: Status, events: WatchEvent[];
       try {
-        if (!hasKeys) {
-          await this.#current.post({});
-          this.#current.unsure = new Set(await this.#options.keys());
-        }
-        while (!isLive && (await this.#current.deliverUnsure())) continue;
-        // After a change of nodes, sales don't wait for all the keys. So it reads twice.
-        const wasInHaste = inHaste;
-        inHaste = await this.#current.deliverUnsure();
-        if (wasInHaste && !inHaste) cursor = "";
-        ({ status, events, next_after: next } = await this.#read(cursor, height));
+        if (!hasKeys) await this.#giveKeys();
+        ({ status, events, next_after: cursor } = await this.#read(cursor, height));
       } catch (why) {
         if (!(why instanceof TimedOut || (why instanceof Refused && why.code === "not-found"))) throw why;
         hasKeys = why.code === "events-pending";
@@ -166,18 +139,21 @@ export class Watch {
       }
       const caughtUp = events.length < PAGE_SIZE;
       const gap = events[0]?.type === "gap" ? events[0] : { reason: "", height: 0 };
-      hasKeys = !(hasKeys && cursor && gap.reason === "late-watch"); // its disk may be new
-      cursor = next;
-      isLive = true;
+      hasKeys = !(hasKeys && gap.reason === "late-watch"); // its disk may be new
       began ||= String(status.chain.height);
       if (["late-watch", "late-key"].includes(gap.reason) && Number(gap.height) <= Number(began)) events.shift();
-      if (caughtUp && !inHaste && status.watching && !status.missed_payments) {
+      if (caughtUp && status.watching && !status.missed_payments) {
         height = String(Math.max(0, status.chain.height - (this.#options.depth ?? 20)));
       }
-      yield { events, cursor: `${inHaste ? "" : cursor}/${height}/${began}`, caughtUp };
+      yield { events, cursor: `${cursor}/${height}/${began}`, caughtUp };
       if (!status.watching && (await this.#changeToWatching())) hasKeys = false;
-      else if (caughtUp && !inHaste) await sleep(POLL_MS, signal);
+      else if (caughtUp) await sleep(POLL_MS, signal);
     }
+  }
+
+  async #giveKeys(): Promise<void> {
+    await this.#current.post({});
+    for (const key of checkedKeys(await this.#options.keys())) this.#current.owed.set(key, true);
   }
 
   /** The status comes first, so the page is at least as new. */
@@ -201,12 +177,7 @@ export class Watch {
   }
 
   async #change(keys: Iterable<string>, watched: boolean): Promise<void> {
-    for (const key of checkedKeys(keys)) {
-      for (const copy of this.#copies) {
-        copy.owed.set(key, watched);
-        copy.unsure.delete(key);
-      }
-    }
+    for (const key of checkedKeys(keys)) for (const copy of this.#copies) copy.owed.set(key, watched);
     for (const copies of [this.#well(), this.#copies]) {
       if ((await tryEach(copies, (copy) => copy.deliver())).length > 0) return;
     }
