@@ -59,7 +59,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Confirmed entries go cold](cold-entries.md) | An old confirmed entry takes 12 bytes of memory, and a start skips its body. |
 | [One number stands for all that has expired](leaving-the-pool.md) | Nothing is delivered twice, without a list that grows by 35 million ids a day. |
 | [A node logs events only for followed keys](shop-stream.md) | A busy shop has hours of history, where logging every key gave 90 s. |
-| [A key's stream is a watch of one key](watches.md) | A million keys take 60 MiB, and a failover reads only what it shows. |
+| [A key's stream is a watch of one key](watches.md) | A million keys take 73 MiB, and a failover reads only what it shows. |
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |

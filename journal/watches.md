@@ -50,3 +50,12 @@ Hiding the event from such readers would leave holes in `seq`. So that stream st
 ## The clients poll
 
 They read pages ten times a second, and no stream. A frozen node then shows in 5 s and not 30, a page is one transaction of the caller's database, and each page comes with the status that dates it.
+
+## What the benchmark showed
+
+[The guide](../docs/shops-and-wallets/many-keys.md#what-it-costs) has today's figures.
+
+- **Deleting a million keys held the event loop for 1.3 s.** They are now freed in steps, and the answer takes 0.04 s.
+- **A change of nodes pauses shipping for 8 to 10 s.** The first guess was the million keys that the client gives the new node before it reads. Reading between those requests gave 10.5 s, and was taken out again by the commit "Give a node its keys before reading it, as before".
+  So the rest is probably the example's own work on 20 blocks of sales, which the node serves in a second. That was not profiled.
+- **With blocks 16 s late, most sales ship on `safe`**, 3 s before their block at the median. That run needs flatter payers (`--lag 8 --skew 4`), or the busiest reaches its cap.

@@ -1,4 +1,4 @@
-// Which streams follow each key. Memory holds about 65 bytes for each key of each stream.
+// Which streams follow each key. Memory holds about 75 bytes for each key of each stream.
 //
 // A watch's keys are in the shops' log, as lists of those that were added and removed. A start plays the
 // lists in order. When a file is cleaned, the keys that it added and that still stand are listed again, and

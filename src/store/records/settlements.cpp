@@ -167,7 +167,12 @@ void Settlements::erase(const PaymentRecord& record) {
   // No clock can make it live again, so it need not come back to memory.
   if (record.is_confirmed() && left.confirmed_at != 0 && record.expiry <= pool_.gone_through())
     left.kind = SettlementKind::kConfirmed;
-  settle(record, left);
+  PaymentRecord erased = record;
+  // Nothing more is said of it, even if a snapshot lists it again.
+  if (erased.sale && left.kind == SettlementKind::kConfirmed) {
+    for (Telling& telling : erased.sale->tellings) telling.reached = UINT64_MAX;
+  }
+  settle(erased, left);
 }
 
 void Settlements::erase_next() {
