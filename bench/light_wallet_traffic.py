@@ -4,7 +4,7 @@
 
 The wallet has a network namespace to itself, as in node_traffic.py. It watches its key throughout. It idles, then pays
 and asks until each payment is confirmed, and then is paid. A month is 30 days, each with ten payments either way.
-All but the command line reach their four gateways through nginx, with TLS.
+All but the command line reach their four gateways through nginx, with TLS and docs/operators/gateway.md's settings.
 """
 
 import argparse
@@ -27,7 +27,7 @@ from nginx_servers import nginx_servers
 from nodes import Network, Node, wait_for
 from payments import tx_id
 from test_clients import install
-from web_wallet import WebWallet, site_of
+from web_wallet import WebWallet, front_of, site_of
 
 MONTH_SECONDS, MONTH_PAYMENTS = 30 * 86400, 30 * 10
 WARM_SECONDS = 20  # a gateway's prefix goes by the last 10 s
@@ -59,7 +59,7 @@ def behind_tls(stack: ExitStack, folder: Path, gateways: list[str]) -> list[str]
     os.environ["SSL_CERT_FILE"] = os.environ["NODE_EXTRA_CA_CERTS"] = str(certificate)
     start = stack.enter_context(nginx_servers(folder, OUTSIDE))
     tls = f"ssl_certificate {certificate}; ssl_certificate_key {key}; ssl_protocols TLSv1.3;"
-    return ["https://" + start(f"{tls} location / {{ proxy_pass http://{gateway}; }}") for gateway in gateways]
+    return ["https://" + start(tls + front_of(gateway)) for gateway in gateways]
 
 
 def open_wallet(

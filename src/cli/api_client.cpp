@@ -45,12 +45,22 @@ std::string quoted_from(const Address& gateway, std::string words) {
 
 }  // namespace
 
-// One request, on a connection of its own.
+struct ApiClient::Connection {
+  boost::asio::io_context io;
+  boost::beast::tcp_stream stream{io};
+};
+
+// One request. Unless it is a long poll, it has a connection of its own.
 class ApiClient::Exchange {
  public:
   Exchange(const ApiClient& client, http::verb method, const std::string& target,
            std::chrono::seconds wait = {})
-      : client_(client), address_(client.address_), request_(method, target, 11) {
+      : client_(client),
+        address_(client.address_),
+        is_long_poll_(wait.count() > 0),
+        connection_(is_long_poll_ && client.kept_ ? std::exchange(client.kept_, nullptr)
+                                                  : std::make_shared<Connection>()),
+        request_(method, target, 11) {
     request_.set(http::field::host, address_.text());
     if (client.token_) request_.set(http::field::authorization, "Bearer " + *client.token_);
     parser_.body_limit(client.is_gateway_ ? kLargestGatewayAnswer : UINT64_MAX);
@@ -63,7 +73,9 @@ class ApiClient::Exchange {
 
   Answer answer() {
     send();
-    return read_document();
+    Answer document = read_document();
+    if (document && is_long_poll_ && parser_.keep_alive()) client_.kept_ = connection_;
+    return document;
   }
 
   tl::expected<void, ApiError> follow(const std::function<bool(const json::value&)>& take) {
@@ -105,13 +117,17 @@ class ApiClient::Exchange {
     }
   }
 
-  void send() {
-    request_.prepare_payload();
+  void dial() {
     const auto endpoints =
         client_.proxy_ ? NameLookups::Endpoints{*client_.proxy_} : NameLookups::ask_system(address_);
     if (endpoints.empty()) error_ = boost::asio::error::host_not_found;
     await(kAnswerTimeout, [&](auto done) { stream_.async_connect(endpoints, done); });
     if (client_.proxy_) ask_proxy();
+  }
+
+  void send() {
+    request_.prepare_payload();
+    if (!stream_.socket().is_open()) dial();
     await(kAnswerTimeout, [&](auto done) { http::async_write(stream_, request_, done); });
     await(kAnswerTimeout, [&](auto done) { http::async_read_header(stream_, input_, parser_, done); });
   }
@@ -153,8 +169,10 @@ class ApiClient::Exchange {
   const ApiClient& client_;
   const Address& address_;
   std::optional<std::chrono::steady_clock::time_point> deadline_;  // of all the steps together
-  boost::asio::io_context io_;
-  boost::beast::tcp_stream stream_{io_};
+  bool is_long_poll_;
+  std::shared_ptr<Connection> connection_;
+  boost::asio::io_context& io_ = connection_->io;
+  boost::beast::tcp_stream& stream_ = connection_->stream;
   boost::beast::flat_buffer input_;
   http::request<http::string_body> request_;
   http::response_parser<http::string_body> parser_;

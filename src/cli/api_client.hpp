@@ -53,12 +53,14 @@ class ApiClient {
 
  private:
   class Exchange;
+  struct Connection;
 
   Address address_;
   std::optional<std::string> token_;
   bool is_gateway_ = false;
   std::optional<Tcp::endpoint> proxy_;
   CircuitTag circuit_{};
+  mutable std::shared_ptr<Connection> kept_;  // from the last long poll, since dialling costs as much as one
 };
 
 }  // namespace larkspur

@@ -1,7 +1,6 @@
 """Light wallets at real gateways: the guide, a web page, finding gateways, and a proxy."""
 
 import json
-import re
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,7 @@ from pages import follow
 from payments import Wallet
 from socks_proxies import take_request
 from test_clients import installed  # noqa: F401
-from web_wallet import WebWallet, site_of
+from web_wallet import WebWallet, front_of, site_of
 
 GUIDE = ROOT / "docs/shops-and-wallets/light-wallets.md"
 GATEWAY = ["--public-api", "127.0.0.1:0"]
@@ -40,10 +39,9 @@ def test_the_guide_prints_what_it_shows(tmp_path):
 
 
 def test_a_web_page_pays_through_nginx_and_sees_a_payment_arrive(installed, nginx, browser, tmp_path):  # noqa: F811
-    settings = re.search(r"```nginx\n(.*?)```", (ROOT / "docs/operators/gateway.md").read_text(), re.S)[1]
     with dev_chain() as dev:
         ours, theirs = dev["accounts"][:2]
-        fronts = [nginx(re.sub(r"127\.0\.0\.1:\d+", gateway, settings)) for gateway in dev["gateways"]]
+        fronts = [nginx(front_of(gateway)) for gateway in dev["gateways"]]
         page = WebWallet(browser, site := nginx(site_of(installed)), fronts, ours["seed"])
         sent = page.paid(25, theirs["key"], memo="two coffees")
         friend = LightWallet("typescript", installed, tmp_path / "friend", theirs["seed"], dev["gateways"])

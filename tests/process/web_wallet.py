@@ -1,7 +1,15 @@
 """examples/web-wallet, as somebody uses it in a browser."""
 
+import re
+
 from browser import NARROW
 from nodes import ROOT
+
+
+def front_of(gateway):
+    """For nginx: what the operators' guide puts before a gateway."""
+    settings = re.search(r"```nginx\n(.*?)```", (ROOT / "docs/operators/gateway.md").read_text(), re.S)[1]
+    return re.sub(r"127\.0\.0\.1:\d+", gateway, settings)
 
 
 def site_of(clients):
