@@ -26,6 +26,7 @@ from payments import Wallet, tx_id
 
 MOST_SALES = 400  # a second
 GREEDY_CONNECTIONS = 300
+MOST_CONNECTIONS = 13_500  # a gateway with 20,000 open files takes 14,000
 Handler = Callable[[int, bytes], None]
 
 
@@ -137,7 +138,7 @@ class Town:
             due = started + number / rate
             if number % 32 == 0:
                 self.callers.poll()
-            while time.monotonic() < due:
+            while time.monotonic() < due or len(self.callers.waiting) >= MOST_CONNECTIONS:
                 self.callers.poll()
             self.callers.ask(request, partial(self.answered, "acknowledged", due))
             if sale:
