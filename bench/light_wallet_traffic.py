@@ -126,7 +126,7 @@ def measure(stack: ExitStack, network: Network, options: argparse.Namespace) -> 
     load.wait_delivered(publics)
     print(
         f"{options.wallet}: the network took {load.acknowledged} payments in {seconds} s, "
-        f"none more than {max(load.send_delays):.1f} s late, and refused {load.refusals.total()}"
+        f"none more than {max(load.send_delays):.1f} s late, and refused {dict(load.refusals) or 0}"
     )
     for name, (size, times) in parts.items():
         print(f"  {name}: {size:,.1f} bytes, {size * times / 1e6:.1f} MB a month")

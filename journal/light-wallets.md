@@ -30,6 +30,20 @@ These were reasoned out before they were built. The shares are sums for a tenth 
 | Compare the nonce at two gateways | It tells two of them the key, and safety does not need it. |
 | Store the gateways' order in the clients | A hash of the secret and the address needs no storage, and outlasts a restore. The command line does store it, since a seed's list changes. |
 
+## Traffic
+
+The aim is under 100 MB a month, which is 38 bytes a second. An empty poll takes about 1 KB, so a wallet can't ask often. The gateway holds each poll for 55 s instead.
+These are MB a month, from one run each of [the benchmark](../bench/light_wallet_traffic.py), with ten payments a day each way.
+
+| wallet | at first | change | then |
+| --- | --- | --- | --- |
+| command line | 92.5 | It keeps the poll's connection | 70.6 |
+| web page | 97.3 | nginx compresses the lists | 74.3 |
+| TypeScript | 89.2 | the same | 77.9 |
+| Python | 87.7 | None, since it asks for no compression | 86.4 |
+
+The second runs shared a badly overloaded machine, and the network refused 10 to 55 of its 152,000 payments in each. The first runs had no refusal.
+
 ## The checks
 
 [The same cases](../tests/process/test_lying_gateways.py) run against all three wallets. They count an order as paid once for each nonce that any gateway saw it signed with.
