@@ -33,3 +33,20 @@ have cost up to sixteen times its least, so the lists take `bits`.
 ## Finding gateways
 
 A flag in the address book would have changed gossip and the saved book, and let a seed say who is a gateway. A wallet asks the nodes themselves, once. It takes about 60 visits to find six gateways, if one public node in ten is one.
+
+## Trying to tell two gateways apart
+
+After it was written, we gave two real gateways the same blocks, and only one of them a payment. We then compared their answers to ten requests: the account, the fees, the lists, and posts of a copy, a forgery, a rival, a replacement and the next nonce.
+The nodes had no honest peer, so the payment stayed where it was.
+
+| what one of them held | result |
+| --- | --- |
+| An own payment: waiting, swallowed by its first hop, made unaffordable, replaced, or after a crash | No difference in status, headers or body |
+| A peer's stem | No difference |
+| 400 own payments, posted among 400 new ones | The medians were 251.85 and 251.88 ms. An own one was the faster of a pair 52% of the time, which is within chance. |
+| An own payment that a block confirmed before any pool had it | **Only the sender lists it**, until its peers have fetched it. |
+| More than 16,384 own payments that a block left unaffordable | **The surplus shows.** It is set aside in the pool, so `prefix_bits` counts it, and a cheap replacement of it gets `402` where the other gateway says `202`. |
+
+Both have one cause: the gateway takes the pool for the fluff, and the pool's log also keeps own payments that never left. They are [known issues](../docs/known-issues.md).
+
+We also killed a gateway four times under 40 wallets, while its only peer was frozen. All 680 payments that it had acknowledged arrived.

@@ -1,0 +1,56 @@
+"""Two gateways have the same blocks, and only one has an own payment that never left. Can their answers tell which?"""
+
+import json
+import time
+
+import pytest
+
+from payments import Wallet, tx_id
+from test_gateway import CHAIN, PAY, ask, gateway
+
+MORE_THAN_ARE_SHELVED = 17_000
+
+
+class Told(Exception):
+    pass
+
+
+known_issue = pytest.mark.xfail(strict=True, raises=Told, reason="docs/known-issues.md")
+
+
+def demand_alike(twins, target, body=None):
+    for _ in range(20):
+        answers = [ask(node, target, body).body | {"next_after": None} for node in twins]
+        if answers[0] != answers[1]:
+            raise Told(answers)
+        time.sleep(0.5)
+
+
+def twins_with(network, accounts):
+    twins = gateway(network, flags=CHAIN), gateway(network, flags=CHAIN)
+    for node in twins:
+        node.take_block(1, accounts=accounts)
+    return twins
+
+
+@known_issue
+def test_an_own_payment_that_a_block_took_from_its_stem_does_not_show(network, wallet):
+    twins = twins_with(network, [wallet.account(5000)])
+    [own] = twins[0].accept([wallet.pay()])
+    for node in twins:
+        node.take_block(2, [own], [wallet.account(4699, 1)])
+    demand_alike(twins, f"/v1/ids?prefix={tx_id(own)}")
+
+
+@known_issue
+def test_own_payments_that_overflow_the_shelf_do_not_show(network):
+    payers = [Wallet() for _ in range(MORE_THAN_ARE_SHELVED // 10)]
+    twins = twins_with(network, [payer.account(10**5) for payer in payers])
+    left = [payment.hex() for payer in payers for payment in payer.pay_many(10, size=163)]
+    while left:
+        batch = json.dumps({"transactions": left[:1000]})
+        results = twins[0].request("POST", PAY + "/batch", batch, {"Content-Type": "application/json"}).body["results"]
+        left = [payment for payment, result in zip(left, results) if result.get("status") == 503] + left[1000:]
+    for node in twins:
+        node.take_block(2, accounts=[payer.account(0) for payer in payers])
+    demand_alike(twins, "/v1/fees")
