@@ -1,10 +1,11 @@
 #!/usr/bin/python3
-"""How long a real node with a million open payments takes to fill a block and to look up ids, and whether wallets notice.
+"""How long a real node with a million open payments takes to fill a block or look up ids, and if wallets notice.
 
 Each must take 100 ms at most, from the request to the answer's last byte. It also shows what filling the pool cost the
 node's deciding thread, which works with older programs too. Run: /usr/bin/python3 bench/best_block.py [LARKSPUR]
 """
 
+import argparse
 import gc
 import heapq
 import json
@@ -35,7 +36,8 @@ def sign(count: int) -> list[list[bytes]]:
     while count > 0:
         wallet, its = Wallet(), min(count, int(random.paretovariate(2)), 1000)
         sizes = [random.randint(250, 350) for _ in range(its)]
-        payers.append([wallet.pay(size=size, minutes=60, fee=int(size * (2 + random.lognormvariate(2, 1)))) for size in sizes])
+        payers.append([wallet.pay(size=size, minutes=60, fee=int(size * (2 + random.lognormvariate(2, 1))))
+                       for size in sizes])
         count -= its
     return payers
 
@@ -51,26 +53,25 @@ def signed(count: int, stock: Path | None) -> list[list[bytes]]:
 
 
 def deciding_seconds(node: Node) -> float:
+    assert node.process
     return int(Path(f"/proc/{node.process.pid}/schedstat").read_text().split()[0]) / 1e9
 
 
-def fill(node: Node, twin: Node, payers: list[list[bytes]], wallets: list[Wallet]) -> int:
-    """Returns the chain's height."""
+def fill(node: Node, twin: Node, payers: list[list[bytes]], wallets: list[Wallet]) -> None:
     accounts = [{"key": its[0][5:37].hex(), "balance": 10**12, "next_nonce": 0} for its in payers]
     accounts += [wallet.account(10**15) for wallet in wallets]
     for height, at in enumerate(range(0, len(accounts), 100_000), 1):
         for each in node, twin:
-            each.take_block(height, accounts=accounts[at : at + 100_000])
+            each.take_block(height, accounts=accounts[at:at + 100_000])
     twin.stop()
     payments = [payment for its in payers for payment in its]
     peer, before = RawPeer(node), deciding_seconds(node)
     for at in range(0, len(payments), 5000):
-        peer.fluff(payments[at : at + 5000])
+        peer.fluff(payments[at:at + 5000])
         peer.discard_input()
     wait_for(lambda: node.status()["pool"]["transactions"] == len(payments), "the pool to fill", 300)
     cost = (deciding_seconds(node) - before) / len(payments)
-    print(f"{len(payments)} payments of {len(payers)} payers: {cost * 1e6:.2f} µs each, {node.private_mib():.0f} MiB", flush=True)
-    return height
+    print(f"{len(payments)} payments of {len(payers)} payers: {cost * 1e6:.2f} µs each, {node.private_mib():.0f} MiB")
 
 
 def expected_block(payers: list[list[bytes]], room: int) -> list[str]:
@@ -103,12 +104,13 @@ def timed(api: str, target: str, bodies: list[str | None]) -> tuple[list[float],
 
 
 def main() -> None:
-    def add_more(parser) -> None:  # type: ignore[no-untyped-def]
-        # It saves the minute of signing. It is off so that a run leaves nothing behind. Turn it on to compare two programs
-        # within an hour. journal/best-block.md
+    def add_more(parser: argparse.ArgumentParser) -> None:
+        # It saves the minute of signing. It is off so that a run leaves nothing behind. Turn it on to
+        # compare two programs within an hour. journal/best-block.md
         parser.add_argument("--stock", type=Path, help="a file that keeps the payments for the next run")
 
-    options = parse_options(__doc__, add_more, payments=(1_000_000, "in the pool"), block=(20_000, "payments in a block"))
+    options = parse_options(__doc__, add_more, payments=(1_000_000, "in the pool"),
+                            block=(20_000, "payments in a block"))
     with started_network(options) as (network, flags), ProcessPoolExecutor(1) as maker:
         maker.submit(int).result()  # so that it forks while this process is small
         payers, wallets = signed(options.payments, options.stock), Load([], 1, 1).wallets
@@ -118,12 +120,13 @@ def main() -> None:
         if options.block == 0:
             return
         expected = expected_block(payers, 300 * options.block)
-        wanted = [[random.choice(its) for its in random.choices(payers, k=min(options.block, 10_000))] for _ in range(REPEATS)]
+        wanted = [list(map(random.choice, random.choices(payers, k=min(options.block, 10_000)))) for _ in range(REPEATS)]
         twin.start()
         wait_for(lambda: twin.status()["pool"]["transactions"] == options.payments, "its peer", 600)
         gc.freeze()  # or a collection would hold up the wallets
         best, met = f"/v1/pool/best?max_bytes={300 * options.block}", True
-        for name, target in ("best", best), ("best, ids only", best + "&hex=false&terms=false"), ("lookup", "/v1/transactions/lookup"):
+        targets = {"best": best, "best, ids only": best + "&hex=false&terms=false", "lookup": "/v1/transactions/lookup"}
+        for name, target in targets.items():
             bodies = [json.dumps({"ids": list(map(tx_id, each))}) if name == "lookup" else None for each in wanted]
             load = Load([node], 200, 3)
             load.wallets = wallets
@@ -137,7 +140,8 @@ def main() -> None:
             median, waits = statistics.median(seconds), load.answer_delays
             met &= median <= LIMIT_SECONDS and max(waits) < 1 and not load.refusals
             print(f"{name:<15} median {median * 1000:5.1f} ms, worst {max(seconds) * 1000:5.1f};  wallets p99 "
-                  f"{quantile(waits, 0.99) * 1000:3.0f} ms, worst {max(waits) * 1000:3.0f}, refused {load.refusals.total()}")
+                  f"{quantile(waits, 0.99) * 1000:3.0f} ms, worst {max(waits) * 1000:3.0f}, "
+                  f"refused {load.refusals.total()}")
         print("met" if met else "MISSED")
 
 

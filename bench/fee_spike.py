@@ -2,8 +2,8 @@
 """How many payments at the suggested fee get into the next three blocks, in spikes that overfill the blocks.
 
 Each shape runs on three real nodes of its own. A crowd pays at one, wallets ask for the fee and pay at another, and the
-chain takes the best of the third's pool. The seed draws each shape's size of block, load and fees. Nine in ten must get in.
-It takes about two minutes. Run: /usr/bin/python3 bench/fee_spike.py [LARKSPUR]
+chain takes the best of the third's pool. The seed draws each shape's size of block, load and fees.
+Nine in ten must get in. It takes about two minutes. Run: /usr/bin/python3 bench/fee_spike.py [LARKSPUR]
 """
 
 import argparse
@@ -41,7 +41,8 @@ def shapes(draw: random.Random) -> dict[str, Shape]:
 
     return {
         "plateau": Shape(lambda _: load, lambda _: around(usual)),
-        "bell": Shape(lambda at: 1 + load * math.sin(math.pi * at), lambda at: around(2 + usual * math.sin(math.pi * at))),
+        "bell": Shape(lambda at: 1 + load * math.sin(math.pi * at),
+                      lambda at: around(2 + usual * math.sin(math.pi * at))),
         "waves": Shape(lambda at: load * (1.5 if at * 5 % 1 < 0.5 else 0.2), lambda _: around(usual)),
         "flash": Shape(lambda at: 0.8 + 4 * load * math.exp(-10 * at), lambda _: around(usual)),
         "heavy tail": Shape(lambda _: load, lambda _: usual / 4 * draw.paretovariate(1.1)),
@@ -49,6 +50,10 @@ def shapes(draw: random.Random) -> dict[str, Shape]:
         "bidding war": Shape(lambda _: load, lambda at: around(3 * 100**at)),
         "many follow": Shape(lambda _: load, lambda _: around(usual), followers=0.6 / load),
         "random blocks": Shape(lambda _: load, lambda _: around(usual), gap=lambda: 0.3 + draw.expovariate(1 / 0.7)),
+        "staircase": Shape(lambda at: 1.2 + load * int(at * 4) / 3, lambda at: around(usual * 1.5 ** int(at * 4))),
+        "sawtooth": Shape(lambda at: 1 + load * (at * 3 % 1), lambda at: around(usual * (0.5 + at * 3 % 1))),
+        "two crowds": Shape(lambda _: load, lambda at: around(usual * (8 if draw.random() < at / 2 else 1))),
+        "barely full": Shape(lambda _: 1.15, lambda _: around(usual), followers=0.1),
     }
 
 
@@ -75,7 +80,8 @@ class Chain:
 
     def pay(self, node: Node, fees: list[float]) -> list[str]:
         sizes = [random.randint(200, 400) for _ in fees]
-        payments = [self.wallets.pop().pay(size=size, fee=int(max(fee, 1) * size)) for fee, size in zip(fees, sizes, strict=True)]
+        payments = [self.wallets.pop().pay(size=size, fee=int(max(fee, 1) * size))
+                    for fee, size in zip(fees, sizes, strict=True)]
         body = json.dumps({"transactions": [payment.hex() for payment in payments]})
         results = node.request("POST", "/v1/transactions/batch", body).body["results"]
         assert all("id" in result for result in results), results
@@ -98,8 +104,9 @@ def run(options: argparse.Namespace, name: str) -> tuple[float, str]:
             for tick in range(ticks):
                 at = min((block + tick / ticks) / SPIKE_BLOCKS, 0.999)
                 count = int(draw.random() + room / TICKS_PER_BLOCK * (shape.load(at) if block >= 0 else 0.4))
-                followers = sum(draw.random() < shape.followers for _ in range(count)) if 0 <= block < SPIKE_BLOCKS else 0
-                chain.pay(crowd, [shape.fee(at) if block >= 0 else draw.uniform(1, 3) for _ in range(count - followers)])
+                followers = sum(draw.random() < shape.followers for _ in range(count) if 0 <= block < SPIKE_BLOCKS)
+                chain.pay(crowd, [shape.fee(at) if block >= 0 else draw.uniform(1, 3)
+                                  for _ in range(count - followers)])
                 fee = home.get("/v1/fees")["suggested"]
                 sent |= dict.fromkeys(chain.pay(home, [fee] * followers), (chain.height, fee))
                 due += TICK
@@ -107,8 +114,10 @@ def run(options: argparse.Namespace, name: str) -> tuple[float, str]:
             chain.make_block()
         left = maker.status()["pool"]["transactions"] / room
     share = statistics.mean(chain.confirmed_at.get(name, math.inf) <= height + 3 for name, (height, _) in sent.items())
-    paid = statistics.median(fee / min(chain.cheapest[height + more] for more in (1, 2, 3)) for height, fee in sent.values())
-    return share, f"{name:<14}{share:7.1%} of {len(sent):5}   paid {paid:4.2f} times the lowest that got in   {left:3.0f} blocks of {room} left"
+    paid = statistics.median(fee / min(chain.cheapest[height + more] for more in (1, 2, 3))
+                             for height, fee in sent.values())
+    return share, (f"{name:<14}{share:7.1%} of {len(sent):5}   paid {paid:4.2f} times the lowest that got in   "
+                   f"{left:3.0f} blocks of {room} left")
 
 
 def main() -> None:

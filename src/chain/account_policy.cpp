@@ -249,7 +249,7 @@ PolicyData AccountPolicy::pending_account(const PublicKey& key, const Unsettled&
 
 std::optional<std::vector<Position>> AccountPolicy::best(std::size_t bytes) const {
   const Minute soon = now().minute + (now().rest_of_minute() <= tuning::kPromisedSpread ? 1 : 0);
-  return market_.best(payers_, bytes, std::max(soon, expired_through_));
+  return market_.best(payers_, bytes, std::max(soon, expired_through_), !has_work());
 }
 
 std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) const {

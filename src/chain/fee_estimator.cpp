@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::size_t kBlocksRemembered = 16;
 constexpr std::int64_t kBlocksAimedAt = 2;
+constexpr std::int64_t kPercentAimedAt = 60;
+// Of a rush of bids, after each block. Spikes come in waves.
+constexpr std::int64_t kPercentRemembered = 90;
 // Until one has been full, a block is taken to hold fifty payments at least. Or a single generous payer
 // would set the fee on a quiet chain.
 constexpr std::int64_t kSmallestAssumedBlock = 16 << 10;
@@ -28,7 +31,7 @@ void FeeEstimator::block_ended(std::int64_t bytes) {
   const std::int64_t size = std::min(bytes, gone.total());
   if (size == 0) return;
   left_ = waiting_;
-  arrived_before_ = std::exchange(arrived_, {});
+  remember_arrivals();
   if (sizes_.size() == kBlocksRemembered) sizes_.erase(sizes_.begin());
   sizes_.push_back(size);
 
@@ -38,20 +41,28 @@ void FeeEstimator::block_ended(std::int64_t bytes) {
   const bool full =
       !ignored_fees && outbid > kSmallestBacklog && (outbid > size || passed_over.below(median) > size / 20);
   full_ = full ? std::min(full_ + 1, sizes_.size()) : 0;
+  if (!full) most_better_.clear();
+}
+
+void FeeEstimator::remember_arrivals() {
+  most_better_.resize(waiting_.end());
+  std::int64_t better = 0;
+  for (FeeBand band = waiting_.end(); band-- > 0; better += arrived_[band])
+    most_better_[band] = std::max(better, most_better_[band] * kPercentRemembered / 100);
+  arrived_before_ = std::exchange(arrived_, {}).total();
 }
 
 FeeBand FeeEstimator::lowest_within(std::int64_t bytes) const {
   std::int64_t left = 0;
-  std::int64_t better = 0;  // of those that have arrived, and the same a block earlier
-  std::int64_t better_before = 0;
+  std::int64_t better = 0;  // of those that have arrived since
   for (FeeBand above = waiting_.end(); above > 0; --above) {
     const FeeBand band = above - 1;
     const std::int64_t fresh = std::max<std::int64_t>(waiting_[band] - left_[band], 0);
     left += waiting_[band] - fresh;
-    const std::int64_t ahead = left + fresh + kBlocksAimedAt * std::max(better, better_before);
+    const std::int64_t ahead =
+        left + fresh + kBlocksAimedAt * std::max(better, band < most_better_.size() ? most_better_[band] : 0);
     if (ahead > kBlocksAimedAt * bytes) return above;
     better += fresh;
-    better_before += arrived_before_[band];
   }
   return 0;
 }
@@ -63,10 +74,10 @@ std::uint64_t FeeEstimator::suggested() const {
     room = std::reduce(sizes_.end() - count, sizes_.end()) / count;
   } else {
     for (const std::int64_t size : sizes_) room = std::max(room, size);
-    const std::int64_t demand = std::max(waiting_.total() - left_.total(), arrived_before_.total());
+    const std::int64_t demand = std::max(waiting_.total() - left_.total(), arrived_before_);
     if (demand <= room * 5 / 4) return 0;  // nothing shows that blocks can be no larger
   }
-  return least_in(lowest_within(room * 2 / 3));
+  return least_in(lowest_within(room * kPercentAimedAt / 100));
 }
 
 }  // namespace larkspur

@@ -31,15 +31,17 @@ class FeeEstimator {
   std::uint64_t suggested() const;
 
  private:
+  void remember_arrivals();
   // The lowest band that has no more than this ahead of it in each block.
   FeeBand lowest_within(std::int64_t bytes) const;
 
   BytesByBand waiting_;
-  BytesByBand left_;                 // by the last block
-  BytesByBand arrived_;              // since then
-  BytesByBand arrived_before_;       // between the last two blocks
-  std::vector<std::int64_t> sizes_;  // of the newest blocks that took any bid, the newest last
-  std::size_t full_ = 0;             // how many of the last of those had no room for more
+  BytesByBand left_;                       // by the last block
+  BytesByBand arrived_;                    // since then
+  std::int64_t arrived_before_ = 0;        // between the last two blocks
+  std::vector<std::int64_t> most_better_;  // than each band, that came between any two recent blocks
+  std::vector<std::int64_t> sizes_;        // of the newest blocks that took any bid, the newest last
+  std::size_t full_ = 0;                   // how many of the last of those had no room for more
 };
 
 }  // namespace larkspur

@@ -40,16 +40,20 @@ class FeeMarket::Openings {
     if (next_ == sorted_.size() && more_) sort_next(room);
     return next_ < sorted_.size() ? &sorted_[next_] : nullptr;
   }
-  void pop() { payers_.prefetch(some_way_after(sorted_[next_++], sorted_).place); }
+  void pop() {
+    const Opening& soon = some_way_after(sorted_[next_++], sorted_);
+    if (!soon.plain) payers_.prefetch(soon.place);
+  }
 
  private:
   void sort_next(std::size_t room) {
-    const Bid last = sorted_.empty() ? Bid{.rate = std::numeric_limits<double>::max()} : Bid(sorted_.back());
+    const Bid last = sorted_.empty() ? Bid{.rate = std::numeric_limits<double>::max()}
+                                     : Bid{sorted_.back().rate, sorted_.back().position};
     Bid bar{.rate = -1};  // `wanted_` others are known to beat it
     const auto cut = [&] {
       const auto end = sorted_.begin() + static_cast<std::ptrdiff_t>(wanted_);
       std::ranges::nth_element(sorted_, end, kBetter);
-      bar = *end;
+      bar = {end->rate, end->position};
       sorted_.erase(end, sorted_.end());
       more_ = true;
     };
@@ -77,7 +81,7 @@ class FeeMarket::Openings {
 };
 
 FeeMarket::Bid FeeMarket::Bid::of(const SpendsByNonce::Entry& entry) {
-  return {rate_of(entry.spend), entry.handle & (UINT64_MAX >> 16), entry.spend.size & 0xffffU};
+  return {rate_of(entry.spend), entry.handle & (UINT64_MAX >> 16), entry.spend.size & 0x7fffU};
 }
 
 bool FeeMarket::affords(const Payer& payer, std::uint64_t spent, const Spend& spend) const {
@@ -103,7 +107,8 @@ void FeeMarket::extend(Payer& payer, std::int64_t sign, bool news, const SpendsB
     if (run.lowest == PayerSpends::Run::kNoBid) {
       if (payer.place >= openings_.size()) openings_.resize(payer.place + 1);
       openings_[payer.place] = Bid::of(*chosen);
-      openings_[payer.place].size = sign > 0 ? smallest & 0xffffU : 0;
+      openings_[payer.place].size = sign > 0 ? smallest & 0x7fffU : 0;
+      openings_[payer.place].plain = entries.size() == 1 && payer.first_untimely == UINT64_MAX;
     }
     run.lowest = std::min(run.lowest, band_of(chosen->spend));
     estimator_.add(run.lowest, sign * chosen->spend.size, news);
@@ -117,6 +122,7 @@ void FeeMarket::count(const Spend& spend, std::int64_t sign) {
 void FeeMarket::added(Payer& payer, const Spend& spend) {
   usual_size_ += (spend.size - usual_size_) / 256;
   count(spend, 1);
+  if (payer.place < openings_.size()) openings_[payer.place].plain = false;
   if (spend.nonce - payer.pending.next_nonce() < payer.run.length) {  // a rival, which is last of its nonce
     payer.run = {};
     extend(payer, -1, /*news=*/true, &payer.pending.spends().of(spend.nonce).back().second);
@@ -135,7 +141,8 @@ void FeeMarket::block_ended(std::size_t confirmed) {
   estimator_.block_ended(static_cast<std::int64_t>(static_cast<double>(confirmed) * usual_size_));
 }
 
-std::vector<Position> FeeMarket::best(const PayerTable& payers, std::size_t bytes, Minute expired) const {
+std::vector<Position> FeeMarket::best(const PayerTable& payers, std::size_t bytes, Minute expired,
+                                      bool reviewed) const {
   struct Candidate : Bid {
     const Payer* payer;
     const Spend* spend;
@@ -160,12 +167,20 @@ std::vector<Position> FeeMarket::best(const PayerTable& payers, std::size_t byte
   };
 
   std::vector<Position> block;
-  Openings openings(openings_, payers, bytes / layout::kMinSize + 1);
+  const auto take = [&](const Bid& bid) {
+    block.push_back(bid.position);
+    bytes -= bid.size;
+  };
+  Openings openings(openings_, payers, bytes / static_cast<std::size_t>(usual_size_) * 9 / 8 + 1);
   while (bytes >= layout::kMinSize) {
     const Openings::Opening* opening = openings.peek(bytes);
     if (opening != nullptr && (candidates.empty() || opening->beats(candidates.top()))) {
-      const Payer* payer = opening->size <= bytes ? payers.at(opening->place) : nullptr;
-      if (payer != nullptr) offer(*payer, payer->pending.next_nonce(), 0);
+      if (opening->size <= bytes && opening->plain && reviewed) {
+        take(*opening);  // which saves a visit to its payer, and several cache misses
+      } else if (opening->size <= bytes) {
+        const Payer& payer = *payers.at(opening->place);
+        offer(payer, payer.pending.next_nonce(), 0);
+      }
       openings.pop();
       continue;
     }
@@ -176,8 +191,7 @@ std::vector<Position> FeeMarket::best(const PayerTable& payers, std::size_t byte
       offer(*next.payer, next.spend->nonce, next.spent);  // its rival may fit
       continue;
     }
-    block.push_back(next.position);
-    bytes -= next.size;
+    take(next);
     offer(*next.payer, next.spend->nonce + 1, next.spent + next.spend->cost);
   }
   return block;

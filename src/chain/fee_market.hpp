@@ -32,13 +32,16 @@ class FeeMarket {
   std::uint64_t suggested() const { return estimator_.suggested(); }
   // Fills a block. Each step takes the best-paying spend that could come next and still fits, and of equal
   // ones the oldest. It leaves out those that expire by that minute. `payers` are those that it was told of.
-  std::vector<Position> best(const PayerTable& payers, std::size_t bytes, Minute expired) const;
+  // They are `reviewed` if no review is due.
+  std::vector<Position> best(const PayerTable& payers, std::size_t bytes, Minute expired,
+                             bool reviewed) const;
 
  private:
   struct Bid {
     double rate = 0;
     Position position : 48 = 0;
-    std::uint64_t size : 16 = 0;  // 0 if there is none
+    std::uint64_t size : 15 = 0;  // 0 if there is none
+    bool plain : 1 = false;       // its payer has no other, and will be reviewed before it expires
 
     static Bid of(const SpendsByNonce::Entry& entry);
     bool beats(const Bid& other) const {

@@ -2,6 +2,8 @@
 
 #include <stdexcept>
 
+#include "tx/hex.hpp"
+
 namespace larkspur {
 
 void JsonFields::text(std::string_view name, std::string_view utf8) {
@@ -18,7 +20,7 @@ void JsonFields::text(std::string_view name, std::string_view utf8) {
 }
 
 void JsonFields::hex(std::string_view name, ByteView bytes) {
-  out_.append(",\"").append(name).append("\":\"").append(to_hex(bytes)) += '"';
+  append_hex(bytes, out_.append(",\"").append(name).append("\":\"")) += '"';
 }
 
 void JsonFields::number(std::string_view name, std::uint64_t value) { text(name, std::to_string(value)); }

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "tx/hex.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -59,14 +61,21 @@ namespace {
 
 }  // namespace
 
-[[gnu::flatten]] std::string to_hex(ByteView bytes) {
-  std::string hex(bytes.size() * 2, '\0');
-  convert_in_runs<kHexRun, 2 * kHexRun>(bytes, hex.data(), [](const std::uint8_t* run, char* digits) {
+[[gnu::flatten]] std::string& append_hex(ByteView bytes, std::string& out) {
+  const std::size_t before = out.size();
+  out.resize(before + 2 * bytes.size());
+  convert_in_runs<kHexRun, 2 * kHexRun>(bytes, &out[before], [](const std::uint8_t* run, char* digits) {
     for (std::size_t at = 0; at < kHexRun; ++at) {
       digits[2 * at] = hex_digit(run[at] >> 4);
       digits[2 * at + 1] = hex_digit(run[at] & 15);
     }
   });
+  return out;
+}
+
+std::string to_hex(ByteView bytes) {
+  std::string hex;
+  append_hex(bytes, hex);
   return hex;
 }
 

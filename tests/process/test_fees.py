@@ -58,7 +58,8 @@ def test_a_guide_prints_what_its_page_shows(page, tmp_path):
 
 def test_an_open_ledger_suggests_more_than_a_backlog_pays_until_blocks_have_taken_it(lone, wallet):
     backlog = plant(lone, wallet.pay_many(2000, fee=50 * 300))
-    assert lone.get("/v1/fees") == {"min_fee": 0, "suggested": 51, "histogram": [{"fee_per_byte": 50, "bytes": 600_000}]}
+    histogram = [{"fee_per_byte": 50, "bytes": 600_000}]
+    assert lone.get("/v1/fees") == {"min_fee": 0, "suggested": 51, "histogram": histogram}
     lone.take_block(1, backlog)
     assert lone.get("/v1/fees") == {"min_fee": 0, "suggested": 0, "histogram": []}
 
@@ -106,7 +107,8 @@ def test_the_wallet_pays_the_suggested_fee_up_to_its_limit_and_shows_what_is_pen
     assert payer.pay(hub, 2, "--max-fee", "1000")["fee"] == 1000
     assert "signed nothing" in payer.fail(hub, 3, "--max-fee", "100")
     me = bytes.fromhex(payer.key)
-    plant(hub, [wallet.pay(me, 7, 300), wallet.pay(me, 7, 300, fee=600), wallet.pay(me, 90, 301), wallet.pay(nonce=301)])
+    plant(hub, [wallet.pay(me, 7, 300), wallet.pay(me, 7, 300, fee=600)])
+    plant(hub, [wallet.pay(me, 90, 301), wallet.pay(nonce=301)])
     status = done(command(payer, hub, "status"))
     assert (status["account"]["available"], status["incoming"]) == (10**6 - 51 * 163 - 1003, 7)
 
@@ -193,19 +195,21 @@ def test_a_payment_that_is_bumped_out_of_a_spike_is_confirmed_once_and_both_shop
         crowd.key = type(crowd.key)(bytes.fromhex(dev["accounts"][1]["seed"]))
 
         def wallet(*words):
-            return done(larkspur("wallet", *words, "--json", "--wallet", dev["accounts"][0]["wallet"], "--api", node.api))
+            file = dev["accounts"][0]["wallet"]
+            return done(larkspur("wallet", *words, "--json", "--wallet", file, "--api", node.api))
 
         node.accept(crowd.pay_many(600, fee=50 * 300))
         wait_for(lambda: node.get("/v1/fees")["suggested"] == 51, "the spike")
         ApiOnly(dev["other_api"]).get(f"/v1/events?payee={SHOP}")
         orders = SHOP, "tea=25", "cake=40"
-        commands = {"python": [sys.executable, ROOT / "examples/shop.py", *orders, "--api", dev["other_api"], "--books", "b.json"],
+        env, flags = os.environ | {"LARKSPUR_API": dev["other_api"]}, ["--api", dev["other_api"], "--books", "b.json"]
+        commands = {"python": [sys.executable, ROOT / "examples/shop.py", *orders, *flags],
                     "node": ["node", installed / "app/shop.mjs", *orders]}
         shops = []
         try:
             for name, words in commands.items():
                 with (tmp_path / name).open("w") as out:
-                    shops.append(subprocess.Popen(words, cwd=tmp_path, stdout=out, env=os.environ | {"LARKSPUR_API": dev["other_api"]}))
+                    shops.append(subprocess.Popen(words, cwd=tmp_path, stdout=out, env=env))
             first = wallet("pay", SHOP, 25, "--memo", "tea", "--fee", 166, "--wait")["id"]
             second = wallet("bump", first)["id"]
             last = wallet("pay", SHOP, 40, "--memo", "cake")["id"]

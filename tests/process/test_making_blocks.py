@@ -22,7 +22,8 @@ def test_long_answers_keep_their_order_after_a_restart(lone):
     lone.kill()
     best = lone.start().get(f"/v1/pool/best?max_bytes={2200 * 300 + 299}")["entries"]
     assert [entry["hex"] for entry in best] == [by_fee[fee].hex() for fee in sorted(fees, reverse=True)[:2200]]
-    assert look_up(lone, {"ids": [entry["id"] for entry in best]}).body == {"found": [entry["hex"] for entry in best], "missing": []}
+    found = look_up(lone, {"ids": [entry["id"] for entry in best]})
+    assert found.body == {"found": [entry["hex"] for entry in best], "missing": []}
     assert lone.get("/v1/pool/best?max_bytes=0") == {"height": 0, "entries": []}
     assert look_up(lone, {"ids": []}).body == {"found": [], "missing": []}
 
@@ -49,7 +50,7 @@ def test_best_needs_a_size(lone, query):
 
 
 def test_a_lookup_names_what_is_wrong_with_it(lone):
-    for body, status, field in [({}, 400, "ids"), ({"ids": [], "id": 1}, 400, "id"), ({"ids": ["0" * 64, 7]}, 400, "ids[1]"),
-                                ({"ids": ["0" * 64] * 10_001}, 413, "ids")]:
+    for body, status, field in [({}, 400, "ids"), ({"ids": [], "id": 1}, 400, "id"),
+                                ({"ids": ["0" * 64, 7]}, 400, "ids[1]"), ({"ids": ["0" * 64] * 10_001}, 413, "ids")]:
         answer = look_up(lone, body)
         assert (answer.status, answer.body["field"]) == (status, field)

@@ -1,12 +1,13 @@
 """What to pay, and how to hurry or cancel a payment that blocks pass over.
 
-A nonce gets one replacement, since a third spend makes its payer a cheat. So `bump` and `cancel` give theirs to `save` before
-they send it. Pass it back as `saved` in any later call for that payment, which then signs nothing.
+A nonce gets one replacement, since a third spend makes its payer a cheat. So `bump` and `cancel` give theirs to `save`
+before they send it. Pass it back as `saved` in any later call for that payment, which then signs nothing.
 """
 
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from typing import Any
 
 from .backend import Backend
 from .errors import LarkspurError, TimedOut
@@ -24,8 +25,8 @@ class TooLate(LarkspurError):
     """The chain has spent the nonce, or the payment has had its one replacement."""
 
 
-def fee_for(fees: dict, size: int, max_fee: int | None = None, least: int = 0) -> int:
-    """The suggested fee for a payment of this size, or the limit if that is lower. A payment is 163 bytes and its memo."""
+def fee_for(fees: dict[str, Any], size: int, max_fee: int | None = None, least: int = 0) -> int:
+    """The suggested fee for a payment of this size (163 bytes and its memo), or the limit if that is lower."""
     limit = USUAL_LIMIT_PER_BYTE * size if max_fee is None else max_fee
     needed = max(fees["min_fee"] * size, size, least)
     if needed > limit:
@@ -40,7 +41,8 @@ def bump(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Paymen
 
 
 def cancel(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Payment], object],
-           saved: Payment | None = None, fee: int | None = None, max_fee: int | None = None, timeout: float = 120) -> Payment:
+           saved: Payment | None = None, fee: int | None = None, max_fee: int | None = None,
+           timeout: float = 120) -> Payment:
     """Spends the nonce on paying 1 to the payer itself, and returns only once the chain has confirmed that."""
     order = replace(payment, payee=key.public, amount=1, memo=b"")
     cancellation = _replace(backend, key, payment, order, save, saved, fee, max_fee)

@@ -33,20 +33,10 @@ Listed read_listed(const Chain& chain, const boost::json::value& item) {
 
 tl::expected<Transactions, HttpResponse> parse_batch(const Chain& chain, std::string_view body) {
   boost::json::monotonic_resource memory;
-  const auto members = parse_object(body, "transactions", &memory);
-  if (!members) return tl::unexpected(members.error().response());
-  if (const auto unknown = unknown_member(*members, {"transactions"}))
-    return tl::unexpected(unknown->response());
-  const boost::json::value* list = members->if_contains("transactions");
-  if (list == nullptr || !list->is_array())
-    return tl::unexpected(HttpResponse::bad_field("transactions", "must be a list"));
-  if (list->get_array().size() > Batches::kMostTransactions) {
-    return tl::unexpected(HttpResponse::problem(
-        413, "too-large", fmt::format("`transactions` may list at most {}.", Batches::kMostTransactions),
-        {{"field", "transactions"}}));
-  }
+  auto list = parse_list(body, "transactions", Batches::kMostTransactions, &memory);
+  if (!list) return tl::unexpected(std::move(list.error()));
   Transactions transactions;
-  for (const boost::json::value& item : list->get_array()) transactions.push_back(read_listed(chain, item));
+  for (const boost::json::value& item : *list) transactions.push_back(read_listed(chain, item));
   return transactions;
 }
 

@@ -5,28 +5,23 @@
 #include <boost/json/monotonic_resource.hpp>
 
 #include "node/http/request_json.hpp"
+#include "relay/containers/prefetch.hpp"
+#include "tx/hex.hpp"
 
 namespace larkspur {
 namespace {
 
-// Of transactions in one piece, if all are as large as they may be.
-constexpr std::size_t kMostBytesListedAtOnce = 1 << 20;
+// If all are as large as they may be. Each reading opens most of the log's files again.
+constexpr std::size_t kMostBytesReadAtOnce = 2 << 20;
+// The node's allocator would map fresh pages for each larger one.
+constexpr std::size_t kFullListPiece = 320 << 10;
 
 tl::expected<std::vector<TxId>, HttpResponse> parse_lookup(std::string_view body) {
   boost::json::monotonic_resource memory;
-  const auto members = parse_object(body, "ids", &memory);
-  if (!members) return tl::unexpected(members.error().response());
-  if (const auto unknown = unknown_member(*members, {"ids"})) return tl::unexpected(unknown->response());
-  const boost::json::value* list = members->if_contains("ids");
-  if (list == nullptr || !list->is_array())
-    return tl::unexpected(HttpResponse::bad_field("ids", "must be a list"));
-  if (list->get_array().size() > BodyLists::kMostIds) {
-    return tl::unexpected(HttpResponse::problem(
-        413, "too-large", fmt::format("`ids` may list at most {}.", BodyLists::kMostIds),
-        {{"field", "ids"}}));
-  }
+  auto list = parse_list(body, "ids", BodyLists::kMostIds, &memory);
+  if (!list) return tl::unexpected(std::move(list.error()));
   std::vector<TxId> ids;
-  for (const boost::json::value& item : list->get_array()) {
+  for (const boost::json::value& item : *list) {
     const auto id = item.is_string() ? TxId::parse(item.get_string()) : std::nullopt;
     if (!id)
       return tl::unexpected(
@@ -38,36 +33,66 @@ tl::expected<std::vector<TxId>, HttpResponse> parse_lookup(std::string_view body
 
 }  // namespace
 
+// A JSON list with an item for each of some bodies, between a start and an end.
 class BodyLists::List : public BodySource {
+ public:
+  Next produce(std::string& out) final {
+    out.reserve(std::min(kFullListPiece, 4 * largest() * count_) + 4 * largest());
+    out += std::exchange(start_, {});
+    if (next_ == first_read_ + items_.size()) read_more();
+    for (; next_ < std::min(count_, first_read_ + items_.size()) && out.size() < kFullListPiece; ++next_) {
+      const auto [start, size] = items_[next_ - first_read_];
+      if (size > 0) out.append(std::exchange(comma_, ",")).append(texts_, start, size);
+      if (size == 0 && !goes_on_without(next_)) count_ = 0;
+    }
+    if (next_ < count_) return Next::kMore;
+    end(out += ']');
+    out += "}\n";
+    return Next::kDone;
+  }
+
  protected:
-  // An entry, and its index in the piece.
+  // Entries, each with the index of its item.
   using Wanted = std::vector<std::pair<Position, std::size_t>>;
 
-  explicit List(BodyLists lists) : lists_(std::move(lists)) {}
+  List(BodyLists lists, std::string start, std::size_t count)
+      : lists_(std::move(lists)), start_(std::move(start)), count_(count) {}
+
+  virtual Wanted locate(std::size_t from, std::size_t to) const = 0;
+  // Nothing, if it is not the right body.
+  virtual void write(std::size_t index, const RawTx& body, std::string& out) const = 0;
+  virtual bool goes_on_without(std::size_t index) = 0;
+  // Appends any further members.
+  virtual void end(std::string& /*out*/) const {}
 
   const Pool& pool() const { return lists_.pool_; }
   const Chain& chain() const { return lists_.chain_; }
-  // Takes the items of the next piece off the front.
-  template <typename Item>
-  std::span<const Item> next_piece(std::span<const Item>& rest) const {
-    const std::size_t count = std::min(rest.size(), kMostBytesListedAtOnce / chain().traits().max_size);
-    return std::exchange(rest, rest.subspan(count)).first(count);
-  }
-  // By index, the bodies that `is_right` accepts.
-  std::vector<std::optional<RawTx>> read(std::size_t count, Wanted wanted, const auto& is_right) const {
-    std::vector<std::optional<RawTx>> bodies(count);
+
+ private:
+  std::size_t largest() const { return chain().traits().max_size; }
+  // Each is written while it is in the cache. Thousands that were held at once would lie all over the heap.
+  void read_more() {
+    first_read_ = next_;
+    texts_.clear();
+    items_.assign(std::min(count_ - next_, kMostBytesReadAtOnce / std::max<std::size_t>(largest(), 1024)),
+                  {});
+    Wanted wanted = locate(next_, next_ + items_.size());
     std::ranges::sort(wanted);
     for (const auto& [position, index] : wanted) pool().prefetch(position);
     for (const auto& [position, index] : wanted) {
-      auto body = entry_at(pool(), position).present ? pool().body(position) : std::nullopt;
-      if (body && is_right(index, *body)) bodies[index] = std::move(body);
+      const std::size_t start = texts_.size();
+      if (const auto body = pool().body(position)) write(index, *body, texts_);
+      items_[index - first_read_] = {start, texts_.size() - start};
     }
-    return bodies;
   }
-  std::string_view comma() { return std::exchange(comma_, ","); }
 
- private:
   BodyLists lists_;  // with its ticket
+  std::string start_;
+  std::size_t count_;
+  std::size_t next_ = 0;
+  std::size_t first_read_ = 0;
+  std::vector<std::pair<std::size_t, std::size_t>> items_;  // from that index on, as parts of `texts_`
+  std::string texts_;
   std::string_view comma_;
 };
 
@@ -75,73 +100,55 @@ class BodyLists::Entries final : public List {
  public:
   Entries(const BodyLists& lists, std::vector<Position> positions, std::uint64_t height,
           const FeedQuery& shown)
-      : List(lists), positions_(std::move(positions)), height_(height), shown_(shown) {}
-
-  Next produce(std::string& out) override {
-    if (rest_.size() == positions_.size()) out += fmt::format(R"({{"height":{},"entries":[)", height_);
-    Wanted wanted;
-    const std::span piece = next_piece(rest_);
-    for (const Position position : piece) wanted.emplace_back(position, wanted.size());
-    for (const auto& raw : read(piece.size(), std::move(wanted), [](auto, const auto&) { return true; })) {
-      if (!raw) {
-        rest_ = {};
-        break;
-      }
-      out.append(comma()).append(R"({"id":")").append(raw->id().hex()) += '"';
-      if (shown_.terms) append_terms(chain(), *raw, out);
-      if (shown_.hex) JsonFields(out).hex("hex", raw->bytes());
-      out += '}';
-    }
-    if (!rest_.empty()) return Next::kMore;
-    out += "]}\n";
-    return Next::kDone;
-  }
+      : List(lists, fmt::format(R"({{"height":{},"entries":[)", height), positions.size()),
+        positions_(std::move(positions)),
+        shown_(shown) {}
 
  private:
+  Wanted locate(std::size_t from, std::size_t to) const override {
+    Wanted wanted;
+    for (; from < to; ++from) wanted.emplace_back(positions_[from], from);
+    return wanted;
+  }
+  bool goes_on_without(std::size_t /*index*/) override { return false; }
+  void write(std::size_t /*index*/, const RawTx& body, std::string& out) const override {
+    append_hex(body.id().bytes, out.append(R"({"id":")")) += '"';
+    if (shown_.terms) append_terms(chain(), body, out);
+    if (shown_.hex) JsonFields(out).hex("hex", body.bytes());
+    out += '}';
+  }
+
   std::vector<Position> positions_;
-  std::span<const Position> rest_ = positions_;
-  std::uint64_t height_;
   FeedQuery shown_;
 };
 
 class BodyLists::Lookup final : public List {
  public:
-  Lookup(const BodyLists& lists, std::vector<TxId> ids) : List(lists), ids_(std::move(ids)) {}
-
-  Next produce(std::string& out) override {
-    if (rest_.size() == ids_.size()) out += R"({"found":[)";
-    const std::span piece = next_piece(rest_);
-    const auto bodies = read(piece.size(), likely_entries(piece),
-                             [&](std::size_t index, const RawTx& raw) { return raw.id() == piece[index]; });
-    for (std::size_t index = 0; index < piece.size(); ++index) {
-      if (const auto& raw = bodies[index]) {
-        out.append(comma()).append("\"").append(to_hex(raw->bytes())) += '"';
-      } else {
-        missing_.push_back(piece[index]);
-      }
-    }
-    if (!rest_.empty()) return Next::kMore;
-    out += ']';
-    append_ids("missing", missing_, out);
-    out += "}\n";
-    return Next::kDone;
-  }
+  Lookup(const BodyLists& lists, std::vector<TxId> ids)
+      : List(lists, R"({"found":[)", ids.size()), ids_(std::move(ids)) {}
 
  private:
   // `Pool::find` would read each body to be sure, and in no useful order.
-  Wanted likely_entries(std::span<const TxId> ids) const {
+  Wanted locate(std::size_t from, std::size_t to) const override {
     Wanted wanted;
-    for (const TxId& id : ids) pool().prefetch(id);
-    for (std::size_t index = 0; index < ids.size(); ++index) {
-      for (const Position position : pool().find_all(ids[index].short_id())) {
-        if (entry_at(pool(), position).id == ids[index].fingerprint()) wanted.emplace_back(position, index);
+    for (; from < to; ++from) {
+      pool().prefetch(some_way_after(ids_[from], ids_));
+      for (const Position position : pool().find_all(ids_[from].short_id())) {
+        if (entry_at(pool(), position).id == ids_[from].fingerprint()) wanted.emplace_back(position, from);
       }
     }
     return wanted;
   }
+  void write(std::size_t index, const RawTx& body, std::string& out) const override {
+    if (body.id() == ids_[index]) append_hex(body.bytes(), out += '"') += '"';
+  }
+  bool goes_on_without(std::size_t index) override {
+    missing_.push_back(ids_[index]);
+    return true;
+  }
+  void end(std::string& out) const override { append_ids("missing", missing_, out); }
 
   std::vector<TxId> ids_;
-  std::span<const TxId> rest_ = ids_;
   std::vector<TxId> missing_;
 };
 

@@ -2,7 +2,7 @@
 // /v1/pool/best has chosen. They read only the pool, so a stem is never among them.
 //
 // Their bodies lie all over the pool's log. They are read a few milliseconds' worth at a time, when the
-// socket has room, and each such piece in the order of the log. An answer holds about 3 MiB meanwhile.
+// socket has room, and each time in the order of the log. An answer holds 2 to 8 MiB meanwhile.
 #pragma once
 
 #include "larkspur/pool.hpp"

@@ -348,7 +348,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     HttpResponse given = std::exchange(exchange_->response, {});
     if (outcome == kWhole || outcome == kLastPiece) end_exchange();
     if (outcome == kHead && !std::exchange(in_pieces_, true)) --server_.with_handlers_;
-    outcome == kWhole || outcome == kHead ? respond(std::move(given)) : send_piece(given.body);
+    outcome == kWhole || outcome == kHead ? respond(std::move(given)) : send_piece(std::move(given.body));
   }
 
   void end_exchange() {
@@ -395,7 +395,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
         [&answerer = server_.answerer_](const auto& sent) { answerer.want_piece(sent); }, exchange_);
   }
 
-  void send_piece(std::string_view piece) {
+  void send_piece(std::string piece) {
     if (!in_pieces_ && !head_sent_) return send_whole(piece);
     if (head_only_) {
       abandon_exchange();
@@ -404,8 +404,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     }
     keep_alive_ &= chunks_allowed_;
     if (!head_sent_) add_head(chunks_allowed_ ? "Transfer-Encoding: chunked\r\n" : "");
-    if (!piece.empty())
-      output_ += chunks_allowed_ ? fmt::format("{:x}\r\n{}\r\n", piece.size(), piece) : piece;
+    if (!piece.empty() && chunks_allowed_) {
+      output_ += fmt::format("{:x}\r\n", piece.size());
+      piece += "\r\n";
+    }
+    output_.swap(piece.insert(0, output_));  // a copy would cost a page fault for every 4 KiB
     if (!in_pieces_ && chunks_allowed_) output_ += "0\r\n\r\n";
     in_pieces_ ? write(&Connection::want_piece) : write_last();
   }

@@ -103,4 +103,19 @@ std::optional<BadField> unknown_member(const boost::json::object& object,
   return std::nullopt;
 }
 
+tl::expected<boost::json::array, HttpResponse> parse_list(std::string_view text, std::string_view name,
+                                                          std::size_t most, boost::json::storage_ptr memory) {
+  auto members = parse_object(text, name, std::move(memory));
+  if (!members) return tl::unexpected(members.error().response());
+  if (const auto unknown = unknown_member(*members, {name})) return tl::unexpected(unknown->response());
+  boost::json::value* list = members->if_contains(name);
+  if (list == nullptr || !list->is_array())
+    return tl::unexpected(HttpResponse::bad_field(name, "must be a list"));
+  if (list->get_array().size() > most) {
+    return tl::unexpected(HttpResponse::problem(
+        413, "too-large", fmt::format("`{}` may list at most {}.", name, most), {{"field", name}}));
+  }
+  return std::move(list->get_array());
+}
+
 }  // namespace larkspur

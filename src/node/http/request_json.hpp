@@ -16,4 +16,8 @@ std::optional<BadField> unknown_member(const boost::json::object& object,
                                        const std::vector<std::string_view>& known,
                                        std::string_view where = {});
 
+// An object whose one member is a list of at most so many items.
+tl::expected<boost::json::array, HttpResponse> parse_list(std::string_view text, std::string_view name,
+                                                          std::size_t most, boost::json::storage_ptr memory);
+
 }  // namespace larkspur
