@@ -92,15 +92,15 @@ def expected_block(payers: list[list[bytes]], room: int) -> list[str]:
 
 def timed(api: str, target: str, bodies: list[str | None]) -> tuple[list[float], bytes]:
     """The seconds that each took, and the last answer."""
-    seconds = []
+    seconds, room = [], bytearray(b" " * (128 << 20))
     with closing(HTTPConnection(api)) as connection:
         for body in bodies:
             began = time.monotonic()
             connection.request("POST" if body else "GET", target, body)
-            answer = connection.getresponse().read()
+            size = connection.getresponse().readinto(room)
             seconds.append(time.monotonic() - began)
             time.sleep(0.1)
-    return seconds, answer
+    return seconds, bytes(room[:size])
 
 
 def main() -> None:
@@ -120,7 +120,8 @@ def main() -> None:
         if options.block == 0:
             return
         expected = expected_block(payers, 300 * options.block)
-        wanted = [list(map(random.choice, random.choices(payers, k=min(options.block, 10_000)))) for _ in range(REPEATS)]
+        asked = min(options.block, 10_000)
+        wanted = [list(map(random.choice, random.choices(payers, k=asked))) for _ in range(REPEATS)]
         twin.start()
         wait_for(lambda: twin.status()["pool"]["transactions"] == options.payments, "its peer", 600)
         gc.freeze()  # or a collection would hold up the wallets

@@ -90,6 +90,7 @@ struct Node {
           PoolFeed(*store, relay),
           changes,
           PolicyAnswers({io, larkspur_node(), settings, relay.policy(), keeper, *store, blocks, watch}),
+          BodyLists(io, *store, [this] { server.resume_bodies(); }),
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, discovery},
           {"chain.token", kChainToken}};

@@ -84,6 +84,7 @@ class Node {
              PoolFeed(store, relay_),
              changes_,
              PolicyAnswers({io, program, config.settings, relay_.policy(), keeper_, store, blocks_, watch_}),
+             BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_, send_proxy_.get()},
              std::move(chain_token),

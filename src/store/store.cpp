@@ -275,6 +275,10 @@ void Store::update_events(const std::function<bool(const TxId&)>& covered) {
   if (!parts_->ledger.busy()) parts_->events.update(covered);
 }
 
+store::DetachedBodies Store::detach(std::span<const Position> positions) const {
+  return parts_->pool.detach(positions);
+}
+
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
 TxHistory Store::history(const TxId& id) const {

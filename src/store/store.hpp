@@ -153,6 +153,8 @@ class Store {
   void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;
+  // Of those that are present, each under its index here. It must not outlive the store.
+  store::DetachedBodies detach(std::span<const Position> positions) const;
   // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever
   // a stem.
   TxHistory history(const TxId& id) const;

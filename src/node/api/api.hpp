@@ -25,12 +25,12 @@ struct Api {
   PoolFeed feed;
   PoolChanges& changes;
   PolicyAnswers answers;
+  BodyLists lists;
   Health health;
   Token chain_token;
   std::optional<Token> token;  // for every request but a block
   FeedReaders readers{DescriptorShares::kMostReaders};
   Watches watches{store};
-  BodyLists lists{store.pool(), store.chain()};
   std::function<std::string()> more_metrics = [] { return ""; };
   bool suspects_proxy = false;  // and has said so
 

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/json/monotonic_resource.hpp>
+#include <deque>
 
+#include "link/worker_pool.hpp"
 #include "node/http/request_json.hpp"
 #include "relay/containers/prefetch.hpp"
 #include "tx/hex.hpp"
@@ -11,8 +14,10 @@
 namespace larkspur {
 namespace {
 
-// If all are as large as they may be. Each reading opens most of the log's files again.
-constexpr std::size_t kMostBytesReadAtOnce = 2 << 20;
+// If all are as large as they may be. Each part opens most of the log's files again.
+constexpr std::size_t kMostBytesInAPart = 1 << 20;
+constexpr std::size_t kPartsAhead = 4;
+constexpr std::size_t kMostReadInPlace = 128;  // on the event loop, in half a millisecond
 // The node's allocator would map fresh pages for each larger one.
 constexpr std::size_t kFullListPiece = 320 << 10;
 
@@ -37,14 +42,12 @@ tl::expected<std::vector<TxId>, HttpResponse> parse_lookup(std::string_view body
 class BodyLists::List : public BodySource {
  public:
   Next produce(std::string& out) final {
+    while (parts_.size() < kPartsAhead && begun_ < count_) begin_part();
+    if (next_ < count_ && !parts_.front()->done) return Next::kLater;
     out.reserve(std::min(kFullListPiece, 4 * largest() * count_) + 4 * largest());
     out += std::exchange(start_, {});
-    if (next_ == first_read_ + items_.size()) read_more();
-    for (; next_ < std::min(count_, first_read_ + items_.size()) && out.size() < kFullListPiece; ++next_) {
-      const auto [start, size] = items_[next_ - first_read_];
-      if (size > 0) out.append(std::exchange(comma_, ",")).append(texts_, start, size);
-      if (size == 0 && !goes_on_without(next_)) count_ = 0;
-    }
+    while (next_ < count_ && out.size() < kFullListPiece && !parts_.empty() && parts_.front()->done)
+      add_next(out);
     if (next_ < count_) return Next::kMore;
     end(out += ']');
     out += "}\n";
@@ -52,112 +55,155 @@ class BodyLists::List : public BodySource {
   }
 
  protected:
-  // Entries, each with the index of its item.
-  using Wanted = std::vector<std::pair<Position, std::size_t>>;
+  // Any thread may call it, even once the list is gone. It writes nothing if that is not the right body.
+  using Write = std::function<void(std::size_t item, const RawTx& body, std::string& out)>;
 
-  List(BodyLists lists, std::string start, std::size_t count)
-      : lists_(std::move(lists)), start_(std::move(start)), count_(count) {}
+  List(BodyLists& lists, std::string start, std::size_t count, Write write)
+      : lists_(lists), start_(std::move(start)), count_(count), write_(std::move(write)) {}
 
-  virtual Wanted locate(std::size_t from, std::size_t to) const = 0;
-  // Nothing, if it is not the right body.
-  virtual void write(std::size_t index, const RawTx& body, std::string& out) const = 0;
-  virtual bool goes_on_without(std::size_t index) = 0;
+  virtual std::optional<Position> locate(std::size_t item) const = 0;
+  virtual bool goes_on_without(std::size_t item) = 0;
   // Appends any further members.
   virtual void end(std::string& /*out*/) const {}
 
-  const Pool& pool() const { return lists_.pool_; }
-  const Chain& chain() const { return lists_.chain_; }
+  const Pool& pool() const { return lists_.store_.pool(); }
 
  private:
-  std::size_t largest() const { return chain().traits().max_size; }
-  // Each is written while it is in the cache. Thousands that were held at once would lie all over the heap.
-  void read_more() {
-    first_read_ = next_;
-    texts_.clear();
-    items_.assign(std::min(count_ - next_, kMostBytesReadAtOnce / std::max<std::size_t>(largest(), 1024)),
-                  {});
-    Wanted wanted = locate(next_, next_ + items_.size());
-    std::ranges::sort(wanted);
-    for (const auto& [position, index] : wanted) pool().prefetch(position);
-    for (const auto& [position, index] : wanted) {
-      const std::size_t start = texts_.size();
-      if (const auto body = pool().body(position)) write(index, *body, texts_);
-      items_[index - first_read_] = {start, texts_.size() - start};
+  // A run of items. It is another thread's until it is done.
+  struct Part {
+    std::size_t first = 0;
+    std::vector<std::pair<std::size_t, std::size_t>> spans;  // of `texts`, for each item
+    std::string texts;
+    std::exception_ptr thrown;
+    std::atomic<bool> done = false;
+
+    void add(const Write& write, std::size_t item, const RawTx& body) {
+      const std::size_t start = texts.size();
+      write(item, body, texts);
+      spans[item - first] = {start, texts.size() - start};
     }
+  };
+
+  std::size_t largest() const { return std::max<std::size_t>(lists_.store_.chain().traits().max_size, 1024); }
+
+  void begin_part() {
+    const auto part = parts_.emplace_back(std::make_shared<Part>());
+    part->first = begun_;
+    part->spans.resize(std::min(count_ - begun_, kMostBytesInAPart / largest()));
+    part->texts = std::exchange(spare_, {});
+    std::vector<std::size_t> items;
+    std::vector<Position> positions;
+    for (; begun_ < part->first + part->spans.size(); ++begun_) {
+      const auto position = locate(begun_);
+      if (!position) continue;
+      items.push_back(begun_);
+      positions.push_back(*position);
+    }
+    auto job = [part, write = write_, items = std::move(items),
+                bodies = lists_.store_.detach(positions)]() mutable {
+      try {
+        part->texts.clear();
+        bodies.read([&](std::size_t index, const RawTx& body) { part->add(write, items[index], body); });
+      } catch (...) {
+        part->thrown = std::current_exception();
+      }
+      part->done = true;
+    };
+    positions.size() <= kMostReadInPlace ? job() : lists_.run_aside(std::move(job));
   }
 
-  BodyLists lists_;  // with its ticket
+  void add_next(std::string& out) {
+    Part& part = *parts_.front();
+    if (part.thrown) std::rethrow_exception(part.thrown);
+    const auto& [start, size] = part.spans[next_ - part.first];
+    if (const auto position = size == 0 ? locate(next_) : std::nullopt) {
+      if (const auto body = pool().body(*position)) part.add(write_, next_, *body);
+    }
+    if (size > 0) out.append(std::exchange(comma_, ",")).append(part.texts, start, size);
+    if (size == 0 && !goes_on_without(next_)) count_ = 0;
+    if (++next_ < part.first + part.spans.size()) return;
+    spare_ = std::move(part.texts);
+    parts_.pop_front();
+  }
+
+  BodyLists& lists_;
+  std::shared_ptr<void> ticket_ = lists_.ticket_;
   std::string start_;
   std::size_t count_;
+  Write write_;
+  std::size_t begun_ = 0;
   std::size_t next_ = 0;
-  std::size_t first_read_ = 0;
-  std::vector<std::pair<std::size_t, std::size_t>> items_;  // from that index on, as parts of `texts_`
-  std::string texts_;
+  std::deque<std::shared_ptr<Part>> parts_;
+  std::string spare_;  // memory whose pages are there already
   std::string_view comma_;
 };
 
 class BodyLists::Entries final : public List {
  public:
-  Entries(const BodyLists& lists, std::vector<Position> positions, std::uint64_t height,
-          const FeedQuery& shown)
-      : List(lists, fmt::format(R"({{"height":{},"entries":[)", height), positions.size()),
-        positions_(std::move(positions)),
-        shown_(shown) {}
+  Entries(BodyLists& lists, std::vector<Position> positions, std::uint64_t height, const FeedQuery& shown)
+      : List(lists, fmt::format(R"({{"height":{},"entries":[)", height), positions.size(),
+             std::bind_front(write, std::cref(lists.store_.chain()), shown)),
+        positions_(std::move(positions)) {}
 
  private:
-  Wanted locate(std::size_t from, std::size_t to) const override {
-    Wanted wanted;
-    for (; from < to; ++from) wanted.emplace_back(positions_[from], from);
-    return wanted;
-  }
-  bool goes_on_without(std::size_t /*index*/) override { return false; }
-  void write(std::size_t /*index*/, const RawTx& body, std::string& out) const override {
+  static void write(const Chain& chain, const FeedQuery& shown, std::size_t /*item*/, const RawTx& body,
+                    std::string& out) {
     append_hex(body.id().bytes, out.append(R"({"id":")")) += '"';
-    if (shown_.terms) append_terms(chain(), body, out);
-    if (shown_.hex) JsonFields(out).hex("hex", body.bytes());
+    if (shown.terms) append_terms(chain, body, out);
+    if (shown.hex) JsonFields(out).hex("hex", body.bytes());
     out += '}';
   }
+  std::optional<Position> locate(std::size_t item) const override { return positions_[item]; }
+  bool goes_on_without(std::size_t /*item*/) override { return false; }
 
   std::vector<Position> positions_;
-  FeedQuery shown_;
 };
 
 class BodyLists::Lookup final : public List {
  public:
-  Lookup(const BodyLists& lists, std::vector<TxId> ids)
-      : List(lists, R"({"found":[)", ids.size()), ids_(std::move(ids)) {}
+  using Ids = std::shared_ptr<const std::vector<TxId>>;
+
+  Lookup(BodyLists& lists, const Ids& ids)
+      : List(lists, R"({"found":[)", ids->size(), std::bind_front(write, ids)), ids_(ids) {}
 
  private:
-  // `Pool::find` would read each body to be sure, and in no useful order.
-  Wanted locate(std::size_t from, std::size_t to) const override {
-    Wanted wanted;
-    for (; from < to; ++from) {
-      pool().prefetch(some_way_after(ids_[from], ids_));
-      for (const Position position : pool().find_all(ids_[from].short_id())) {
-        if (entry_at(pool(), position).id == ids_[from].fingerprint()) wanted.emplace_back(position, from);
-      }
+  static void write(const Ids& ids, std::size_t item, const RawTx& body, std::string& out) {
+    if (body.id() == (*ids)[item]) append_hex(body.bytes(), out += '"') += '"';
+  }
+  // `Pool::find` would read the body to be sure.
+  std::optional<Position> locate(std::size_t item) const override {
+    const TxId& id = (*ids_)[item];
+    pool().prefetch(some_way_after(id, *ids_));
+    for (const Position position : pool().find_all(id.short_id())) {
+      if (entry_at(pool(), position).id == id.fingerprint()) return position;
     }
-    return wanted;
+    return std::nullopt;
   }
-  void write(std::size_t index, const RawTx& body, std::string& out) const override {
-    if (body.id() == ids_[index]) append_hex(body.bytes(), out += '"') += '"';
-  }
-  bool goes_on_without(std::size_t index) override {
-    missing_.push_back(ids_[index]);
+  bool goes_on_without(std::size_t item) override {
+    missing_.push_back((*ids_)[item]);
     return true;
   }
   void end(std::string& out) const override { append_ids("missing", missing_, out); }
 
-  std::vector<TxId> ids_;
+  Ids ids_;
   std::vector<TxId> missing_;
 };
+
+void BodyLists::run_aside(std::function<void()> job) {
+  if (!threads_) threads_.emplace(std::clamp<std::size_t>(WorkerPool::usual_threads(), 1, kPartsAhead));
+  boost::asio::post(*threads_, [this, job = std::move(job)] {
+    job();
+    boost::asio::post(io_, wake_readers_);
+  });
+}
 
 PreparedRequest BodyLists::prepare_lookup(const HttpRequest& request) {
   auto ids = parse_lookup(request.take_body());
   if (!ids) return tl::unexpected(std::move(ids.error()));
-  return [this, ids = std::move(*ids)](const HttpRequest&, const HttpReply& reply) mutable {
+  return [this, ids = std::make_shared<const std::vector<TxId>>(std::move(*ids))](const HttpRequest&,
+                                                                                  const HttpReply& reply) {
     if (auto refused = refusal()) return reply(std::move(*refused));
-    reply({.content_type = "application/json", .source = std::make_unique<Lookup>(*this, std::move(ids))});
+    reply({.content_type = "application/json", .source = std::make_unique<Lookup>(*this, ids)});
   };
 }
 
@@ -167,7 +213,7 @@ std::optional<HttpResponse> BodyLists::refusal() const {
 }
 
 HttpResponse BodyLists::entries(std::vector<Position> positions, std::uint64_t height,
-                                const FeedQuery& shown) const {
+                                const FeedQuery& shown) {
   return {.content_type = "application/json",
           .source = std::make_unique<Entries>(*this, std::move(positions), height, shown)};
 }

@@ -155,6 +155,17 @@ std::optional<RawTx> DurablePool::body(Position position) const {
   return std::move(found->raw);
 }
 
+DetachedBodies DurablePool::detach(std::span<const Position> positions) const {
+  DetachedBodies bodies = log_.none_detached();
+  for (const Position position : positions) prefetch(position);
+  for (std::size_t index = 0; index < positions.size(); ++index) {
+    if (const PoolIndex::Row entry = index_.at(positions[index]); entry.present)
+      log_.detach(positions[index],
+                  {.index = index, .id = entry.id, .offset = entry.offset, .size = entry.size()}, bodies);
+  }
+  return bodies;
+}
+
 std::vector<DurablePool::Rival> DurablePool::rivals(const Header& spend) const {
   std::vector<Rival> found;
   for (const Position position : index_.likely_spends(spend)) {

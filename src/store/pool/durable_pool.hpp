@@ -153,6 +153,7 @@ class DurablePool final : public Pool {
   void set_watched(bool watched) { log_.set_watched(watched); }
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
+  DetachedBodies detach(std::span<const Position> positions) const;
   TxHistory history(const TxId& id) const;
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;

@@ -173,6 +173,14 @@ std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std
   return std::nullopt;
 }
 
+void PoolLog::detach(Position position, DetachedBodies::Place place, DetachedBodies& bodies) const {
+  if (end() - position <= recent_.size())
+    return bodies.add(place.index, recent_[recent_.size() - (end() - position)].raw);
+  place.segment = segment_of(position).first;
+  place.size += kTimeSize;
+  bodies.add(place);
+}
+
 const Segment& PoolLog::segment_of(Position position) const {
   return *std::ranges::upper_bound(manifest_.segments, position, {}, &Segment::end);
 }

@@ -10,6 +10,7 @@
 #include <deque>
 #include <map>
 
+#include "store/pool/detached_bodies.hpp"
 #include "store/pool/pool_writer.hpp"
 
 namespace larkspur::store {
@@ -76,6 +77,9 @@ class PoolLog {
   std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own, bool again = false);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
+  // The same, for another thread to read.
+  DetachedBodies none_detached() const { return {chain_, folder_}; }
+  void detach(Position position, DetachedBodies::Place place, DetachedBodies& bodies) const;
   // The next `release` writes it.
   void remember(ClockMemory memory);
   ClockMemory clock_memory() const { return manifest_.clock; }
