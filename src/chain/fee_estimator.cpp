@@ -12,6 +12,7 @@ constexpr std::int64_t kBlocksAimedAt = 2;
 constexpr std::int64_t kPercentAimedAt = 60;
 // Of a rush of bids, after each block. Spikes come in waves.
 constexpr std::int64_t kPercentRemembered = 90;
+constexpr double kSteepestRise = 2;
 // Until one has been full, a block is taken to hold fifty payments at least. Or a single generous payer
 // would set the fee on a quiet chain.
 constexpr std::int64_t kSmallestAssumedBlock = 16 << 10;
@@ -31,6 +32,7 @@ void FeeEstimator::block_ended(std::int64_t bytes) {
   const std::int64_t size = std::min(bytes, gone.total());
   if (size == 0) return;
   left_ = waiting_;
+  follow_crowd(size);
   remember_arrivals();
   if (sizes_.size() == kBlocksRemembered) sizes_.erase(sizes_.begin());
   sizes_.push_back(size);
@@ -42,6 +44,20 @@ void FeeEstimator::block_ended(std::int64_t bytes) {
       !ignored_fees && outbid > kSmallestBacklog && (outbid > size || passed_over.below(median) > size / 20);
   full_ = full ? std::min(full_ + 1, sizes_.size()) : 0;
   if (!full) most_better_.clear();
+  suggested_then_ = band_of(suggested());
+}
+
+void FeeEstimator::follow_crowd(std::int64_t block) {
+  const std::int64_t crowd = arrived_.below(suggested_then_);
+  std::shift_right(crowd_.begin(), crowd_.end(), 1);
+  crowd_[0] =
+      crowd > block / 2 ? static_cast<double>(least_in(arrived_.at_depth(arrived_.total() - crowd / 2))) : 0;
+}
+
+// The lesser of two, so that a single jump is no trend.
+double FeeEstimator::rise_in_two_blocks() const {
+  if (crowd_[2] == 0 || crowd_[4] == 0) return 1;
+  return std::clamp(std::min(crowd_[0] / crowd_[2], crowd_[2] / crowd_[4]), 1.0, kSteepestRise);
 }
 
 void FeeEstimator::remember_arrivals() {
@@ -77,7 +93,8 @@ std::uint64_t FeeEstimator::suggested() const {
     const std::int64_t demand = std::max(waiting_.total() - left_.total(), arrived_before_);
     if (demand <= room * 5 / 4) return 0;  // nothing shows that blocks can be no larger
   }
-  return least_in(lowest_within(room * kPercentAimedAt / 100));
+  const auto fee = static_cast<double>(least_in(lowest_within(room * kPercentAimedAt / 100)));
+  return static_cast<std::uint64_t>(fee * rise_in_two_blocks());
 }
 
 }  // namespace larkspur

@@ -6,12 +6,15 @@
 //
 // A payment has two things ahead of it: the bids that pay as much, and the better ones that will come while
 // it waits. The suggestion is the least fee at which both fit well into two blocks. The third is the margin.
-// While blocks take all that waits, any fee will do.
+// While blocks take all that waits, any fee will do. If bids keep rising, so does the suggestion, by two
+// blocks' worth. Only those below it count for that, or it would follow itself.
 //
 // A chain may be slow without being full. Bids then wait whatever they pay, and wallets that followed the
 // suggestion would outbid each other for ever. So a block counts as full only if it has left cheaper bids
 // behind, and has not passed over better ones.
 #pragma once
+
+#include <array>
 
 #include "chain/fee_bands.hpp"
 
@@ -31,6 +34,8 @@ class FeeEstimator {
   std::uint64_t suggested() const;
 
  private:
+  void follow_crowd(std::int64_t block);
+  double rise_in_two_blocks() const;
   void remember_arrivals();
   // The lowest band that has no more than this ahead of it in each block.
   FeeBand lowest_within(std::int64_t bytes) const;
@@ -42,6 +47,8 @@ class FeeEstimator {
   std::vector<std::int64_t> most_better_;  // than each band, that came between any two recent blocks
   std::vector<std::int64_t> sizes_;        // of the newest blocks that took any bid, the newest last
   std::size_t full_ = 0;                   // how many of the last of those had no room for more
+  FeeBand suggested_then_ = 0;             // just after the last block
+  std::array<double, 5> crowd_{};  // the median bid below the suggestion, before each; the newest first
 };
 
 }  // namespace larkspur

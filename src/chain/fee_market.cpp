@@ -9,6 +9,10 @@ using Rivals = std::span<const SpendsByNonce::Entries::value_type>;
 
 double rate_of(const Spend& spend) { return static_cast<double>(spend.fee) / spend.size; }
 FeeBand band_of(const Spend& spend) { return larkspur::band_of(spend.fee / spend.size); }
+// Rounded up, since a bid of 10.1 goes before a payment at a suggested 10, however late it comes.
+FeeBand band_to_match(const Spend& spend) {
+  return spend.fee == 0 ? 0 : larkspur::band_of((spend.fee - 1) / spend.size) + 1;
+}
 
 // The spend of a nonce that the chain has settled already, or else the best-paying that `may_go`.
 const SpendsByNonce::Entry* choose_among(Rivals rivals, const auto& may_go) {
@@ -110,7 +114,7 @@ void FeeMarket::extend(Payer& payer, std::int64_t sign, bool news, const SpendsB
       openings_[payer.place].size = sign > 0 ? smallest & 0x7fffU : 0;
       openings_[payer.place].plain = entries.size() == 1 && payer.first_untimely == UINT64_MAX;
     }
-    run.lowest = std::min(run.lowest, band_of(chosen->spend));
+    run.lowest = std::min(run.lowest, band_to_match(chosen->spend));
     estimator_.add(run.lowest, sign * chosen->spend.size, news);
   }
 }

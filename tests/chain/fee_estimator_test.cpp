@@ -88,6 +88,11 @@ TEST(FeeEstimator, NineInTenWhoFollowItAreInOneOfTheNextThreeBlocks) {
                                                               chain.run(1, 2, 5 * std::pow(1.15, block));
                                                           },
                                                           [](Auction& chain) {
+                                                            chain.spread = 0.3;
+                                                            for (int block = 0; block < 60; ++block)
+                                                              chain.run(1, 3, 5 * std::pow(1.1, block));
+                                                          },
+                                                          [](Auction& chain) {
                                                             chain.spread = 0;
                                                             chain.run(20, 4, 50);
                                                           }};
