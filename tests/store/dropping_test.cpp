@@ -65,6 +65,28 @@ struct DroppingPool : RunningPool {
   EveryFifth owner;
 };
 
+TEST(Dropping, DetachedBodiesThatARewriteHasMovedAreLeftOutAndRaiseNoAlarm) {
+  FragileFolder folder;
+  DroppingPool node(folder);
+  node.fill();
+  std::vector<Position> all;
+  while (all.size() < kSpends) all.push_back(all.size());
+  DetachedBodies bodies = node.pool.detach(all);
+  const auto count = [&] {
+    std::size_t found = 0;
+    bodies.read([&](std::size_t index, const RawTx& body) {
+      EXPECT_EQ(body.id(), numbered(index).id());
+      ++found;
+    });
+    return found;
+  };
+  EXPECT_EQ(count(), kSpends);
+  node.set_aside([](std::uint64_t) { return true; });
+  node.drop_until(kSpends / 2);
+  EXPECT_LT(count(), kSpends / 2);
+  EXPECT_FALSE(node.alarm.raised());
+}
+
 TEST(Dropping, AnEntryThatComesAgainIsThereOnceAndIsNoNewDeliveryThoughARestartUndoesTheDrop) {
   for (const bool finishes : {false, true}) {
     FragileFolder folder;
