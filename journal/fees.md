@@ -14,9 +14,22 @@ It was tuned on the five spikes of [a simple auction](../tests/chain/fee_estimat
 | That and the better bids to come, in all of it | 96% | 94% | 71% | 40% | 99% |
 | The same, in 3/4 | 96% | 97% | 95% | 95% | 99% |
 | The same, in 2/3 | 97% | 97% | 98% | 99% | 99% |
-| The same, with today's rule for a slow chain | 97% | 94% | 98% | 99% | 99% |
+| The same, with the last rule for a slow chain | 97% | 94% | 98% | 99% | 99% |
 
 So a fee's depth in the pool, which is what a histogram shows, is nearly useless in a spike. The margin of a third raised the highest suggestion by 23 to 50%.
+
+### On real nodes
+
+[The benchmark](../bench/fee_spike.py) draws other shapes, and three of the first nine missed: 83% in waves, and 89% both in a bidding war and with blocks at random times.
+
+| change | result |
+| --- | --- |
+| Remember the largest recent rush, less a tenth with each block; and 60% of the room for 2/3 | Waves 99%, random blocks 97%, on another seed. Its bidding war got 67%. The two were not tried apart here. |
+| Forget that rush at a block that is not full | Without this, a slow chain's fee ran away again, to millions. |
+| Round bids up, so that 10.1 counts as better than 10 | That bidding war 86% |
+| Raise the suggestion by the recent rise of the bids below it | That bidding war 99%, for 29% more in fees |
+
+Two fresh seeds of all 13 shapes then gave 92% at worst. The weakest are sudden steps, which nothing foretells. Sawtooth, two crowds and barely full led to no change.
 
 ### A slow chain looks like a full one
 

@@ -1,15 +1,15 @@
 """A wallet's way to the network: its own `Node`, or other people's `Gateways`."""
 
-from typing import Protocol
+from typing import Any, Protocol
 
 from .payment import Payment
 
 
 class Backend(Protocol):
-    def account(self, key: str) -> dict:
+    def account(self, key: str) -> dict[str, Any]:
         """As `/v1/accounts` has it."""
 
-    def fees(self) -> dict:
+    def fees(self) -> dict[str, Any]:
         """As `/v1/fees` has it."""
 
     def submit(self, payment: Payment, replace: bool = False) -> str:
