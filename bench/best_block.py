@@ -121,7 +121,7 @@ def main() -> None:
             return
         expected = expected_block(payers, 300 * options.block)
         asked = min(options.block, 10_000)
-        wanted = [list(map(random.choice, random.choices(payers, k=asked))) for _ in range(REPEATS)]
+        wanted = [[random.choice(its) for its in random.choices(payers, k=asked)] for _ in range(REPEATS)]
         twin.start()
         wait_for(lambda: twin.status()["pool"]["transactions"] == options.payments, "its peer", 600)
         gc.freeze()  # or a collection would hold up the wallets

@@ -69,6 +69,7 @@ TEST(Dropping, DetachedBodiesThatARewriteHasMovedAreLeftOutAndRaiseNoAlarm) {
   FragileFolder folder;
   DroppingPool node(folder);
   node.fill();
+  node.pool.append(numbered(kSpends), false);  // which takes the synced ones out of memory
   std::vector<Position> all;
   while (all.size() < kSpends) all.push_back(all.size());
   DetachedBodies bodies = node.pool.detach(all);
@@ -82,8 +83,7 @@ TEST(Dropping, DetachedBodiesThatARewriteHasMovedAreLeftOutAndRaiseNoAlarm) {
   };
   EXPECT_EQ(count(), kSpends);
   node.set_aside([](std::uint64_t) { return true; });
-  node.drop_until(kSpends / 2);
-  EXPECT_LT(count(), kSpends / 2);
+  EXPECT_TRUE(eventually([&] { return node.pool.limit_set_aside(), count() < kSpends / 2; }));
   EXPECT_FALSE(node.alarm.raised());
 }
 
