@@ -150,6 +150,6 @@ def test_a_node_that_resumes_in_a_spike_drops_no_honest_peer():
     simulate("drop-after-a-pause")
 
 
-@usually_fails
 def test_a_stop_takes_about_a_second_though_a_client_does_not_read():
+    """This one is mended, and is here because it is timed."""
     script("stop_with_an_unread_answer")

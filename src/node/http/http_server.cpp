@@ -45,6 +45,8 @@ constexpr Duration kLinger = 2s;
 constexpr Duration kSweepEvery = 1s;
 constexpr Duration kSweepWhileStopping = 5ms;
 constexpr Duration kLongestStop = 2s;
+// Only an answer that the kernel's buffer has no room for takes that long.
+constexpr Duration kUnreadAtStop = 1s;
 // With fewer requests being worked on, a new one would wait for company that is not coming.
 constexpr std::size_t kBusyFrom = 16;
 
@@ -106,7 +108,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   bool draws_on(const Budget& budget) const { return budget_ == &budget; }
   // A page or a stream is not owed, since its reader can ask again from where it was.
-  bool is_owed_an_answer() const { return owed_ && !in_pieces_; }
+  bool is_owed_an_answer(Time now) const {
+    return owed_ && !in_pieces_ && (output_.empty() || now < written_at_ + kUnreadAtStop);
+  }
 
   // Every way into a connection from the event loop is through this.
   void guarded(auto step, auto... arguments) {
@@ -210,7 +214,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void write(Step then) {
-    const Time before = std::exchange(deadline_, std::min(deadline_, monotonic_time() + kWriteTimeout));
+    written_at_ = monotonic_time();
+    const Time before = std::exchange(deadline_, std::min(deadline_, written_at_ + kWriteTimeout));
     // Asio by itself would offer only 64 KiB in a turn.
     const auto all = [size = output_.size()](error_code error, std::size_t sent) {
       return error ? 0 : size - sent;
@@ -434,6 +439,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   Connections* list_ = nullptr;  // none once closed
   Connections::iterator place_;
   Time awaited_since_ = kNever;
+  Time written_at_;
   Time deadline_ = kNever;
   boost::beast::flat_buffer input_;
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -534,7 +540,7 @@ void HttpServer::sweep() {
   for (Connections* list : all()) {
     for (auto next = list->begin(); next != list->end();) {
       const ConnectionPtr connection = *next++;
-      const bool in_the_way = stopped_ && (now > stop_by_ || !connection->is_owed_an_answer());
+      const bool in_the_way = stopped_ && (now > stop_by_ || !connection->is_owed_an_answer(now));
       if (in_the_way || connection->overdue(now) || connection->is_deserted_stream()) connection->close();
     }
   }
