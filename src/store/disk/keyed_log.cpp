@@ -14,11 +14,6 @@ struct IndexHead {
   std::uint64_t entries = 0;
 };
 
-void append_array(const auto& array, Bytes& out) {
-  const auto* first = reinterpret_cast<const std::uint8_t*>(array.data());
-  out.insert(out.end(), first, first + std::span(array).size_bytes());
-}
-
 bool is_item(ByteView bytes) {
   return bytes.size() >= sizeof(ItemHead) && load<ItemHead>(bytes, 0).kind != ItemKind::kIndex;
 }
@@ -146,10 +141,10 @@ Bytes KeyedLog::close(std::uint32_t number) {
   open_index_.clear();
   std::ranges::sort(file.index);
   Bytes index;
-  append_array(std::vector{ItemHead{.kind = ItemKind::kIndex}}, index);
-  append_array(std::vector{IndexHead{static_cast<const Summary&>(file), file.index.size()}}, index);
-  append_array(file.index, index);
-  append_array(pins, index);
+  const ItemHead item{.kind = ItemKind::kIndex};
+  const IndexHead head{static_cast<const Summary&>(file), file.index.size()};
+  for (const ByteView part : {bytes_of(item), bytes_of(head), bytes_in(file.index), bytes_in(pins)})
+    index.insert(index.end(), part.begin(), part.end());
   return index;
 }
 

@@ -1,6 +1,7 @@
 #include "store/disk/log_writer.hpp"
 
 #include <future>
+#include <ranges>
 
 namespace larkspur::store {
 namespace {
@@ -14,69 +15,29 @@ void sync_together(std::span<RecordFile> files, void (RecordFile::*sync)()) {
   for (std::future<void>& other : others) other.get();
 }
 
+// They don't wait beyond the moment at which the last commit's mark is due.
+std::chrono::nanoseconds leisure_of_batches(std::chrono::nanoseconds rested) {
+  return rested < LogWriter::kLongestDelay ? LogWriter::kLongestDelay - rested : LogWriter::kLongestDelay;
+}
+
 }  // namespace
 
 LogWriter::LogWriter(Folder& folder, Alarm& alarm, std::vector<NumberedName> names,
                      std::function<void()> wake)
-    : folder_(folder), alarm_(alarm), names_(std::move(names)), wake_(std::move(wake)), thread_([this] {
-        run();
-      }) {}
+    : folder_(folder),
+      alarm_(alarm),
+      names_(std::move(names)),
+      wake_(std::move(wake)),
+      thread_(alarm, {std::bind_front(&LogWriter::commit, this), leisure_of_batches, kCommitInterval,
+                      std::bind_front(&LogWriter::sync_marks, this)}) {}
 
-LogWriter::~LogWriter() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  changed_.notify_all();
-  thread_.join();
+bool LogWriter::sync_marks() {
+  sync_together(files_, &RecordFile::sync_mark);
+  return false;
 }
 
-void LogWriter::write(std::shared_ptr<const Batch> batch, bool urgent) {
-  if (alarm_.raised()) return;
-  std::unique_lock lock(mutex_);
-  const bool is_news = waiting_.empty() || (urgent && !urgent_);
-  waiting_.push_back(std::move(batch));
-  urgent_ |= urgent;
-  lock.unlock();
-  if (is_news) changed_.notify_all();
-}
-
-void LogWriter::flush() {
-  std::unique_lock lock(mutex_);
-  urgent_ = !waiting_.empty();
-  changed_.notify_all();
-  changed_.wait(lock, [&] { return stopping_ || (waiting_.empty() && !working_); });
-}
-
-void LogWriter::run() {
-  std::unique_lock lock(mutex_);
-  try {
-    while (true) {
-      changed_.wait(lock, [&] {
-        return stopping_ || !waiting_.empty() || (!files_.empty() && !files_.front().mark_is_synced());
-      });
-      changed_.wait_for(lock, kLongestDelay, [&] { return stopping_ || urgent_; });
-      if (alarm_.raised() || (stopping_ && waiting_.empty())) break;
-      const auto batches = std::exchange(waiting_, {});
-      const bool urgent = std::exchange(urgent_, false);
-      working_ = true;
-      lock.unlock();
-      const auto next_commit = std::chrono::steady_clock::now() + kCommitInterval;
-      batches.empty() ? sync_together(files_, &RecordFile::sync_mark) : commit(batches, urgent);
-      std::this_thread::sleep_until(next_commit);
-      lock.lock();
-      working_ = false;
-      changed_.notify_all();
-    }
-  } catch (const DiskError& error) {
-    alarm_.raise(error.what());
-    lock.lock();
-  }
-  stopping_ = true;
-  changed_.notify_all();
-}
-
-void LogWriter::commit(std::span<const std::shared_ptr<const Batch>> batches, bool urgent) {
+void LogWriter::commit(const std::vector<Job>& jobs) {
+  const auto batches = jobs | std::views::keys;
   std::vector<ByteView> indexes;  // of the files that end, which stay at the front of `files_` meanwhile
   const auto open_files = [&] { return std::span(files_).subspan(indexes.size()); };
   for (const auto& batch : batches) {
@@ -94,7 +55,7 @@ void LogWriter::commit(std::span<const std::shared_ptr<const Batch>> batches, bo
   }
   sync_together(files_, &RecordFile::sync_at_once);
   synced_ = batches.back()->end;
-  if (urgent) wake_();
+  if (std::ranges::any_of(jobs, &Job::second)) wake_();
 
   // An index lies just past the mark, where no stranger's bytes can. Its loss costs only a slower start.
   for (const ByteView index : indexes) {

@@ -8,10 +8,7 @@
 // and at a change of files the old ones, the new ones and their names.
 #pragma once
 
-#include <condition_variable>
-#include <thread>
-
-#include "store/disk/alarm.hpp"
+#include "store/disk/disk_thread.hpp"
 #include "store/disk/numbered_name.hpp"
 
 namespace larkspur::store {
@@ -45,18 +42,20 @@ class LogWriter {
 
   // Each file is written under each of the `names`. `wake` is called after a sync that was urgent.
   LogWriter(Folder& folder, Alarm& alarm, std::vector<NumberedName> names, std::function<void()> wake);
-  // Syncs what is pending.
-  ~LogWriter();
 
-  void write(std::shared_ptr<const Batch> batch, bool urgent);
+  void write(std::shared_ptr<const Batch> batch, bool urgent) {
+    thread_.add({std::move(batch), urgent}, urgent);
+  }
   // Waits until all is on disk and the chores are done, or the disk has failed.
-  void flush();
+  void flush() { thread_.flush(); }
   // The end of the last batch that is on disk.
   Place synced() const { return synced_; }
 
  private:
-  void run();
-  void commit(std::span<const std::shared_ptr<const Batch>> batches, bool urgent);
+  using Job = std::pair<std::shared_ptr<const Batch>, bool>;  // and whether it is urgent
+
+  void commit(const std::vector<Job>& jobs);
+  bool sync_marks();
 
   Folder& folder_;
   Alarm& alarm_;
@@ -64,15 +63,7 @@ class LogWriter {
   std::function<void()> wake_;
   std::vector<RecordFile> files_;  // the thread's alone: the newest, under each name
   std::atomic<Place> synced_;
-
-  std::mutex mutex_;  // for all that follows
-  std::condition_variable changed_;
-  std::vector<std::shared_ptr<const Batch>> waiting_;
-  bool urgent_ = false;
-  bool working_ = false;
-  bool stopping_ = false;
-
-  std::thread thread_;
+  DiskThread<Job> thread_;
 };
 
 }  // namespace larkspur::store

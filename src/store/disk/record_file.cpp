@@ -155,7 +155,7 @@ RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView content
     const auto payload = open_record(contents.subspan(at, reach), stamp + at);
     const bool sure = payload && (!searching || is_past_hole(contents, stamp, hole, at, synced, largest));
     if (sure || (payload && proves_itself(*payload))) {
-      survey.has_holes |= std::exchange(searching, !sure);
+      searching = !sure;
       visit(at, *payload);
       at += kRecordOverhead + payload->size();
     } else {

@@ -21,6 +21,11 @@ ByteView bytes_of(const T& value) {
   return {reinterpret_cast<const std::uint8_t*>(&value), sizeof value};
 }
 
+// Of the values that lie in an array.
+ByteView bytes_in(const auto& array) {
+  return {reinterpret_cast<const std::uint8_t*>(array.data()), std::span(array).size_bytes()};
+}
+
 class RecordFile {
  public:
   static constexpr std::size_t kHeaderSize = 32;
@@ -30,8 +35,7 @@ class RecordFile {
 
   struct Survey {
     bool damaged = false;        // it lacks something that was synced
-    bool has_holes = false;      // an intact record follows bytes that are none
-    std::size_t lost_bytes = 0;  // of both kinds, and of a torn tail
+    std::size_t lost_bytes = 0;  // a torn tail included
     std::size_t synced = 0;      // the length that its marks vouch for
   };
   // The payloads of a file that may be damaged.
@@ -80,7 +84,6 @@ class RecordFile {
   void sync_at_once();
   // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
   void sync_mark();
-  bool mark_is_synced() const { return mark_is_synced_; }
   std::size_t size() const { return written_ + unwritten_.size(); }
 
  private:

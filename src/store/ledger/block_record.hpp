@@ -7,6 +7,7 @@
 #pragma once
 
 #include "store/ledger/recent_blocks.hpp"
+#include "store/ledger/record_codec.hpp"
 #include "store/pool/fate_record.hpp"
 
 namespace larkspur::store {
@@ -34,9 +35,12 @@ struct BlockRecord {
           self.reached);
   }
   bool is_incomplete() const { return header && !header->is_complete(); }
-  Bytes encode() const;
-  // Nothing if the bytes are not such a record.
-  static std::optional<BlockRecord> decode(ByteView bytes);
+  Bytes encode() const { return encode_fields(*this); }
+  bool is_sound() const {
+    return (!header || header->height == height) &&
+           reached.size() == (is_incomplete() ? earlier.size() : 0) &&
+           std::ranges::all_of(later, is_settled, &FateRecord::fate);
+  }
 };
 
 }  // namespace larkspur::store

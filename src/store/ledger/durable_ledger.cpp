@@ -83,8 +83,7 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   for (const Confirmation& one : record.confirmed)
     last.kept_through = std::max(last.kept_through, one.expiry);
   for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);
-  if (record.header)
-    recent_.add({*record.header, head_.first_generation + generations_.size() - 1, record.written_at});
+  if (record.header) recent_.add({*record.header, head_.first_generation + generations_.size() - 1});
 }
 
 // Whole blocks, since that is how they are read back.

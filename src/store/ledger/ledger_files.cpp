@@ -15,7 +15,7 @@ static_assert(sizeof(AccountUpdate) == 48 && sizeof(LedgerHead) == 24, "they are
 std::string blocks_file(std::uint64_t generation) { return kBlocksName.of(generation); }
 
 void add_accounts(RecordFile& file, const LedgerHead& head, std::span<const AccountUpdate> accounts) {
-  file.add(bytes_of(head), {reinterpret_cast<const std::uint8_t*>(accounts.data()), accounts.size_bytes()});
+  file.add(bytes_of(head), bytes_in(accounts));
   file.write();
 }
 
@@ -70,9 +70,11 @@ RecordFile LedgerFiles::read_generation(std::uint64_t generation,
                                         const std::function<void(const BlockRecord&)>& visit) {
   const std::string name = blocks_file(generation);
   auto file = RecordFile::recover(folder_, name, [&](std::size_t, ByteView bytes) {
-    const auto record = BlockRecord::decode(bytes);
-    if (!record) throw Damage(name, "it has a record that is not a block's");
-    visit(*record);
+    BlockRecord record;
+    const auto rest = decode_fields(bytes, record);
+    if (!rest || !rest->empty() || !record.is_sound())
+      throw Damage(name, "it has a record that is not a block's");
+    visit(record);
   });
   if (!file) throw Damage(name, "it is missing");
   return std::move(*file);

@@ -6,53 +6,28 @@ namespace larkspur::store {
 
 LedgerWriter::LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
                            std::function<void()> wake)
-    : files_(files), accounts_(accounts), alarm_(alarm), wake_(std::move(wake)), thread_([this] { run(); }) {}
-
-LedgerWriter::~LedgerWriter() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  has_work_.notify_one();
-  thread_.join();
-}
+    : files_(files),
+      accounts_(accounts),
+      wake_(std::move(wake)),
+      thread_(alarm, {std::bind_front(&LedgerWriter::perform_all, this),
+                      [this](auto rested) { return rest_ - rested; }}) {}
 
 void LedgerWriter::enqueue(Job job) {
-  std::unique_lock lock(mutex_);
   ++enqueued_;
-  if (alarm_.raised()) return;
-  if (!job.urgent() && !jobs_.empty() && jobs_.back().head == job.head && !jobs_.back().work) {
-    std::ranges::copy(job.record.later, std::back_inserter(jobs_.back().record.later));
-    return;
-  }
-  jobs_.push_back(std::move(job));
-  lock.unlock();
-  has_work_.notify_one();
+  const bool urgent = job.urgent();
+  thread_.add(std::move(job), urgent);
 }
 
-void LedgerWriter::run() {
-  try {
-    std::unique_lock lock(mutex_);
-    while (true) {
-      has_work_.wait(lock, [&] { return stopping_ || !jobs_.empty(); });
-      if (jobs_.empty() || alarm_.raised()) return;
-      std::vector<Job> jobs = std::exchange(jobs_, {});
-      const std::uint64_t taken = enqueued_;
-      lock.unlock();
-
-      for (Job& job : jobs) perform(job);
-      const bool rests = !jobs.back().urgent();
-      jobs.clear();  // a large block's record is not held while it waits
-      done_ = taken;
-      wake_();
-
-      lock.lock();
-      if (!rests) continue;
-      has_work_.wait_for(lock, kRest, [&] { return stopping_ || (!jobs_.empty() && jobs_.back().urgent()); });
-    }
-  } catch (const DiskError& error) {
-    alarm_.raise(error.what());
+void LedgerWriter::perform_all(std::vector<Job> jobs) {
+  for (auto next = jobs.begin(); next != jobs.end();) {
+    Job& job = *next++;
+    for (; !job.work && next != jobs.end() && !next->urgent() && next->head == job.head; ++next)
+      std::ranges::copy(next->record.later, std::back_inserter(job.record.later));
+    perform(job);
   }
+  rest_ = jobs.back().urgent() ? std::chrono::milliseconds() : kRest;
+  done_ += jobs.size();
+  wake_();
 }
 
 void LedgerWriter::perform(Job& job) {

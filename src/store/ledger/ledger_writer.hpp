@@ -4,10 +4,7 @@
 // entries, and share their syncs: a stream of them causes one in `kRest` at most.
 #pragma once
 
-#include <condition_variable>
-#include <thread>
-
-#include "store/disk/alarm.hpp"
+#include "store/disk/disk_thread.hpp"
 #include "store/ledger/ledger_files.hpp"
 
 namespace larkspur::store {
@@ -28,7 +25,6 @@ class LedgerWriter {
 
   // `wake` is called whenever `done` has grown.
   LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm, std::function<void()> wake);
-  ~LedgerWriter();
 
   void enqueue(Job job);
   // How many jobs it has been given, and how many of them are on disk.
@@ -36,22 +32,16 @@ class LedgerWriter {
   std::uint64_t done() const { return done_; }
 
  private:
-  void run();
+  void perform_all(std::vector<Job> jobs);
   void perform(Job& job);
 
   LedgerFiles& files_;
   const Accounts& accounts_;
-  Alarm& alarm_;
   std::function<void()> wake_;
   std::atomic<std::uint64_t> done_ = 0;
-
-  std::mutex mutex_;  // for all that follows
-  std::condition_variable has_work_;
-  std::vector<Job> jobs_;
   std::uint64_t enqueued_ = 0;
-  bool stopping_ = false;
-
-  std::thread thread_;
+  std::chrono::milliseconds rest_{};  // the thread's alone
+  DiskThread<Job> thread_;
 };
 
 }  // namespace larkspur::store

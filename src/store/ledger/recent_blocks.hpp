@@ -62,7 +62,6 @@ class RecentBlocks {
   struct Entry {
     BlockHeader header;
     std::uint64_t generation = 0;  // the file that can undo it
-    Minute taken_at = 0;
   };
 
   // `height` is the ledger's. A snapshot may skip heights, and each of its parts is placed like the whole.

@@ -82,8 +82,7 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
 SegmentIndexes::Rows DurablePool::read_rows(Folder& folder, const Segment& segment) const {
   SegmentIndexes::Rows rows;
   const auto add = [&](std::size_t offset, ByteView record) {
-    if (const auto gap = SegmentGap::read(record)) return rows.resize(rows.size() + gap->count);
-    if (ExpiredRival::read(record) || read_dropped_ids(record)) return;
+    if (SegmentNotes notes{rows.size()}; notes.take(record)) return rows.resize(notes.end);
     const RawTx raw = body_of(chain_, record);
     rows.push_back(index_.row_for(raw.header(), chain_.recipient(raw), offset, /*backlog=*/false));
     rows.back().own = (load<Stamp>(record, 0) & 1) != 0;

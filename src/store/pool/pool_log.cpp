@@ -50,29 +50,10 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
 
 RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visitor& visit) {
   const std::string name = segment.file_name();
-  Position position = segment.first;
-  std::optional<DroppedIdNotes> ids;
+  SegmentNotes notes{segment.first};
   auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
     if (record.size() < kTimeSize) throw Damage(name, "it has a record that is too short");
-    if (const auto gap = SegmentGap::read(record)) {
-      if (&segment == &manifest_.segments.back()) throw Damage(name, "its repair was cut short");
-      position += gap->count;
-      for (const DroppedSpends& spends : gap->dropped) note_dropped(segment, spends);
-      return;
-    }
-    if (auto notes = read_dropped_ids(record)) {
-      use_[segment.first].add(*notes);
-      ids = std::move(notes);
-      return;
-    }
-    if (const auto rivals = ExpiredRival::read(record)) {
-      for (const ExpiredRival& rival : *rivals) {
-        note_expiry(segment, static_cast<Minute>(rival.expiry));
-        use_[segment.first].add(rival);
-        expired_rivals_.push_back(rival);
-      }
-      return;
-    }
+    if (notes.take(record)) return;
     const auto transaction = Transaction::checked_earlier(body_of(chain_, record));
     if (!transaction.raw().readable()) throw Damage(name, "it has a record that is no transaction");
     note_expiry(segment, transaction.expiry());
@@ -82,16 +63,23 @@ RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visit
     const Age age = transaction.expiry() <= recovered_expiry_ ? Age::kExpired
                     : transaction.expiry() <= expire_through  ? Age::kExpiredByThisStart
                                                               : Age::kLive;
-    visit(position++, transaction, offset, age, (load<Stamp>(record, 0) & 1) != 0);
+    visit(notes.end - 1, transaction, offset, age, (load<Stamp>(record, 0) & 1) != 0);
   });
   if (!file) throw Damage(name, "it is missing");
-  if (&segment == &manifest_.segments.back()) segment.end = position;
-  if (position != segment.end) {
-    throw Damage(
-        name, fmt::format("it has {} records of {}", position - segment.first, segment.end - segment.first));
+  if (&segment == &manifest_.segments.back()) {
+    if (notes.has_gap) throw Damage(name, "its repair was cut short");
+    segment.end = notes.end;
   }
-  if (const auto through = dropped_through_.find(segment.first); through != dropped_through_.end())
-    dropped_ids_.push_back(std::move(ids).value_or(DroppedIdNotes{.unknown_through = through->second}));
+  if (notes.end != segment.end)
+    throw Damage(
+        name, fmt::format("it has {} records of {}", notes.end - segment.first, segment.end - segment.first));
+  for (const DroppedSpends& spends : notes.dropped) note_dropped(segment, spends);
+  for (const ExpiredRival& rival : notes.rivals) {
+    note_expiry(segment, static_cast<Minute>(rival.expiry));
+    use_[segment.first].add(expired_rivals_.emplace_back(rival));
+  }
+  if (notes.has_ids) use_[segment.first].add(notes.ids);
+  if (!notes.dropped.empty()) dropped_ids_.push_back(std::move(notes.ids));
   return std::move(*file);
 }
 

@@ -11,18 +11,12 @@ namespace {
 constexpr Position kBeyondAnySegment =
     PoolLogOptions::kMostSegmentBytes / (RecordFile::kRecordOverhead + sizeof(Stamp));
 
-bool is_entry(ByteView record) {
-  return record.size() > sizeof(Stamp) && !SegmentGap::read(record) && !ExpiredRival::read(record) &&
-         !read_dropped_ids(record);
-}
+bool is_entry(ByteView record) { return record.size() > sizeof(Stamp) && !SegmentNotes().take(record); }
 
 Position positions_in(const std::vector<Bytes>& records) {
-  Position count = 0;
-  for (const Bytes& record : records) {
-    const auto gap = SegmentGap::read(record);
-    count += gap ? gap->count : is_entry(record) ? 1 : 0;
-  }
-  return count;
+  SegmentNotes notes;
+  for (const Bytes& record : records) notes.take(record);
+  return notes.end;
 }
 
 // The latest minute in which any of these entries came.
@@ -88,7 +82,7 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
   for (const Bytes& record : remains.head) file.add(record, {});
   const Minute unnoted = is_last_found ? kClosedForGood : ExpiryRange::from_peer(lost_came_by).latest;
   const DroppedSpends note = DroppedSpends::lost(expires_by ? expires_by->at(segment.first) : unnoted);
-  if (!all_there) SegmentGap::add_to(file, lost, {&note, 1});
+  if (!all_there) add_gap(file, lost, {&note, 1});
   for (const Bytes& record : remains.tail) file.add(record, {});
   file.sync();
 }

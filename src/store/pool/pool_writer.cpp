@@ -12,26 +12,16 @@ PoolWriter::PoolWriter(Folder& folder, RecordFile file, Segment open, Alarm& ala
       synced_(open.end),
       file_(std::move(file)),
       open_(open),
-      thread_([this] { run(); }) {}
-
-PoolWriter::~PoolWriter() {
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-  }
-  has_work_.notify_one();
-  thread_.join();
-}
+      thread_(alarm, {std::bind_front(&PoolWriter::perform_all, this),
+                      [](auto) {
+                        return kLeisure + std::chrono::milliseconds(randombytes_uniform(kLeisure.count()));
+                      },
+                      kSyncInterval, std::bind_front(&PoolWriter::idle, this)}) {}
 
 void PoolWriter::enqueue(Job job) {
-  std::unique_lock lock(mutex_);
   if (alarm_.raised()) return;
   if (const auto* delivery = std::get_if<Delivery>(&job)) unsynced_bytes_ += delivery->raw.size();
-  jobs_.push_back(std::move(job));
-  const bool is_due = watched_ || unsynced_bytes_ >= kBatchBytes;
-  const bool is_news = (is_due && !std::exchange(hurried_, true)) || jobs_.size() == 1;
-  lock.unlock();
-  if (is_news) has_work_.notify_one();
+  thread_.add(std::move(job), /*urgent=*/watched_ || unsynced_bytes_ >= kBatchBytes);
 }
 
 Space PoolWriter::space() const {
@@ -55,61 +45,21 @@ bool PoolWriter::takes_more() const {
   return false;
 }
 
-void PoolWriter::hurry() {
-  std::unique_lock lock(mutex_);
-  if (jobs_.empty() || std::exchange(hurried_, true)) return;
-  lock.unlock();
-  has_work_.notify_one();
-}
-
-// The disk is measured after each batch, so a job that closes no file will do.
-void PoolWriter::measure_soon() {
-  std::unique_lock lock(mutex_);
-  if (!jobs_.empty()) return;
-  jobs_.emplace_back(std::unique_ptr<File>());
-  lock.unlock();
-  has_work_.notify_one();
-}
-
 void PoolWriter::set_watched(bool watched) {
   if (watched) hurry();
-  const std::lock_guard lock(mutex_);
   watched_ = watched;
 }
 
-void PoolWriter::run() {
-  try {
-    auto next_sync = std::chrono::steady_clock::now();
-    while (true) {
-      std::unique_lock lock(mutex_);
-      const auto has_work = [&] { return stopping_ || !jobs_.empty(); };
-      if (!file_.mark_is_synced() && !has_work_.wait_for(lock, kLeisure, has_work) && !alarm_.raised()) {
-        lock.unlock();
-        file_.sync_mark();
-        continue;
-      }
-      if (space().is_short() && !has_work_.wait_for(lock, kLeisure, has_work)) {
-        lock.unlock();
-        measure_space();
-        continue;
-      }
-      has_work_.wait(lock, has_work);
-      const auto leisure = kLeisure + std::chrono::milliseconds(randombytes_uniform(kLeisure.count()));
-      has_work_.wait_for(lock, leisure, [&] { return stopping_ || hurried_; });
-      has_work_.wait_until(lock, next_sync, [&] { return stopping_; });
-      if (jobs_.empty() || alarm_.raised()) break;
-      std::vector<Job> jobs = std::exchange(jobs_, {});
-      hurried_ = false;
-      lock.unlock();
+bool PoolWriter::idle() {
+  file_.sync_mark();
+  if (space().is_short()) measure_space();
+  return space().is_short();
+}
 
-      next_sync = std::chrono::steady_clock::now() + kSyncInterval;
-      for (Job& job : jobs) std::visit([&](auto& work) { perform(work); }, job);
-      sync();
-      measure_space();
-    }
-  } catch (const DiskError& error) {
-    alarm_.raise(error.what());
-  }
+void PoolWriter::perform_all(std::vector<Job> jobs) {
+  for (Job& job : jobs) std::visit([&](auto& work) { perform(work); }, job);
+  sync();
+  measure_space();
 }
 
 void PoolWriter::perform(const Delivery& delivery) {

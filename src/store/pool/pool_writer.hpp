@@ -9,11 +9,9 @@
 // `kPatience` has failed. It is false too while more would eat into the disk's `Space::reserve`.
 #pragma once
 
-#include <condition_variable>
-#include <thread>
 #include <variant>
 
-#include "store/disk/alarm.hpp"
+#include "store/disk/disk_thread.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/pool/pool_manifest.hpp"
 #include "store/pool/pool_page.hpp"
@@ -32,16 +30,15 @@ class PoolWriter {
   // `file` is that of the `open` segment, and is synced. `wake` is called whenever `synced` has grown, or a
   // function has been run.
   PoolWriter(Folder& folder, RecordFile file, Segment open, Alarm& alarm, std::function<void()> wake);
-  ~PoolWriter();
 
   // A delivery goes to the open segment. A manifest whose open segment is a new one starts it. A file is
   // closed: if it has been replaced, that frees its blocks, and may wait for the disk.
   using Job = std::variant<Delivery, PoolManifest, std::function<void()>, std::unique_ptr<File>>;
   void enqueue(Job job);
   // Somebody waits for what has been enqueued so far.
-  void hurry();
-  // Has `space` follow another file's growth, within two `kLeisure`.
-  void measure_soon();
+  void hurry() { thread_.hurry(); }
+  // Has `space` follow another file's growth, within two `kLeisure`. Any job does that.
+  void measure_soon() { thread_.add(std::unique_ptr<File>(), /*urgent=*/false); }
   // Whether somebody waits for everything that is enqueued from now on.
   void set_watched(bool watched);
 
@@ -55,7 +52,8 @@ class PoolWriter {
   Minute synced_expiry() const { return synced_expiry_; }
 
  private:
-  void run();
+  void perform_all(std::vector<Job> jobs);
+  bool idle();
   void perform(const Delivery& delivery);
   void perform(const PoolManifest& manifest);
   void perform(const std::function<void()>& chore);
@@ -79,20 +77,14 @@ class PoolWriter {
     std::chrono::steady_clock::duration stuck_for{};
   };
   mutable std::optional<Backlog> backlog_;
+  bool watched_ = false;
 
   // The thread's alone.
   RecordFile file_;
   Segment open_;
   std::size_t added_bytes_ = 0;  // since the last sync
 
-  std::mutex mutex_;  // for all that follows
-  std::condition_variable has_work_;
-  std::vector<Job> jobs_;
-  bool hurried_ = false;
-  bool watched_ = false;
-  bool stopping_ = false;
-
-  std::thread thread_;
+  DiskThread<Job> thread_;
 };
 
 }  // namespace larkspur::store

@@ -23,7 +23,7 @@ void SegmentIndexes::write(const Segment& segment, const Rows& rows) const {
   file.add(key_, {});
   for (std::size_t first = 0; first < rows.size(); first += kPageRows) {
     const auto page = std::span(rows).subspan(first, std::min(kPageRows, rows.size() - first));
-    file.add({reinterpret_cast<const std::uint8_t*>(page.data()), page.size_bytes()}, {});
+    file.add(bytes_in(page), {});
   }
   file.sync();
 }

@@ -34,8 +34,6 @@ inline bool is_again(Stamp stamp) { return stamp >= kAgain; }
 inline std::int64_t at_ms_of(Stamp stamp) { return (is_again(stamp) ? stamp - kAgain : stamp) >> 1; }
 // The transaction in an entry's record.
 RawTx body_of(const Chain& chain, ByteView record);
-// Nothing if the record is not one of ids.
-std::optional<DroppedIdNotes> read_dropped_ids(ByteView record);
 
 // It goes to disk as it is.
 struct DroppedSpends {
@@ -51,9 +49,6 @@ struct ExpiredRival {
   Sender sender{};
   std::uint64_t conflict_key = 0;
   std::uint64_t expiry = 0;
-
-  // Nothing if the record is not one of rivals.
-  static std::optional<std::vector<ExpiredRival>> read(ByteView record);
 };
 
 // How much of a segment's file a rewrite would give back, now and later.
@@ -74,14 +69,20 @@ struct SegmentUse {
   void expire(Minute expired_through);
 };
 
-struct SegmentGap {
-  std::uint64_t count = 0;
-  std::vector<DroppedSpends> dropped;
+// What a segment's records say, but for its entries.
+struct SegmentNotes {
+  // Give it each record in turn. False if that is an entry, which then has the position before `end`.
+  bool take(ByteView record);
 
-  // Nothing if the record is not a gap.
-  static std::optional<SegmentGap> read(ByteView record);
-  static void add_to(RecordFile& file, std::uint64_t count, std::span<const DroppedSpends> dropped = {});
+  Position end = 0;
+  bool has_gap = false;
+  std::vector<DroppedSpends> dropped;
+  std::vector<ExpiredRival> rivals;
+  DroppedIdNotes ids;  // if it has no record of them, they are all unknown
+  bool has_ids = false;
 };
+
+void add_gap(RecordFile& file, std::uint64_t count, std::span<const DroppedSpends> dropped = {});
 
 struct SegmentRewrite {
   Segment segment;                     // closed and synced
