@@ -9,7 +9,7 @@ A maker of blocks had to copy and sort the pool, and find the gaps in nonces its
 A sorted index was not built. A tree of a million has several dependent cache misses in each insertion and removal, at [370 ns each](study-capacity.md), and every node would pay that whether or not it makes blocks.
 Instead each payer has 16 bytes in one array, for the first payment that a block could take of it. A request passes over the array, and sorts only the best.
 
-Filling a pool with a million payments of 608,000 payers cost the deciding thread 4.07, 4.15 and 3.89 µs each before, and 4.38, 4.46 and 4.44 after, in alternate runs on a busy machine. That includes other changes of the same day. A profile gives the index's own functions 0.06 µs of it, and 0.10 more when a block takes the payment out. Memory went from 469 to 484 MiB.
+Filling a pool with a million payments of 608,000 payers cost the deciding thread 4.07, 4.15 and 3.89 µs each before, and 4.38, 4.46 and 4.44 after, in alternate runs on a busy machine. That includes other changes of the same day. A profile gives the index's own functions 0.06 µs of it, and 0.10 more when a block takes the payment out. On a quiet machine it was 5.00, 5.22 and 5.41 before, and 5.17, 5.48 and 5.48 after. Memory went from 469 to 484 MiB.
 
 ## The answer cost more than the choice
 
