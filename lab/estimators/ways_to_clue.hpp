@@ -52,9 +52,6 @@ class WaysToClue {
     if (!is_seen(node, peer)) return reach(peer, hops);
     return node == clue_.from && peer == clue_.spy && hops == clue_.hops ? 1 : 0;
   }
-  // The peers by which such a stem can end at the clue. If the node is the clue's launcher, any may swallow
-  // it.
-  PeerSet leading(NodeIndex node, int hops) const { return leading_[hops][node]; }
 
  private:
   double reach_from(NodeIndex node, int hops) const;
@@ -62,9 +59,8 @@ class WaysToClue {
   const Knowledge& knowledge_;
   std::span<const std::vector<NodeIndex>> peers_;
   StemEnd clue_;
-  std::vector<PeerSet> open_, lasting_;        // by node
-  std::vector<std::vector<double>> reach_;     // by the hops to follow, and by node
-  std::vector<std::vector<PeerSet>> leading_;  // the same
+  std::vector<PeerSet> open_, lasting_;     // by node
+  std::vector<std::vector<double>> reach_;  // by the hops to follow, and by node
 };
 
 }  // namespace larkspur::lab
