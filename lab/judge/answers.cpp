@@ -45,6 +45,7 @@ void judge_answers(const Evidence& evidence, Result& result) {
 
     ++result.submitted;
     result.retried += answer.earlier.empty() ? 0 : 1;
+    if (!answer.earlier.empty()) ++result.retried_after[answer.earlier.front().refusal];
     result.ever_refused += submission.valid() && !(answer.earlier.empty() && answer.refusal.empty()) ? 1 : 0;
     if (answer.acknowledged()) {
       ++result.acknowledged;

@@ -230,6 +230,8 @@ json::object to_json(const Result& result) {
   if (result.ever_refused > 0)
     out["refused_share"] = static_cast<double>(result.ever_refused) / static_cast<double>(result.submitted);
   if (result.retried > 0) out["retried"] = result.retried;
+  if (result.retried > 0)
+    out["retried_after"] = json::object(result.retried_after.begin(), result.retried_after.end());
   if (result.reach99_from_first_try) out["reach99_from_first_try"] = to_json(*result.reach99_from_first_try);
   json::array by_second;
   for (std::size_t second = 0; second < result.reach99_p99_by_second.size(); ++second) {

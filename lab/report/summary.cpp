@@ -178,7 +178,10 @@ std::string summary(const Result& result) {
       made_by() + fmt::format("{}, seed {}: {} nodes, {} submitted, {} acknowledged", result.scenario,
                               result.seed, result.nodes, result.submitted, result.acknowledged);
   for (const auto& [code, times] : result.refused) text += fmt::format(", {} {}", times, code);
-  if (result.retried > 0) text += fmt::format(", {} tried again", result.retried);
+  for (const auto& [code, times] : result.retried_after) {
+    const double share = static_cast<double>(times) / static_cast<double>(result.submitted);
+    text += fmt::format(", {} ({:.1f}%) tried again after {}", times, 100 * share, code);
+  }
   text += "\n" + times_line("acknowledged in", result.ack_seconds) +
           times_line("at 99% of nodes", result.reach99_seconds) +
           times_line("  from first try", result.reach99_from_first_try) +

@@ -167,7 +167,8 @@ struct Result {
   std::size_t acknowledged = 0;
   std::map<std::string, std::size_t> refused;  // by the last answer
   std::size_t retried = 0;
-  std::size_t ever_refused = 0;  // valid submissions, also if a retry got through
+  std::map<std::string, std::size_t> retried_after;  // those, by the first answer
+  std::size_t ever_refused = 0;                      // valid submissions, also if a retry got through
   std::optional<Percentiles> ack_seconds;
 
   std::optional<Percentiles> reach99_seconds;
