@@ -157,6 +157,7 @@ class Relay final : public Endpoint {
   bool receive_visit(Now now, const wire::Stem& stem) override;
   void expect_peers(std::size_t count) override;
   void expect_hops(std::size_t count) override;
+  bool wants_reserve(Time now) const override;
   void tick(Now now) override;
   Time deadline() const override;
   std::optional<PeerId> poll_ready() override;

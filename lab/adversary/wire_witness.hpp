@@ -45,6 +45,7 @@ class WireWitness final : public Endpoint {
   void disconnected(Now now, PeerId peer) override { inner_.disconnected(now, peer); }
   void expect_peers(std::size_t count) override { inner_.expect_peers(count); }
   void expect_hops(std::size_t count) override { inner_.expect_hops(count); }
+  bool wants_reserve(Time now) const override { return inner_.wants_reserve(now); }
   bool receive_visit(Now now, const wire::Stem& stem) override { return inner_.receive_visit(now, stem); }
   void tick(Now now) override { inner_.tick(now); }
   Time deadline() const override { return inner_.deadline(); }

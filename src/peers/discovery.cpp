@@ -123,10 +123,16 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
 void Discovery::reach_hop(Now now, PeerId peer, DialTicket ticket) {
   at(peer).stage = Stage::kCalling;
   at(peer).link.quiet = true;
+  at(peer).link.reserve = hops_.is_reserve(ticket);
   const auto unwanted = hops_.connected(now, ticket);
   relay_.expect_hops(hops_.expected());
   if (unwanted) dismiss(now, *unwanted);
   if (unwanted != ticket) start_relaying(now, peer);
+  review_reserve(now);
+}
+
+void Discovery::review_reserve(Now now) {
+  if (const auto surplus = hops_.want_reserve(relay_.wants_reserve(now.time))) dismiss(now, *surplus);
 }
 
 // Closes a link whose ticket is free already.
@@ -283,6 +289,7 @@ void Discovery::tick(Now now) {
   while (const auto peer = pending_.poll_expired(now.time)) drop(now, *peer, Drop::Why::kSilent);
   for (const PeerId peer : quiet_places_.review(now.time)) drop(now, peer, Drop::Why::kUnwanted);
   if (now.time >= relay_.deadline()) relay_.tick(now);
+  review_reserve(now);
 }
 
 Time Discovery::deadline() const {

@@ -76,6 +76,8 @@ class Discovery final : public Endpoint {
   // Poll it along with `poll_drop`. A dial ends in `connected`, with its ticket, or in `dial_failed`.
   std::optional<Dial> poll_dial(Time now);
   void dial_failed(Time now, DialTicket ticket, DialFailure failure);
+  bool dials_reserve(DialTicket ticket) const { return hops_.is_reserve(ticket); }
+  bool is_reserve(PeerId peer) const { return peers_[static_cast<std::size_t>(peer)].link.reserve; }
   // In place of `disconnected`, for a peer that sent what does not parse.
   void misbehaved(Now now, PeerId peer) { forget(now, peer, true); }
 
@@ -138,6 +140,7 @@ class Discovery final : public Endpoint {
   void take_hello(Now now, PeerId peer, const wire::Hello& hello);
   bool admit_quietly(Now now, PeerId peer);
   void reach_hop(Now now, PeerId peer, DialTicket ticket);
+  void review_reserve(Now now);
   void dismiss(Now now, DialTicket ticket);
   void start_relaying(Now now, PeerId peer);
   void take_visitors_stem(Now now, PeerId peer, const wire::Stem& stem);

@@ -32,7 +32,7 @@ QuietHops::QuietHops(std::size_t wanted, const OutboundSelector& peers, const st
   if (!saved) return;
   replaced_at_ = saved->replaced_at;
   for (const SavedHops::Hop& hop : saved->hops) {
-    entries_.push_back({.role = Entry::Role::kHop,
+    entries_.push_back({.role = entries_.size() < wanted_ ? Entry::Role::kHop : Entry::Role::kReserve,
                         .used = hop.used,
                         .address = hop.address,
                         .rank = AddressBook::rank_under(key_, hop.address),
@@ -46,6 +46,9 @@ SavedHops QuietHops::save() const {
     const Duration away = hop.link == Entry::Link::kUp ? Duration{} : hop.away;
     if (hop.role == Entry::Role::kHop)
       saved.hops.push_back({hop.address, hop.used, static_cast<std::uint8_t>(away / 1min)});
+  }
+  for (const Entry& entry : entries_) {
+    if (entry.role == Entry::Role::kReserve && entry.used) saved.hops.push_back({entry.address, true});
   }
   return saved;
 }
@@ -157,6 +160,52 @@ QuietHops::Entry* QuietHops::next_candidate(Now now) {
   return hopeful == 0 || count(Entry::Role::kHop) + hopeful < wanted_ ? best : nullptr;
 }
 
+QuietHops::Entry* QuietHops::reserve_that_is(Entry::Link link) {
+  const auto found = std::ranges::find_if(entries_, [&](const Entry& entry) {
+    return entry.role == Entry::Role::kReserve && entry.link == link;
+  });
+  return found != entries_.end() ? &*found : nullptr;
+}
+
+QuietHops::Entry* QuietHops::next_reserve(Time now) {
+  if (!wants_reserve_ || peers_seen_ == 0 || count(Entry::Role::kHop) == 0 ||
+      reserve_that_is(Entry::Link::kUp) != nullptr || !has_come(now, next_reserve_at_))
+    return nullptr;
+  next_reserve_at_ = now + kHopefulFor;
+  due_ = std::min(due_, next_reserve_at_);
+  if (Entry* last = reserve_that_is(Entry::Link::kDown)) return last;
+  const auto is_free = [&](const Entry& entry) {
+    const auto shares_group = [&](const Entry& hop) {
+      return hop.role == Entry::Role::kHop && hop.rank == entry.rank;
+    };
+    return entry.role == Entry::Role::kCandidate && entry.link == Entry::Link::kDown &&
+           !peers_.is_peer(entry.address) && std::ranges::none_of(entries_, shares_group);
+  };
+  // A node that has restarted may have heard of none.
+  if (const auto tried = peers_.book().tried(); !tried.empty() && std::ranges::none_of(entries_, is_free)) {
+    const NetAddress& address = tried[random_.below(tried.size())].address;
+    hear(address, {&address, 1});
+  }
+  Entry& best = *std::ranges::min_element(
+      entries_, {}, [&](const Entry& entry) { return std::pair(!is_free(entry), entry.rank); });
+  if (!is_free(best)) return nullptr;
+  best.role = Entry::Role::kReserve;
+  return &best;
+}
+
+DialTicket QuietHops::put_back(Entry& reserve) {
+  reserve.link = Entry::Link::kDown;
+  if (!reserve.used) reserve.role = Entry::Role::kCandidate;
+  return ticket_of(reserve);
+}
+
+std::optional<DialTicket> QuietHops::want_reserve(bool wanted) {
+  if (std::exchange(wants_reserve_, wanted) == wanted) return std::nullopt;
+  due_ = kLongAgo;
+  Entry* surplus = reserve_that_is(Entry::Link::kUp);
+  return surplus != nullptr ? std::optional(put_back(*surplus)) : std::nullopt;
+}
+
 std::optional<Dial> QuietHops::poll_dial(Now now) {
   follow_peers(now.time);
   if (now.time < due_) return std::nullopt;
@@ -167,6 +216,7 @@ std::optional<Dial> QuietHops::poll_dial(Now now) {
            has_come(now.time, hop.retry_at);
   });
   Entry* next = missing != entries_.end() ? &*missing : next_candidate(now);
+  if (next == nullptr) next = next_reserve(now.time);
   if (next == nullptr) return std::nullopt;
   due_ = kLongAgo;
   next->link = Entry::Link::kDialling;
@@ -186,9 +236,12 @@ void QuietHops::start_anew(Now now) {
 std::optional<DialTicket> QuietHops::connected(Now now, DialTicket ticket) {
   due_ = kLongAgo;
   Entry& entry = at(ticket);
+  if (entry.role == Entry::Role::kReserve &&
+      (!wants_reserve_ || reserve_that_is(Entry::Link::kUp) != nullptr))
+    return put_back(entry);
   entry.link = Entry::Link::kUp;
   entry.changed_at = now.time;
-  if (entry.role == Entry::Role::kHop) return std::nullopt;
+  if (entry.role == Entry::Role::kHop || entry.role == Entry::Role::kReserve) return std::nullopt;
   const auto place = entry.role == Entry::Role::kCandidate ? place_for(now, entry) : std::nullopt;
   entry.role = Entry::Role::kHop;
   Entry* leaving = place.value_or(&entry);
@@ -206,6 +259,8 @@ void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
   entry.link = Entry::Link::kDown;
   if (entry.role != Entry::Role::kHop) {
     entry.retry_at = now + retry::kShortestWait;
+    if (entry.role == Entry::Role::kReserve) put_back(entry);
+    if (was_steady) entry.failures = 0;
     if (failure != DialFailure::kBusy || ++entry.failures == kTriesWhenBusy) entry = {};
     return;
   }

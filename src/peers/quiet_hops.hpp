@@ -12,6 +12,8 @@
 // - **Giving up is slow.** A hop must have been away for an hour while the node had peers, or ten minutes if
 //   it is unused. Of used hops, one a week is replaced at most. Restarts change neither count.
 //   The key then changes, or whoever knocked the hop out could take its rank with an address in its group.
+// - **A reserve** is dialled only while the hops fail the relay. The node must send by something then, and
+//   spies who have traced two of its peers can name it. It is the same one each time, until that is absent.
 //
 // Nothing here is written to the address book, or read by whatever chooses peers and visits. So a hop may
 // become a peer as well, by chance: avoiding it would show where it is.
@@ -47,6 +49,12 @@ class QuietHops {
   // Returns a link to close, which may be this one. Nothing more is to be reported of that.
   std::optional<DialTicket> connected(Now now, DialTicket ticket);
   void closed(Time now, DialTicket ticket, DialFailure failure);
+  // Returns a link to close, as `connected` does.
+  std::optional<DialTicket> want_reserve(bool wanted);
+  bool is_reserve(DialTicket ticket) const {
+    return owns(ticket) &&
+           entries_[static_cast<std::size_t>(ticket) - kFirstTicket].role == Entry::Role::kReserve;
+  }
   void mark_used(DialTicket ticket) { at(ticket).used = true; }
 
   // The hops that are worth waiting for: those that are not given up, or all during the first draw.
@@ -58,7 +66,7 @@ class QuietHops {
   static constexpr std::size_t kFirstTicket = 0x8000;
 
   struct Entry {
-    enum class Role : std::uint8_t { kNone, kCandidate, kHop };
+    enum class Role : std::uint8_t { kNone, kCandidate, kHop, kReserve };
     enum class Link : std::uint8_t { kDown, kDialling, kUp };
     Role role = Role::kNone;
     Link link = Link::kDown;
@@ -87,6 +95,9 @@ class QuietHops {
   void start_anew(Now now);
   void follow_peers(Time now);
   Entry* next_candidate(Now now);
+  Entry* reserve_that_is(Entry::Link link);
+  Entry* next_reserve(Time now);
+  DialTicket put_back(Entry& reserve);
   bool has_come(Time now, Time time);
 
   std::size_t wanted_;
@@ -99,6 +110,8 @@ class QuietHops {
   std::size_t peers_seen_ = 0;
   Time draw_at_ = kNever;
   bool first_draw_over_ = false;
+  bool wants_reserve_ = false;
+  Time next_reserve_at_ = kLongAgo;
   Time due_ = kLongAgo;
 };
 

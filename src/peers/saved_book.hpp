@@ -34,7 +34,7 @@ struct SavedHops {
 
   AddressBook::Key key{};
   Minute replaced_at = 0;  // when a used hop last was
-  std::vector<Hop> hops;
+  std::vector<Hop> hops;   // and after them a reserve that has been used
 
   // A version byte, the key, `replaced_at`, 20 bytes for each hop, and the BLAKE2b-256 of all that.
   Bytes encode() const;

@@ -1,5 +1,6 @@
 // A node's discovery among scripted public nodes, and strangers who dial it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -20,6 +21,7 @@ struct PayingRelay final : Endpoint {
   void disconnected(Now /*now*/, PeerId peer) override { links.erase(peer); }
   void receive(Now /*now*/, PeerId /*peer*/, wire::Message&& /*message*/) override {}
   void expect_hops(std::size_t count) override { expected = count; }
+  bool wants_reserve(Time /*now*/) const override { return stranded; }
   void tick(Now /*now*/) override {}
   Time deadline() const override { return kNever; }
   std::optional<PeerId> poll_ready() override { return std::nullopt; }
@@ -28,6 +30,7 @@ struct PayingRelay final : Endpoint {
 
   std::map<PeerId, LinkInfo> links;
   std::size_t expected = 0;
+  bool stranded = false;
 };
 
 struct QuietNode {
@@ -301,11 +304,59 @@ TEST(QuietHops, NothingOnAQuietLinkChangesOtherDialsOrTheAddressesThatAreGivenOu
       if (round % 40 == 5) troubled.discovery->misbehaved(troubled.now(), peer);
     }
     troubled.cut_quiet_links();
+    troubled.relay.stranded = round % 3 == 0;
     for (unsigned caller = 0; caller < 5; ++caller) troubled.call_from(in_group(1000 + 5 * round + caller));
     ASSERT_EQ(calm.gives_out(), troubled.gives_out());
   }
   EXPECT_EQ(calm.visible_dials, troubled.visible_dials);
   EXPECT_EQ(calm.discovery->save(), troubled.discovery->save());
+}
+
+TEST(QuietHops, AReserveIsKeptOnlyWhileItIsWantedAndIsTheSameAfterARestart) {
+  QuietNode node(200);
+  node.pay();
+  node.knock_out_hops();
+  node.relay.stranded = true;
+  const AddressSet reserve = node.pay();
+  ASSERT_THAT(reserve, SizeIs(1));
+  EXPECT_FALSE(node.peers().contains(*reserve.begin()));
+  EXPECT_TRUE(node.relay.links.at(node.discovery->quiet_links().at(0)).reserve);
+
+  node.relay.stranded = false;
+  for (unsigned group = 200; group < 500; ++group) node.named.push_back(in_group(group));
+  node.run(1min);
+  EXPECT_THAT(node.hops(), IsEmpty());
+  node.restart();
+  node.relay.stranded = true;
+  EXPECT_EQ(node.pay(), reserve);
+  EXPECT_EQ(node.relay.expected, 2);
+}
+
+// Returns the nodes that have been given a payment.
+AddressSet knock_out_reserves(QuietNode& node, int count) {
+  node.run(1min);
+  AddressSet used = node.pay();
+  node.restart();
+  node.run(1s);
+  node.relay.stranded = true;
+  for (int round = 0; round <= count; ++round) {
+    node.knock_out_hops();
+    used.merge(node.pay());
+  }
+  return used;
+}
+
+TEST(QuietHops, AReserveThatIsKnockedOutIsFollowedByAnotherThatIsNoPeer) {
+  QuietNode node(200);
+  const AddressSet used = knock_out_reserves(node, 3);
+  EXPECT_THAT(used, SizeIs(6));
+  for (const NetAddress& hop : used) EXPECT_FALSE(node.peers().contains(hop));
+}
+
+TEST(KnownIssue, SpiesThatKnockOutEveryHopGetNoThirdDraw) {
+  QuietNode node(200);
+  const std::size_t draws = knock_out_reserves(node, 3).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(draws, 2), "draws");
 }
 
 TEST(QuietHops, DamageToTheSavedHopsIsNoticed) {

@@ -105,7 +105,7 @@ class Prober:
 class ProbedNetwork:
     """Seven honest public nodes that dial each other and the prober. Senders dial all eight, and have `quiet_hops` of the seven."""
 
-    def __init__(self, bench, quiet_hops=0):
+    def __init__(self, bench, quiet_hops):
         self.quiet_hops = quiet_hops
         self.bench, self.prober, self.wallets = bench, Prober(), map(Wallet, itertools.count())
         self.behind, self.fronts, self.backbone = {}, [], []

@@ -100,8 +100,9 @@ async def test_a_trusted_hop_that_is_also_listed_is_dialled_once(bench, wallet):
     assert await until(trusted.stems, 10) == ids and len(trusted.peers) == 1
 
 
-async def test_a_peer_that_delays_a_payments_return_cannot_name_a_sender_whose_first_hop_is_honest(bench):
-    network, judged = await ProbedNetwork(bench).start(), []
+@pytest.mark.parametrize("quiet_hops", [2, 0])
+async def test_a_peer_that_delays_a_payments_return_cannot_name_a_sender_whose_first_hop_is_honest(bench, quiet_hops):
+    network, judged = await ProbedNetwork(bench, quiet_hops).start(), []
     for _ in range(4):
         trials = await network.trials(homes=6, publics=3, payments=2)
         judged += [trial for trial in trials if not trial.first_hop_is_prober and not trial.stalled]

@@ -177,13 +177,13 @@ TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
   }
 }
 
-TEST(Embargo, AStemIsPassedOnTwiceAtMostOnHoweverManyLinksItRepeatsAndNotAtAllIfItIsAlreadyFluff) {
+TEST(Embargo, AStemIsPassedOnOnceOnHoweverManyLinksItRepeatsAndNotAtAllIfItIsAlreadyFluff) {
   Watched world(listening());
   for (int repeat = 0; repeat < 5; ++repeat) {
     for (std::size_t peer = 8; peer < 16; ++peer, world.network.run(1ms))
       world.network.say(*world.peers[peer], wire::Stem{{kSecret, payment(1000)}, 1});
   }
-  EXPECT_EQ(stemmed_to(world.peers, kSecret).at(0)->out.all<wire::Stem>().size(), 2);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).at(0)->out.all<wire::Stem>().size(), 1);
   EXPECT_TRUE(stemmed_to(world.peers, payment(1000)).empty());
 }
 
@@ -208,7 +208,7 @@ TEST(Embargo, ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThrough
     for (int replays = 1; replays <= 4; ++replays) {
       SCOPED_TRACE(::testing::Message() << replays << " replays with " << int{hops} << " hops");
       const std::size_t by_a_bystander = copies_after_replays(1, replays, hops);
-      EXPECT_GT(by_a_bystander, 1);
+      EXPECT_EQ(by_a_bystander, hops < tuning::kStemHops + tuning::kDetourHops ? 2 : 1);
       EXPECT_EQ(copies_after_replays(0, replays, hops), by_a_bystander);
     }
   }

@@ -285,7 +285,7 @@ TEST(LesserAttack, AStemThatManyLinksReplayIsDeliveredOnceAndThenPassedOnNoMore)
     return passed_on;
   };
   const std::size_t as_a_stem = replay();
-  EXPECT_EQ(as_a_stem, tuning::kStemCopiesPassedOn);
+  EXPECT_EQ(as_a_stem, 1);
   EXPECT_EQ(replay(), as_a_stem);
   for (const TestNode* hub : star.hubs) EXPECT_EQ(hub->pool.end(), 1);
 }
@@ -413,7 +413,7 @@ TEST(KnownIssue, AReplayedStemDoesNotShowWhereANodeSentTheRealOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 10), "shown");
 }
 
-// A node passes two copies of a stem on. So of two replays, one that had it already passes on only one.
+// A node passes one copy of a stem on. So one that had it already passes on no replay.
 TEST(KnownIssue, AReplayedStemDoesNotShowWhetherARelayHeldIt) {
   const auto replays_passed_on = [](bool held) {
     TestNetwork network;
@@ -432,8 +432,8 @@ TEST(KnownIssue, AReplayedStemDoesNotShowWhetherARelayHeldIt) {
     copies_after_stem_from(*senders[1]);
     return copies_after_stem_from(*senders[2]) - before;
   };
-  ASSERT_EQ(replays_passed_on(false), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replays_passed_on(true), 2), "replays_passed_on");
+  ASSERT_EQ(replays_passed_on(false), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replays_passed_on(true), 1), "replays_passed_on");
 }
 
 // With a full pool, one step would take seconds.

@@ -18,6 +18,8 @@ struct QuietSender : Watched {
     network.say(hop, wire::KeepAlive{});
     hops.at(index) = &hop;
   }
+  TestLink& dial_reserve() { return network.script(node, Direction::kOutbound, 0, true, wire::kQuiet, true); }
+  bool wants_reserve() { return node.relay->wants_reserve(network.now(node).time); }
   static void silence(TestLink& link) {
     link.keeps_alive = false;
     link.hears = nullptr;
@@ -153,7 +155,7 @@ TEST(QuietStems, APaymentWhoseHopsGoDownWaitsForThemAndTakesAPeerOnlyAsTheLastRe
     QuietSender world;
     const std::size_t usual = world.send(kSecret);
     for (TestLink* hop : world.hops) world.network.hang_up(*hop);
-    world.network.run(3s);
+    world.network.run(4500ms);
     EXPECT_TRUE(world.given(kSecret).empty());
     if (returns) world.dial_hop(usual);
     world.network.run(returns ? 300ms : 1300ms);
@@ -161,6 +163,101 @@ TEST(QuietStems, APaymentWhoseHopsGoDownWaitsForThemAndTakesAPeerOnlyAsTheLastRe
     EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), returns ? 0 : 1);
     world.await_fluff(kSecret, 4s);
   }
+}
+
+TEST(QuietStems, AReserveIsCalledInTimeAndIsTheLastResortInPlaceOfAPeer) {
+  QuietSender world;
+  for (TestLink* hop : world.hops) QuietSender::silence(*hop);
+  world.deliver(payment(2));
+  world.send(kSecret);
+  EXPECT_FALSE(world.wants_reserve());
+  ASSERT_TRUE(world.network.run_until([&] { return world.wants_reserve(); }, 4500ms));
+  const TestLink& reserve = world.dial_reserve();
+  world.network.run(1s);
+  EXPECT_FALSE(reserve.out.carried<wire::Stem>(kSecret)) << "a hop might have come back";
+  EXPECT_TRUE(world.refuses(payment(3)));
+  world.network.run(1s);
+  EXPECT_TRUE(reserve.out.carried<wire::Stem>(kSecret));
+  EXPECT_TRUE(world.given(kSecret).empty());
+
+  world.network.hang_up(*world.hops[0]);
+  world.dial_hop(0);
+  world.network.run(kPromised);
+  EXPECT_FALSE(world.wants_reserve());
+}
+
+TEST(QuietStems, NoPeerGetsAPaymentWhileReservesAreKnockedOutInTurn) {
+  QuietSender world;
+  for (TestLink* hop : world.hops) world.network.hang_up(*hop);
+  ASSERT_TRUE(world.network.run_until([&] { return world.wants_reserve(); }, tuning::kFirstHopWait - 1s));
+  TestLink* reserve = &world.dial_reserve();
+  world.network.run(2s);
+  for (const RawTx& raw : payments(1, 3)) {
+    world.network.hang_up(*reserve);
+    ASSERT_TRUE(world.network.submit(world.node, raw));
+    world.network.run(1s);
+    reserve = &world.dial_reserve();
+    EXPECT_TRUE(
+        world.network.run_until([&] { return reserve->out.carried<wire::Stem>(raw).has_value(); }, 1s));
+    EXPECT_TRUE(world.given(raw).empty());
+    world.bring_back(raw);
+    world.network.run(1s);
+  }
+}
+
+TEST(QuietStems, APaymentWaitsWhileAHopThatHasEvictedTheSenderIsDialledAgain) {
+  QuietSender world;
+  const std::size_t usual = world.deliver(payment(2));
+  world.network.hang_up(*world.hops[usual]);
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.network.run(tuning::kRedial - 100ms);
+  world.dial_hop(usual);
+  EXPECT_EQ(world.send(kSecret), usual);
+  EXPECT_EQ(stemmed_to(world.hops, kSecret).size(), 1);
+}
+
+TEST(QuietStems, AHomeSenderLaunchesAtNoPeerThatCouldHaveHeldThePaymentBack) {
+  QuietSender world;
+  world.send(kSecret);
+  world.await_fluff(kSecret);
+  world.network.run(kSlack);
+  std::size_t sources = 0;
+  for (const TestLink* peer : world.outbound()) {
+    const auto asked = peer->out.all<wire::Subscribe>();
+    const bool is_source = !asked.empty() && ((asked.back().push | asked.back().offer) &
+                                              wire::slice_of(kSecret.id().short_id())) != 0;
+    sources += is_source ? 1 : 0;
+    EXPECT_NE(peer->out.carried<wire::Bodies>(kSecret).has_value(), is_source);
+  }
+  EXPECT_EQ(sources, 2);
+}
+
+TEST(QuietStems, HopsThatTurnOutToBeAwayAreNotTakenForBlackHoles) {
+  QuietSender world;
+  world.send(kSecret);
+  world.await_fluff(kSecret);
+  EXPECT_TRUE(world.wants_reserve());
+  for (TestLink* hop : world.hops) QuietSender::silence(*hop);
+  world.network.run(3500ms);
+  for (const std::size_t index : {0, 1}) {
+    world.network.hang_up(*world.hops[index]);
+    world.dial_hop(index);
+  }
+  EXPECT_FALSE(world.wants_reserve());
+  world.send(payment(2));
+  EXPECT_TRUE(world.given(payment(2)).empty());
+}
+
+TEST(QuietStems, SparesServeOnceOneHopHasLongSwallowedWhileTheOtherWasAway) {
+  QuietSender world;
+  world.network.hang_up(*world.hops[1 - world.send(kSecret)]);
+  world.network.run(2s);
+  EXPECT_TRUE(world.given(kSecret).empty());
+  world.network.run(tuning::kFirstHopWait);
+  EXPECT_TRUE(world.wants_reserve());
+  ASSERT_TRUE(world.network.submit(world.node, payment(2)));
+  world.network.run(kSlack);
+  EXPECT_EQ(stemmed_to(world.peers, payment(2)).size(), 1);
 }
 
 TEST(QuietStems, TwoBlackHolesMakeTheSenderLaunchOnlyItsFirstPayment) {

@@ -122,12 +122,13 @@ class TestNetwork {
 
   // A peer that has said hello, and nothing else.
   TestLink& script(TestNode& node, Direction direction, std::uint64_t address = 0, bool listens = true,
-                   wire::Features features = 0) {
+                   wire::Features features = 0, bool reserve = false) {
     TestLink& link = links_.emplace_back(TestLink{&node, nullptr, free_id(node)});
     node.relay->connected(now(node), link.near_id,
                           {.direction = direction,
                            .address = AddressKey{address != 0 ? address : 1000 + links_.size()},
-                           .quiet = (features & wire::kQuiet) != 0});
+                           .quiet = (features & wire::kQuiet) != 0,
+                           .reserve = reserve});
     say(link, wire::Hello{listens, 0, features});
     return link;
   }

@@ -83,7 +83,7 @@ TEST(DiscoveredNetwork, GivesPoisonersThatFillEverySlotNoMoreHopsThanTheirShare)
                   "adversary.fills_slots=1"}));
   double hops = 0, hostile = 0;
   for (const auto& links : watched.stage.record.quiet_links) {
-    for (const auto& [hop, span] : links) {
+    for (const auto& [hop, span, reserve] : links) {
       hops += span.contains(0s);
       hostile += span.contains(0s) && !watched.plan.nodes[hop].honest();
     }

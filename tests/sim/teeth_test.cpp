@@ -65,7 +65,7 @@ TEST(Teeth, RelaysThatKeepBeingReplacedMakeTheTrialsThinnerAndNotEndless) {
     drain = 30
     network = {public = 20, home = 10}
     discovery = {seeds = 2, forming = 60, churn = 0.05}
-    load = [{seconds = 3000, rate = 0.2, senders = 4}]
+    load = [{seconds = 3000, rate = 0.2, senders = 8}]
     adversary = [{role = "spy", share = 0.08, knows_quiet_links = 1}])";
   const Privacy privacy =
       simulate(make_plan(parse_scenario(kChurn, "churn.toml", {}).value()), {.threads = 2})

@@ -34,6 +34,7 @@ struct LinkInfo {
   wire::Version version = wire::kVersions.highest;  // what the handshake agreed on
   // It carries only its dialler's own stems, and keep-alives. An ordinary link may have the same `address`.
   bool quiet = false;
+  bool reserve = false;  // an outbound quiet link that answers `wants_reserve`
 };
 
 // Asks the shell to close a link. The endpoint has already forgotten the peer; `disconnected` is harmless.
@@ -63,6 +64,8 @@ class Endpoint {
   virtual void expect_peers(std::size_t /*count*/) {}
   // The shell keeps, or is finding, this many outbound quiet links. With none, peers serve as first hops.
   virtual void expect_hops(std::size_t /*count*/) {}
+  // Whether those are failing it. A shell that can then keeps one more quiet link, which spares the peers.
+  virtual bool wants_reserve(Time /*now*/) const { return false; }
   // Call at `deadline`; earlier is harmless.
   virtual void tick(Now now) = 0;
   virtual Time deadline() const = 0;

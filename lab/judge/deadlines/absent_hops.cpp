@@ -16,6 +16,7 @@ AbsentHops::AbsentHops(const Evidence& evidence, NodeIndex node)
     to_notice_ *= 2;  // the record does not say when it was dialled again
   } else {
     links_ = evidence.record.quiet_links[node];
+    std::erase_if(links_, [](const OutboundLink& link) { return link.reserve; });
   }
   const auto note = [&](const Answer& answer) {
     if (answer.refusal == "first-hop-away") refusals_.push_back(answer.answered);

@@ -45,7 +45,7 @@ void extend(std::vector<Span>& spans, Span next) {
 std::vector<Span> find_eclipses(const Plan& plan, const Record& record, NodeIndex node) {
   if (record.outbound.empty()) return {};
   std::vector<std::pair<Span, std::size_t>> hostile;
-  for (const auto& [peer, span] : record.outbound[node]) {
+  for (const auto& [peer, span, reserve] : record.outbound[node]) {
     if (!plan.nodes[peer].honest()) hostile.emplace_back(span, 1);
   }
   return Occupancy(hostile).above(plan.peer_slots(node) - 1);

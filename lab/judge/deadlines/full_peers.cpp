@@ -9,7 +9,7 @@ bool FullPeers::are_most(const Answer& answer) {
   const Plan& plan = evidence_.plan;
   std::size_t peers = 0, full = 0;
   if (!evidence_.record.outbound.empty()) {
-    for (const auto& [peer, span] : evidence_.record.outbound[node_]) {
+    for (const auto& [peer, span, reserve] : evidence_.record.outbound[node_]) {
       if (!span.touches(answer.sent, answer.answered)) continue;
       // A link that came or went during the request counts only in the node's favour.
       const bool is_full = may_report_full(peer, answer);

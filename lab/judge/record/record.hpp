@@ -82,6 +82,7 @@ struct MessageBytes {
 struct OutboundLink {
   NodeIndex peer = 0;
   Span span;
+  bool reserve = false;  // as `LinkInfo::reserve`
 };
 
 // What a light wallet has shown to one of its gateways.

@@ -7,7 +7,7 @@ std::vector<Span> hostile_majorities(const Evidence& evidence, NodeIndex node) {
     int links = 0, hostile = 0;
   };
   std::map<Duration, Change> changes;
-  for (const auto& [peer, span] : evidence.record.links_of(evidence.plan, node)) {
+  for (const auto& [peer, span, reserve] : evidence.record.links_of(evidence.plan, node)) {
     for (const auto& [at, step] : {std::pair(span.begin, 1), {span.end, -1}}) {
       changes[at].links += step;
       changes[at].hostile += evidence.plan.nodes[peer].honest() ? 0 : step;

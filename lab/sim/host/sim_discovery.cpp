@@ -90,6 +90,7 @@ void SimDiscovery::describe(const Socket& socket, LinkInfo& link) const {
   if (socket.candidate == Socket::kNoCandidate) return;
   link.ticket = static_cast<DialTicket>(socket.candidate);
   link.quiet = QuietHops::owns(*link.ticket);
+  link.reserve = discovery_.dials_reserve(*link.ticket);
   link.address = AddressKey{load<std::uint64_t>(link.remote.ip, offsetof(Place, node))};
 }
 

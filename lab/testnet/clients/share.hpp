@@ -23,7 +23,7 @@ struct Discovered {
     hops.resize(up.size());
     for (NodeIndex node = 0; node < up.size(); ++node) {
       std::vector<NodeIndex> fresh = up[node];
-      for (auto& [hop, span] : hops[node]) {
+      for (auto& [hop, span, reserve] : hops[node]) {
         if (span.end == kForever && std::erase(fresh, hop) == 0) span.end = now;
       }
       for (const NodeIndex hop : fresh) hops[node].push_back({hop, {now, kForever}});

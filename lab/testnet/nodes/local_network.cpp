@@ -220,7 +220,7 @@ Graph LocalNetwork::graph(bool quiet) {
     const boost::json::value table = boost::json::parse(answer.get(), error);
     if (error) continue;
     for (const boost::json::value& peer : table.at(quiet ? "quiet_links" : "peers").as_array()) {
-      if (!quiet && peer.at("direction") != "outbound") continue;
+      if (quiet ? peer.as_object().contains("reserve") : peer.at("direction") != "outbound") continue;
       graph[node].push_back(links_.host_at(Address::parse(peer.at("address").as_string()).value()));
     }
   }

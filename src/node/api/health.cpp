@@ -90,9 +90,10 @@ HttpResponse Health::peers() const {
   }
   json::array hops;
   for (const PeerId peer : discovery.quiet_links()) {
-    if (const auto link = links.status(peer))
-      hops.push_back(
-          {{"address", link->address.text()}, {"connected_seconds", (now.time - link->since) / 1s}});
+    const auto link = links.status(peer);
+    if (!link) continue;
+    hops.push_back({{"address", link->address.text()}, {"connected_seconds", (now.time - link->since) / 1s}});
+    if (discovery.is_reserve(peer)) hops.back().as_object()["reserve"] = true;
   }
   return HttpResponse::json(200, json::object{{"peers", table}, {"quiet_links", hops}});
 }

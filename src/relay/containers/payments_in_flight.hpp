@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "larkspur/policy.hpp"
+#include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {
@@ -24,12 +25,18 @@ class PaymentsInFlight {
     const auto found = by_sender_.find(sender);
     return found == by_sender_.end() ? kNone : found->second;
   }
+  // Whether one other sender has sent most of them, and so is the cause if the upload can't keep up.
+  bool crowded_by_another(const Sender& sender) const {
+    const std::size_t heaviest = of(heaviest_).bytes;
+    return sender != heaviest_ && heaviest >= tuning::kCrowdingBytes && 2 * heaviest > bytes_;
+  }
 
   void add(const Header& header) {
     OfSender& same = by_sender_[header.sender];
     same.headers.emplace(header.conflict_key, header);
     same.bytes += header.size;
     bytes_ += header.size;
+    if (same.bytes > of(heaviest_).bytes) heaviest_ = header.sender;
   }
   // It must have been added.
   void remove(const Header& header) {
@@ -45,6 +52,7 @@ class PaymentsInFlight {
  private:
   boost::unordered_flat_map<Sender, OfSender, SaltedHasher> by_sender_;
   std::size_t bytes_ = 0;
+  Sender heaviest_{};  // the sender with the most bytes, when it last added any
 };
 
 }  // namespace larkspur

@@ -32,11 +32,15 @@ inline Duration sender_wait(const Context& context, StemHop first, bool quiet) {
          tuning::kRoundTripsToReturn * links.extra_distance();
 }
 
-// For both quiet hops together, while nothing suggests that the payment is out.
-inline Duration wait_for_both_hops(const Context& context) {
-  const Links& links = context.links;
-  return 2 * (context.settings.origin_embargo + tuning::kUsualCrossings + links.queueing() +
-              tuning::kRoundTripsToReturn * links.extra_distance());
+// What queues and distance add to the time in which a payment comes back.
+inline Duration slowness(const Context& context) {
+  return context.links.queueing() + tuning::kRoundTripsToReturn * context.links.extra_distance();
+}
+
+// Both quiet hops share one wait, while nothing suggests that the payment is out.
+inline Duration wait_for_second_hop(const Context& context, Duration waited) {
+  const Duration least = context.settings.origin_embargo;
+  return std::max(least, 2 * (least + tuning::kUsualCrossings + slowness(context)) - waited);
 }
 
 }  // namespace larkspur

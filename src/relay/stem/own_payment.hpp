@@ -8,6 +8,7 @@
 // policy has stopped accepting it.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
 #include "relay/stem/stem_routes.hpp"
@@ -29,10 +30,6 @@ struct OwnPayment {
     StemHop hop;
     bool quiet;
   };
-  struct Witness {
-    AddressKey address;
-    Time at;  // when it last showed the payment
-  };
 
   void enter(State next, Time now) {
     state = next;
@@ -42,14 +39,15 @@ struct OwnPayment {
     state = State::kWaiting;
     attempts.clear();
     late = false;
+    respite = {};
   }
   // Or tens of thousands that are long overdue would keep the node busy.
   Time next_look(Time now) const {
     const Duration out = state == State::kStemmed || state == State::kLaunched ? now - since : Duration{};
     return now + std::clamp(out / 8, tuning::kLookAgain, tuning::kSlowLink);
   }
-  boost::container::small_vector<AddressKey, 4> tried() const {
-    boost::container::small_vector<AddressKey, 4> hops;
+  std::vector<AddressKey> tried() const {
+    std::vector<AddressKey> hops;
     for (const Attempt& attempt : attempts) hops.push_back(attempt.address);
     return hops;
   }
@@ -63,9 +61,10 @@ struct OwnPayment {
   Time began_at = kNever;  // the promised time runs from then
   Time since = kLongAgo;   // it was last stemmed, launched or put to rest
   Duration patience{};     // for a restart or our own upload
+  Duration respite{};      // from its deadline, since all quiet hops were away
   Duration rest{};         // the length of its last rest
   boost::container::small_vector<Attempt, 2> attempts{};
-  boost::container::small_vector<Witness, 2> witnesses{};
+  boost::container::small_flat_map<AddressKey, Time, 2> witnesses{};  // when each last showed it
 };
 
 }  // namespace larkspur

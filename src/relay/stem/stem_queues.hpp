@@ -22,7 +22,7 @@ class StemQueues {
   void reset(PeerId peer) { queues_.reset(peer); }
   // A spare stem is an own one that has been sent before. Bulk is relayed for a peer that sends many, and
   // goes second.
-  enum class Whose : std::uint8_t { kOwn, kRelayed, kBulk, kSpare };
+  enum Whose : std::uint8_t { kOwn, kRelayed, kBulk, kSpare };
   void send(Time now, StemHop hop, const Transaction& transaction, Whose whose);
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer, Lane lane);
   // Call for each stem that the peer sends. Nothing if it is beyond the peer's share.
@@ -61,6 +61,7 @@ class StemQueues {
     Time newest_back = kLongAgo;  // when that payment was queued
   };
 
+  static bool is_relayed(Whose whose) { return whose == kRelayed || whose == kBulk; }
   // Whether the link keeps moving, and yet never clears its own stems.
   bool is_behind(Time now, PeerId peer) const;
   bool upload_is_full(Time now) const;
