@@ -21,6 +21,8 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Finding quiet links without showing them](quiet-discovery.md) | How are first hops drawn, kept and admitted, so that spies can neither find nor choose them? |
 | [Further attacks on quiet links](attacks-on-quiet-links.md) | Evictions show which network groups hold a quiet link. Eight short partitions name 20 to 27% of the senders, and three knock-outs name most. |
 | [A table of quiet places that is blind to addresses](quiet-places.md) | Spies who count their lost links learn nothing of where senders live. They had found 89% of those network groups. |
+| [A hidden reserve serves when both hops fail](reserve-hop.md) | Knock-outs no longer push a sender onto known links. Eight short partitions name 18.5%, and not 21.3%. A silent peer names no new sender. |
+| [A relay passes on one copy of a stem](one-copy-of-a-stem.md) | No duplicate is forwarded. The second copy had hidden nothing. |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
 | [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
 | [Wallets with no node pay through gateways](gateway.md) | A gateway's answers rest on the fluff alone, and leave on a beat. |

@@ -5,6 +5,7 @@
 [The lab's spies](hidden-first-hops.md) were written before [quiet links](quiet-stems.md) and [their discovery](quiet-discovery.md) were built. So we read the finished code for what those spies don't use, and measured the likeliest.
 
 Quiet links beat `185ce3b3` under repeated partitions and knock-outs. But the table of quiet places shows where they go, and repeated partitions break the fifth promise.
+What we did about it is in [the table of places](quiet-places.md) and [the reserve](reserve-hop.md).
 
 ## Method
 

@@ -108,6 +108,8 @@ The estimators don't use which side of a partition a key pays on, or the round t
 Each key is weighed against every suspect. On a made-up record of 50,000 nodes that took 4 ms for each payment, with hidden hops or without, and the whole process 220 MiB.
 So black-holes.toml at that size, with 36,000 senders, should take three to five CPU-minutes. At 14,000 nodes all the estimators took 15 s on two threads. That is keys times nodes, but so is the simulation, at far more for each. We left it.
 `restarts` was not measured at that size. It needs 50 to 150 s on two or three crowded threads for most waves on 2,100 nodes, but about a quarter of a CPU-hour on seed 33, where it thinned 6 keys.
+On seed 101 of rolling-restarts.toml it took three fifths of 580 CPU-seconds. Skipping the ways that can't lead to a clue (`efb6602f`) gained nothing, since with detours nearly all can.
+Sampling more thinly at a repeated clue took it from 56 to 48% of a smaller run. That was not worth a change to what spies guess.
 
 ## Wallets that try again
 

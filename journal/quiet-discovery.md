@@ -44,7 +44,7 @@ A second table of slots can be probed like the first: a spy fills it, and sees a
 A place outlasts its link by a day, so a restart changes no count. And the table has no fixed size: at a secret limit between 192 and 256 it evicts down to a secret level between 128 and 192.
 At first the limit was drawn only after an eviction. With about 4,000 connections a spy could then wait for a draw of 256, and stay just under it for good. So the limit also changes every 2 s.
 
-The first version called the slots' `choose_eviction` for each place that had to go. That is quadratic in the table, which grows with `--max-inbound`. Two sorts do the same job.
+The first version called the slots' `choose_eviction` for each place that had to go. That is quadratic in the table, which grows with `--max-inbound`. Two sorts did the same job, until [sharing by group turned out to leak](quiet-places.md).
 
 ## What spies find
 
@@ -71,4 +71,4 @@ A blind guess is right one time in 30 there. These runs have discovery and probe
 - **A hop of the last release** gives a quiet link a slot, so the probe of free slots still works there. Shunning such hops would favour spies, who upgrade first.
 - **A liar makes a tiny network look large.** Its nodes then draw hops among the few that are no peers, and spies can guess those. They also refuse wallets while those hops are away.
   At first every false answer made the relay wait for hops that never came. Now only the first draw after a start does.
-- **The limit does not stop the sender.** With both hops gone it sends by its peers, and those can be knocked out in turn.
+- **The limit does not stop the sender.** With both hops gone it sends by [reserves](reserve-hop.md), and those can be knocked out in turn.

@@ -13,4 +13,6 @@ So a replay through the sender fares exactly as one through a bystander. A stem 
 A spy on the stem can still count copies, and so find the *relays* before it. Any limit on repeats shows that, and with no limit one link could flood a route for free. `KnownIssue.AReplayedStemDoesNotShowWhetherARelayHeldIt` shows it.
 So the simulator's spies now have this attack. With `traces = true` they are told every relay that a stem came by, and the estimators use that.
 
-**Test.** `Embargo.ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThroughThem`, `Embargo.AStemIsPassedOnTwiceAtMost…` and `Teeth.SpiesThatTraceAStemBackNameMorePublicSenders`.
+The second copy [has since gone](../one-copy-of-a-stem.md).
+
+**Test.** `Embargo.ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThroughThem`, `Embargo.AStemIsPassedOnOnce…` and `Teeth.SpiesThatTraceAStemBackNameMorePublicSenders`.

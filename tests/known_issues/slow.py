@@ -14,9 +14,13 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
 
-@always_fails
 def test_spies_name_under_a_fifth_through_eight_short_partitions():
     simulate("short-partitions", "--seed", "713", "--set", "load.rate=160")
+
+
+@always_fails
+def test_spies_name_under_a_fifth_through_eight_longer_partitions():
+    simulate("short-partitions", "--seed", "713", "--set", "load.rate=160", *(f"--set=fault.{cut}.seconds=8" for cut in range(8)))
 
 
 # Fixed. It and the next are here because they are slow.
