@@ -27,11 +27,10 @@ namespace {
 namespace asio = boost::asio;
 using Outcome = tl::expected<void, std::string>;
 
-// A public node keeps its newest bodies in memory: this much, or this part of a larger pool. A chain that
-// needs a larger pool is a faster one, and a peer that lags by a second or two should not cost a read for
-// each body.
+// A public node keeps its newest bodies in memory: this much, and up to this part of the pool's size more if
+// the last seconds take that.
 constexpr std::size_t kRecentBytesWhenPublic = std::size_t{16} << 20;
-constexpr std::size_t kPoolBytesPerRecentByte = 32;
+constexpr std::size_t kPoolBytesPerFreshByte = 4;
 // docs/hardening.md has the bound on the disk that follows from this.
 constexpr std::size_t kPoolsOfSetAside = 2;
 constexpr std::size_t kCoverageChangesAtOnce = 16'384;
@@ -386,9 +385,10 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
                          });
                        }};
   options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
-  if (config.listen)
-    options.recent_bytes =
-        std::max(kRecentBytesWhenPublic, config.settings.pool_bytes / kPoolBytesPerRecentByte);
+  if (config.listen) {
+    options.recent_bytes = kRecentBytesWhenPublic;
+    options.fresh_bytes = config.settings.pool_bytes / kPoolBytesPerFreshByte;
+  }
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.most_expired = config.settings.pool_bytes;
   if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;

@@ -62,6 +62,7 @@ struct Store::Parts final : store::PoolListener {
         pool(chain, *folder, alarm,
              {.wake = options.wake,
               .recent_bytes = options.recent_bytes,
+              .fresh_bytes = options.fresh_bytes,
               .segment_bytes = options.segment_bytes,
               .most_set_aside = options.most_set_aside,
               .most_expired = options.most_expired,

@@ -40,6 +40,8 @@ struct StoreOptions {
   std::function<Time()> monotonic = system_monotonic_time;
   // Memory for the newest bodies, which peers ask for many times over. A public node wants about 16 MiB.
   std::size_t recent_bytes = std::size_t{1} << 20;
+  // More memory for those of the last seconds, which a public node may have yet to push.
+  std::size_t fresh_bytes = 0;
   // Beyond this many bytes of other nodes' transactions that are set aside, the pool drops some.
   std::size_t most_set_aside = SIZE_MAX;
   // Beyond this many bytes of expired transactions, the pool rewrites the files that others keep alive.

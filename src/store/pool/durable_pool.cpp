@@ -258,7 +258,7 @@ void DurablePool::append(const Transaction& transaction, bool backlog) {
   const bool own = owner_ != nullptr && owner_->is_own(transaction.id());
   const bool again = may_have_dropped(transaction.header());
   index_.add(position, transaction.header(), chain_.recipient(transaction.raw()),
-             log_.append(transaction.raw(), wall_ms_(), own, again), backlog);
+             log_.append(transaction.raw(), wall_ms_(), own, again, backlog), backlog);
   if (own) index_.mark_own(position);
   if (id_checks_.size() == kMostIdChecks) id_checks_.pop_front();
   id_checks_.push_back(static_cast<std::uint32_t>(id_hasher_(transaction.id())));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "larkspur/protocol/tuning.hpp"
 #include "store/pool/pool_repair.hpp"
 
 namespace larkspur::store {
@@ -98,7 +99,7 @@ void PoolLog::make_room(Minute now) {
   manifest_.commit_without(folder_, expired);
 }
 
-std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own, bool again) {
+std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own, bool again, bool backlog) {
   if (open_segment_bytes_ >= options_.segment_bytes) start_segment();
   const Minute expiry = raw.header().expiry;
   // It allows for all that the clock now would, so the manifest is seldom written for this alone.
@@ -111,9 +112,14 @@ std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own, bool
   use_[manifest_.segments.back().first].add_entry(raw.header().expiry, kTimeSize + raw.size());
   const std::size_t offset = open_segment_bytes_;
   open_segment_bytes_ += RecordFile::kRecordOverhead + kTimeSize + raw.size();
-  recent_.push_back(
-      {.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw, .own = own, .again = again});
+  recent_.push_back({.seq = ++manifest_.segments.back().end,
+                     .at_ms = at_ms,
+                     .raw = raw,
+                     .own = own,
+                     .again = again,
+                     .backlog = backlog});
   recent_bytes_ += footprint(raw);
+  backlog_bytes_ += backlog ? footprint(raw) : 0;
   writer_->enqueue(recent_.back());
   forget_old_bodies();
   return offset;
@@ -135,9 +141,17 @@ void PoolLog::start_segment() {
   open_segment_bytes_ = RecordFile::kHeaderSize;
 }
 
+// Peers that lag are pushed to for `kKeepingUp`. If each body then cost a read for each peer, a node that is
+// a little short of time would become several times as slow.
 void PoolLog::forget_old_bodies() {
   while (recent_bytes_ > options_.recent_bytes && (recent_.front().seq <= synced() || alarm_.raised())) {
-    recent_bytes_ -= footprint(recent_.front().raw);
+    const Delivery& oldest = recent_.front();
+    const std::chrono::milliseconds age(std::abs(recent_.back().at_ms - oldest.at_ms));
+    if (age < tuning::kKeepingUp && backlog_bytes_ <= options_.recent_bytes &&
+        recent_bytes_ - options_.recent_bytes <= options_.fresh_bytes)
+      return;
+    recent_bytes_ -= footprint(oldest.raw);
+    backlog_bytes_ -= oldest.backlog ? footprint(oldest.raw) : 0;
     recent_.pop_front();
   }
 }

@@ -18,8 +18,9 @@ namespace larkspur::store {
 struct PoolLogOptions {
   static constexpr std::size_t kMostSegmentBytes = std::size_t{4} << 20;
 
-  std::function<void()> wake;  // called from the writer's thread when `synced` has grown
-  std::size_t recent_bytes = 0;
+  std::function<void()> wake;    // called from the writer's thread when `synced` has grown
+  std::size_t recent_bytes = 0;  // of the newest bodies, which memory keeps
+  std::size_t fresh_bytes = 0;  // it keeps this many more, if they came in the last seconds and in no backlog
   std::size_t segment_bytes = kMostSegmentBytes;
   std::size_t most_set_aside = SIZE_MAX;  // bytes of transactions, the node's own aside
   std::size_t most_expired = SIZE_MAX;    // bytes of records
@@ -74,7 +75,7 @@ class PoolLog {
   std::optional<std::int64_t> unsynced_since_ms() const;
 
   // Gives the record's offset in its segment.
-  std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own, bool again = false);
+  std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own, bool again, bool backlog);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
   // The same, for another thread to read.
@@ -132,6 +133,7 @@ class PoolLog {
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;
+  std::size_t backlog_bytes_ = 0;  // of those
   mutable std::map<Position, std::unique_ptr<File>> readers_;
   std::map<Position, Minute> latest_expiry_;  // by segment, while any of its entries counts as a rival
   std::map<Position, SegmentUse> use_;        // by segment

@@ -10,8 +10,9 @@ struct Delivery {
   std::uint64_t seq = 0;   // from 1; one more than the entry's position
   std::int64_t at_ms = 0;  // the wall clock when it entered the pool
   RawTx raw;
-  bool own = false;    // this node acknowledged it; only the log reads this
-  bool again = false;  // it may have had an earlier `seq`, so the pool's readers must not be shown it
+  bool own = false;      // this node acknowledged it; only the log reads this
+  bool again = false;    // it may have had an earlier `seq`, so the pool's readers must not be shown it
+  bool backlog = false;  // only the log reads this too
 };
 
 struct PoolFilter {
