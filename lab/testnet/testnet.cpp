@@ -88,6 +88,7 @@ class Run {
   }
 
   void begin() {
+    if (share_.placement.alone()) network_.wallets().sign_ahead();
     std::map<NodeIndex, std::uint16_t> ports;
     for (HonestNode* node : network_.honest()) {
       ports[node->index()] = node->api_port();

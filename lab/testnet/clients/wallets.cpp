@@ -35,6 +35,14 @@ void Wallets::foresee_ids() {
   });
 }
 
+void Wallets::sign_ahead() {
+  signed_ahead_.resize(std::min(plan_.submissions.size(), kMostSignedAhead));
+  on_all_cores(signed_ahead_.size(), [&](TxIndex tx) {
+    const Minute minute = minute_of(tx, unix_time());
+    if (plan_.submissions[tx].tx == tx) signed_ahead_[tx] = {minute, sign_planned(plan_, tx, minute)};
+  });
+}
+
 void Wallets::start() {
   asio::post(timer_.get_executor(), [this] {
     const Duration now = stopwatch_.now();
@@ -67,11 +75,17 @@ void Wallets::deal() {
   });
 }
 
-RawTx Wallets::sign(TxIndex tx) const {
+Minute Wallets::minute_of(TxIndex tx, Duration unix_time_at_start) const {
   // Signatures are deterministic, so signing by the original's planned time gives a duplicate the same bytes.
   const Submission& original = plan_.submissions[tx];
-  const Duration wall = stopwatch_.unix_time_at_start() + original.at + plan_.nodes[original.node].clock_skew;
-  return sign_planned(plan_, tx, static_cast<Minute>(wall / std::chrono::minutes(1)));
+  const Duration wall = unix_time_at_start + original.at + plan_.nodes[original.node].clock_skew;
+  return static_cast<Minute>(wall / std::chrono::minutes(1));
+}
+
+RawTx Wallets::sign(TxIndex tx) const {
+  const Minute minute = minute_of(tx, stopwatch_.unix_time_at_start());
+  const bool is_ready = tx < signed_ahead_.size() && signed_ahead_[tx].minute == minute;
+  return is_ready ? signed_ahead_[tx].raw.value() : sign_planned(plan_, tx, minute);
 }
 
 void Wallets::submit(std::size_t index, std::uint16_t port) {

@@ -25,6 +25,9 @@ class Wallets {
   // Makes the ids known of all that the plan sends, since other machines' wallets don't tell this one. The
   // stopwatch must have its time 0.
   void foresee_ids();
+  // Signs the first payments, for a stopwatch that is about to start. At 10,000 a second, signing would take
+  // half of the wallets' threads. The bytes are the same either way.
+  void sign_ahead();
 
   // Where a node's API is. While that is 0, its wallet skips its turns.
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
@@ -49,7 +52,14 @@ class Wallets {
     std::atomic<std::uint16_t> port = 0;
     std::atomic<BlockNumber> blocks_taken = 0;
   };
+  struct Signed {
+    Minute minute = 0;
+    std::optional<RawTx> raw;
+  };
+  static constexpr std::size_t kMostSignedAhead = 500'000;
+
   void deal();
+  Minute minute_of(TxIndex tx, Duration unix_time_at_start) const;
   RawTx sign(TxIndex tx) const;
   void submit(std::size_t index, std::uint16_t port);
 
@@ -61,6 +71,7 @@ class Wallets {
   asio::steady_timer timer_;
   Duration started_at_{};
   std::size_t next_ = 0;
+  std::vector<Signed> signed_ahead_;
   std::vector<bool> dealt_;
   std::vector<Answer> answers_;
   std::atomic<std::size_t> outstanding_ = 0;
