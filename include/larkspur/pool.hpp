@@ -101,9 +101,10 @@ class Pool {
   virtual bool contested(Position /*position*/) const { return true; }
   // Each present entry from `from` up to the position that it returns is confirmed.
   virtual Position skip_confirmed(Position from) const { return from; }
-  // Hints that `read`, `find` or `conflicts` will be asked for this soon.
+  // Hints that `read`, `find`, `body` or `conflicts` will be asked for this soon.
   virtual void prefetch(Position /*position*/) const {}
   virtual void prefetch(const TxId& /*id*/) const {}
+  virtual void prefetch_body(Position /*position*/) const {}
   virtual void prefetch_conflicts(const Header& /*header*/) const {}
 
   // Delivers a transaction that is not present and that expires after `expired_through`.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "larkspur/protocol/tuning.hpp"
+#include "relay/containers/prefetch.hpp"
 #include "store/pool/pool_repair.hpp"
 
 namespace larkspur::store {
@@ -154,6 +155,12 @@ void PoolLog::forget_old_bodies() {
     backlog_bytes_ -= oldest.backlog ? footprint(oldest.raw) : 0;
     recent_.pop_front();
   }
+}
+
+void PoolLog::prefetch(Position position) const {
+  // The count of references follows the header.
+  if (const std::size_t age = end() - position; age <= recent_.size())
+    prefetch_bytes(&recent_[recent_.size() - age].raw.header(), sizeof(Header) + 1);
 }
 
 std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std::size_t size) const {

@@ -76,6 +76,8 @@ class PoolLog {
 
   // Gives the record's offset in its segment.
   std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own, bool again, bool backlog);
+  // A hint that it will be read soon.
+  void prefetch(Position position) const;
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
   // The same, for another thread to read.
