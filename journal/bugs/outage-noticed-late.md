@@ -31,6 +31,10 @@ Asking every quiet peer for a tally at the first sign was tried too. It gained n
 Three peers that stall on purpose gain nothing lasting. Only a stalled link is closed, and a peer that returns takes back its own slot by rank.
 That was tried on real nodes under AddressSanitizer, with listed and with discovered peers. The same three were paused 14 times. The other five were never dropped, and the node ended with its first eight.
 
+**With six peers, two are enough.** Quiet links left six peers in place of eight, so three had become half of them. On `most-nodes-fail`, late runs rose from 2 to 11 of seeds 1 to 240.
+With two they are 3. On the fresh seeds 1001 to 1400 they fell from 18 to 6, at `4eb8afec`. Two hostile peers can now make a node hurry, but that costs little.
+On 3,000 nodes, `hostile` has 0.2 points more overhead at home, and `black-holes` and `slow-links` are the same to the last digit. Of 2,000 seeds of the swarm none failed, against one.
+
 **What is left.** In the runs that are still late, the payment gets out after 6.5 s and the power fails within the next second or two. A new link and its first tally then take five round trips of 0.3 s, and the payment is under half a second late.
 
 **Test.** The suite `Outage`, `PeerLinks.CloseAStalledLink…`, two tests of `Requests`, and `SwarmFindingWithOtherDice`, which runs 60 seeds of each scenario.

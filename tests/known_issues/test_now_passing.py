@@ -35,3 +35,9 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
 def test_rivals_in_two_full_pools_do_not_stay_covered():
     for seed in (50, 34, 31, 20):
         simulate("full-pools-apart", "--seed", str(seed))
+
+
+@pytest.mark.parametrize("first", range(1, 61, 10))
+def test_payments_are_in_time_on_sixty_seeds_though_most_nodes_fail_on_slow_links(first):
+    for seed in range(first, first + 10):
+        simulate("most-nodes-fail", "--seed", str(seed))

@@ -79,12 +79,12 @@ void cut_power(std::span<TestLink* const> links) {
   for (TestLink* link : links) link->out.tamper = link->back.tamper = [](wire::Message&) { return false; };
 }
 
-TEST(Outage, PeersThatStallTogetherAreReplaceableWellBeforeTheyAreDroppedAndTwoNeverAre) {
-  for (const std::size_t dead : {2, 5, 8}) {
+TEST(Outage, PeersThatStallTogetherAreReplaceableWellBeforeTheyAreDroppedAndOneNeverIs) {
+  for (const std::size_t dead : {1, 2, 5, 8}) {
     Star star;
     cut_power(std::span(star.feeds).first(dead));
     const auto suspects = [&] { return !star.leaf.relay->replaceable().empty(); };
-    EXPECT_EQ(star.network.run_until(suspects, dead == 8 ? 1300ms : 2000ms), dead > 2);
+    EXPECT_EQ(star.network.run_until(suspects, dead == 8 ? 1300ms : 2000ms), dead > 1);
     EXPECT_TRUE(star.network.nobody_was_dropped());
   }
 }

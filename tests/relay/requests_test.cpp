@@ -94,7 +94,7 @@ TEST_F(Requests, AHundredStrangersShareOneTimeoutOverAnInboundPeer) {
 }
 
 TEST_F(Requests, WhenTheAskedPeerHangsUpOrDeniesHavingItAnotherIsAskedWithinTwoTimerSteps) {
-  for (const bool hangs_up : {true, false}) {
+  for (const bool hangs_up : {false, true}) {  // two links lost beforehand would be an outage
     const auto links = peers(kOutbound, 2);
     for (TestLink* link : links) announce(*link);
     network.run(100ms);
