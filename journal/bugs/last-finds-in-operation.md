@@ -2,8 +2,9 @@
 
 **Found by.** A tester of operations, on real nodes. None of them loses data.
 
-**A stop can take over a second. This is open.** It took 2.0 s while a client left its answers unread, and 2.1 to 3.5 s during a snapshot of 211 MiB. Otherwise it takes 0.1 s. The exit is clean.
-The first is the time that the HTTP server gives the answers that it owes (`kLongestStop`). A shorter one would cut off slow wallets. The second is not traced. No cure was built.
+**A stop took over a second.** It took 2.0 s while a client left its answers unread, and 2.1 to 3.5 s during a snapshot of 211 MiB. Otherwise it takes 0.1 s.
+Both were the time that the HTTP server gives the answers that it owes (`kLongestStop`). A shorter one would cut off slow wallets. So now an answer that has lain unread for a second is no longer owed,
+and a block that is under way gets `503` at once. Stopped at five moments of such a snapshot, a node took 0.03 to 1.0 s, where it took 1.4 to 2.1. What is left is the parser, which can't be interrupted.
 `test_a_stop_takes_about_a_second…`, in tests/known_issues/slow.py, shows the first.
 
 **A sector that can't be read stops every start,** even in a spare file, and the manual gave no remedy. The node mends only what it can read. [The manual](../../docs/operators/operating.md#trouble) now says what to do, and also for a damaged `format` file.

@@ -184,6 +184,7 @@ class Node {
 
   // Wallets that wait for the disk get their answers first. So do batches, whose rest is refused.
   void stop() {
+    blocks_.stop();
     const auto stop_api = [this] { submissions_.stop([this] { server_.stop([this] { io_.stop(); }); }); };
     gateway_ ? gateway_->stop(stop_api) : stop_api();
   }

@@ -167,6 +167,13 @@ void BlockIntake::finish(HttpResponse response) {
   reply(std::move(response));
 }
 
+void BlockIntake::stop() {
+  for (Post& post : posts_) {
+    std::exchange(post.reply, [](const HttpResponse&) {})(
+        HttpResponse::problem(503, "queue-full", "The node is stopping. Send the block again."));
+  }
+}
+
 void BlockIntake::disk_failed() {
   disk_failed_ = true;
   watch_.ledger_behind();

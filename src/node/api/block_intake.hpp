@@ -54,6 +54,8 @@ class BlockIntake {
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();
+  // Answers the posts that wait, since a large one takes seconds.
+  void stop();
   // Calls `read` at once, or else as soon as the ledger no longer holds part of a block.
   void between_blocks(std::function<void()> read);
   // A new branch may come as several blocks. Until this time, its next one is expected.
