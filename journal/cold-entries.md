@@ -24,14 +24,25 @@ It ran once, on four cores of an EPYC that had twice as much work as cores.
 | After 30, 60 and 64 minutes | not run; it grew by 32 MiB a minute | 471, 794 and 804 MiB |
 | The deciding thread in minutes 5 and 64 | | 3.8 and 4.2 µs a payment |
 | A restart after 2 minutes, three runs | 4.5 to 5.2 s | 1.8 to 2.1 s |
-| A restart after 64 minutes | not run | 24 s, and then 607 MiB |
+| A restart after 64 minutes | not run | 12 to 14 s, and then 580 MiB |
 
 Five minutes at 30,000 a second took 358 MiB, and 8.5 s to restart. The hour was not run at that rate.
 The benchmark has no links and no own payments, so a node needs more. It grows by about 17 bytes an entry, and not 12, since growing tables leave holes in the heap.
 
-**The restart misses its aim of 15 s.** It makes two random accesses for each entry, to a table of 400 MB: one to add it, and one for the ledger's confirmation.
-The profile has most of the time on those two prefetches, which points to misses of the TLB. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`, the short restart took 1.3 s, in one run.
-Huge pages for that table are the next thing to try.
+## A restart in under 15 s
+
+A start made two random accesses for each entry, to a table of 400 MB: one to add it, and one for the ledger's confirmation. Over half of its time went on those.
+These are restarts of one folder of 64 minutes, which has 17 GB and was in the page cache. The machine had over twice as much work as cores.
+
+| each on top of the last | seconds |
+| --- | --- |
+| Before | 26.4, 28.3 and 36.3 |
+| [The heap keeps what is freed, and has huge pages](../src/program/roomy_heap.hpp). A node did the first already, but the benchmark did not. | 21.3 |
+| The table is filled a shard at a time, and a confirmation first tries a table of 2 MiB with the next rows | 15.2 |
+| That table is filled in runs, and not two rows at a time | 11.9, 13.0 and 13.5 |
+
+The 36.3 and the two single runs were under the profiler. A start peaks at 770 MiB. The small table helps only if blocks list payments within about 25,000 entries of the order in which they came.
+A disk that is not cached adds its time for 6 GB of indexes and blocks.
 
 ## What is left
 

@@ -73,8 +73,20 @@ It was run on each rewrite before that was merged.
 
 ## Where it stands
 
-On `f10bdddc`, 34 of the fresh seeds 1,000,001 to 1,100,000 have a wrong answer. So the store does not pass yet. In 21 minutes of CPU, none called a paid sale `replaced`,
-lost an acknowledged payment or missed a sale. Most are lookups of expired payments. [The known issues](../docs/known-issues.md) list them.
+Each row is 100,000 fresh seeds, played after the finds of the row before were cured.
+
+| first seed | seeds that failed | causes |
+| --- | --- | --- |
+| 1,000,001, on `f10bdddc` | 34 | Mostly lookups of expired payments. |
+| 5,000,000, on `da49afda` | 9 | A fork did not reach a record that had been given up, so a restart or a clock brought back a false `confirmed`. A replacement was dated like a confirmation. A start forgot that a payment which a snapshot listed again had been delivered. A clock's step of 20 s deleted an entry. Two were the model's own error. |
+| 5,100,000 | 6 | Five came of guessing at a start which records had been given up. A replaced sale that had been forgotten passed for delivered, and hid a gap. |
+| 5,200,000 | 5 | A rival that a clock brought back was not named, if the sale had a newer one. A late block bore out a slow clock. A hidden entry that was listed again passed for missed. |
+| 5,300,000, on `71d62b1d` | 0 | |
+
+The guess about records that were given up went by their file's age, and had been patched three times. A fourth patch cured one seed and broke five. Giving a record up is now written to the log, and the guess is gone.
+The finds came at a few in 100,000, so a clean run does not show that none is left.
+
+The model's error was to hold a gap to the payment's latest block. A shop that reads late may find the gap of a dropped block, from when no peer had the payment.
 
 The model was tightened as the documents changed, and twice loosened with them. Both are limits that `185ce3b3` had too: a needless `missed-payments` for an expired payment after
 a restart, and a new node that believes its first clock.
