@@ -259,8 +259,9 @@ void ShopEvents::taken(const Block& piece) {
   std::vector<MissedPayment> absent;
   for (const TxId& id : piece.confirmed) {
     const auto position = pool_.find(id.fingerprint());
+    const std::uint64_t first = position ? 0 : ledger_.height_of(id);  // a snapshot may list it again
     position ? search_.note_confirmed(entry_at(pool_, *position).expiry, piece.height)
-             : absent.push_back({piece.height, id});
+             : absent.push_back({first != 0 ? first : piece.height, id});
   }
   if (!absent.empty()) note_delivered(std::move(absent));
 }

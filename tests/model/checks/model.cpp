@@ -73,7 +73,8 @@ void Model::observe() {
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
     history.could_be |= states(payment);
-    history.listed_unpublished |= ledger.listing(payment) != nullptr && !history.published_at;
+    history.gap_was_allowed |=
+        ledger.listing(payment) != nullptr && (!history.published_at || in_doubt_at >= history.listed_at);
     if (const Post* post = ledger.listing(payment)) history.could_be_in.emplace(post->height, post->hash());
   }
 }

@@ -50,7 +50,7 @@ struct History {
 
   // Since its shop last read the events.
   States could_be = 0;
-  bool listed_unpublished = false;
+  bool gap_was_allowed = false;
   std::set<std::pair<std::uint64_t, std::string>> could_be_in;  // heights and hashes
 
   bool kept() const { return acknowledged || seq != 0; }

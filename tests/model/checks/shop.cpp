@@ -133,10 +133,10 @@ void Shop::take_missed(const Payment& payment) {
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
   // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
-  // may also find the gap of a dropped block, from when no peer had the payment.
+  // may also find the gap of a dropped block, which was allowed at its time.
   if (history.published_at && *history.published_at <= history.listed_at && model_.is_in_date(payment) &&
       model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr &&
-      !history.listed_unpublished)
+      !history.gap_was_allowed)
     wrong("a gap for a payment that a peer holds", &payment);
 }
 
@@ -166,7 +166,7 @@ void Shop::check_sale(const Payment& payment) {
       wrong("a silent rival", &payment);
   }
   history.could_be = 0;
-  history.listed_unpublished = false;
+  history.gap_was_allowed = false;
   history.could_be_in.clear();
 }
 
