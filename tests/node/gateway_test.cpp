@@ -143,6 +143,34 @@ TEST_F(Published, AReaderThatHasMissedSomethingIsTold) {
   EXPECT_EQ(ids_in(ask(List::kPayees, after(in_time))).size(), 2);
 }
 
+TEST_F(Published, AReaderThatPassedOverWhatWasSetAsideGetsItWhenItReturns) {
+  std::vector<std::string> ids = arrive(3);
+  for (Position position = 0; position < ids.size(); ++position) pool.settle(position, Fate::kDeferred);
+  pass_periods();
+  const auto page = ask(List::kIds, "&after=");
+  EXPECT_TRUE(ids_in(page).empty());
+  pool.settle(0, Fate::kOpen);
+  pool.settle(1, Fate::kConfirmed);
+  ids.back() = arrive(1).front();
+  pass_periods(1);
+  EXPECT_TRUE(ids_in(ask(List::kIds, after(page))).empty());
+  pass_periods(4);
+  std::ranges::sort(ids);
+  EXPECT_EQ(ids_in(ask(List::kIds, after(page))), ids);
+}
+
+TEST_F(Published, WhatAFastClockHidAtTheStartIsListedOnceItIsBack) {
+  const std::vector<std::string> hidden = arrive(1);
+  pool.set_aside(kToday + 30);
+  bulletin = std::make_unique<Bulletin>(pool, chain, 0);
+  pass_periods();
+  const std::string cursor = after(ask(List::kPayees, ""));
+  ASSERT_TRUE(pool.bring_back(kToday));
+  pass_periods();
+  EXPECT_EQ(ask(List::kPayees, cursor).at("code"), "stale-cursor");
+  EXPECT_EQ(ids_in(ask(List::kPayees, "")), hidden);
+}
+
 TEST_F(Published, AfterARestartNewEntriesShowWhileTheNewestOfTheOldAreReadAgain) {
   const std::vector<std::string> old = arrive(4000);
   pass_periods();

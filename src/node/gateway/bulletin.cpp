@@ -16,30 +16,59 @@ Bulletin::Bulletin(const Pool& pool, const Chain& chain, std::uint64_t secret, s
 
 std::uint32_t Bulletin::key_of(ByteView bytes) { return boost::endian::load_big_u32(bytes.data()); }
 
-Bulletin::Batch Bulletin::read(Position begin, Position end) const {
+Bulletin::Batch Bulletin::read(Position begin, Position end, std::vector<Position> positions) const {
   Batch batch{.begin = begin, .end = end};
-  std::vector<std::optional<std::uint32_t>> payees(end - begin);
-  batch.ids.reserve(end - begin);
-  for (std::uint32_t offset = 0; offset < end - begin; ++offset) {
-    const auto raw = pool_.body(begin + offset);
+  for (Position position = begin; position < end; ++position) positions.push_back(position);
+  std::vector<std::pair<Row, std::optional<std::uint32_t>>> rows;  // with their payees
+  rows.reserve(positions.size());
+  for (const Position position : positions) {
+    const auto raw = pool_.body(position);
     if (!raw) continue;
-    batch.ids.push_back({key_of(raw->id().bytes), offset});
-    if (const auto payee = chain_.recipient(*raw)) payees[offset] = key_of(*payee);
+    const auto payee = chain_.recipient(*raw);
+    rows.emplace_back(Row{key_of(raw->id().bytes), static_cast<std::int32_t>(position - begin)},
+                      payee ? std::optional(key_of(*payee)) : std::nullopt);
   }
-  std::ranges::sort(batch.ids, {}, &Row::key);
-  batch.payees.reserve(batch.ids.size());
-  for (const Row& row : batch.ids) {
-    if (const auto key = payees[row.offset]) batch.payees.push_back({*key, row.offset});
+  std::ranges::sort(rows, {}, [](const auto& each) { return each.first.key; });
+  batch.ids.reserve(rows.size());
+  batch.payees.reserve(rows.size());
+  for (const auto& [row, payee] : rows) {
+    batch.ids.push_back(row);
+    if (payee) batch.payees.push_back({*payee, row.offset});
   }
   std::ranges::stable_sort(batch.payees, {}, &Row::key);
   return batch;
 }
 
-void Bulletin::note_end() { due_end_ = std::exchange(noted_end_, pool_.end()); }
+std::vector<Position> Bulletin::take_returned() {
+  std::vector<Position> returned;
+  auto each = passed_over_.lower_bound(looked_through_);
+  for (Position steps = 0; each != passed_over_.end() && steps < kRereadAtOnce; ++steps) {
+    const PoolEntry entry = entry_at(pool_, *each);
+    const bool waits = entry.present && entry.fate == Fate::kDeferred;
+    if (entry.present && !waits) returned.push_back(*each);
+    each = waits ? std::next(each) : passed_over_.erase(each);
+  }
+  looked_through_ = each == passed_over_.end() ? 0 : *each;
+  return returned;
+}
+
+void Bulletin::note_end() {
+  due_end_ = std::exchange(noted_end_, pool_.end());
+  std::ranges::copy(std::exchange(noted_again_, take_returned()), std::back_inserter(due_again_));
+}
+
+void Bulletin::start_again() {
+  first_ = end() + most_entries_ + 1;
+  batches_.clear();
+  oldest_ = published_end_;
+  rereading_ = true;
+}
 
 bool Bulletin::work(Time now) {
-  if (published_end_ < due_end_) {
-    batches_.push_back(read(published_end_, std::min(due_end_, published_end_ + kPublishedAtOnce)));
+  if (pool_.expired_through() < std::exchange(expired_through_, pool_.expired_through())) start_again();
+  if (published_end_ < due_end_ || !due_again_.empty()) {
+    batches_.push_back(read(published_end_, std::min(due_end_, published_end_ + kPublishedAtOnce),
+                            std::exchange(due_again_, {})));
     batches_.back().published_at = now;
     published_end_ = batches_.back().end;
   }

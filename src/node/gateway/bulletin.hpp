@@ -4,11 +4,16 @@
 // end is noted twice a second, and what lay before it is published half a second later, as one batch. A batch
 // is in the order of its keys and then its ids, which says nothing of arrival.
 //
+// A search passes over what is set aside. Once that is no longer so, it is published again like a new entry,
+// since that reader's cursor is beyond it.
+//
 // An entry costs 16 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
 // After a start the older entries are read again, newest first, while new ones are already being published.
+// So they are when a clock that was fast is put right, and brings entries back. All cursors are then stale.
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "larkspur/chain.hpp"
 #include "node/gateway/publishing.hpp"
@@ -21,8 +26,8 @@ class Bulletin {
 
   enum class List : std::uint8_t { kIds, kPayees };
   struct Row {
-    std::uint32_t key = 0;     // its first four bytes, the first of them highest
-    std::uint32_t offset = 0;  // from the batch's `begin`
+    std::uint32_t key = 0;    // its first four bytes, the first of them highest
+    std::int32_t offset = 0;  // from the batch's `begin`; negative if it is published again
   };
   struct Batch {
     Position begin = 0;
@@ -46,6 +51,8 @@ class Bulletin {
   // Takes a step of a few milliseconds. Returns whether there is more to do.
   bool work(Time now);
 
+  void note_passed_over(Position position) const { passed_over_.insert(position); }
+
   BatchNumber begin() const { return first_; }
   BatchNumber end() const { return first_ + batches_.size(); }
   const Batch& at(BatchNumber number) const { return batches_.at(number - first_); }
@@ -61,7 +68,9 @@ class Bulletin {
   const Chain& chain() const { return chain_; }
 
  private:
-  Batch read(Position begin, Position end) const;
+  Batch read(Position begin, Position end, std::vector<Position> positions = {}) const;
+  std::vector<Position> take_returned();
+  void start_again();
 
   const Pool& pool_;
   const Chain& chain_;
@@ -73,6 +82,11 @@ class Bulletin {
   Position due_end_ = oldest_;
   Position noted_end_ = oldest_;
   bool rereading_ = lacks_older();
+  Minute expired_through_ = pool_.expired_through();
+  mutable std::set<Position> passed_over_;
+  Position looked_through_ = 0;  // among those, in turns
+  std::vector<Position> noted_again_;
+  std::vector<Position> due_again_;
 };
 
 }  // namespace larkspur

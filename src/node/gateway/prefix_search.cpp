@@ -75,7 +75,7 @@ class PrefixSearch final : public BodySource {
     }
     if (listed_ == query_.limit || items_.size() > kMostBytesListed || ++searched_ > kMostRowsSearched)
       return false;
-    add(batch.begin + rows[at_.row++].offset);
+    add(batch.begin + static_cast<Position>(rows[at_.row++].offset));
     return true;
   }
 
@@ -87,7 +87,7 @@ class PrefixSearch final : public BodySource {
       return;
     // What is set aside may be an own payment that nobody else has had.
     const Fate fate = entry_at(bulletin_.pool(), position).fate;
-    if (fate == Fate::kDeferred) return;
+    if (fate == Fate::kDeferred) return bulletin_.note_passed_over(position);
     items_.append(listed_++ > 0 ? "," : "").append(R"({"id":")").append(raw->id().hex());
     items_.append(R"(","state":")").append(state_name(fate));
     if (!of_ids()) items_.append(R"(","hex":")").append(to_hex(raw->bytes()));
