@@ -36,6 +36,7 @@ void AccountPolicy::reload() {
 void AccountPolicy::start() {
   started_ = true;
   loading_ = whole_pool();
+  loaded_ = loading_.done();
 }
 
 std::size_t AccountPolicy::load_next() {
@@ -220,7 +221,7 @@ bool AccountPolicy::survey() {
   }
   if (surveying_) work();
   surveying_ &= has_work();
-  return !surveying_;
+  return !surveying_ && loaded_;
 }
 
 PolicyData AccountPolicy::pending_account(const PublicKey& key, const Unsettled& counted) const {
@@ -662,6 +663,7 @@ void AccountPolicy::work() {
             : !queue_.empty()    ? review_next()
                                  : sweep_next();
   }
+  loaded_ |= !has_work();
   if (reopening_.done() && !rolled_back_.empty()) rolled_back_.clear();
   if (!has_work() && std::exchange(block_is_whole_, false))
     market_.block_ended(std::exchange(confirmed_in_block_, 0));

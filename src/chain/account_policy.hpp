@@ -188,6 +188,7 @@ class AccountPolicy final : public Policy {
 
   bool started_ = false;
   bool surveying_ = false;
+  bool loaded_ = false;  // and every payer has been reviewed since
   bool may_lag_ = true;  // no block has come since the start, since a freeze, or since `block_due_`
   Time block_at_ = kLongAgo;
   Duration block_took_{};

@@ -140,6 +140,19 @@ TEST(FeeMarket, PaymentsThatNoBlockCouldTakeDoNotRaiseTheSuggestion) {
   EXPECT_EQ(market.suggested(), 91);
 }
 
+TEST(FeeMarket, NothingIsAnsweredFromAPoolThatTheClockHasHalfBroughtBack) {
+  TestNetwork network;
+  Settings settings = chained();
+  settings.reviewed_at_once = 100;
+  TestNode& node = network.add(settings);
+  network.settle(node, funding(1, kRich));
+  network.inject(node, spends(1, 0, 200));
+  Policy& policy = node.relay->policy();
+  policy.reload();
+  while (!policy.survey()) policy.work();
+  EXPECT_EQ(policy.best(1 << 20).value().size(), 200);
+}
+
 TEST(FeeMarket, AnOpenLedgerMakesItsIndexInStepsWhenItIsFirstAsked) {
   TestNetwork network;
   Settings settings = listening();
