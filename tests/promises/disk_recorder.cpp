@@ -2,13 +2,14 @@
 // $RECORDER/journal, from which disk.py rebuilds the folder as a power loss would leave it. Syncs take 10 ms,
 // so that a kill often lands inside one. They hang while $RECORDER/stall exists, fail while
 // $RECORDER/fail does, and only pretend while $RECORDER/lie does. $CLOCK_SHIFT moves the wall clock by whole
-// seconds.
+// seconds, and so does the 64-bit number in the file $CLOCK_STEP, which may change while the node runs.
 //
 // Data written by a call that is not wrapped here counts as never synced, so a gap fails a test.
 
 #include <dirent.h>
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -33,6 +34,15 @@ std::string setting(const char* name) {
 }
 
 std::string recorder_file(const std::string& name) { return setting("RECORDER") + "/" + name; }
+
+std::int64_t clock_step() {
+  static const void* const step = [] {
+    const auto file =
+        static_cast<int>(syscall(SYS_openat, AT_FDCWD, setting("CLOCK_STEP").c_str(), O_RDONLY));
+    return mmap(nullptr, sizeof(std::int64_t), PROT_READ, MAP_SHARED, file, 0);
+  }();
+  return step == MAP_FAILED ? 0 : *static_cast<const volatile std::int64_t*>(step);
+}
 
 int journal() {
   static const int file = open(recorder_file("journal").c_str(), O_WRONLY | O_APPEND | O_CREAT, 0600);
@@ -136,7 +146,7 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
   static const char* const shift = std::getenv("CLOCK_SHIFT");
   const int result = real(clock, time);
-  if (clock == CLOCK_REALTIME && shift != nullptr) time->tv_sec += std::atol(shift);
+  if (clock == CLOCK_REALTIME && shift != nullptr) time->tv_sec += std::atol(shift) + clock_step();
   return result;
 }
 }

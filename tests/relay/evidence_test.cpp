@@ -1,4 +1,6 @@
 // What evidence of rivals costs a node, what hostile peers can do with it, and what it shows them.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/line_of_nodes.hpp"
 
 namespace larkspur::testing {
@@ -102,6 +104,22 @@ TEST_F(Evidence, FromOneStrangerEndsACoverAndIsPassedOnButEntersNoPool) {
   EXPECT_EQ(answers[0].bytes, of(rival(kToday + 1000)).bytes);
   EXPECT_EQ(answers[1].bytes, of(sale).bytes);
   EXPECT_TRUE(answers[2].bytes.empty());
+}
+
+// Evidence does not give the rival's id, so the node can't tell that this is the same one.
+using KnownIssueOfEvidence = Evidence;
+TEST_F(KnownIssueOfEvidence, AReplacementIsTakenThoughEvidenceOfItCameFirst) {
+  hold({sale});
+  const RawTx bump = make({.nonce = 0, .expiry = kToday + 30, .payer = kPayer, .fee = 100'000});
+  const auto is_taken = [&] { return !node.relay->policy().judge_replacement(bump.header(), {}); };
+  ASSERT_TRUE(is_taken());
+  TestLink& link = peer();
+  link.hears = [&](const wire::Message& message) {
+    if (std::holds_alternative<wire::GetEvidence>(message)) network.say(link, of(bump));
+  };
+  network.say(link, offer({sale}));
+  network.run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_taken()), "is_taken");
 }
 
 TEST_F(Evidence, ThatProvesNothingCostsItsPeerTheLinkAndEndsNoCover) {

@@ -7,18 +7,22 @@
 """
 
 import collections
+import gzip
 import pickle
 import sys
 from pathlib import Path
 
 from .. import lib
 from .doctor import missed
-from .judge import Judge
 from .record import Plan, Run
+from .service_judge import ServiceJudge
 
 PLANS = {
     "forks": Plan(),
+    "wallets": Plan(rate=80, keys=200, orders=100, commands=16, ambushes=True, mean_gap=25),
     "clocks": Plan(wrong_clocks=True),
+    "steps": Plan(rate=80, keys=200, wrong_clocks=True, faults=("step", "step", "step", "power", "pause", "cut"),
+                  mean_gap=9),
     "sleeps": Plan(sleeps=((25, 600), (55, 1500))),
     "upgrade": Plan(keys=900, upgrades=True, faults=("crash", "power", "term", "cut", "reset", "reset"), mean_gap=14),
 }
@@ -27,7 +31,7 @@ PLANS = {
 def report(record):
     counts, kinds = collections.Counter(), collections.defaultdict(list)
     for node in record.nodes:
-        for kind, time, detail in Judge(record, node, counts).all():
+        for kind, time, detail in ServiceJudge(record, node, counts).all():
             kinds[kind].append((time, node.index, str(detail)))
     print(dict(sorted(counts.items())))
     for kind, cases in sorted(kinds.items()):
@@ -43,9 +47,9 @@ async def check():
     if name in PLANS:
         record = await Run(PLANS[name], f"{name} {rest[0]}").run()
     else:
-        record = pickle.loads(Path(name).read_bytes())
+        record = pickle.loads(gzip.decompress(Path(name).read_bytes()))
     if "--keep" in rest:
-        Path(rest[-1]).write_bytes(pickle.dumps(record))
+        Path(rest[-1]).write_bytes(gzip.compress(pickle.dumps(record), 1))
     kinds = report(record)
     if "--doctor" in rest:
         assert not (damage := missed(record)), f"the judge missed {damage}"

@@ -3,7 +3,7 @@
 import collections
 import copy
 
-from .judge import Judge
+from .service_judge import ServiceJudge as Judge
 
 
 def doctored(r):
@@ -43,6 +43,21 @@ def doctored(r):
     yield "no-gap", with_(streams={key: [event for event in events if event["type"] != "gap"]})
     yield "acknowledged-and-not-in-the-pool", with_(lists=[(*one[:2], one[2] - {unpaid}) for one in node.lists])
     yield "delivered-twice", with_(entries=node.entries + node.entries[:1])
+
+    def answering(kind, **changes):
+        asks = [ask._replace(answer=ask.answer | {name: change(ask.answer[name]) for name, change in changes.items()})
+                for ask in node.asks[kind] if ask.status == 200]
+        return with_(asks=node.asks | {kind: asks})
+
+    def without(kind):
+        return lambda events: [event for event in events if event["type"] != kind] or events
+
+    yield "best-is-no-block", answering("best", entries=lambda entries: entries[::-1])
+    yield "best-leaves-out", answering("best", entries=lambda entries: entries[:100])
+    yield "acknowledged-and-not-found", answering("lookup", found=lambda ids: ids[::2])
+    yield "wrong-pending-account", answering("account", available=lambda amount: amount + 1)
+    yield "watch-rewritten", answering("watch", events=without("covered"))
+    yield "from-height-ends", answering("from_height", events=without("confirmed"))
 
 
 def missed(r):

@@ -40,7 +40,7 @@ class Judge:
     def verdicts(self, tx, a, b):
         return set().union(*(self.r.chain.verdicts(tx, view) for view in self.held_views(a, b)))
 
-    def struck(self, a, b, node=None, but=("cut",)):
+    def struck(self, a, b, node=None, but=("cut", "split", "step")):
         return any(f.start <= b and a <= f.end and f.kind not in but for f in (node or self.node).faults)
 
     def time(self, t):
@@ -48,7 +48,7 @@ class Judge:
 
     def clock_error(self, t):
         """How wrong its clock is, unless blocks have since told it the time."""
-        start, error = self.node.starts[bisect.bisect(self.node.starts, (t,)) - 1]
+        start, error = self.node.clocks[bisect.bisect(self.node.clocks, (t,)) - 1]
         told = sum(start < p.asked and p.answered < t and not p.behind for p in self.node.posts) if error else 0
         return error if told < SETTLING else 0
 
@@ -109,14 +109,17 @@ class Judge:
         """`seen` needs another pool. One that has stopped since may have lost the entry before it was read."""
         others, held = [other for other in self.r.nodes if other is not self.node], {}
         right = not self.r.sleeps and not self.r.plan.wrong_clocks  # Otherwise `at_ms` is of no use.
-        harmless = ("cut", "pause", "term", "reset") if right else ("cut",)
+        harmless = ("cut", "split", "pause", "term", "reset") if right else ("cut", "split")
         for other in others:
             for read, _, id, at in other.entries:
                 held[id] = min(held.get(id, NEVER), at if right else read - 2)
         first = {id: (n, asked) for n, asked, _, id, _ in sorted(self.r.answers, key=lambda a: -a[1])}
+        here = {id: at if right else read - 2 for read, _, id, at in self.node.entries}
         for asked, answered, id, state, *_ in self.node.lookups:
             if state == "seen" and asked > self.node.new_from and held.get(id, NEVER) > answered + 0.05:
                 n, sent = first[id]
+                if n != self.node.index and here.get(id, NEVER) < answered < self.acknowledged.get(id, NEVER):
+                    continue  # Another node's stem ended here.
                 alone = n == self.node.index and any(f.kind == "cut" and f.start < sent and answered < f.end
                                                      for f in self.node.faults)
                 if alone or not any(self.struck(sent, answered + 2, other, harmless) for other in others):
@@ -140,8 +143,9 @@ class Judge:
                 block and block.height not in view.listed for view in views for block, _ in [chain.spend(tx, view)])
         if code == "bad-expiry":
             return self.clock_error(a) or tx.expiry * 60 < self.time(b) + 305
-        if code == "queue-full":  # It is stopping, or halfway through a reorganisation.
-            return self.struck(a, b) or len(set(views)) > 1 or True in self.may_be_behind(a, b)
+        if code == "queue-full":  # It is stopping, or halfway through a reorganisation, or its clock has just stepped.
+            stepped = self.clock_error(a) and any(f.kind == "step" and a - 10 < f.start < b for f in self.node.faults)
+            return stepped or self.struck(a, b) or len(set(views)) > 1 or True in self.may_be_behind(a, b)
         return code == "no-answer" and self.struck(a, b)
 
     def submissions(self):
@@ -192,7 +196,7 @@ class Judge:
 
     def stream(self, events):
         """Returns each payment's last state."""
-        states, dated = {}, not any(error for _, error in self.node.starts) and not self.r.sleeps
+        states, dated = {}, not any(error for _, error in self.node.clocks) and not self.r.sleeps
         for seq, event in enumerate(events, 1):
             kind, id, at = event["type"], event.get("id"), event["at_ms"] / 1000 if dated else self.r.end
             self.counts["events"] += 1
@@ -288,11 +292,14 @@ class Judge:
             if post.status not in (204, None) and not (post.status == 503 and self.struck(post.asked, post.answered)):
                 self.flag("block-refused", post.asked, post.text)
 
+    def checks(self):
+        return self.lookups, self.witnesses, self.submissions, self.copy, self.gaps, self.shops, self.ending
+
     def all(self):
         self.counts.update(f"faults: {f.kind}{' between parts' * f.between_parts}" for f in self.node.faults)
         for time in self.node.died:
             self.flag("died", time, self.node.log[-300:])
         if self.node.streams and self.node.new_from < NEVER:
-            for check in self.lookups, self.witnesses, self.submissions, self.copy, self.gaps, self.shops, self.ending:
+            for check in self.checks():
                 check()
         return self.bad

@@ -5,17 +5,23 @@ import collections
 import contextlib
 import dataclasses
 import gc
+import hashlib
 import json
 import os
 import random
 import signal
+import struct
 import types
 from pathlib import Path
 
-from ..lib import BROKEN, PROGRAM, Key, Net, now, until
+from ..lib import BROKEN, GATEWAY_PORT, PROGRAM, Key, Net, Tx, now, until
 from .chain import RICH, Chain, Step, View
 from .readers import Readers
+from .services import Services
+from .wallets import Wallets
 
+Terms = collections.namedtuple("Terms", "payee amount fee size known")
+GATEWAY = [f"--public-api=0.0.0.0:{GATEWAY_PORT}", "--public-api-rate=100000"]
 NEVER = float("inf")
 WRONG_CLOCKS = (0, 0, 90, -90, 900, -900, 7200, -7200, 86400 * 400)
 RESET = "_restore({f.name: f.read_bytes() for f in d.folder.iterdir() if not f.name.startswith('ledger-')})"
@@ -25,6 +31,9 @@ RESET = "_restore({f.name: f.read_bytes() for f in d.folder.iterdir() if not f.n
 class Plan:
     seconds: int = 80
     rate: int = 200
+    orders: int = 50  # Further payments each second, to a watch's keys. Many go by gateways, or are replaced.
+    commands: int = 0  # Wallets that use `larkspur wallet`.
+    ambushes: bool = False  # Gateways lose power as they answer, and the network splits in two.
     keys: int = 2000  # Every node follows them all.
     faults: tuple = ("crash", "power", "power", "term", "pause", "cut", "reset")
     mean_gap: float = 18  # Seconds between one node's faults.
@@ -36,9 +45,9 @@ class Plan:
 class Run:
     def __init__(self, plan, seed):
         self.plan, self.draw, self.slept = plan, random.Random(seed), 0
-        self.r = types.SimpleNamespace(plan=plan, txs={}, secret=set(), sleeps=[], answers=[], nodes=[])
+        self.r = types.SimpleNamespace(plan=plan, txs={}, terms={}, secret=set(), sleeps=[], answers=[], nodes=[])
         self.waiting = collections.defaultdict(dict)  # payer: nonce: [(when a block may take it, the payment)]
-        self.sent, self.drained = [], set()
+        self.sent, self.signed, self.orders, self.drained = [], [], [], set()
 
     def time(self):
         return now() + self.slept
@@ -51,10 +60,19 @@ class Run:
 
     # Wallets.
 
-    def sign(self, key, nonce=None):
-        payee = self.r.keys[int(len(self.r.keys) * self.draw.random() ** 4)] if self.draw.random() < 0.5 else None
-        tx = key.pay(payee, nonce, int(self.time() // 60) + self.draw.choice([7, 20, 55]))
-        self.r.txs[tx.id] = tx._replace(raw=None)
+    def sign(self, key, nonce=None, payee=None, fee=300 * 256):
+        shop = self.r.keys[int(len(self.r.keys) * self.draw.random() ** 4)] if self.draw.random() < 0.5 else None
+        tx = key.pay(payee or shop, nonce, int(self.time() // 60) + self.draw.choice([7, 20, 55]), fee=fee)
+        return self.learn(tx.raw, None if payee else shop)
+
+    def learn(self, raw, shop=None):
+        """A payment in the record has a `payee` only if that key has a stream of its own."""
+        payer, payee, amount, fee, nonce, expiry = struct.unpack_from("<32s32sQQQI", raw, 5)
+        tx = Tx(hashlib.blake2b(raw, digest_size=32).hexdigest(), raw, payer.hex(), shop, nonce, expiry, amount + fee)
+        if tx.id not in self.r.txs:
+            self.r.txs[tx.id] = tx._replace(raw=None)
+            self.r.terms[tx.id] = Terms(payee.hex(), amount, fee, len(raw), now())
+            self.signed.append(tx.id)
         return tx
 
     def offer(self, tx, seconds):
@@ -176,6 +194,8 @@ class Run:
         wrong = self.draw.choice(WRONG_CLOCKS) if self.plan.wrong_clocks and node.index > 1 else 0
         node.clock = self.slept + wrong
         node.r.starts.append((now(), wrong))
+        node.r.clocks.append((now(), wrong))
+        node.flags += GATEWAY * (node.public and not node.old and GATEWAY[0] not in node.flags)
         for _ in range(cut_short):
             with contextlib.suppress(asyncio.TimeoutError):
                 await asyncio.wait_for(node.start(), self.draw.uniform(0.01, 0.6))
@@ -196,6 +216,10 @@ class Run:
                 self.net.cut([node])
                 await asyncio.sleep(3 * seconds)
                 self.net.cut([node], False)
+            elif kind == "step":
+                wrong = self.draw.choice(WRONG_CLOCKS) * (node.index > 1)
+                node.r.clocks.append((now(), wrong))
+                node.step_clock(self.slept + wrong - node.clock)
             elif kind == "pause":
                 node.process.send_signal(signal.SIGSTOP)
                 await asyncio.sleep(seconds)
@@ -203,6 +227,21 @@ class Run:
             else:
                 await self.restart(node, kind, seconds)
             node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now(), between_parts=between_parts))
+
+    async def split(self, side, seconds):
+        """Other faults may strike meanwhile."""
+        start = now()
+        self.net.cut(side)
+        await asyncio.sleep(seconds)
+        self.net.cut(side, False)
+        kind = "split" if side[1:] else "cut"
+        for node in self.net.nodes if side[1:] else side:
+            node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now(), between_parts=False))
+
+    async def halve(self):
+        await asyncio.sleep(self.draw.uniform(0.1, 0.6) * self.plan.seconds)
+        if self.plan.ambushes:
+            await self.split(self.net.nodes[::2], 15)
 
     async def restart(self, node, kind, seconds):
         node.down = True
@@ -242,9 +281,9 @@ class Run:
 
     async def set_up(self, node):
         node.old, node.down, node.lock = self.plan.upgrades, False, asyncio.Lock()
-        node.view, node.posts, node.own = View(), [], []
+        node.view, node.posts, node.own, node.unknown, node.looked = View(), [], [], [], 0
         node.r = types.SimpleNamespace(index=node.index, new_from=NEVER if node.old else 0, posts=[], faults=[],
-                                       views=[[node.view, 0, NEVER]], starts=[], died=[], was_reset=False)
+                                       views=[[node.view, 0, NEVER]], starts=[], clocks=[], died=[], was_reset=False)
         node.program = Path(os.environ["LARKSPUR_OLD"]).resolve() if node.old else PROGRAM
         self.r.nodes.append(node.r)
         self.net.line(node, delay=self.draw.uniform(0.005, 0.05))
@@ -255,28 +294,35 @@ class Run:
         r, plan, self.calm = self.r, self.plan, 0
         self.net = Net(4, 3, ["--ledger", "chain"])
         self.payers, r.keys = [Key() for _ in range(2000)], [os.urandom(32).hex() for _ in range(plan.keys)]
-        r.chain = self.chain = Chain([key.hex for key in self.payers], self.time())
+        wallets = Wallets(self)
+        r.chain = self.chain = Chain([key.hex for key in self.payers] + list(wallets.files), self.time())
         for node in self.net.nodes:
             await self.set_up(node)
         readers = [Readers(node, self) for node in self.net.nodes]
         await asyncio.gather(*(reader.follow_keys() for reader in readers))
+        services = [Services(node, self) for node in self.net.nodes]
         gc.disable()
         async with asyncio.TaskGroup() as tasks:
             loops = [(1, self.mine)] + [(0.1, self.feed, node) for node in self.net.nodes]
-            loops = [tasks.create_task(self.every(*loop)) for loop in loops + [x for y in readers for x in y.loops()]]
+            loops += [loop for client in readers + services for loop in client.loops()]
+            loops += [(0.2, wallets.find_their_payments, node) for node in self.net.nodes]
+            loops = [tasks.create_task(self.every(*loop)) for loop in loops]
             for node in self.net.nodes:
                 await until(lambda: node.is_("watching"), 60, f"{node.name} to watch")
             r.origin, self.calm = now(), now() + plan.seconds
-            await asyncio.gather(self.pay(tasks), *map(self.trouble, self.net.nodes),
+            await asyncio.gather(self.pay(tasks), *map(self.trouble, self.net.nodes), self.halve(), wallets.pay(tasks),
+                                 wallets.ambush(tasks), *map(wallets.use_the_command_line, wallets.files),
                                  *(self.sleep(*sleep) for sleep in plan.sleeps))
             await asyncio.sleep(35)
             r.end = now()
             for loop in loops[1 + len(readers):]:
                 loop.cancel()
+            await asyncio.gather(*(service.read_everything(readers[0].each) for service in services))
             await asyncio.gather(*(reader.read_everything() for reader in readers))
             for loop in loops:
                 loop.cancel()
         for node in self.net.nodes:
             node.r.log = (node.home / "log").read_text()
+        wallets.read_files()
         self.net.close()
         return r
