@@ -77,6 +77,26 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | `test_alerts` adds `--again` to an order that differs only in its fee | As strict. It still demands the node's refusal of that fee, and the changelog has the new flag. |
 | A record with no verdict yet does not overrule a confirmed entry (`fb85d32e`) | Sound, by reading. It gives the answer that the lookup gave before the record was made. |
 
+## Since `da49afda`, and two from just before
+
+| change | verdict |
+| --- | --- |
+| `Teeth.AKeyReused…` went from "over half" to "at least half" (`906e533a`) | Fitted to its seed, but the old test was a toss-up too: seeds 1 to 4 give 0.50, 0.60, 0.56 and 0.49. It asks for over half again, of two seeds together. |
+| Six hostile peers are an eclipse, where it took eight (`c7aed660`) | Right, since six are now all of a node's peers. But spies that relay everything counted as hostile, before that too. They no longer do. |
+| The model excuses a gap from when no peer had the payment (`shop.cpp`) | The old check was wrong for a late reader. The excuse covered the payment's later blocks too, and now holds only at that height. |
+| From a height, a payment may be told twice (`processor.cpp`) | Too loose: it covered any payment. It must now have changed during the walk, as the guide says. |
+| No gap for a payment that expired before its key came | It excused a wrong answer. That is cured, and the excuse is gone. |
+| No word of a sale that is no longer followed, or was confirmed before a reset | Sound. These are the shop's own excuses, and a missed sale still needs its gap. |
+| `test_what_expired_does_not_return…` ticks by 1 s, where it stepped by 60 | Right: the step deleted payments that had not really expired. After a step a payment does come back now, but under its old `seq`. That case had lost its test, and has one again. |
+| The benchmark's pushing peers hold back a payer's surplus (`23d8e33a`) | The old count was wrong. A held payment is still timed from when it was due, and one that stays held fails the run. |
+| The testnet's pool readers take more at once (`9d949cc5`) | As strict. An entry is still dated when it is parsed, which is never early. |
+| An outage of the hops ends once one is back (`3d25bea2`) | Sound, and tested both ways. A return of 50 ms counts, though the node may not have noticed it. |
+| False tallies are measured against a run without them (`70d2df4a`) | The old test counted the burst's own 27 MiB. The limit for a stranger is the same. This test no longer bounds the burst. |
+| A flood from a hundred groups may evict a new sender (`5ece28f2`) | Weaker, and [a stated trade](quiet-places.md#what-it-costs) against a leak. Older senders are still tested. |
+| Damage to a segment and its index gives "unreadable", and not "confirmed" | Fair. The wrong answer was "unknown", and an error is none. |
+| Expected failures that pass: full pools apart, public uploads, quiet wallets, two seeds of the model | Their seeds and limits are unchanged. |
+| `test_chain` takes two new fields of an account | Stricter, since it checks them. |
+
 ## Two seeds with a send proxy
 
 Both fail `swarm --set network.send_proxy=0.3`, and both are [known issues](../docs/known-issues.md) that now name them.

@@ -259,9 +259,9 @@ TEST(Deadlines, AChainThatStartsLateExcusesNoNode) {
 }
 
 TEST(Deadlines, HostilePeersExcuseANodeOnlyWhileTheyHoldAllItsOutboundSlots) {
-  const auto verdict = [](int hostile_links, double delivered) {
+  const auto verdict = [](int hostile_links, double delivered, Role role = Role::kWithholder) {
     MadeUpRun run = reaching_all_but({5}, 1, {"network.public=3", "network.home=3", "network.outbound=2"});
-    run.plan.nodes[0].behaviour.role = run.plan.nodes[1].behaviour.role = Role::kWithholder;
+    run.plan.nodes[0].behaviour.role = run.plan.nodes[1].behaviour.role = role;
     run.record.outbound.resize(run.plan.nodes.size());
     run.record.outbound[5] = {{0, {0s, kForever}}, {1, {0s, 40s}}};
     run.record.outbound[5].resize(hostile_links);
@@ -269,6 +269,7 @@ TEST(Deadlines, HostilePeersExcuseANodeOnlyWhileTheyHoldAllItsOutboundSlots) {
   };
   EXPECT_EQ(verdict(1, 70), "lost late");
   EXPECT_EQ(verdict(2, 70), "");
+  EXPECT_EQ(verdict(2, 70, Role::kSpy), "lost late");
   EXPECT_EQ(verdict(2, 70.01), "lost");
 }
 

@@ -62,6 +62,23 @@ def test_what_expired_does_not_return_when_the_clock_goes_back(network, wallet, 
     ]
 
 
+def test_what_a_small_step_expired_returns_under_its_old_seq_and_is_not_delivered_again(network, wallet, clock):
+    brief, markers = wallet.pay(minutes=20), wallet.pay_many(2, minutes=40)
+    clock.set(expiry(brief) - 1)
+    node = network.public(env=clock.env)
+    plant(node, [brief])
+    clock.set(expiry(brief))
+    wait_for(lambda: node.state(brief) == "expired", "the payment to expire")
+
+    clock.set(clock.true_minute)
+    offer_again(node, [brief], markers[0])
+    node.kill()
+    offer_again(node.start(), [brief], markers[1])
+    assert [(entry["seq"], entry["hex"]) for entry in node.pool()] == [
+        (seq, payment.hex()) for seq, payment in enumerate([brief, *markers], start=1)
+    ]
+
+
 @pytest.fixture
 def no_probation(tmp_path):
     """Flags for a node that behaves at once as it otherwise would after 70 minutes."""

@@ -37,15 +37,19 @@ TEST(Teeth, AFixedEmbargoGivesAwayTheSendersOfSwallowedStems) {
 }
 
 TEST(Teeth, AKeyReusedOverManyFirstHopsIsUnmaskedAndFreshKeysAreNot) {
-  const auto with_keys = [](const std::string& keys) {
-    return spy_on(
-        "spies.toml",
-        {"protocol.design=textbook", "protocol.embargo=3+exp(2)..6", "protocol.diffusion=exp(0.1)",
-         "protocol.public_delay=exp(0.25)", "network.public=80", "network.home=320", "network.epoch=1",
-         "load.once_each=false", "load.seconds=30", "load.rate=210", "load.keys=" + keys});
+  const auto with_keys = [](const std::string& keys, int seed = 1) {
+    return spy_on("spies.toml",
+                  {"protocol.design=textbook", "protocol.embargo=3+exp(2)..6", "protocol.diffusion=exp(0.1)",
+                   "protocol.public_delay=exp(0.25)", "network.public=80", "network.home=320",
+                   "network.epoch=1", "load.once_each=false", "load.seconds=30", "load.rate=210",
+                   "load.keys=" + keys, "seed=" + std::to_string(seed)});
   };
   const Privacy reused = with_keys("one");
-  EXPECT_GE(reused.estimators.at("routes").senders_unmasked.value(), 0.5);
+  // One seed's share may be off by 0.05.
+  const auto unmasked = [](const Privacy& run) {
+    return run.estimators.at("routes").senders_unmasked.value();
+  };
+  EXPECT_GT((unmasked(reused) + unmasked(with_keys("one", 2))) / 2, 0.5);
   EXPECT_GT(hits(reused, "routes"), hits(with_keys("fresh"), "routes") + 0.3);
   EXPECT_GT(reused.estimators.at("rivals-public").hit_rate_public.value(), 0.5);
 }

@@ -46,7 +46,9 @@ std::vector<Span> find_eclipses(const Plan& plan, const Record& record, NodeInde
   if (record.outbound.empty()) return {};
   std::vector<std::pair<Span, std::size_t>> hostile;
   for (const auto& [peer, span, reserve] : record.outbound[node]) {
-    if (!plan.nodes[peer].honest()) hostile.emplace_back(span, 1);
+    const Behaviour& acts = plan.nodes[peer].behaviour;
+    const bool relays_all = acts.honest() || (acts.role == Role::kSpy && !acts.swallows_stems());
+    if (!relays_all) hostile.emplace_back(span, 1);
   }
   return Occupancy(hostile).above(plan.peer_slots(node) - 1);
 }
