@@ -54,7 +54,7 @@ class Processor:
             row = name, fresh.public, fresh.seed, price
             db.execute("insert or ignore into orders values (?, ?, ?, ?, null)", row)
             key: str = db.execute("select key from orders where name = ?", [name]).fetchone()[0]
-        self.watch.add([key])
+        self.watch.add([key], fresh=key == fresh.public)
         return key
 
     def run(self) -> None:
@@ -82,7 +82,7 @@ class Processor:
             db.execute("update payments set last = :type where id = :id", event)
         elif event["type"] == "gap":
             self.say(f"GAP ({event['reason']}): look up the open orders on the chain")
-            if event["reason"] not in ("missed-payments", "skipped-blocks"):
+            if event["reason"] not in ("missed-payments", "skipped-blocks", "late-key"):
                 db.execute("update payments set last = 'gap'")  # an `unsettled` may be lost
 
     def mark_paid_orders(self, db: sqlite3.Connection) -> dict[str, str]:

@@ -35,7 +35,20 @@ The cut goes by the highest block that the node has ever had, so it can be found
 [The store's model](../tests/model/README.md) showed that within 4,000 seeds. A watch is now told again.
 
 A processor adds keys all the time, so "a key came after the height" would put a gap in every failover. A new key's search finds what the pool still holds. So the gap comes only if a payment that was confirmed above the height had left the pool by then.
-A start does not know when the earlier blocks' payments expire, and takes them all to have left.
+A start first took all earlier blocks' payments to have left. A minute of kills then gave 2 to 10 needless gaps in each of 12 runs. It now reads their expiries from the ledger.
+Counting the payments that it still seeks left up to 8. Those are reported in any case, and without them there are none.
+
+On a busy chain some payment is always confirmed just before it expires. Only the caller knows that nobody could have paid a key yet, so it may say `fresh`.
+
+A block may also name a payment that had expired before a key came. That gave no gap at first. The ring of expired ids now has their expiries, for 0.5 MiB, and a watch notes the minute of its last late key.
+
+## A gap at one node of two
+
+The clients kept one height for all nodes, and moved it on at a wiped node that had taken a snapshot. The other node had the sales in that gap, and was never asked. The example missed 11 sales so, in 3 of 22 runs with such wipes.
+
+Each node now has its own height, and any gap holds the others' until each has been read. The cursor has the lowest, so a restart of the reader forgets nothing.
+A dead node was left alone for 30 s, and is now tried again sooner. It then dropped shipped orders' keys before it had caught up, and the benchmark found 18,481 sales that it never saw. So only removals still wait.
+A cursor for each node would read less. But a node tells changes against what it has said itself, and the reader has since believed another.
 
 ## Searching the pool for new keys
 
@@ -57,5 +70,6 @@ They read pages ten times a second, and no stream. A frozen node then shows in 5
 
 - **Deleting a million keys held the event loop for 1.3 s.** They are now freed in steps, and the answer takes 0.04 s.
 - **A change of nodes pauses shipping for 8 to 10 s.** The first guess was the million keys that the client gives the new node before it reads. Reading between those requests gave 10.5 s, and was taken out again by the commit "Give a node its keys before reading it, as before".
-  So the rest is probably the example's own work on 20 blocks of sales, which the node serves in a second. That was not profiled.
+  A profile shows two costs that add up in any order. Listing, checking and sending the keys takes 3.5 s. Then nothing ships until 20 blocks' 100,000 events have been read again.
+  On a crowded machine, with a pause of 14 s, each was nearly half. A smaller `depth` shortens the second. Sparing the first needs a way to ask a node whether it has all keys, which is not built.
 - **With blocks 16 s late, most sales ship on `safe`**, 3 s before their block at the median. That run needs flatter payers (`--lag 8 --skew 4`), or the busiest reaches its cap.

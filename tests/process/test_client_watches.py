@@ -9,6 +9,7 @@ import pytest
 from nodes import wait_for
 from payments import tx_id
 from test_clients import DRIVERS, Call, installed  # noqa: F401
+from test_watches import change
 
 DROPPED, FIRST, LATER = (bytes([number]) * 32 for number in (1, 2, 3))
 
@@ -67,3 +68,30 @@ def test_it_goes_on_at_the_other_node_and_gives_a_wiped_one_its_keys_again(read_
     assert seen()[:2] == [tx_id(old), tx_id(after_the_kill)]
     assert tx_id(dropped) not in seen()
     assert {node.request("GET", "/v1/watches/orders/events").status for node in (one, two)} == {404}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_sale_in_one_nodes_gap_is_read_from_the_other_once_that_is_back(read_watch, network, wallet, restarts):
+    funds, spent = [wallet.account(10**6)], [wallet.account(10**5, 1)]
+    # They are not linked, so the first can't fetch the sale.
+    (first_hub, one), (hub, two) = network.watching_pair(*funds), network.watching_pair(*funds)
+    change(two, add=[FIRST])
+    [sale] = hub.accept([wallet.pay(FIRST)])
+    two.wait_holds([sale])
+    for node in hub, two:
+        node.take_block(2, [sale], spent)
+        for height in 3, 4, 5:
+            node.take_block(height)
+    two.stop()
+    for node in first_hub, one:
+        node.take_block(5, [], spent, snapshot=True, since=4)
+
+    given = {"apis": [one.api, two.api], "keys": [FIRST.hex()], "later": FIRST.hex(), "last": tx_id(sale)}
+    reader = read_watch(**given, after="/1/1")
+    places = wait_for(lambda: reader.having("place")[3:], "some pages")
+    assert ([gap["reason"] for gap in reader.having("reason")], reader.having("hex")) == (["late-watch"], [])
+    if restarts:
+        reader.process.kill()
+        reader = read_watch(**given, after=places[-1]["place"])
+    two.restart().wait_watching(5)
+    wait_for(lambda: reader.having("hex"), "the sale")

@@ -15,8 +15,8 @@ ONE, TWO, THREE = (bytes([number]) * 32 for number in (1, 2, 3))
 WATCH = "/v1/watches/orders"
 
 
-def change(node, watch=WATCH, **lists):
-    body = json.dumps({name: [key.hex() for key in keys] for name, keys in lists.items()})
+def change(node, watch=WATCH, fresh=False, **lists):
+    body = json.dumps({name: [key.hex() for key in keys] for name, keys in lists.items()} | {"fresh": fresh})
     assert node.request("POST", f"{watch}/keys", body).status == 204
 
 
@@ -97,6 +97,7 @@ def test_a_bad_request_is_refused_by_name_and_begins_no_watch(lone):
         ("POST", "orders/keys", {"add": [key, "00"]}, 400, "add[1]"),
         ("POST", "orders/keys", {"remove": key}, 400, "remove"),
         ("POST", "orders/keys", {"ad": [key]}, 400, "ad"),
+        ("POST", "orders/keys", {"add": [key], "fresh": 1}, 400, "fresh"),
         ("POST", "orders/keys", [key], 400, "add"),
         ("POST", "orders/keys", {"add": [key], "remove": [key]}, 400, "remove"),
         ("POST", "orders/keys", {"add": [f"{it:064}" for it in range(10_000)], "remove": [key]}, 413, "add"),
@@ -157,22 +158,64 @@ def test_a_height_before_the_watch_or_an_incomplete_snapshot_begins_with_a_gap(l
     hears(lone, "from_height=9", ("seen", waiting))
 
 
-def test_a_late_key_is_a_gap_only_once_a_payment_that_was_confirmed_above_the_height_has_expired(network, wallet):
+@pytest.fixture
+def ageing(network):
+    """A node with a watch, and a function that lets a payment of six minutes expire there by block 4."""
     clock, now = network.folder / "clock", int(time.time())
     node = network.public(env=clock_at(clock, now))
     change(node)
+
+    def expire(payment):
+        clock_at(clock, now + 600)
+        for height in 2, 3, 4:
+            node.take_block(height, time=now + 600)
+        wait_for(lambda: "hex" not in node.request("GET", f"/v1/transactions/{tx_id(payment)}").body, "the expiry")
+
+    return node, expire
+
+
+@pytest.fixture(params=["runs on", "restarts"])
+def perhaps_restart(request):
+    return lambda node: request.param == "restarts" and (node.stop(), node.start())
+
+
+def test_a_late_key_is_a_gap_only_once_a_payment_that_was_confirmed_above_the_height_has_expired(
+    ageing, wallet, perhaps_restart
+):
+    node, expire = ageing
     found, lost = plant(node, [wallet.pay(ONE, minutes=6), wallet.pay(TWO, minutes=6)])
     node.take_block(1, [found, lost])
+    perhaps_restart(node)
     change(node, add=[ONE])
     hears(node, "from_height=0", ("seen", found), ("confirmed", found))
-    clock_at(clock, now + 600)
-    for height in 2, 3, 4:
-        node.take_block(height, time=now + 600)
-    wait_for(lambda: "hex" not in node.request("GET", f"/v1/transactions/{tx_id(lost)}").body, "the expiry")
+    expire(lost)
+    perhaps_restart(node)
+    change(node, add=[THREE], fresh=True)
     hears(node, "from_height=0", ("seen", found), ("confirmed", found))
     change(node, add=[TWO])
     hears(node, "from_height=0", "late-key", ("seen", found), ("confirmed", found))
     hears(node, "from_height=1")
+
+
+def test_a_block_that_names_an_expired_payment_is_a_gap_for_a_watch_that_got_a_key_since(
+    ageing, wallet, perhaps_restart
+):
+    node, expire = ageing
+    early = "/v1/watches/early"
+    [lost] = plant(node, [wallet.pay(ONE, minutes=6)])
+    node.take_block(1)
+    change(node, early, add=[TWO])
+    hears(node, "", "start", watch=early)
+    expire(lost)
+    change(node, early, add=[THREE], fresh=True)
+    change(node, add=[ONE])
+    place = hears(node, "from_height=4")
+    node.take_block(5, [lost])
+    hears(node, place, "late-key")
+    perhaps_restart(node)
+    assert [(it["reason"], it["height"]) for it in read(node, "from_height=4")[0]] == [("late-key", 5)]
+    hears(node, "from_height=5")
+    hears(node, "from_height=4", watch=early)
 
 
 def test_a_browser_may_delete_a_watch(network):

@@ -10,9 +10,9 @@ namespace larkspur {
 namespace {
 
 std::string_view type_name(EventType type) {
-  constexpr std::array<std::string_view, 11> kNames{"start",     "seen",      "covered",  "uncovered",
+  constexpr std::array<std::string_view, 12> kNames{"start",     "seen",      "covered",  "uncovered",
                                                     "conflict",  "confirmed", "replaced", "expired",
-                                                    "unsettled", "gap",       "safe"};
+                                                    "unsettled", "gap",       "safe",     "gap"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 
@@ -25,6 +25,10 @@ void append_details(const Chain& chain, const Event& event, bool names_payee, st
   if (event.type == EventType::kGap) {
     out += fmt::format(R"(,"reason":"missed-payments","height":{},"count":{})", event.height, event.count);
     return append_ids("ids", event.others, out);
+  }
+  if (event.type == EventType::kLateKey) {
+    out += fmt::format(R"(,"reason":"late-key","height":{})", event.height);
+    return;
   }
   if (event.type == EventType::kStart) return;
   const std::size_t begin = out.size();

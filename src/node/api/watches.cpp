@@ -56,7 +56,9 @@ PreparedRequest Watches::prepare_change(const HttpRequest& request) {
   if (!name) return refuse(name.error());
   const auto members = parse_object(request.body, "add");
   if (!members) return refuse(members.error());
-  if (const auto unknown = unknown_member(*members, {"add", "remove"})) return refuse(*unknown);
+  if (const auto unknown = unknown_member(*members, {"add", "remove", "fresh"})) return refuse(*unknown);
+  const boost::json::value* fresh = members->if_contains("fresh");
+  if (fresh != nullptr && !fresh->is_bool()) return refuse({"fresh", "must be true or false"});
   auto add = listed_keys(*members, "add");
   if (!add) return refuse(add.error());
   auto remove = listed_keys(*members, "remove");
@@ -70,9 +72,9 @@ PreparedRequest Watches::prepare_change(const HttpRequest& request) {
                           [&](const Recipient& key) { return std::ranges::binary_search(*add, key); }))
     return refuse({"remove", "must have no key that `add` has"});
   add->erase(std::ranges::unique(*add).begin(), add->end());
-  return [this, name = std::move(*name), add = std::move(*add), remove = std::move(*remove)](
-             const HttpRequest&, HttpReply reply) {
-    store_.events().change_watch(name, add, remove);
+  return [this, name = std::move(*name), add = std::move(*add), remove = std::move(*remove),
+          fresh = fresh != nullptr && fresh->get_bool()](const HttpRequest&, HttpReply reply) {
+    store_.events().change_watch(name, add, remove, fresh);
     reply_once_synced({.status = 204}, std::move(reply));
   };
 }

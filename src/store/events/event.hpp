@@ -20,6 +20,7 @@ enum class EventType : std::uint8_t {
   kUnsettled,
   kGap,
   kSafe,
+  kLateKey,  // a gap in one watch
 };
 
 using store::StreamNumber;
@@ -32,7 +33,7 @@ struct Event {
   TxId id;                       // the payment's
   std::optional<RawTx> payment;  // only in `kSeen`
   std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
-  // The confirming block, in `kGap` and `kConfirmed`.
+  // The confirming block, in `kGap`, `kLateKey` and `kConfirmed`.
   std::uint64_t height = 0;
   // In `kGap`, how many they are. With 0, the snapshot at `height` is incomplete, or the ledger was reset
   // if that is 0 too.

@@ -36,7 +36,9 @@ Signpost signpost_in(const EventHead& head) {
   return head.type == EventType::kGap ? std::bit_cast<Signpost>(head.id) : Signpost{};
 }
 
-bool has_height(EventType type) { return type == EventType::kConfirmed || type == EventType::kGap; }
+bool has_height(EventType type) {
+  return type == EventType::kConfirmed || type == EventType::kGap || type == EventType::kLateKey;
+}
 
 void transfer_trail(auto& archive, auto& logged) {
   archive.copy(logged.reached);
@@ -167,10 +169,12 @@ StreamNumber EventLog::add_watch(std::string_view name) {
       {.key = hash_of_name(name), .began_at = notes_.reached, .kind = StreamHead::Kind::kWatch});
 }
 
-void EventLog::note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through) {
+void EventLog::note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through,
+                           Minute expired_through) {
   Stream& stream = touch(watch);
   stream.searching = goes_on;
   stream.keys_began_at = std::max(stream.keys_began_at, blind_through);
+  stream.keys_began_after = std::max(stream.keys_began_after, expired_through);
 }
 
 void EventLog::end_watch(StreamNumber watch) {

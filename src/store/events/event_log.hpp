@@ -69,11 +69,13 @@ class EventLog {
     std::uint64_t bytes = 0;  // of all its events ever
     std::uint64_t dropped_bytes = 0;
     // A watch may lack what the blocks up to these heights settled: for all its keys, and for the newest.
+    // Keys that came fresh, before anybody could pay them, do not count as the newest.
     std::uint64_t began_at = 0;
     std::uint64_t keys_began_at = 0;
     Kind kind = Kind::kOfKey;
-    bool searching = false;  // the pool, for its newest keys; so `keys_began_at` may still rise
-    std::array<std::uint8_t, 6> unused{};
+    bool searching = false;  // the pool, for its newest keys; so both `keys_` may still rise
+    std::array<std::uint8_t, 2> unused{};
+    Minute keys_began_after = 0;  // what expires by then had left the pool
   };
 
   EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept_bytes = SIZE_MAX / 2);
@@ -82,6 +84,7 @@ class EventLog {
   const StreamHead& head(StreamNumber stream) const { return streams_[stream]; }
   std::optional<StreamNumber> stream_of_key(const Recipient& key) const;
   std::optional<StreamNumber> find_watch(std::string_view name) const;
+  const std::map<Recipient, StreamNumber>& watches() const { return watches_; }
   FollowedKeys& keys() { return keys_; }
   const FollowedKeys& keys() const { return keys_; }
   const Notes& notes() const { return notes_; }
@@ -89,7 +92,8 @@ class EventLog {
   // Its stream is empty, and goes on from this place.
   StreamNumber add_payee(const Recipient& key, Cursor dropped = {});
   StreamNumber add_watch(std::string_view name);
-  void note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through);
+  void note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through = 0,
+                   Minute expired_through = 0);
   // Its keys and events go, and its number is never used again.
   void end_watch(StreamNumber watch);
   // Returns its `seq`. Only a migration names a `run`. It is the cursor's, less the stream's number.

@@ -68,6 +68,7 @@ bool ShopEvents::may_have_missed(Fingerprint id, Minute expiry) const {
 
 void ShopEvents::start() {
   if (!follows_any()) return;
+  recall_blocks();
   meet_ledger();
   const EventLog::Notes found = log_.notes();
   pool_.keep_records_from(found.logged_before);
@@ -113,15 +114,15 @@ StreamNumber ShopEvents::follow(const Recipient& key) {
 }
 
 StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipient> added,
-                                      std::vector<Recipient> removed) {
+                                      std::vector<Recipient> removed, bool fresh) {
   const auto known = log_.find_watch(name);
   const StreamNumber watch = known ? *known : begin_stream([&] { return log_.add_watch(name); });
   log_.keys().remove(watch, std::move(removed));
   added = log_.keys().add(watch, std::move(added));
   for (const Recipient& key : added) search_.want(key);
-  if (!added.empty()) {
+  if (!added.empty() && !fresh) {
     searching_[watch] = search_.wanted();
-    log_.note_search(watch, /*goes_on=*/true, 0);
+    log_.note_search(watch, /*goes_on=*/true);
   }
   options_.wake();
   return watch;
@@ -206,6 +207,18 @@ void ShopEvents::note_late_sale(const RawTx& raw) {
 // The blocks so far may have confirmed a payment that the pool lacks.
 void ShopEvents::note_unfindable() { search_.note_confirmed(0, log_.notes().reached); }
 
+// Tells the search what earlier runs had told it. Missed payments that are still sought are reported later.
+void ShopEvents::recall_blocks() {
+  const auto oldest = ledger_.oldest_kept();
+  if (!oldest || log_.watches().empty()) return;
+  has_met_ledger_ = true;
+  search_.note_confirmed(0, *oldest - 1);
+  for (const auto& [expiry, height] : ledger_.recovered_expiries()) search_.note_confirmed(expiry, height);
+  for (const MissedPayment& missed : ledger_.missed()) {
+    if (missed.height > search_.blind_through() && !is_news(missed)) search_.note_confirmed(0, missed.height);
+  }
+}
+
 void ShopEvents::meet_ledger() {
   log_.reach(ledger_.height());
   if (!std::exchange(has_met_ledger_, true)) note_unfindable();
@@ -233,6 +246,7 @@ void ShopEvents::changed(Fingerprint id) {
 }
 
 void ShopEvents::rolled_back(std::uint64_t height) {
+  late_keys_.clear();
   EventLog::Notes notes = log_.notes();
   if (notes.snapshot <= height || ledger_.mark_at(notes.snapshot) == notes.snapshot_mark) return;
   notes.snapshot = height;
@@ -269,11 +283,30 @@ void ShopEvents::taken(const Block& piece) {
 // A later start may no longer know that the pool had these. Returns whether it had any.
 bool ShopEvents::note_delivered(std::vector<MissedPayment> absent) {
   const std::vector<MissedPayment> delivered = pool_.remove_delivered(absent);
-  for (const MissedPayment& had : delivered) {
-    note_no_news(had.id.fingerprint(), had.height);
-    search_.note_confirmed(0, had.height);
-  }
+  for (const MissedPayment& had : delivered) note_expired(had);
   return !delivered.empty();
+}
+
+// A block names a payment that has left the pool. That is a gap only for a watch that has got keys since.
+void ShopEvents::note_expired(const MissedPayment& had) {
+  search_.note_confirmed(0, had.height);
+  if (!log_.watches().empty() && is_noted(had)) return;
+  note_no_news(had.id.fingerprint(), had.height);
+  for (const auto& [name, watch] : log_.watches()) {
+    const EventLog::StreamHead& head = log_.head(watch);
+    if ((!head.searching && head.keys_began_after < had.expired_by) || late_keys_[watch] == had.height)
+      continue;
+    const auto sale = records_.find(had.id.fingerprint()).value_or(PaymentRecord{}).sale;
+    if (sale && std::ranges::count(sale->tellings, watch, &Telling::stream) > 0) continue;
+    late_keys_[watch] = had.height;
+    log_.reach(had.height);
+    add({.type = EventType::kLateKey, .stream = watch, .height = had.height});
+  }
+}
+
+bool ShopEvents::is_noted(const MissedPayment& missed) const {
+  const auto noted = records_.shop_log().get(ItemKind::kMissed, missed.id.fingerprint());
+  return noted && noted->as<std::uint64_t>() == missed.height;
 }
 
 void ShopEvents::note_no_news(Fingerprint key, std::uint64_t height) {
@@ -285,21 +318,22 @@ bool ShopEvents::is_news(const MissedPayment& missed) const {
   const Fingerprint id = missed.id.fingerprint();
   if (std::ranges::any_of(fetched_, [&](const auto& each) { return each.second.contains(id); })) return false;
   const KeyedLog& log = records_.shop_log();
-  const auto named = log.get(ItemKind::kMissed, id);
-  if (named && named->as<std::uint64_t>() == missed.height) return false;
-  if (!long_gaps_.contains(missed.height) &&
-      log.get(ItemKind::kMissed, {missed.height, ledger_.mark_at(missed.height)}))
-    return false;
-  const auto record = records_.find(id);
-  const auto body = record && !record->sale ? records_.body(*record) : std::nullopt;
-  return !record || (!record->sale && (!body || follows(*body)));
+  if (is_noted(missed)) return false;
+  return long_gaps_.contains(missed.height) ||
+         !log.get(ItemKind::kMissed, {missed.height, ledger_.mark_at(missed.height)});
 }
 
 void ShopEvents::report_gaps() {
-  pool_.remove_delivered(missed_);
+  for (const MissedPayment& had : pool_.remove_delivered(missed_)) note_expired(had);
   std::map<std::uint64_t, Event> gaps;
   for (const MissedPayment& missed : std::exchange(missed_, {})) {
     if (!is_news(missed)) continue;
+    const auto record = records_.find(missed.id.fingerprint());
+    const auto body = record && !record->sale ? records_.body(*record) : std::nullopt;
+    if (record && (record->sale || (body && !follows(*body)))) {
+      note_expired({missed.height, missed.id, record->expiry});
+      continue;
+    }
     const Event empty{.type = EventType::kGap, .stream = kEveryStream, .height = missed.height};
     Event& gap = gaps.try_emplace(missed.height, empty).first->second;
     if (gap.count++ < kMostIdsInGap) {
@@ -399,7 +433,7 @@ bool ShopEvents::search() {
   const bool more = search_.step(options_.monotonic(), [this](const RawTx& raw) { note_late_sale(raw); });
   std::erase_if(searching_, [&](const auto& each) {
     if (each.second > search_.done()) return false;
-    log_.note_search(each.first, /*goes_on=*/false, search_.blind_through());
+    log_.note_search(each.first, /*goes_on=*/false, search_.blind_through(), hidden_from_scans_);
     return true;
   });
   return more;

@@ -48,9 +48,9 @@ class ShopEvents {
 
   // Starts to follow the key, if it is new.
   StreamNumber follow(const Recipient& key);
-  // Begins the watch, if it is new.
+  // Begins the watch, if it is new. Nobody can have paid `fresh` keys yet, so they cause no gap.
   StreamNumber change_watch(std::string_view name, std::vector<Recipient> added,
-                            std::vector<Recipient> removed);
+                            std::vector<Recipient> removed, bool fresh = false);
   // Returns whether there was one.
   bool end_watch(std::string_view name);
   const EventLog& log() const { return log_; }
@@ -109,11 +109,14 @@ class ShopEvents {
   void note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed = true);
   void note_late_sale(const RawTx& raw);
   void note_unfindable();
+  void recall_blocks();
   void meet_ledger();
   bool search();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
   bool note_delivered(std::vector<MissedPayment> absent);
+  void note_expired(const MissedPayment& had);
+  bool is_noted(const MissedPayment& missed) const;
   void note_no_news(Fingerprint key, std::uint64_t height);
   bool is_news(const MissedPayment& missed) const;
   void report_gaps();
@@ -134,6 +137,7 @@ class ShopEvents {
   PoolSearch search_{chain_, pool_};
   std::map<StreamNumber, std::uint64_t> searching_;  // watches, each with the search for its newest key
   bool has_met_ledger_ = false;                      // between two blocks, while a key was followed
+  std::map<StreamNumber, std::uint64_t> late_keys_;  // watches, each with the block of its last such gap
   std::function<Duration(const TxId&)> covered_for_;
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;

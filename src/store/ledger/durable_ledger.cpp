@@ -102,19 +102,23 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   if (record.is_incomplete()) incomplete_.add(record.height);
   for (std::size_t index = 0; index < record.reached.size(); ++index)
     incomplete_.add_account(record.earlier[index], record.reached[index]);
+  Minute soonest = ~Minute{0};
   for (const Confirmation& one : record.confirmed) {
     pool_.prefetch(some_way_after(one, record.confirmed).id);
     const Fingerprint id = one.id.fingerprint();
     const bool is_gone = one.expiry != FateRecord::kUnknownExpiry && one.expiry <= pool_.gone_through();
     if (const Minute expiry = is_gone ? 0 : pool_.restore_cold(id, record.height)) {
       if (expiry != one.expiry) keep_block_for(record.height, expiry);
+      soonest = std::min(soonest, expiry);
       continue;
     }
     // A snapshot may list it again.
     if (is_gone || !pool_.has_confirmed(id)) pool_.note_height(id, record.height, is_gone);
     if (pool_.is_unreported(id, one.expiry)) pool_.note_missed({record.height, one.id});
-    if (const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt)
-      keep_block_for(record.height, entry_at(pool_, *position).expiry);
+    const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt;
+    const Minute expiry = position ? entry_at(pool_, *position).expiry : one.expiry;
+    if (position) keep_block_for(record.height, expiry);
+    if (expiry != FateRecord::kUnknownExpiry) soonest = std::min(soonest, expiry);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
     strays_.add(id, record.height);
@@ -126,6 +130,10 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     // However old it is, the record stays until the relay has had the time to report a gap.
     generations_.back().sought_until = sought_until;
   }
+  for (const FateRecord& one : record.later) {
+    if (one.fate == Fate::kConfirmed) soonest = std::min(soonest, one.expiry);
+  }
+  recovered_expiries_[soonest] = record.height;
   crowd_out_below(record.height);
   for (const FateRecord& one : record.later) {
     const bool restored = pool_.restore(one);

@@ -99,6 +99,9 @@ class DurableLedger final : public Ledger {
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();
   std::vector<MissedPayment> missed() const { return {missed_.begin(), missed_.end()}; }
+  // For the blocks that the disk held at start-up: by the soonest expiry among a block's payments, the
+  // greatest height. Missed payments do not count.
+  const std::map<Minute, std::uint64_t>& recovered_expiries() const { return recovered_expiries_; }
   // The last height in the same generation as this one. Nothing during a rollback.
   std::optional<std::uint64_t> generation_ends_at(std::uint64_t height) const;
   // Has the writer read what these blocks of one generation confirmed, and the pool lacked. One read at a
@@ -194,6 +197,7 @@ class DurableLedger final : public Ledger {
   LedgerHead head_;    // as it will be when the writer is done
   std::uint64_t height_;
   std::deque<MissedPayment> missed_;
+  std::map<Minute, std::uint64_t> recovered_expiries_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
   std::set<Fingerprint> unreported_;  // during recovery: latecomers, as in `DurablePool::is_unreported`
   using Latecomers = ShardedMap<Fingerprint, bool, FreshHasher>;

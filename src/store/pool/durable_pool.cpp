@@ -26,7 +26,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
               // An earlier start may have expired it, and found no room to report it.
               const bool followed = listener_ != nullptr && listener_->follows(transaction);
               transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
-                  ? expired_.add_doubtful(transaction.id().fingerprint(), lately && !followed)
+                  ? expired_.add_doubtful(transaction.id().fingerprint(), lately && !followed,
+                                          transaction.expiry())
                   : expired_.add_recovered(transaction.header(), lately && !followed);
               index_.add_expired(transaction.sender(), transaction.conflict_key(), transaction.expiry());
               if (listener_ != nullptr && !followed &&
@@ -69,7 +70,7 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
     const Minute expiry = row.expiry;
     use.add_entry(expiry, sizeof(Stamp) + row.size());
     if (is_gone(row)) {
-      expired_.add_doubtful(row.id, /*delivered=*/expiry + ExpiredIds::kMinutesFollowed > now);
+      expired_.add_doubtful(row.id, /*delivered=*/expiry + ExpiredIds::kMinutesFollowed > now, expiry);
       if (counts_as_rival(expiry, expired_through)) index_.add_expired(row);
       continue;
     }
@@ -217,7 +218,8 @@ bool DurablePool::restore(const FateRecord& record) {
   if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
     // A sale that was only replaced may have been forgotten since, and a block that names it is then a gap.
     expired_.add(record.id, record.fate,
-                 /*delivered=*/record.fate == Fate::kConfirmed && !is_unreported(record.id, record.expiry));
+                 /*delivered=*/record.fate == Fate::kConfirmed && !is_unreported(record.id, record.expiry),
+                 record.expiry);
     return true;
   }
   const auto position = find(record.id);
@@ -415,11 +417,14 @@ void DurablePool::keep_records_from(Minute expiry) {
 }
 
 std::vector<MissedPayment> DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
-  const auto was_delivered = expired_.deliveries_of(missed);
+  const auto expiry_of = expired_.deliveries_of(missed);
   std::vector<MissedPayment> delivered;
   for (const MissedPayment& each : std::exchange(missed, {})) {
     const Fingerprint id = each.id.fingerprint();
-    (was_delivered(id) || index_.fate_if_leaving(id) ? delivered : missed).push_back(each);
+    const auto expiry = index_.fate_if_leaving(id)
+                            ? static_cast<Minute>(index_.stored_at(*index_.find_stored(id)).expiry)
+                            : expiry_of(id);
+    expiry ? delivered.push_back({each.height, each.id, *expiry}) : missed.push_back(each);
   }
   return delivered;
 }

@@ -144,7 +144,7 @@ class DurablePool final : public Pool {
   void note_replaced(Fingerprint id, std::uint64_t height);
   // Of the block that confirmed or replaced this entry.
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
-  // Removes those that the pool delivered, and that have lately expired. Returns them.
+  // Removes those that the pool delivered, and that have lately expired. Returns them, with their expiry.
   std::vector<MissedPayment> remove_delivered(std::vector<MissedPayment>& missed) const;
 
   Position synced() const { return log_.synced(); }
@@ -265,8 +265,8 @@ class DurablePool final : public Pool {
   SegmentIndexes files_;
   std::optional<Segment> filing_;  // its index is being written, until `filed_`
   std::atomic<bool> filed_ = false;
-  PoolIndex index_{[this](const PoolIndex::Row& row) { expired_.add(row.id, row.fate()); }, files_.key(),
-                   [this](Position position) { return files_.row(position); }};
+  PoolIndex index_{[this](const PoolIndex::Row& row) { expired_.add(row.id, row.fate(), true, row.expiry); },
+                   files_.key(), [this](Position position) { return files_.row(position); }};
   DroppedIds dropped_ids_{most_set_aside_};
   std::optional<Dropping> dropping_;
   PoolLog log_;

@@ -2,8 +2,8 @@
 // have no record. The lack of a fate proves nothing after a restart or a rollback, since the ledger may have
 // lost or undone its note of it. Such an id is *doubtful*, and nothing is said of it.
 //
-// A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question or a gap
-// reads it. The bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
+// A ring of twelve bytes each, 1.5 MiB when full, searched from end to end: only a wallet's question or a gap
+// reads it. Eight bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
 // own, and the one that expired would then pass for the one that was confirmed.
 #pragma once
 
@@ -33,14 +33,18 @@ class ExpiredIds {
 
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
-  void add(Fingerprint id, Fate fate, bool delivered = true) {
-    if (ids_.size() == kCapacity) ids_.pop_front();
+  void add(Fingerprint id, Fate fate, bool delivered = true, Minute expiry = 0) {
+    if (ids_.size() == kCapacity) {
+      ids_.pop_front();
+      expiries_.pop_front();
+    }
+    expiries_.push_back(expiry);
     ids_.push_back(key_of(id) | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
   }
 
   // A block may have settled it that the pool knows nothing of, so it must not be called merely expired.
-  void add_doubtful(Fingerprint id, bool delivered) {
-    add(id, Fate::kOpen, delivered);
+  void add_doubtful(Fingerprint id, bool delivered, Minute expiry = 0) {
+    add(id, Fate::kOpen, delivered, expiry);
     ids_.back() |= kDoubtful;
   }
 
@@ -71,7 +75,7 @@ class ExpiredIds {
 
   // What an earlier run deleted is added with its header, which is kept until `doubt_recovered`.
   void add_recovered(const Header& header, bool delivered) {
-    add(header.id.fingerprint(), Fate::kOpen, delivered);
+    add(header.id.fingerprint(), Fate::kOpen, delivered, header.expiry);
     if (recovered_.size() == kCapacity) recovered_.pop_front();
     recovered_.push_back(header);
   }
@@ -95,14 +99,17 @@ class ExpiredIds {
     }
   }
 
-  // Returns a test of whether one of these was delivered.
+  // Returns a function that gives the expiry of one of these, if it was delivered.
   auto deliveries_of(std::span<const MissedPayment> missed) const {
-    boost::unordered_flat_set<std::uint64_t> unknown;
-    for (const MissedPayment& each : missed) unknown.insert(key_of(each.id.fingerprint()));
-    for (const std::uint64_t entry : ids_) {
-      if ((entry & kDelivered) != 0) unknown.erase(entry >> kFateBits << kFateBits);
+    boost::unordered_flat_map<std::uint64_t, std::optional<Minute>> asked;
+    for (const MissedPayment& each : missed) asked.try_emplace(key_of(each.id.fingerprint()));
+    for (auto expiry = expiries_.begin(); const std::uint64_t entry : ids_) {
+      const auto found =
+          (entry & kDelivered) != 0 ? asked.find(entry >> kFateBits << kFateBits) : asked.end();
+      if (found != asked.end()) found->second = *expiry;
+      ++expiry;
     }
-    return [this, unknown = std::move(unknown)](Fingerprint id) { return !unknown.contains(key_of(id)); };
+    return [this, asked = std::move(asked)](Fingerprint id) { return asked.at(key_of(id)); };
   }
 
  private:
@@ -113,6 +120,7 @@ class ExpiredIds {
 
   std::uint64_t salt_ = 0;
   std::deque<std::uint64_t> ids_;
+  std::deque<Minute> expiries_;  // of the same, or 0
   std::deque<Header> recovered_;
 };
 

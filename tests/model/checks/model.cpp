@@ -73,9 +73,11 @@ void Model::observe() {
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
     history.could_be |= states(payment);
-    history.gap_was_allowed |=
-        ledger.listing(payment) != nullptr && (!history.published_at || in_doubt_at >= history.listed_at);
-    if (const Post* post = ledger.listing(payment)) history.could_be_in.emplace(post->height, post->hash());
+    const Post* post = ledger.listing(payment);
+    if (post == nullptr) continue;
+    history.could_be_in.emplace(post->height, post->hash());
+    if (!history.published_at || in_doubt_at >= history.listed_at)
+      history.gap_was_allowed.insert(post->height);
   }
 }
 

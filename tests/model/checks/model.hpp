@@ -48,9 +48,10 @@ struct History {
   bool listed_late = false;  // it may have seemed expired then
   States before_reset = 0;
 
+  std::set<std::uint64_t> gap_was_allowed;  // at these heights
+
   // Since its shop last read the events.
   States could_be = 0;
-  bool gap_was_allowed = false;
   std::set<std::pair<std::uint64_t, std::string>> could_be_in;  // heights and hashes
 
   bool kept() const { return acknowledged || seq != 0; }

@@ -1,6 +1,7 @@
 #include "tests/model/checks/processor.hpp"
 
 #include <boost/json/serialize.hpp>
+#include <ranges>
 
 namespace larkspur::model {
 namespace {
@@ -64,6 +65,13 @@ void Processor::read_all(TestedNode& node) {
 }
 
 boost::json::array Processor::events_of(const Walk& walk, const SignedPayment& payment) const {
+  const auto has_changed = [&] {
+    return std::ranges::any_of(all_.events | std::views::drop(walk.events_before),
+                               [&](const boost::json::value& event) {
+                                 const auto* id = event.as_object().if_contains("id");
+                                 return id != nullptr && id->as_string() == payment.id;
+                               });
+  };
   boost::json::array found;
   for (const boost::json::value& event : walk.events) {
     const auto* id = event.as_object().if_contains("id");
@@ -71,7 +79,7 @@ boost::json::array Processor::events_of(const Walk& walk, const SignedPayment& p
         event.at("seq").to_number<std::size_t>() > all_.events.size())
       continue;
     // Excuse: a payment that changes between two pages may be told twice (many-keys.md).
-    if (event.at("type") == "seen" && walk.limit < Walk().limit) found.clear();
+    if (event.at("type") == "seen" && walk.limit < Walk().limit && has_changed()) found.clear();
     found.emplace_back(event).as_object().erase("cursor");
   }
   return found;
@@ -160,9 +168,6 @@ void Processor::check_its_gaps(const Walk& walk) const {
     const Post* block = model_.ledger.listing(payment);
     const auto added_at = payment.payee < kShops ? added_at_.at(payment.payee) : std::nullopt;
     if (block == nullptr || block->height <= walk.height || !added_at || *added_at > walk.began_at) continue;
-    // Excuse: it expired before its key was added, and its block came after that (many-keys.md).
-    const History& history = model_.of(payment);
-    if (history.listed_late && history.given_at <= added_at && history.listed_at >= *added_at) continue;
     if (events_of(walk, payment).empty() && missed.find(payment.id) == std::string::npos)
       wrong("from a height, a missed sale and no gap", &payment);
   }

@@ -28,6 +28,7 @@ void Shop::check(TestedNode& node) {
     if (index >= events_.size()) take(events_.emplace_back(event).as_object());
     if (events_[index++] != event) wrong("an event has changed");
   }
+  if (!followed_at_) key_came_by_ = std::max(model_.dates.latest(), model_.closed_through);
   if (!followed_at_) followed_at_ = true_date();
   read_at_ = true_date();
 
@@ -106,6 +107,7 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
 void Shop::take_gap(const json::object& event) {
   const std::string reason(event.at("reason").as_string());
   model_.transcript.note("    shop {} reads: gap {}", payee_, reason);
+  if (reason == "late-key" && !watch_.empty()) return take_late_key();
   if (reason != "missed-payments") {
     if (reason == "ledger-reset") trusts_a_confirmation_ = false;
     Gaps& gaps = gaps_[reason];
@@ -115,11 +117,19 @@ void Shop::take_gap(const json::object& event) {
   }
   for (const json::value& id : event.at("ids").as_array()) {
     const Payment* payment = model_.find(id);
-    payment != nullptr ? take_missed(*payment) : wrong("a gap for no payment");
+    payment != nullptr ? take_missed(*payment, event.at("height").to_number<std::uint64_t>())
+                       : wrong("a gap for no payment");
   }
 }
 
-void Shop::take_missed(const Payment& payment) {
+void Shop::take_late_key() const {
+  const auto may_be_unseen = [&](const Payment& payment) {
+    return model_.of(payment).first_listed_at && payment.expiry <= key_came_by_;
+  };
+  if (std::ranges::none_of(model_.payments, may_be_unseen)) wrong("a needless gap late-key");
+}
+
+void Shop::take_missed(const Payment& payment, std::uint64_t height) {
   const History& history = model_.of(payment);
   missed_.set(payment.number);
   if (history.could_be_in.empty() && payment.payee == payee_)
@@ -136,7 +146,7 @@ void Shop::take_missed(const Payment& payment) {
   // may also find the gap of a dropped block, which was allowed at its time.
   if (history.published_at && *history.published_at <= history.listed_at && model_.is_in_date(payment) &&
       model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr &&
-      !history.gap_was_allowed)
+      !history.gap_was_allowed.contains(height))
     wrong("a gap for a payment that a peer holds", &payment);
 }
 
@@ -166,7 +176,6 @@ void Shop::check_sale(const Payment& payment) {
       wrong("a silent rival", &payment);
   }
   history.could_be = 0;
-  history.gap_was_allowed = false;
   history.could_be_in.clear();
 }
 

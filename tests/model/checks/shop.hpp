@@ -43,7 +43,8 @@ class Shop {
   void take(const boost::json::object& event);
   void take_change(const Payment& payment, std::string_view type, const boost::json::object& event);
   void take_gap(const boost::json::object& event);
-  void take_missed(const Payment& payment);
+  void take_missed(const Payment& payment, std::uint64_t height);
+  void take_late_key() const;
   void check_sale(const Payment& payment);
   void wrong(const std::string& kind, const Payment* payment = nullptr) const;
 
@@ -54,6 +55,7 @@ class Shop {
   bool was_reset_ = false;
   bool trusts_a_confirmation_ = false;
   std::optional<Duration> followed_at_;
+  Duration key_came_by_{};  // by any clock
   Duration read_at_{};
   boost::json::array events_;
   std::array<Sale, kMostPayments> sales_;

@@ -2,16 +2,16 @@
 import { readFileSync } from "node:fs";
 import { LarkspurNode, Watch } from "larkspur-client";
 
-const { apis, keys, later, last } = JSON.parse(readFileSync(0, "utf8"));
+const { apis, keys, later, last, after } = JSON.parse(readFileSync(0, "utf8"));
 const nodes = apis.map((api) => new LarkspurNode(api));
 const watch = new Watch("orders", nodes, { keys: () => keys, depth: 1 });
 await watch.add(keys);
-for await (const page of watch.pages()) {
+for await (const page of watch.pages({ after })) {
   for (const event of page.events) {
     console.log(JSON.stringify(event));
     if (event.type === "seen" && !keys.includes(later)) {
       keys.push(later);
-      await watch.add([later]);
+      await watch.add([later], { fresh: true });
       await watch.remove([keys.shift()]);
     }
   }
