@@ -83,7 +83,7 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | --- | --- |
 | `Teeth.AKeyReused…` went from "over half" to "at least half" (`906e533a`) | Fitted to its seed, but the old test was a toss-up too: seeds 1 to 4 give 0.50, 0.60, 0.56 and 0.49. It asks for over half again, of two seeds together. |
 | Six hostile peers are an eclipse, where it took eight (`c7aed660`) | Right, since six are now all of a node's peers. But spies that relay everything counted as hostile, before that too. They no longer do. |
-| The model excuses a gap from when no peer had the payment (`shop.cpp`) | The old check was wrong for a late reader. The excuse covered the payment's later blocks too, and now holds only at that height. |
+| The model excuses a gap from when no peer had the payment, or the clock was wrong (`shop.cpp`) | The old check was wrong for a late reader. The excuse covered the payment's later blocks too, and now holds only at that height. |
 | From a height, a payment may be told twice (`processor.cpp`) | Too loose: it covered any payment. It must now have changed during the walk, as the guide says. |
 | No gap for a payment that expired before its key came | It excused a wrong answer. That is cured, and the excuse is gone. |
 | No word of a sale that is no longer followed, or was confirmed before a reset | Sound. These are the shop's own excuses, and a missed sale still needs its gap. |
@@ -96,6 +96,10 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | Damage to a segment and its index gives "unreadable", and not "confirmed" | Fair. The wrong answer was "unknown", and an error is none. |
 | Expected failures that pass: full pools apart, public uploads, quiet wallets, two seeds of the model | Their seeds and limits are unchanged. |
 | `test_chain` takes two new fields of an account | Stricter, since it checks them. |
+| `Teeth.RelaysThatKeepBeingReplaced…` has twice the senders (`cf1f9956`) | As strict. The load is there to reach the budget, and nothing may be given up. |
+| A relay passes on one copy of a stem, and a peer gets a payment later | Stricter. |
+| Two stalled peers are an outage, where it took three (`outage_test`) | It follows the rule. So two hostile peers can now feign one, which the old test ruled out. |
+| The known issue `most-nodes-fail` runs its nine worst seeds, and not the first sixty | Right, since the bug is not gone. |
 
 ## Two seeds with a send proxy
 
