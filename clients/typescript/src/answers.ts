@@ -79,3 +79,12 @@ export interface Problem {
   field?: string;
   min_fee?: number;
 }
+
+/** All are for each byte. */
+export interface Fees {
+  min_fee: number;
+  /** It should get a payment into one of the next three blocks. */
+  suggested: number;
+  /** The bytes that wait at each fee, the highest first. */
+  histogram: { fee_per_byte: number; bytes: number }[];
+}

@@ -1,6 +1,5 @@
 // A wallet's way to the network: its own `LarkspurNode`, or other people's `Gateways`.
-import type { Account, Transaction } from "./answers.js";
-import type { Fees } from "./fees.js";
+import type { Account, Fees, Transaction } from "./answers.js";
 import type { Payment } from "./payment.js";
 
 export type State = Transaction["state"] | "unknown";

@@ -1,4 +1,5 @@
 // What to pay, and how to hurry or cancel a payment that blocks pass over.
+import type { Fees } from "./answers.js";
 import type { Backend } from "./backend.js";
 import { LarkspurError, TimedOut } from "./errors.js";
 import { type Key, type Payment, SMALLEST, USUAL_LIFE_MINUTES } from "./payment.js";
@@ -6,15 +7,6 @@ import { sleep } from "./transport.js";
 
 const USUAL_LIMIT_PER_BYTE = 256; // the most that any node demands, so a full pool alone never stops a wallet
 const POLL_MS = 1000;
-
-/** All are for each byte. */
-export interface Fees {
-  min_fee: number;
-  /** It should get a payment into one of the next three blocks. */
-  suggested: number;
-  /** The bytes that wait at each fee, the highest first. */
-  histogram: { fee_per_byte: number; bytes: number }[];
-}
 
 /** A nonce gets one replacement, since a third spend makes its payer a cheat. */
 export interface Replacing {

@@ -1,11 +1,10 @@
 // The network, for a wallet with no node. src/cli/gateway_backend.hpp has the rules, and their reasons.
 import { blake2b } from "@noble/hashes/blake2";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils";
-import type { Account } from "./answers.js";
+import type { Account, Fees } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { noteTry } from "./doubt.js";
 import { LarkspurError, Refused, TimedOut } from "./errors.js";
-import type { Fees } from "./fees.js";
 import { Gateway, type Page, type Quote, WHOLE_ID_BITS } from "./gateway.js";
 import { type Key, keyBytes, LATE_BLOCK_MINUTES, type Payment } from "./payment.js";
 import { sleep } from "./transport.js";

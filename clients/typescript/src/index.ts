@@ -2,7 +2,7 @@
 export type * from "./answers.js";
 export type { Backend, State } from "./backend.js";
 export { Forgotten, InDoubt, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
-export { bump, cancel, feeFor, type Fees, FeeTooHigh, type Replacing, TooLate } from "./fees.js";
+export { bump, cancel, feeFor, FeeTooHigh, type Replacing, TooLate } from "./fees.js";
 export { Gateways, type Incoming, type Watching } from "./gateways.js";
 export { type Best, LarkspurNode, type Expected, type Resuming } from "./node.js";
 export { Key, readPayment, type Order, type Payment } from "./payment.js";

@@ -1,9 +1,8 @@
 // A node's HTTP API, for wallets and shops.
-import type { Account, PoolChange, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
+import type { Account, Fees, PoolChange, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { mayTravel, NOT_KEPT, noteRefusal, noteTry } from "./doubt.js";
 import { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
-import type { Fees } from "./fees.js";
 import type { Payment } from "./payment.js";
 import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } from "./transport.js";
 
