@@ -74,6 +74,8 @@ void EventWalk::seek(std::uint64_t height) {
                                ReadersGap{"late-watch", log_.head(stream_).began_at}}) {
     if (gap.height > height) gap_ = {gap.reason, std::max(gap.height, gap_.value_or(gap).height)};
   }
+  if (log_.notes().reset_through > std::max(height, log_.head(stream_).began_at))
+    gap_ = ReadersGap{"ledger-reset"};
   if (!at_cut) gap_ = kEventsTooOld;
 }
 

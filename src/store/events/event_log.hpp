@@ -44,6 +44,8 @@ class EventLog {
         0;  // the pool may have entries that expire by then, and that a new key's scan missed
     std::uint64_t reached = 0;      // as in `LoggedEvent`
     std::uint64_t oldest_file = 0;  // nothing else would show that a watch's first keys had been lost
+    // The ledger's first height after its last reset; UINT64_MAX until it has one.
+    std::uint64_t reset_through = 0;
 
     bool operator==(const Notes&) const = default;
   };

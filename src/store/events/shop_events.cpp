@@ -77,6 +77,7 @@ void ShopEvents::start() {
   if (notes.had_ledger != 0 && !ledger_.oldest_kept()) {
     add({.type = EventType::kGap, .stream = kEveryStream});
     notes.had_ledger = 0;
+    notes.reset_through = UINT64_MAX;
   }
   // A pool that has been removed starts again from position 0.
   notes.looked_through = std::min(notes.looked_through, pool_.end());
@@ -375,6 +376,7 @@ void ShopEvents::update(const IsCovered& covered) {
     notes.looked_through = pool_.end();
     notes.logged_before = pool_.gone_through() + 1;
     notes.had_ledger = ledger_.oldest_kept() ? 1 : 0;
+    if (notes.had_ledger != 0 && notes.reset_through == UINT64_MAX) notes.reset_through = ledger_.height();
     notes.unscanned_through = search_.idle() ? hidden_from_scans_ : UINT32_MAX;
     log_.set_notes(notes);
     if (log_.seal()) {
