@@ -55,6 +55,7 @@ std::vector<Example> examples() {
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
       {Pulse{258, 3, 4, 5, {ShortId{6}}}, joined("1b 02010000 03000000 04 05 01 06000000")},
+      {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
       {GetGateway{}, "28"},

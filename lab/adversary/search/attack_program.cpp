@@ -26,6 +26,7 @@ MessageType message_type(std::uint8_t byte) {
   if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
   if (byte == 209) return kTypeOf<GetGateway>;
   if (byte == 193) return kTypeOf<GatewayPort>;
+  if (byte == 177) return kTypeOf<LeftOff>;
   if (byte >= 128 && byte % (kShared + 1) < kShared) return byte % (kShared + 1);
   if (byte == 159) return kTypeOf<GetDisputes>;
   if (byte == 175) return kTypeOf<Disputes>;
