@@ -12,7 +12,11 @@ The wait ends within 2 s if the node's pool gains room. So it does if an outboun
 
 **Cost.** A hop may become able to launch the payment with no change in what it reports, as when a block funds the payer there. If the sender is still full, the payment then waits for the next round.
 
-**What remains.** A hostile outbound peer can report room and take it back, and so get the old pace. And relays still pass on every round. In a network of a few public nodes a stem goes round a loop, so a link can carry several copies of each.
+**What remains.** A hostile outbound peer can report room and take it back, and so get the old pace.
+
+**Loops.** A full relay forgets a stem that it can't launch, so it passed on every round. Among five public nodes a stem goes round a loop, and `full-pools-apart.toml` had such repeats in about 4% of 1,500 seeds.
+Later rounds now ask the first hop to launch, so nobody passes them on.
+With a backlog, each block also made room for a moment, and so began a round. The second time, the sender now uses that room to launch the payment itself.
 
 Of 898 seeds with small pools, four had such repeats before and none after. No other verdict changed.
 

@@ -17,7 +17,8 @@ def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain
 
 
 def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog():
-    simulate("return-beside-a-backlog")
+    for seed in range(1, 5):
+        simulate("return-beside-a-backlog", "--seed", str(seed))
 
 
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():

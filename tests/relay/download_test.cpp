@@ -86,6 +86,16 @@ TEST(ThinDownload, ThatSevenPeersFeignMakesNoPaymentLate) {
   }
 }
 
+TEST(ThinDownload, IsNotBlamedForDelaysThatOnePeerDoesNotShare) {
+  Star star;
+  star.load(2s);
+  for (Duration delay = 500ms; delay < 3s; delay += 100ms) {
+    for (TestLink* feed : std::span(star.feeds).first(7)) feed->back.latency = delay;
+    star.load(delay < 2500ms ? 200ms : 1000ms);
+    ASSERT_FALSE(star.leaf.relay->line_too_thin()) << delay / 1ms;
+  }
+}
+
 TEST(CatchUp, BringsTheNewestFirst) {
   const auto all = payments(0, 20'000);
   TestNetwork network;
@@ -95,6 +105,18 @@ TEST(CatchUp, BringsTheNewestFirst) {
   for (TestNode* peer : peers) network.dial(node, *peer).back.bytes_per_second = 150'000;
   ASSERT_TRUE(network.run_until([&] { return node.pool.count() > all.size() / 4; }, kPromised));
   EXPECT_TRUE(node.has({all.end() - 1500, all.end()}));
+}
+
+TEST(CatchUp, BeginsWithWhatWasOnItsWayAsTheNodeLeft) {
+  Star star(home(), 4);
+  star.load(2s, 1000);
+  for (TestLink* feed : star.feeds) star.network.hang_up(*feed);
+  const auto on_their_way = star.load(1s, 1000);
+  const auto later = star.load(20s, 1000);
+  for (TestNode* hub : star.hubs) star.network.dial(star.leaf, *hub).back.bytes_per_second = 100'000;
+  ASSERT_TRUE(star.network.run_until([&] { return star.leaf.has(on_their_way); }, kPromised));
+  EXPECT_LT(std::ranges::count_if(later, [&](const RawTx& raw) { return star.leaf.has(raw); }), 6000);
+  EXPECT_TRUE(star.reaches_leaf(later, tuning::kPromisedCatchUp));
 }
 
 TEST(CatchUp, EndsItsListsOnceTheNewestExplainTheRestOfTheirMinute) {

@@ -36,7 +36,7 @@ TEST(Tallies, WhatOnlyAHomeNodeHoldsGetsOut) {
 TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutAsSoonAsAFewWould) {
   Star star(home(), tuning::kOutboundLinks, payments(2'000'000, 20'000));
   star.load(3s);
-  std::vector<RawTx> rare = payments(1'000'000, 8000);
+  std::vector<RawTx> rare = payments(1'000'000, 17'000);
   const wire::Slices pushed = star.pushed_by(0);
   std::erase_if(rare, [&](const RawTx& raw) { return (wire::slice_of(raw.id().short_id()) & pushed) == 0; });
   ASSERT_GT(rare.size(), 4 * tuning::kMostUnaskedIds);

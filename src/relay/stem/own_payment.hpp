@@ -57,6 +57,7 @@ struct OwnPayment {
   State state = State::kSaving;
   bool to_come = false;    // it is counted as in flight
   bool late = false;       // too late for tallies to undo an echo
+  bool had_room = false;   // in the pool, at the end of a rest
   bool thawed = false;     // a freeze has moved `began_at`
   Time began_at = kNever;  // the promised time runs from then
   Time since = kLongAgo;   // it was last stemmed, launched or put to rest

@@ -75,7 +75,8 @@ async def test(far):
     await asyncio.sleep(0.3)
     came = {entry["id"]: entry["at_ms"] / 1000 for entry in await hub.pool()}
     late = sum(id not in came or came[id] - at > 10 for id, at in acked.items())
-    return late > 0, f"{late} of {len(acked)} payments took over 10 s to the honest peer"
+    slowest = max(came.get(id, now()) - at for id, at in acked.items())
+    return late > 0, f"{late} of {len(acked)} payments took over 10 s to the honest peer, the slowest {slowest:.1f} s or more"
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@
 // rest.
 //
 // A hint takes many seconds to work, since a home node lists its pool slowly. So a sample of the fresh ones
-// is named all the same, and another sample whenever the peer requests any. An echo leaves such entries. What
+// is named all the same, and a page more whenever the peer requests any. An echo leaves such entries. What
 // other peers claim to hold plays no part, since those that echo can lie. Nor does whose they are, or a spy
 // could claim to lack everything, and be told our own. Peers that have been away lack much too, and catch up
 // by themselves. So a whole round names only what an echo may have left before our own start.
@@ -48,7 +48,7 @@ namespace larkspur {
 
 class TallyChecker {
  public:
-  TallyChecker(Context context, const Admission& admission, Fetcher& fetcher);
+  TallyChecker(Context context, const Admission& admission, Fetcher& fetcher, Feed& feed);
 
   void connected(Now now, PeerId peer);
   void disconnected(PeerId peer) { peers_.reset(peer); }
@@ -87,8 +87,8 @@ class TallyChecker {
   bool advance(Now now, PeerId peer);
   // Call several times a second. Once it has done one step's work, it leaves inbound peers to their lanes.
   void review(Now now);
-  // The peer has requested this many transactions.
-  void was_asked(PeerId peer, std::size_t ids);
+  // The peer has requested transactions.
+  void was_asked(PeerId peer);
   // The pool has taken this entry in answer to a request.
   void came_by_request(Position position) { requested_.insert(position); }
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
@@ -194,7 +194,6 @@ class TallyChecker {
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
     std::vector<wire::LongId> untold;  // news that it lacks; the last go first
-    std::size_t may_name = 0;          // of those, for its requests
     bool fetches = false;              // since the last round
   };
 
@@ -213,6 +212,7 @@ class TallyChecker {
   // Moves on from a page whose missing entries have been fetched.
   void turn_page(Time now, PeerId peer);
   void itemize_next(Time now, PeerId peer);
+  void say_where_we_left_off(PeerId peer);
   // Leaves only those that this peer is to list next.
   void keep_one_part(PeerId peer, std::vector<std::uint16_t>& buckets);
   // Notes those that the pool has as held by the peer, and returns the rest.
@@ -225,10 +225,12 @@ class TallyChecker {
   Context context_;
   const Admission& admission_;
   Fetcher& fetcher_;
+  Feed& feed_;
   PerPeer<Peer> peers_;
   PositionSet requested_;
   std::uint64_t salt_;
   Position started_with_;  // the pool's end
+  Position left_off_;      // the same, when the node last kept up
   Duration phase_;         // so that nodes don't all ask at the same moments
   Time evidence_from_ = kLongAgo;
   Time hinted_at_ = kLongAgo;  // before a round was over
