@@ -74,14 +74,14 @@ A lower threshold was not tried, since it would risk refusals at the peak.
 
 | case | result |
 | --- | --- |
-| `national.toml` in the simulator: seeds 201 and 202, and 301 with a tenth feigning lag | Nothing late or refused. The slowest payments took 4.3, 6.1 and 6.7 s. Until catch-up fetched the newest first, 46 to 252 were late at the nodes that returned. |
+| `national.toml` in the simulator: seeds 601 to 610, each also with a tenth feigning lag | Nothing was refused, and nothing was late in 19 of the 20 runs. In the other, one payment that was made 16 ms before its node lost power came 0.35 s late. It was [the oldest in a backlog](bugs/due-payment-in-a-backlog.md) that took a returning node 10.4 s. That seed now passes, with only 0.2 s to spare. Between nodes that stayed up, the slowest took 4.4 to 6.7 s. |
 | Nine simulated nodes, 10 ms apart, at twice what their lines or cores carry | Refusals within a second, and nothing late: [overload_test.cpp](../tests/sim/overload_test.cpp). Across the world it takes 1.1 to 1.5 s, as above. |
 | `capacity network --rate 7000`: five real nodes and the lab on three cores, for 20 s | Nothing refused, and the slowest took 0.3 s. |
-| The same at 20,000 | 11,293 a second were taken, and the slowest took 2.5 s. |
+| The same at 24,000, in three runs | 12,722 to 13,766 a second were taken. Every wallet was answered within 0.7 s, and the slowest payment took 2.8 s. |
 | The same at 20,000, on four quiet cores without AVX-512 | 5,726 a second were taken, and the slowest took 8.4 s. |
 | `national.toml` on the testnet, seed 301, without AVX-512 | The machine was overloaded: 118,292 were refused, 253 late, and 2,395 answered slowly. |
 
-Each is one run. Other work was using the machine, unless the row says quiet or names the testnet.
+Each is one run, unless it says so. Other work was using the machine, unless the row says quiet or names the testnet.
 
 ## The simulator's cost
 
@@ -96,5 +96,6 @@ A simulated processor now takes 15 µs a payment, as the deciding thread does wi
 - **A busy wallet that begins just before a rush is refused.** Its node sees its wallets speed up, then the network, and then lag. That is just what it sees of a real overload, which it must answer within a second.
 - **The first cut is too deep.** It must drain what came before it, and near the floor that takes up to 8 s.
 - **The network runs near what its median node carries.** A node that is much slower falls behind, and one that returns has little room to catch up.
-  The old cap kept that room. At 9,000 a second on home lines of 25 Mbit/s, the faults of `scripts/fault-runs` now make 272 and 1,420 payments late (seeds 10 and 15, 11 simulated nodes, 30 s), against none before, when over half were refused.
+  The old cap kept that room. At 9,000 a second on home lines of 25 Mbit/s, the faults of `scripts/fault-runs` now make 74 payments late (`faults-on-nearly-full-lines`), against none before, when over half were refused.
+  Only a minority lags there, so weighing samples changed nothing. Keeping room for it would let a few liars slow the network.
 - A network that can't carry the floor is late, and refuses nothing below it.

@@ -16,6 +16,22 @@ and five nodes then carried 3,500. Beyond 12,000, with the limit raised, they ac
 
 [The guide](../docs/research/capacity.md) has the method.
 
+## Payments that went missing
+
+One run of `relay` at 50,000 a second ended with 59 payments missing. With blocks 2.6 s apart it was 1,887, and all were the busiest payer's. It makes 670 a second, and its cap holds 1,750.
+The source declined the surplus, which only a later request can bring. But the peers that push the load answer none, and had counted each push as an acknowledgement. No node would have given that.
+They now hold a surplus back, and its wait counts towards its time.
+
+Then we made the fixed limits bind on five nodes with wallets, in one run each. Nothing that was acknowledged was late or missing.
+
+| limit | load | what happened | slowest, s |
+| --- | --- | --- | --- |
+| A payer's cap | 20,000 a second, `--skew 1.1` | 11% got `queue-full`. | 1.1 |
+| The pool's size | 30,000, `--pool-mb 64`, blocks 7 s apart | 37% got `fee-too-low`, so no pool filled. | 0.6 |
+| Unsynced bytes | 30,000, and one node's disk hung for 5 s | 6% got `queue-full`. | 3.7 |
+
+The limit on declined ids was not made to bind. What is beyond it is found by a whole tally.
+
 ## The first figures
 
 `185ce3b3` and `206bea5a`, which has the new store and evidence of rivals, ran alternately, three times each, on a quiet EPYC with 32 cores. Each run had 15 s of load, with `--seed 77`.

@@ -56,7 +56,24 @@ AES-GCM in libsodium 1.0.18 would seal in 6.2 µs. It needs a new wire version, 
 - **A quarter of a core as a light load** suited slow checks. With lanes it left 20,000 signatures a second on a loop that had no time to spare. It is now a sixteenth.
 - **Filling every job to 32 checks** put slow checks in a row that could have run side by side. A worker now takes more only to fill its last lanes.
 - **Freeing messages on the workers** was the plan. But then each reference count moves between cores 60 times. The loop lets go of them, and the allocator takes about 1 µs there.
-- **Prefetching recent bodies** ahead of each peer's cursor gained 0.3 µs in the profile at 12,000 a second, and about 1 at 30,000. The thread's total showed no gain, so it is not in.
+- **Prefetching recent bodies** seemed to gain nothing, since it was tried while peers kept up. See below.
+- **A nap of 2 or 4 ms in each pass of the loop**, so that more would share each system call. On 20 nodes at 4,000 a second, a public node took 4.9 and 5.0 s of CPU, against 4.4. Busy cores make such batches by themselves.
+- **Huge pages** from glibc left the thread's time with 120 peers as it was, and saved an eighth with few.
+- **mimalloc** saved a sixth on all threads under single posts, in one run. It is not in, since its memory at a small node was not measured.
+
+## A cliff behind the recent bodies
+
+With the machine's other cores busy, the thread was too slow for 50,000 a second and 120 peers, and its pushes fell behind. Memory had 16 MiB of bodies, which is 0.6 s.
+Beyond that each body was read and hashed again for each of 30 peers. So the pool now keeps the last 5 s, for which a peer is pushed to.
+The peers were then each at a place of their own, and counting references took a third of the thread in cache misses. So the feed prefetches.
+
+| each adds to the last | deciding thread, µs | pushed to the stand-ins | late at the home node |
+| --- | --- | --- | --- |
+| before, in three runs | 20.7 to 23.3 | 27 to 59% | 0 to 193,470 |
+| 5 s of bodies, in one run | 19.9 | 71% | 126,934 |
+| prefetching, in one run | 17.9 | 100% | 0, but only just |
+
+The load average was 60 to 90, on 32 cores. The price is 110 MiB at that rate, and nothing below 6,000 a second.
 
 ## What is left
 
