@@ -129,7 +129,7 @@ async def test_a_nodes_own_payment_cannot_be_probed_for(bench, wallet):
     assert not prober.ids_in(wire.BODIES) and not prober.offered() and not prober.messages(wire.INVENTORY)
 
 
-async def test_a_swallowed_stem_is_fluffed_after_its_embargo_and_a_third_copy_is_ignored(bench, wallet):
+async def test_a_swallowed_stem_is_fluffed_after_its_embargo_and_a_second_copy_is_ignored(bench, wallet):
     onward = await bench.listener()
     hub = await bench.node("--connect", onward.address, public=True)
     await until(lambda: onward.peers)
@@ -138,7 +138,7 @@ async def test_a_swallowed_stem_is_fluffed_after_its_embargo_and_a_third_copy_is
         peer.stem([raw], hops=4)
     await hub.holds([id_of(raw)])
     assert (await hub.api.page())[0]["at_ms"] - int(start * 1000) >= 20 + 3 * 250  # for three more hops
-    assert [(hops, each) for hops, raws in onward.peers[0].messages(wire.STEM) for each in raws] == [(3, raw)] * 2
+    assert [(hops, each) for hops, raws in onward.peers[0].messages(wire.STEM) for each in raws] == [(3, raw)]
 
 
 async def test_links_end_for_silence_waste_and_nonsense_and_the_node_lives(bench, wallet):
