@@ -37,6 +37,13 @@ inline Duration slowness(const Context& context) {
   return context.links.queueing() + tuning::kRoundTripsToReturn * context.links.extra_distance();
 }
 
+// How much of `kRespite` the network can spare. Peers may understate their distance, so ours counts too.
+inline Duration respite(const Context& context) {
+  const Duration far = context.links.usual_round_trip() - 2 * tuning::kUsualDistance;
+  const Duration slow = std::max(slowness(context), tuning::kRoundTripsToReturn * far);
+  return std::max(tuning::kRespite - 3 * slow, Duration{});
+}
+
 // Both quiet hops share one wait, while nothing suggests that the payment is out.
 inline Duration wait_for_second_hop(const Context& context, Duration waited) {
   const Duration least = context.settings.origin_embargo;
