@@ -25,6 +25,8 @@ One thing follows that looks wrong. A hop is no peer when it is drawn, but may b
 Those shares are worked out, not measured. A young network has few addresses to choose from, so a better rank displaces a hop until a payment has gone there.
 The draw waits until the first peers have answered, for a second at most, since a spy answers quickest.
 
+Among poisoners, two nodes of 294 still lacked a hop after 10 s. They tried two addresses a second, and false ones came faster. So the draw makes one more dial at once for every three that hang, unless a candidate has hung up. All 294 then had both.
+
 A folder of the last release draws two new hops. Keeping its first hop would spare old keys one more draw. But spies knew that link, and known links named 40% on combined-spies, where hidden ones named 17%.
 
 ## Steering

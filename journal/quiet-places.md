@@ -31,6 +31,17 @@ Twenty senders that came during such a flood lost their links 15 times each. Bef
 So a loss has to be cheap. The sender dials the same hop again, and a new payment waits half a second for that before it takes the stand-in.
 One that was on the link just then does take the stand-in. A flood can so bring a busy key to its second hop, as a restart does.
 
+## An eviction is no absence
+
+A link that ended within 10 s used to count as its hop's absence. So evictions did the work of a knock-out. These are unit tests, with an eviction every second.
+
+| the link is to | before | now |
+| --- | --- | --- |
+| two used hops, for two hours | Up in 17% of the seconds, since redials slowed to one in 8 s. Both were given up after an hour. | Up in all, and kept. |
+| a reserve, for ten minutes | Eight evictions drew another. A spy's reserve evicts nobody, so the draws would end there. | The same one. |
+
+A hop or reserve is now there if it says hello, which it does only after admitting the link. The cost is that a hostile one can greet and hang up, and so be dialled twice a second for good.
+
 ## What is left
 
 - A spy at the sender's own address, as behind one carrier's NAT, can count how many of that machine's 16 places are free.

@@ -18,6 +18,8 @@ Three knock-outs named 23 of 36 senders, where four draws at one in ten would na
 Peers now serve only if no reserve is up in time. By arithmetic, three knock-outs then name 34%. We did not run that attack again, and only unit tests show that no peer is used.
 No design that keeps the fourth promise can stop each knock-out from being a draw.
 
+At first one failed dial made the node forget its reserve, so each partition was a draw too. It is now kept until a successor has had a payment. A search that finds none slows to one turn in 8 s.
+
 ## Partitions
 
 We logged every attempt of 500 busy keys, through eight cuts of 6 s among 100 public nodes. *Exposure* is the chance that some node which a key was shown to is a spy, at one in ten.
@@ -34,6 +36,9 @@ Before, two hops that were just cut off could pass for black holes. The node the
 
 The last row breaks the second promise. A node can't tell a cut from two hops that have lost power, and then its payment is due in 10 s.
 Even the 1.5 s were too much on links of 150 ms: 20 of 60 runs of `most-peers-lost.toml` broke a promise, against 2. So that wait shrinks with distance and queues, and is nothing there. Two of 30 then did.
+
+That distance was only what the peers reported. In `most-nodes-fail.toml` some nodes with round trips of 300 ms were told of none, and waited the full 1.5 s. Seeds 39 and 56 were late by it.
+So the wait also shrinks with the node's own usual round trip, from 200 ms, and is nothing at 300 ms.
 
 With spies, `short-partitions.toml` on seed 713 went from 21.3 to 18.5% named. **That gain depends on the length of the cuts.** Those of 8 s outlast the wait.
 The cause is that a node acknowledges payments for up to 2.8 s after both hops are cut off. Keep-alives twice a second would halve that, by our reckoning, for a third more traffic on an idle node.

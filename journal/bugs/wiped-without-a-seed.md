@@ -41,6 +41,7 @@ The simulator had hidden discovery's count from every node whose links it checks
 `--shops --edges` 13001585 is such a run. Every node is wiped, and the only seed loses power 0.2 s after it returns. The sender has reached it, but has been given no node to dial. Its payments are 12 s late.
 We did not trace each of the eight runs. In `--shops` 3300195 a payment is 9 s late. It was in time while the seed named those others.
 In swarm seed 14037221 a partition cuts the node off after its dials have succeeded, and before any answer comes. It too has nobody to dial.
+Unrelated changes make both runs pass or fail. Even when they pass, the node knows only its seeds for 12 and 16 s.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
 `AddressServer.NamesNoCaller…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…`, `Gaps.ANodeThatHasReachedNoSeed…`, `Discovery.ASeedCountsAsKnown…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.

@@ -260,6 +260,9 @@ void Discovery::take_relayed(Now now, PeerId peer, wire::Message&& message) {
       !std::holds_alternative<wire::Unknown>(message)) {
     slots_.mark_active(peer);
   }
+  if (const LinkInfo& link = at(peer).link;
+      link.quiet && link.ticket && std::holds_alternative<wire::Hello>(message))
+    hops_.mark_admitted(*link.ticket);
   if (const auto* ledger = std::get_if<wire::LedgerStatus>(&message)) at(peer).lacks_ledger = ledger->lacking;
   relay_.receive(now, peer, std::move(message));
 }

@@ -12,8 +12,11 @@ constexpr std::size_t kMostHopEntries = 48;
 constexpr Duration kWaitForAnswers = 1s;
 // A dial that takes longer may be to a false address, so the next candidate is dialled beside it.
 constexpr Duration kHopefulFor = 500ms;
-// A link that ends sooner is part of its hop's absence.
-constexpr Duration kSteadyAfter = 10s;
+// For this many such dials, the draw makes one more at once. Liars name false addresses faster than they
+// fail.
+constexpr std::size_t kHangingForAnExtraDial = 3;
+// From one link to the next, so that a hop that keeps hanging up costs little.
+constexpr Duration kBetweenLinks = 500ms;
 // Two failures are never this far apart, unless our own machine was asleep.
 constexpr Duration kMostAbsenceAtOnce = 30s;
 
@@ -133,6 +136,7 @@ void QuietHops::follow_peers(Time now) {
   draw_at_ = std::min(draw_at_, table.full() ? now : now + kWaitForAnswers);
   if (before > 0) return;
   // Our own line is back, so it may never have been the hops that were away.
+  reserve_sought_since_ = kNever;
   for (Entry& entry : entries_) {
     entry.retry_at = kLongAgo;
     entry.missing_since = entry.counted_until = kNever;
@@ -144,11 +148,14 @@ QuietHops::Entry* QuietHops::next_candidate(Now now) {
   first_draw_over_ |= !is_drawing();
   if (!is_large_network()) return nullptr;
   std::size_t hopeful = 0;
+  std::size_t hanging = 0;
+  bool flooded = false;
   Entry* best = nullptr;
   for (Entry& entry : entries_) {
     if (entry.role != Entry::Role::kCandidate || !place_for(now, entry)) continue;
+    flooded |= entry.failures > 0;
     if (entry.link == Entry::Link::kDialling) {
-      hopeful += has_come(now.time, entry.changed_at + kHopefulFor) ? 0 : 1;
+      ++(has_come(now.time, entry.changed_at + kHopefulFor) ? hanging : hopeful);
     } else if (peers_.is_peer(entry.address)) {
       entry = {};
     } else if (!has_come(now.time, entry.retry_at)) {
@@ -157,7 +164,9 @@ QuietHops::Entry* QuietHops::next_candidate(Now now) {
       best = &entry;
     }
   }
-  return hopeful == 0 || count(Entry::Role::kHop) + hopeful < wanted_ ? best : nullptr;
+  const std::size_t missing = wanted_ - count(Entry::Role::kHop);
+  const std::size_t extra = missing == 0 || flooded ? 0 : hanging / kHangingForAnExtraDial;
+  return hopeful == 0 || hopeful < missing + extra ? best : nullptr;
 }
 
 QuietHops::Entry* QuietHops::reserve_that_is(Entry::Link link) {
@@ -169,11 +178,19 @@ QuietHops::Entry* QuietHops::reserve_that_is(Entry::Link link) {
 
 QuietHops::Entry* QuietHops::next_reserve(Time now) {
   if (!wants_reserve_ || peers_seen_ == 0 || count(Entry::Role::kHop) == 0 ||
-      reserve_that_is(Entry::Link::kUp) != nullptr || !has_come(now, next_reserve_at_))
+      reserve_that_is(Entry::Link::kUp) != nullptr)
     return nullptr;
-  next_reserve_at_ = now + kHopefulFor;
-  due_ = std::min(due_, next_reserve_at_);
-  if (Entry* last = reserve_that_is(Entry::Link::kDown)) return last;
+  const Duration in_vain = reserve_sought_at_ - std::min(reserve_sought_since_, reserve_sought_at_);
+  const Time turn =
+      reserve_sought_at_ + std::max(kHopefulFor, retry::after_absence(in_vain, retry::kPublicWait));
+  if (!has_come(now, turn)) return nullptr;
+  Entry* last = reserve_that_is(Entry::Link::kDown);
+  // One that seems absent leaves the turn to a successor, and is dialled beside it.
+  if (last != nullptr && last->failures == kTriesWhenBusy && last->changed_at < turn) return last;
+  reserve_sought_at_ = now;
+  reserve_sought_since_ = std::min(reserve_sought_since_, now);
+  due_ = std::min(due_, now + kHopefulFor);
+  if (last != nullptr && last->failures < kTriesWhenBusy) return last;
   const auto is_free = [&](const Entry& entry) {
     const auto shares_group = [&](const Entry& hop) {
       return hop.role == Entry::Role::kHop && hop.rank == entry.rank;
@@ -202,6 +219,8 @@ DialTicket QuietHops::put_back(Entry& reserve) {
 std::optional<DialTicket> QuietHops::want_reserve(bool wanted) {
   if (std::exchange(wants_reserve_, wanted) == wanted) return std::nullopt;
   due_ = kLongAgo;
+  reserve_sought_since_ = kNever;
+  if (Entry* last = reserve_that_is(Entry::Link::kDown)) last->failures = 0;
   Entry* surplus = reserve_that_is(Entry::Link::kUp);
   return surplus != nullptr ? std::optional(put_back(*surplus)) : std::nullopt;
 }
@@ -221,6 +240,7 @@ std::optional<Dial> QuietHops::poll_dial(Now now) {
   due_ = kLongAgo;
   next->link = Entry::Link::kDialling;
   next->changed_at = now.time;
+  next->admitted = false;
   return Dial{.ticket = ticket_of(*next), .address = next->address};
 }
 
@@ -252,28 +272,42 @@ std::optional<DialTicket> QuietHops::connected(Now now, DialTicket ticket) {
   return link == Entry::Link::kUp ? std::optional(ticket_of(*leaving)) : std::nullopt;
 }
 
+void QuietHops::mark_admitted(DialTicket ticket) {
+  at(ticket).admitted = true;
+  at(ticket).failures = 0;
+  if (is_reserve(ticket)) reserve_sought_since_ = kNever;
+}
+
+void QuietHops::mark_used(DialTicket ticket) {
+  if (std::exchange(at(ticket).used, true) || !is_reserve(ticket)) return;
+  for (Entry& former : entries_) {
+    if (former.role == Entry::Role::kReserve && former.used && &former != &at(ticket))
+      former = {.link = former.link};  // its ticket may still be out
+  }
+}
+
 void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
   due_ = kLongAgo;
   Entry& entry = at(ticket);
-  const bool was_steady = entry.link == Entry::Link::kUp && now - entry.changed_at >= kSteadyAfter;
   entry.link = Entry::Link::kDown;
   if (entry.role != Entry::Role::kHop) {
     entry.retry_at = now + retry::kShortestWait;
     if (entry.role == Entry::Role::kReserve) put_back(entry);
-    if (was_steady) entry.failures = 0;
-    if (failure != DialFailure::kBusy || ++entry.failures == kTriesWhenBusy) entry = {};
+    if (failure != DialFailure::kBusy || ++entry.failures > kTriesWhenBusy) entry.failures = kTriesWhenBusy;
+    if (entry.used ? failure == DialFailure::kLasting : entry.failures == kTriesWhenBusy) entry = {};
     return;
   }
-  if (was_steady) {
+  if (entry.admitted) {
     entry.away = {};
   } else if (peers_seen_ > 0 && entry.counted_until < now) {
     entry.away =
         std::min(entry.away + std::min(now - entry.counted_until, kMostAbsenceAtOnce), kUsedGivenUpAfter);
   }
   entry.counted_until = now;
-  entry.missing_since = was_steady ? now : std::min(entry.missing_since, now);
+  entry.missing_since = entry.admitted ? now : std::min(entry.missing_since, now);
   // From the start of the dial, since one to a machine without power hangs.
   entry.retry_at = entry.changed_at + retry::after_absence(now - entry.missing_since, retry::kPublicWait);
+  if (entry.admitted) entry.retry_at = entry.changed_at + kBetweenLinks;
   if (failure != DialFailure::kLasting) return;
   entry.away = kUsedGivenUpAfter;
   entry.retry_at = now + ban_for(entry.address);

@@ -12,8 +12,10 @@
 // - **Giving up is slow.** A hop must have been away for an hour while the node had peers, or ten minutes if
 //   it is unused. Of used hops, one a week is replaced at most. Restarts change neither count.
 //   The key then changes, or whoever knocked the hop out could take its rank with an address in its group.
+// - **An eviction is no absence.** Strangers can cause one every second, so whoever admits us is there.
 // - **A reserve** is dialled only while the hops fail the relay. The node must send by something then, and
-//   spies who have traced two of its peers can name it. It is the same one each time, until that is absent.
+//   spies who have traced two of its peers can name it. It is the same one each time, until that is absent
+//   and another has served.
 //
 // Nothing here is written to the address book, or read by whatever chooses peers and visits. So a hop may
 // become a peer as well, by chance: avoiding it would show where it is.
@@ -55,7 +57,9 @@ class QuietHops {
     return owns(ticket) &&
            entries_[static_cast<std::size_t>(ticket) - kFirstTicket].role == Entry::Role::kReserve;
   }
-  void mark_used(DialTicket ticket) { at(ticket).used = true; }
+  // The far end has said hello.
+  void mark_admitted(DialTicket ticket);
+  void mark_used(DialTicket ticket);
 
   // The hops that are worth waiting for: those that are not given up, or all during the first draw.
   // A later draw is not waited for, or liars could get a tiny network's wallets refused again and again.
@@ -71,7 +75,8 @@ class QuietHops {
     Role role = Role::kNone;
     Link link = Link::kDown;
     bool used = false;
-    std::uint8_t failures = 0;  // of a candidate
+    bool admitted = false;      // at its last dial
+    std::uint8_t failures = 0;  // of a candidate or a reserve
     NetAddress address;
     Rank rank = 0;
     std::uint64_t heard = 0;     // the oldest candidate makes room, since false addresses have the best ranks
@@ -79,7 +84,7 @@ class QuietHops {
     Time retry_at = kLongAgo;
     Time missing_since = kNever;  // in this run, and since the node last had no peer
     Time counted_until = kNever;
-    Duration away{};  // since its last steady link
+    Duration away{};  // since it last admitted us
 
     bool given_up() const;
   };
@@ -111,7 +116,8 @@ class QuietHops {
   Time draw_at_ = kNever;
   bool first_draw_over_ = false;
   bool wants_reserve_ = false;
-  Time next_reserve_at_ = kLongAgo;
+  Time reserve_sought_at_ = kLongAgo;
+  Time reserve_sought_since_ = kNever;  // in vain
   Time due_ = kLongAgo;
 };
 

@@ -93,6 +93,17 @@ struct QuietNode {
   void cut_quiet_links() {
     for (const PeerId peer : discovery->quiet_links()) discovery->disconnected(now(), peer);
   }
+  // Each quiet link is admitted, and lost at the next turn. Returns how many there were.
+  unsigned evict_every(Duration turn, unsigned turns) {
+    unsigned evicted = 0;
+    for (; turns > 0; --turns) {
+      for (const PeerId peer : discovery->quiet_links()) discovery->receive(now(), peer, wire::Hello{});
+      evicted += hops().size();
+      cut_quiet_links();
+      run(turn);
+    }
+    return evicted;
+  }
   void knock_out_hops() {
     down.merge(hops());
     cut_quiet_links();
@@ -332,6 +343,62 @@ TEST(QuietHops, AReserveIsKeptOnlyWhileItIsWantedAndIsTheSameAfterARestart) {
   EXPECT_EQ(node.relay.expected, 2);
 }
 
+TEST(QuietHops, HopsThatEvictTheNodeForHoursAreKeptAndAreSoonDialledAgain) {
+  QuietNode node(200);
+  const AddressSet hops = node.pay();
+  EXPECT_EQ(node.evict_every(1s, 7200), 2 * 7200);
+  EXPECT_EQ(node.hops(), hops);
+  EXPECT_LE(node.evict_every(10ms, 1000), 2 * 21) << "two dials a second at most";
+}
+
+AddressSet use_a_reserve(QuietNode& node) {
+  node.pay();
+  node.knock_out_hops();
+  node.relay.stranded = true;
+  return node.pay();
+}
+
+TEST(QuietHops, EvictionsDoNotMoveTheNodeToAnotherReserve) {
+  QuietNode node(200);
+  const AddressSet reserve = use_a_reserve(node);
+  EXPECT_EQ(node.evict_every(1s, 600), 600);
+  EXPECT_EQ(node.hops(), reserve);
+}
+
+TEST(QuietHops, AReserveThatWasOutOfReachIsKeptUnlessAnotherHasServed) {
+  QuietNode node(200);
+  const AddressSet reserve = use_a_reserve(node);
+  const AddressSet hops = std::exchange(node.down, {node.named.begin(), node.named.end()});
+  node.cut_quiet_links();
+  node.run(4s);
+  node.down = hops;
+  EXPECT_EQ(node.pay(), reserve);
+
+  node.knock_out_hops();
+  const AddressSet successor = node.pay();
+  ASSERT_THAT(successor, SizeIs(1));
+  node.down = hops;
+  node.restart();
+  EXPECT_EQ(node.pay(), successor);
+  EXPECT_THAT(node.discovery->save_hops().hops, SizeIs(3));
+}
+
+TEST(QuietHops, ANodeThatFindsNoReserveDialsEverMoreRarely) {
+  QuietNode node(200);
+  use_a_reserve(node);
+  std::size_t dials = 0;
+  node.fails = [&](const NetAddress& /*address*/) {
+    ++dials;
+    return DialFailure::kAbsent;
+  };
+  node.cut_quiet_links();
+  node.run(5min);
+  dials = 0;
+  node.visible_dials.clear();
+  node.run(800s);
+  EXPECT_LE(dials - node.visible_dials.size(), 4 * 101) << "both hops, the last reserve and a new one";
+}
+
 // Returns the nodes that have been given a payment.
 AddressSet knock_out_reserves(QuietNode& node, int count) {
   node.run(1min);
@@ -459,6 +526,11 @@ TEST(QuietPlaces, SpiesLoseTheSameLinksWhereverTheSendersLive) {
 
 TEST(QuietPlaces, NoFloodEvictsASenderThatCameBeforeHalfOfThePlacesWereTaken) {
   for (const unsigned groups : {48, 1000}) EXPECT_THAT(Flood(groups, 100, 0).senders_losses, IsEmpty());
+}
+
+TEST(KnownIssue, AFloodOfQuietLinksEvictsNoSenderThatCameAfterIt) {
+  const std::size_t losses = Flood(48, 1000, 2000).senders_losses.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses, 0), "losses");
 }
 
 TEST(QuietPlaces, OneMachineGetsOnlyAFew) {
