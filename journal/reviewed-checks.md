@@ -100,6 +100,7 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | A relay passes on one copy of a stem, and a peer gets a payment later | Stricter. |
 | Two stalled peers are an outage, where it took three (`outage_test`) | It follows the rule. So two hostile peers can now feign one, which the old test ruled out. |
 | The known issue `most-nodes-fail` runs its nine worst seeds, and not the first sixty | Right, since the bug is not gone. |
+| `return-beside-a-backlog` runs four seeds, and swarm seed 124328 is an ordinary test | Right. Both bugs keep a case that fails. |
 
 ## Two seeds with a send proxy
 

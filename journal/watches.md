@@ -72,4 +72,6 @@ They read pages ten times a second, and no stream. A frozen node then shows in 5
 - **A change of nodes pauses shipping for 8 to 10 s.** The first guess was the million keys that the client gives the new node before it reads. Reading between those requests gave 10.5 s, and was taken out again by the commit "Give a node its keys before reading it, as before".
   A profile shows two costs that add up in any order. Listing, checking and sending the keys takes 3.5 s. Then nothing ships until 20 blocks' 100,000 events have been read again.
   On a crowded machine, with a pause of 14 s, each was nearly half. A smaller `depth` shortens the second. Sparing the first needs a way to ask a node whether it has all keys, which is not built.
+- **On an overloaded machine the nodes take turns to stop `watching`,** and each change costs that pause. The benchmark waits only 3 s at its end, and one such run ended with 20,406 orders unshipped.
+  In a repeat that waited longer, 9,060 were unshipped then, all of the last eight blocks, and none 3 s later. A node that lags so far also lacks some shipped sales, probably since their keys were removed first.
 - **With blocks 16 s late, most sales ship on `safe`**, 3 s before their block at the median. That run needs flatter payers (`--lag 8 --skew 4`), or the busiest reaches its cap.
