@@ -36,5 +36,7 @@ With two they are 3. On the fresh seeds 1001 to 1400 they fell from 18 to 6, at 
 On 3,000 nodes, `hostile` has 0.2 points more overhead at home, and `black-holes` and `slow-links` are the same to the last digit. Of 2,000 seeds of the swarm none failed, against one.
 
 **What is left.** In the runs that are still late, the payment gets out after 6.5 s and the power fails within the next second or two. A new link and its first tally then take five round trips of 0.3 s, and the payment is under half a second late.
+Seed 47 is the only late one of the first sixty, by 0.7 s. Its launch reaches one honest public node in time, and one home node gets it from there 3 s later.
+Of 179 fresh seeds from 1001, none was late. Four of them were before [the sender's respite followed its own round trips](../reserve-hop.md#partitions).
 
 **Test.** The suite `Outage`, `PeerLinks.CloseAStalledLink…`, two tests of `Requests`, and `SwarmFindingWithOtherDice`, which runs 60 seeds of each scenario.

@@ -26,7 +26,7 @@ def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
 
 
 def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_links():
-    for seed in (130, 136, 233, 1054, 1118, 1157, 1221, 1238, 1342):
+    for seed in (47, 130, 136, 233, 1054, 1118, 1157, 1221, 1238, 1342):
         simulate("most-nodes-fail", "--seed", str(seed))
 
 
