@@ -44,6 +44,23 @@ These are restarts of one folder of 64 minutes, which has 17 GB and was in the p
 The 36.3 and the two single runs were under the profiler. A start peaks at 770 MiB. The small table helps only if blocks list payments within about 25,000 entries of the order in which they came.
 A disk that is not cached adds its time for 6 GB of indexes and blocks.
 
+## A real hour
+
+`larkspur-lab capacity network --homes 0 --rate 10000 --seconds 3600 --life 11 --restart --seed 7` ran once, with the store of `4eb8afec`. Three public nodes and the load shared six cores of a busy machine.
+
+Of 36 million payments, 9,436 were refused with `queue-full`. Why and when is not traced. All the others were confirmed, and none was late, missing or wrong at any node.
+The slowest reached a pool 0.46 s after its acknowledgement, and the p99 was 0.05 s. After a kill at the end, the first node answered in 6.8 s.
+
+| minute | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| The busiest node's memory, in MiB | 277 | 311 | 327 | 343 | 354 | 369 |
+| Its CPU in those ten minutes, in seconds | 287 | 298 | 319 | 317 | 297 | 293 |
+| The three nodes' disk, in GB | 12 | 17 | 23 | 28 | 33 | 39 |
+
+The most memory was 387 MiB. Memory and disk were still growing, since own records stay for 71 minutes and blocks for 85. At the end, own records took 18.7 GB, blocks 13.5 and the pools 6.5.
+
+**Payments lived for only about eight minutes**, so that the run fitted in 40 GB. The wallets' usual 20 would need about 47 GB, and a whole hour about 71. For that life there are only the sped-up figures above.
+
 ## What is left
 
 - A start still reads a whole segment if that has been rewritten, if any of its entries had expired when it was indexed, or if half were then unconfirmed. A node that follows shops also reads each that has an expired entry.

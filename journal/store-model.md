@@ -82,11 +82,14 @@ Each row is 100,000 fresh seeds, played after the finds of the row before were c
 | 5,100,000 | 6 | Five came of guessing at a start which records had been given up. A replaced sale that had been forgotten passed for delivered, and hid a gap. |
 | 5,200,000 | 5 | A rival that a clock brought back was not named, if the sale had a newer one. A late block bore out a slow clock. A hidden entry that was listed again passed for missed. |
 | 5,300,000, on `71d62b1d` | 0 | |
+| 5,400,000 | 2 | A needless gap after two snapshots had listed a payment again. The other was the model's error again. |
+| 5,500,000, on `4a17e57f` | 0 | |
+| 5,600,000, on `c81b213f` | 3 | These are [open](../docs/known-issues.md). |
 
 The guess about records that were given up went by their file's age, and had been patched three times. A fourth patch cured one seed and broke five. Giving a record up is now written to the log, and the guess is gone.
 The finds came at a few in 100,000, so a clean run does not show that none is left.
 
-The model's error was to hold a gap to the payment's latest block. A shop that reads late may find the gap of a dropped block, from when no peer had the payment.
+The model's error was to hold a gap to the payment's latest block. A shop that reads late may find the gap of a dropped block, from when no peer had the payment, or the clock was wrong.
 
 The model was tightened as the documents changed, and twice loosened with them. Both are limits that `185ce3b3` had too: a needless `missed-payments` for an expired payment after
 a restart, and a new node that believes its first clock.
