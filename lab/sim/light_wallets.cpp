@@ -36,8 +36,11 @@ void LightWallets::post(Duration now, Errand errand, Mailbag& mailbag) {
   const std::vector<NodeIndex>& gateways = stage_.plan.nodes[wallet].gateways;
   while (errand.posts < kCarriers.size() && kCarriers.at(errand.posts) < gateways.size()) {
     const NodeIndex gateway = gateways[kCarriers.at(errand.posts++)];
-    const Duration arrives = now + 3 * stage_.latency(wallet, gateway);  // after TCP's handshake
+    const bool is_asked_first = errand.checks > 0;
+    // After TCP's handshake, and any question.
+    const Duration arrives = now + (is_asked_first ? 5 : 3) * stage_.latency(wallet, gateway);
     if (!reaches(wallet, gateway, arrives)) continue;
+    if (is_asked_first && errand.listed_by.test(errand.posts - 1)) return;
     Answer& answer = stage_.record.answer(errand.tx);
     if (!answer.acknowledged()) answer = {.sent = now};
     stage_.record.gateway_calls.push_back(
@@ -94,8 +97,15 @@ void LightWallets::look(Errand errand) {
          .prefix_bits = prefix_bits(payment.at),
          .paid_within = {errand.first_check - kFirstCheck.end, errand.first_check - kFirstCheck.begin}});
   }
-  if (answers && stage_.plan.nodes[gateway].honest() && hosts_[gateway]->pool().holds(errand.tx)) return;
+  const auto lists_it = [&](NodeIndex asked) {
+    return stage_.plan.nodes[asked].honest() && hosts_[asked]->pool().holds(errand.tx);
+  };
+  if (answers && lists_it(gateway)) return;
   if (errand.checks == 1) return plan_check(errand);  // for a second opinion
+  const std::vector<NodeIndex>& gateways = stage_.plan.nodes[payment.node].gateways;
+  for (std::size_t next = errand.posts; next < kCarriers.size() && kCarriers.at(next) < gateways.size();
+       ++next)
+    errand.listed_by.set(next, lists_it(gateways[kCarriers.at(next)]));
   errand.step = Errand::Step::kPost;
   errands_.set(Time(asked_at + 4 * stage_.latency(payment.node, gateway)), errand);
 }

@@ -4,6 +4,8 @@
 // acknowledges them. A hostile one that is asked whether a payment is out says no, so that it is sent again.
 #pragma once
 
+#include <bitset>
+
 #include "lab/scenario/plan/dice.hpp"
 #include "lab/sim/host/host.hpp"
 
@@ -24,6 +26,7 @@ class LightWallets {
     Step step = Step::kPost;
     std::size_t checks = 0;
     std::size_t posts = 0;
+    std::bitset<8> listed_by{};  // those that it may yet be posted to, at the last look
   };
 
   void post(Duration now, Errand errand, Mailbag& mailbag);
