@@ -8,7 +8,11 @@ namespace {
 
 // It has two quiet hops of its own. They and its peers swallow stems.
 struct WatchedGateway : Watched {
-  explicit WatchedGateway(const Settings& settings = listening()) : Watched(settings) {
+  static Settings hosting(Settings settings) {
+    settings.takes_guests = true;
+    return settings;
+  }
+  explicit WatchedGateway(const Settings& settings = listening()) : Watched(hosting(settings)) {
     node.relay->expect_hops(2);
     for (const std::uint64_t address : {101, 102}) {
       hops.push_back(&network.script(node, Direction::kOutbound, address, true, wire::kQuiet));

@@ -85,7 +85,7 @@ class PrefixSearch final : public BodySource {
     if (!raw ||
         !matches(of_ids() ? raw->id().bytes : bulletin_.chain().recipient(*raw).value_or(Recipient{})))
       return;
-    // What is set aside may be an own payment that nobody else has had.
+    // What is set aside may never have left this node.
     const Fate fate = entry_at(bulletin_.pool(), position).fate;
     if (fate == Fate::kDeferred) return bulletin_.note_passed_over(position);
     items_.append(listed_++ > 0 ? "," : "").append(R"({"id":")").append(raw->id().hex());
