@@ -47,6 +47,8 @@ The nodes had no honest peer, so the payment stayed where it was.
 | An own payment that a block confirmed before any pool had it | **Only the sender lists it**, until its peers have fetched it. |
 | More than 16,384 own payments that a block left unaffordable | **The surplus shows.** It is set aside in the pool, so `prefix_bits` counts it, and a cheap replacement of it gets `402` where the other gateway says `202`. |
 
-Both have one cause: the gateway takes the pool for the fluff, and the pool's log also keeps own payments that never left. They are [known issues](../docs/known-issues.md).
+Both had one cause: the gateway takes the pool for the fluff, and the pool's log also kept own payments that never left. Hiding such entries in the lists would have missed the policy's answers, and would not have
+outlived a restart. So a gateway keeps them out of its pool. The surplus stays on the shelf, and counts against the node's own wallets. A confirmed one stays in the outbox until a peer asks for it.
+[Both cases](../tests/process/test_gateway_twins.py) now show no difference.
 
 We also killed a gateway four times under 40 wallets, while its only peer was frozen. All 680 payments that it had acknowledged arrived.

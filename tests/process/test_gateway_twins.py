@@ -2,27 +2,19 @@
 
 import json
 import time
+from functools import partial
 
-import pytest
-
+from nodes import wait_for
 from payments import Wallet, tx_id
-from test_gateway import CHAIN, PAY, ask, gateway
+from test_gateway import CHAIN, PAY, ask, gateway, states
 
 MORE_THAN_ARE_SHELVED = 17_000
 
 
-class Told(Exception):
-    pass
-
-
-known_issue = pytest.mark.xfail(strict=True, raises=Told, reason="docs/known-issues.md")
-
-
-def demand_alike(twins, target, body=None):
-    for _ in range(20):
+def demand_alike(twins, target, body=None, rounds=20):
+    for _ in range(rounds):
         answers = [ask(node, target, body).body | {"next_after": None} for node in twins]
-        if answers[0] != answers[1]:
-            raise Told(answers)
+        assert answers[0] == answers[1]
         time.sleep(0.5)
 
 
@@ -33,16 +25,23 @@ def twins_with(network, accounts):
     return twins
 
 
-@known_issue
 def test_an_own_payment_that_a_block_took_from_its_stem_does_not_show(network, wallet):
     twins = twins_with(network, [wallet.account(5000)])
     [own] = twins[0].accept([wallet.pay()])
     for node in twins:
         node.take_block(2, [own], [wallet.account(4699, 1)])
     demand_alike(twins, f"/v1/ids?prefix={tx_id(own)}")
+    twins[0].kill()
+    twins[0].start()
+    demand_alike(twins, f"/v1/ids?prefix={tx_id(own)}", rounds=2)
+
+    peer = gateway(network, twins[0], flags=CHAIN)  # it asks for what its blocks confirm, and gets it
+    peer.take_block(1, accounts=[wallet.account(5000)])
+    peer.take_block(2, [own], [wallet.account(4699, 1)])
+    for node in peer, twins[0]:
+        assert wait_for(partial(states, node, own), "the payment to be listed") == ["confirmed"]
 
 
-@known_issue
 def test_own_payments_that_overflow_the_shelf_do_not_show(network):
     payers = [Wallet() for _ in range(MORE_THAN_ARE_SHELVED // 10)]
     twins = twins_with(network, [payer.account(10**5) for payer in payers])

@@ -75,12 +75,10 @@ std::optional<Time> GuestPayments::look_at(Now now, Payment& payment) {
   if (!payment.stuck) return send(now, payment);
   payment.stemmed_at = kLongAgo;
   const bool crowded = stuck_ > 2 * tuning::kMostShelved;
-  if (!expired && (admission_.confirmed(header.id) || (crowded && verdict == Verdict::kDefer))) {
-    admission_.keep(now, payment.transaction);
-    set_stuck(payment, !context_.pool.find(header.id));
-  } else if (crowded) {
-    return std::nullopt;
-  }
+  if (crowded && verdict == Verdict::kReject) return std::nullopt;
+  if (crowded) admission_.keep(now, payment.transaction);
+  if (!expired && admission_.confirmed(header.id)) admission_.keep_confirmed(now, payment.transaction);
+  set_stuck(payment, !context_.pool.find(header.id));
   return now.time + tuning::kAfterShelf;
 }
 
