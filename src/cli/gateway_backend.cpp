@@ -193,6 +193,12 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
     delivery.denied = listing && listing->state == "unknown";
     return listing && !delivery.denied;
   };
+  const auto next_lists_it = [&] {
+    return !delivery.waiting.empty() &&
+           first_listing({delivery.waiting.front()}, payment.id(), own.prefix_bits)
+                   .value_or(Listing())
+                   .state != "unknown";
+  };
   const auto first_check = kEarliestCheck + randombytes_uniform((kLatestCheck - kEarliestCheck) / 1ms) * 1ms;
   for (int round = 0; round < kDeliveryRounds; ++round) {
     const bool is_last_carrier = !hand_on(delivery, payment, kind) || delivery.waiting.empty();
@@ -200,7 +206,7 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
     const bool is_out = round == 0 ? is_out_after(first_check) || is_out_after(kSecondCheck)
                                    : is_out_after(kCheckAfterResend);
     // When no carrier is left to try, it may be the checkers that lie.
-    if (is_out || (is_last_carrier && takers_outvote_the_rest(delivery, payment.id()))) {
+    if (is_out || next_lists_it() || (is_last_carrier && takers_outvote_the_rest(delivery, payment.id()))) {
       known_out_.insert(payment.id());
       return std::nullopt;
     }

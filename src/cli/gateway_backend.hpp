@@ -5,7 +5,8 @@
 //
 // - Only the own gateway is asked what names a key.
 // - A payment is out once a checker lists it under a prefix. A checker can't make up an id that it has not
-//   seen. If neither lists it, the same bytes go to one carrier after another.
+//   seen. If neither lists it, the same bytes go to one carrier after another. Each of those is asked
+//   first, or two checkers that lie would have it shown to them all.
 // - A checker is never given a payment, or a spy there would only have to say "not out". With just two
 //   gateways, the second has to do both.
 // - A fee above the chain's least, and a payment's state, take the word of two gateways.

@@ -267,6 +267,7 @@ def a_bad_checker_gets_the_payment_shown_to_nobody_else(scene, lies):
 def two_bad_checkers_are_never_given_the_payment_and_cannot_fail_it(scene):
     scene.checker.hides = scene.second_checker.hides = True
     assert {scene.wallet.paid(25)} == scene.signed_ids() and not scene.checker.posted + scene.second_checker.posted
+    assert [gateway for gateway in scene.all if gateway.posted] == [scene.own]
 
 
 @case(one=1, two=2)

@@ -133,7 +133,9 @@ class Gateways:
             if is_first_round and delivery.is_out_after(first_wait, checkers, bits):
                 return True
             wait = SECOND_CHECK_SECONDS if is_first_round else CHECK_AFTER_RESEND_SECONDS
-            return delivery.is_out_after(wait, checkers[::-1], bits)
+            if delivery.is_out_after(wait, checkers[::-1], bits):
+                return True
+            return _listing(delivery.waiting[:1], payment.id, bits) not in NOT_LISTED
 
         for attempt in range(DELIVERY_ROUNDS):
             is_last_carrier = not delivery.hand_on() or not delivery.waiting

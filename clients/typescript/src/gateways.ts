@@ -130,7 +130,9 @@ export class Gateways implements Backend {
       const checkers = this.#checkersOr(delivery.waiting);
       const firstWait = EARLIEST_CHECK_MS + Math.random() * (LATEST_CHECK_MS - EARLIEST_CHECK_MS);
       if (isFirstRound && (await delivery.isOutAfter(firstWait, checkers, fees.prefix_bits))) return true;
-      return delivery.isOutAfter(isFirstRound ? SECOND_CHECK_MS : CHECK_AFTER_RESEND_MS, [...checkers].reverse(), fees.prefix_bits);
+      const wait = isFirstRound ? SECOND_CHECK_MS : CHECK_AFTER_RESEND_MS;
+      if (await delivery.isOutAfter(wait, [...checkers].reverse(), fees.prefix_bits)) return true;
+      return isListed(await listing(delivery.waiting.slice(0, 1), payment.id, fees.prefix_bits));
     };
     for (let round = 0; round < DELIVERY_ROUNDS; round++) {
       const isLastCarrier = !(await delivery.handOn()) || delivery.waiting.length === 0;
