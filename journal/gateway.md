@@ -34,6 +34,42 @@ have cost up to sixteen times its least, so the lists take `bits`.
 
 A flag in the address book would have changed gossip and the saved book, and let a seed say who is a gateway. A wallet asks the nodes themselves, once. It takes about 60 visits to find six gateways, if one public node in ten is one.
 
+## In the simulator
+
+The target was that spies name under 13% of light wallets' payments. A tenth are given to a spy at once, so the checks may cost three points. The first two rows are sums on paper. The others are seeds 111 to 113 of this:
+
+    larkspur-lab sim scenarios/light-wallets.toml --set network.public=600 --set network.home=3600 --set load.once_each=true --set load.seconds=20
+
+| the wallet's rule | given to a spy | named |
+| --- | --- | --- |
+| The stand-in is also the checker. A spy there only has to say no. | 19% | 19% |
+| A checker that never carries. A lying one has the payment shown to three stand-ins. | 13% | more |
+| A second checker is asked before any resend. | 11.0, 12.0, 12.1% | 12.2, 13.0, 13.1% |
+| **The stand-in is asked too.** | 10.7, 11.6, 11.7% | 11.9, 12.7, 12.8% |
+
+We added the last rule after seeing those seeds. With 3,213 wallets, luck moves a share by about 0.6 points. Most of the gap between the columns is swallowed payments, which a checker knows by their lateness.
+Our first estimator counted every resend as such a sign, and gave 13.1% on seed 1. But a resend to a gateway whose pool has the payment goes no further, so nobody can see it.
+
+**We did not cure repeated keys.** With one key for each wallet and nine payments each, spies named 19.4% where fresh keys gave 12.5% (seed 101, 1,500 nodes, before the last rule). A check leaves about twenty keys, and two checks leave one.
+Rotating the checkers is worse, since spies pool what they see. Checking only a gateway's first payment would let it swallow the later ones. A cure would be a checker's signed list, passed on by the wallet's own gateway.
+
+Each gateway that swallows costs about two seconds more. The slowest payments, at 5.6 to 6.9 s, met one or two. One wallet in 8,000 has three, and may then miss the 10 s.
+
+## What it carries
+
+`bench/gateway_wallets.py` ran on two cores of a busy machine, which it shared with its two nodes. Each run has 10,000 waiting wallets. None was refused, and each payee heard of each payment once.
+
+| payments a second | a greedy caller | acknowledged, p50 / p99 | payee told, p50 / p99 | the node's cores |
+| --- | --- | --- | --- | --- |
+| 400 | none | 0.25 / 0.26 s | 0.79 / 1.05 s | 0.3 |
+| 400 | 143,033 refused, and 68 served | 0.25 / 0.50 s | 0.81 / 1.29 s | 0.6 |
+| 10,000 | none | 0.29 / 1.01 s | 0.97 / 1.86 s | 1.1 |
+| 10,000 | 22,955 refused, and 51 served | 0.97 / 1.97 s | 1.69 / 2.74 s | 1.1 |
+
+A shorter run of the second row had 0.27 s at p99. In the last two, both cores were full, and the times include the benchmark's own lateness. After a crash, reading 180,000 entries again took 0.9 s.
+
+Two things inside the beat still showed when an answer was ready: its `Date`, and the moment at which its bytes were charged to the caller. We found both by reading.
+
 ## Trying to tell two gateways apart
 
 After it was written, we gave two real gateways the same blocks, and only one of them a payment. We then compared their answers to ten requests: the account, the fees, the lists, and posts of a copy, a forgery, a rival, a replacement and the next nonce.
