@@ -32,11 +32,12 @@ void run(Input input) {
   caller_in_forwarded_for(text);
   caller_in_proxy_line(std::string(kProxyLineStart) + text);
 
-  HttpRequest request{.crowded = true};
+  HttpRequest request;
   if (!read_target(text, request)) return;
   for (const Bulletin::List list : {Bulletin::List::kIds, Bulletin::List::kPayees}) {
-    const auto query = PrefixQuery::parse(request, list);
+    auto query = PrefixQuery::parse(request, list);
     if (!query) continue;
+    query->wait = {};
     const HttpResponse response = query->answer(kPublished.bulletin);
     std::string body;
     auto next = BodySource::Next::kMore;

@@ -191,8 +191,10 @@ def test_a_caller_with_too_many_connections_cannot_keep_another(network):
     with ExitStack() as stack:
         lines = [stack.enter_context(line_to(door(node))) for _ in range(5)]
         assert {exchange(line, "GET", ANY_ACCOUNT).headers["Connection"] for line in lines[:4]} == {"keep-alive"}
+        asked_at = time.monotonic()
         answer = exchange(lines[4], "GET", "/v1/payments?payee_prefix=&wait=55")
     assert (answer.status, answer.headers["Connection"]) == (200, "close")
+    assert time.monotonic() - asked_at >= 0.5
 
 
 def test_behind_the_documented_nginx_each_caller_has_its_own_limit(network, nginx, wallet):

@@ -162,7 +162,9 @@ tl::expected<PrefixQuery, BadField> PrefixQuery::parse(const HttpRequest& reques
                               read_start(request.parameter("after"), query)}) {
     if (problem) return tl::unexpected(*problem);
   }
-  if (!request.crowded) query.wait = std::chrono::seconds(seconds);
+  query.wait = std::chrono::seconds(seconds);
+  // With no wait at all, a wallet that asks again at once would soon be over its limit.
+  if (request.crowded) query.wait = std::min(query.wait, publishing::kPeriod);
   return query;
 }
 
