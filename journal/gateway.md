@@ -47,13 +47,14 @@ The target was that spies name under 13% of light wallets' payments. A tenth are
 | A second checker is asked before any resend. | 11.0, 12.0, 12.1% | 12.2, 13.0, 13.1% |
 | **The stand-in is asked too.** | 10.7, 11.6, 11.7% | 11.9, 12.7, 12.8% |
 
-We added the last rule after seeing those seeds. With 3,213 wallets, luck moves a share by about 0.6 points. Most of the gap between the columns is swallowed payments, which a checker knows by their lateness.
+We added the last rule after seeing those seeds. Seeds 121 to 123 then gave 12.2, 11.9 and 12.2%. On 14,000 nodes, without that rule, seeds 101 to 103 had given 13.1, 12.6 and 11.6%.
+With 3,213 wallets, luck moves a share by about 0.6 points. Most of the gap between the columns is swallowed payments, which a checker knows by their lateness.
 Our first estimator counted every resend as such a sign, and gave 13.1% on seed 1. But a resend to a gateway whose pool has the payment goes no further, so nobody can see it.
 
-**We did not cure repeated keys.** With one key for each wallet and nine payments each, spies named 19.4% where fresh keys gave 12.5% (seed 101, 1,500 nodes, before the last rule). A check leaves about twenty keys, and two checks leave one.
+**We did not cure repeated keys.** With one key for each wallet and nine payments each, spies named 19.4% where fresh keys gave 12.5% (seed 101, 1,500 nodes, before the last rule). On 14,000 nodes it was 19.8%. A check leaves about twenty keys, and two checks leave one.
 Rotating the checkers is worse, since spies pool what they see. Checking only a gateway's first payment would let it swallow the later ones. A cure would be a checker's signed list, passed on by the wallet's own gateway.
 
-Each gateway that swallows costs about two seconds more. The slowest payments, at 5.6 to 6.9 s, met one or two. One wallet in 8,000 has three, and may then miss the 10 s.
+Each gateway that swallows costs about two seconds more. The slowest payments of those runs took 5.6 to 8.5 s. One wallet in 8,000 has three such gateways, and may then miss the 10 s.
 
 ## What it carries
 
@@ -66,7 +67,8 @@ Each gateway that swallows costs about two seconds more. The slowest payments, a
 | 10,000 | none | 0.29 / 1.01 s | 0.97 / 1.86 s | 1.1 |
 | 10,000 | 22,955 refused, and 51 served | 0.97 / 1.97 s | 1.69 / 2.74 s | 1.1 |
 
-A shorter run of the second row had 0.27 s at p99. In the last two, both cores were full, and the times include the benchmark's own lateness. After a crash, reading 180,000 entries again took 0.9 s.
+On a quiet machine the first two rows had 0.252 and 0.254 s at p99. There the third failed: payments filled the connections, so waiting wallets were answered at once, asked again, and got `429`. A crowded gateway now waits one period.
+In the last two rows here, both cores were full, and the times include the benchmark's own lateness. After a crash, reading 180,000 entries again took 0.9 s.
 
 Two things inside the beat still showed when an answer was ready: its `Date`, and the moment at which its bytes were charged to the caller. We found both by reading.
 
