@@ -8,7 +8,7 @@ import pytest
 from runs import LAB, ROOT, PromiseBroken, always_fails, run, script, simulate, soak, swarm, usually_fails
 
 
-@always_fails
+# Cured by quiet links. journal/results.md has other seeds.
 @pytest.mark.parametrize("scenario", ["combined-spies", "insisting-spies", "rolling-restarts", "own-restarts"])
 def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
