@@ -120,7 +120,9 @@ SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_
         std::max<Coins>(pending.spends().at(each->first).cost, each->first == terms.nonce ? terms.cost : 0);
     Coins dearest = held;
     for (const std::uint64_t nonce = each->first; each != in_flight.end() && each->first == nonce; ++each) {
-      dearest = std::max<Coins>(dearest, Terms::of(each->second).cost);
+      const Coins cost = Terms::of(each->second).cost;
+      // No pool holds a rival that its payer can no longer afford, so that may be cancelled.
+      if (nonce != terms.nonce || cost <= pending.balance()) dearest = std::max(dearest, cost);
       more.bytes += each->second.size;
     }
     more.cost += dearest - held;
@@ -186,9 +188,8 @@ std::optional<Refusal> AccountPolicy::judge_rivals(const Header& replacement,
   for (auto [each, end] = in_flight.equal_range(terms.nonce); each != end; ++each)
     fees[each->second.id] = Terms::of(each->second).fee;
   if (fees.empty()) return std::nullopt;
-  const bool has_another =
-      counts_as_rival(pool().last_expired(terms.payer, terms.nonce), now().minute) ||
-      (heard_.first_in_doubt(terms.payer, terms.nonce) == terms.nonce && !heard_.has(replacement));
+  const bool has_another = counts_as_rival(pool().last_expired(terms.payer, terms.nonce), now().minute) ||
+                           heard_.has_rival_to(replacement, fees.begin()->first);
   if (fees.size() > 1 || has_another) return kReplacedAlready;
   const Coins needed = 2 * Coins{fees.begin()->second};
   if (terms.fee >= needed) return std::nullopt;

@@ -9,6 +9,18 @@ bool HeardSpends::has(const Header& spend) const {
   return expiries.contains(key_of(spend)) || (merged && merged->includes(spend));
 }
 
+bool HeardSpends::has_rival_to(const Header& spend, const TxId& besides) const {
+  const auto found = payers_.find(spend.sender);
+  if (found == payers_.end()) return false;
+  const auto& [expiries, merged] = found->second;
+  const std::uint64_t nonce = spend.conflict_key;
+  for (auto each = expiries.lower_bound({nonce, {}}); each != expiries.end() && each->first.first == nonce;
+       ++each) {
+    if (each->first != key_of(spend) && each->first.second != besides.fingerprint()) return true;
+  }
+  return merged && first_nonce_in(*merged, nonce) == nonce && !has(spend);
+}
+
 void HeardSpends::add(const Header& spend) {
   if (has(spend)) return;
   Payer& payer = payers_[spend.sender];

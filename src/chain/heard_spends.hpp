@@ -31,6 +31,8 @@ class HeardSpends {
 
   // Whether adding it would change nothing.
   bool has(const Header& spend) const;
+  // Whether its nonce may have a spend that is neither of these two.
+  bool has_rival_to(const Header& spend, const TxId& besides) const;
   void add(const Header& spend);
   // The pool has taken it. Returns whether it was here.
   bool remove(const Header& spend);

@@ -34,6 +34,16 @@ TEST_F(Replacement, ANonceGetsOneAtTwiceTheFeeWhereverThePaymentIsAndAcrossResta
   }
 }
 
+TEST_F(Replacement, AnOwnPaymentThatAPeerShowsOnceItIsUnaffordableIsStillOneSpend) {
+  const RawTx first = paying(300, 0, 5000);
+  ASSERT_TRUE(network.submit(node, first));
+  network.settle(node, funding(1, 1000));
+  network.inject(node, {first});
+  EXPECT_EQ(replace(paying(599)), "fee-too-low");
+  EXPECT_EQ(replace(paying(600)), "taken");
+  EXPECT_EQ(replace(paying(900)), "conflict");
+}
+
 TEST_F(Replacement, ItMaySpendTheMoneyOfThePaymentThatItReplacesButNotOfAnother) {
   network.inject(node, {paying(300, 0, 5700)});
   ASSERT_TRUE(network.submit(node, paying(300, 1, 2700)));
