@@ -20,6 +20,8 @@ class Judge:
         self.views = sorted(node.views, key=lambda view: view[2])
         self.ends = [view[2] for view in self.views]
         self.acknowledged = {}
+        thirds = (r.txs[paid.id] for paid in r.paid if paid.kind == "third" and paid.code is None)
+        self.cheats = {(tx.payer, tx.nonce) for tx in thirds}  # A fast clock may hide a nonce's earlier spends.
         for n, _, answered, id, code in r.answers:
             if n == node.index and code is None:
                 self.acknowledged.setdefault(id, answered)
@@ -278,7 +280,7 @@ class Judge:
         for id in {id for *_, id, code in self.r.answers if code is None} - ids:
             tx = self.r.txs[id]
             unspent = not any(self.r.chain.spend(tx, view)[0] for view in self.held_views(asked, answered))
-            if unspent and self.may_say(tx, asked, answered) == {"open"}:
+            if unspent and self.may_say(tx, asked, answered) == {"open"} and (tx.payer, tx.nonce) not in self.cheats:
                 self.flag("acknowledged-and-not-in-the-pool", asked, id)
         for id, count in collections.Counter(id for _, _, id, _ in self.node.entries).items():
             if count > 1:
