@@ -124,8 +124,9 @@ TEST(SwarmFinding, APaymentIsInTimeThoughHalfOfTheNodesFailAsItGetsOut) {
   for (const std::uint64_t seed : {141787, 605731}) expect_promises_kept(random_scenario(seed));
   expect_promises_kept(random_scenario(7203419, Cheats::kAlways));
 }
-TEST(KnownIssueInTheSwarm, ABurstThatIsLaunchedAtItsDeadlineIsInTime) {
-  EXPECT_NONFATAL_FAILURE(expect_promises_kept(random_scenario(124328)), "violations");
+// With other dice it has failed since: tests/known_issues/scenarios/burst-after-a-heal.toml.
+TEST(SwarmFinding, ABurstThatIsLaunchedAtItsDeadlineIsInTime) {
+  expect_promises_kept(random_scenario(124328));
 }
 TEST(SwarmFinding, AWipedNodeIsInTimeOnceItsOnlySeedHasReturned) {
   for (const std::uint64_t seed : {879, 966}) {
