@@ -40,6 +40,9 @@ So it is 30 s while the line is too thin and most peers speak.
 - **Waiting up to 5 s for pushers** let seven slow peers of eight delay payments by over 7 s. It is now 2.5 s, outside a catch-up.
 - **Late pushers** are not enough, since peers that are cut off are late too. A partition passed for a thin line. They must also have spoken lately.
 - [The upload's window](upload-window.md) takes a full download's queue for its own, and refused a fifth of the payments. Taking a second off each receipt lost own payments on two seeds of three. Own stems now have a fixed room instead, and up to 2% are still refused.
+  Granting that room once pushes lag by 0.5 or 0.25 s, and not 1 s, was no better: four and five seeds of six had refusals, against five.
+- **Late answers are no proof of a thin line.** Seven peers that delay all by up to 2.9 s set off the alarm, and payments then took up to 12.6 s.
+  `7480ac23` counted only the pushes' lag while any peer was prompt. Seven runs of ten were then under 7 s, but one was still late, and a node of `too-thin.toml` lost a link. So it was taken out again.
 
 ## What it costs
 

@@ -40,10 +40,31 @@ With the older costs they were short of processor time: 49 payments were late, w
 Tallies take the deciding thread about 0.3 µs a payment with 120 peers, by one profile of `capacity relay` at 6,000 a second. That leaves out reading the pool's rows.
 Those took about 1.5 µs for feeds and tallies together, and were not made quicker.
 
+## What was on its way comes first
+
+Nodes often go down together. A payment that was in its stem then is due 10 s after its sender returns, at nodes that return in the same moment. It is the oldest of their backlog.
+So a node now says [where it left off](../src/relay/fluff/tallies/tally_sender.hpp), and every peer lists the next three seconds first.
+
+These are the late payments in a harder copy of `lossy-spike.toml`: 40 nodes, most homes on 16 Mbit/s, and 30% restarting.
+
+| option | seed 1 | seed 2 | why it fell short |
+| --- | --- | --- | --- |
+| Before | 2 | 50 | |
+| List ahead, and fetch each part's last page early | 7 | 33 | A peer that has restarted too lacks its part. |
+| That, and take parts that nobody has in hand | 5 | 41 | A lossy link needs all 10 s for its own part. |
+| That, and ask every peer for each last page | 3 | 36 | A last page can be half of the backlog. |
+| One peer lists everything, and all fetch its last page | 9 | 55 | Not traced. |
+| **`LeftOff`**, with 1.4 s of entries | 0 | 0 | Seed 3 had 8, of which the one traced had waited 1.8 s in its stem. |
+
+With three seconds, seeds 3 to 6 have none. The 200 nodes of `lossy-spike.toml` keep every promise on seeds 41 to 43, where seed 41 had 10 late. The losers were not committed.
+
+**A catch-up that never ended.** The pace of a crowded line held requests back, and only further offers woke them once it was lifted. If the traffic stopped just then, the node stood still.
+`crash-among-slow-links.toml` showed that once, with 9,090 payments missing at one node. The fetcher now looks once more when the pace ends.
+
 ## What it does not cure
 
 By itself it left `far-return-in-a-spike` failing 7 of the fresh seeds 101 to 120. We traced a late payment in three. Each had waited 12 s at its sender, after a short partition.
-With [the upload's window](upload-window.md) as well, all 20 pass.
+With [the upload's window](upload-window.md) as well, all 20 passed. At `7480ac23`, 9 of the seeds 201 to 220 fail, and only one of those has late payments.
 
 The late payments that we looked at in the table's runs are *old* ones, whose senders had crashed or been cut off. Their 10 s start again when the sender is back.
 [Only the sender knows which they are](bugs/old-payment-timed-as-new.md), and newest first puts them last.

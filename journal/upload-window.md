@@ -60,3 +60,18 @@ Six have refusals that the judge calls needless. In the one that was traced, the
 Of the fresh seeds 2001 to 2150 of `swarm --uploads`, one fails.
 
 The parts were not measured one by one.
+
+### Ten runs each
+
+These ran `7480ac23`, seven at a time on four cores of an overloaded machine.
+
+| test | under 7 s | slowest payment, s |
+| --- | --- | --- |
+| `line_turns_very_thin` | 10 | 0.6 to 3.9 |
+| `spell_of_loss` | 10 | 3.1 to 4.7 |
+| `far_line_turns_thin` | 9 | 2.6 to 7.4 |
+| seven greedy peers | 8 | 4.0 to 9.5 |
+| `peers_vary_their_delay`, with [a rule that has since gone](full-download.md#wrong-guesses) | 7 | 4.7 to over 10 |
+| [an echo, and a far honest peer](bugs/echo-of-a-busy-wallet.md#thin-and-far-lines) | 2 | 6.8 to 10.8 |
+
+Shortly before that commit, `swarm --uploads` failed 3 of the seeds 4001 to 4300: 4135, 4215 and 4238. With `--lines` it failed 14 of the seeds 1001 to 1100.

@@ -59,12 +59,24 @@ No such run reaches the cap, so `Budget.APeerThatRequestsALargePool…` guards i
 
 The tests are `Budget.AFeignedQueue…` and `Budget.AnAddressKeepsItsLoan…`.
 
-**Still open: a far peer.** In the first of those runs 499 payments are still late, by up to 18 s, but all arrive. Before, over 2,400 were late, and hundreds were missing.
-Even with no feigned queue about 100 are late. Stopping loans once the borrower's answers had queued for 0.2 s, and not 0.5 s, left 1,600 to 2,000 late.
-
-**Still open: a thin upload.** With 2 or 3 Mbit/s up, a fifth to three fifths of those 6,000 payments are late, though they come to only 1.8 MB. With 5 Mbit/s none is.
-Before the loans it was no better. The cause has not been traced, and no fix was tried. `test_one_honest_peer_is_enough_after_an_echo…` shows both.
-
 **What no design can fix.** The echo may go on beyond the loan, at over 2 GB a day. Take two runs. In one, a busy key is the node's own, seven peers echo it, and the honest one asks for its payments.
 In the other, the key is a stranger's, the seven are honest, and a hostile peer asks for the same. The node must serve the first (R24), and must not serve the second (R31).
 The runs differ only in whose the key is. So a node that kept both promises would tell that to any spy that asked. `KnownIssue.OneHonestPeerGetsAllThatSevenEcho…` shows it.
+
+## Thin and far lines
+
+On an upload of 2 Mbit/s, second attempts and launches took half of the line. They went ahead of what the honest peer had asked for, and seven in eight went to peers that echoed.
+With a far peer, a round named only 257 of its 400 entries, or none if a queue showed. The rest waited for a whole round.
+
+Each row adds to the one before. These are the late payments of 6,000 on real TCP, and the slowest. The machine was overloaded, and the changes were tuned on these two tests.
+
+| change | 2 Mbit/s | a peer 0.52 s away |
+| --- | --- | --- |
+| Before | 1,207 to 2,910; 24 to 34 s | 151 to 336; 17 to 24 s |
+| Copies of an echoed payment are spare, and are named if they find no room. Names wait for the scheduler, and no longer for a guess at the queue | 28; 13 s | 29; 23 s |
+| A round names up to 1,024 | 0; 7.1 s | 0; 8.6 s |
+| An inbound peer's own lateness does not narrow its request window | 0; 7.0 and 9.1 s | 0; 8.5 and 9.2 s |
+| A public node takes offers from an inbound peer that keeps having news | 0; 2.4 s | 0; 6.8 to 8.5 s, and only in the first seconds |
+| A subscription at home reaches back 5 s | 0; 2.6 and 2.8 s | 6.8 to 8.7 s in nine runs, and 10.8 s in one |
+
+The third change and the last showed no gain by themselves.

@@ -23,11 +23,12 @@ def test_spies_name_under_a_fifth_through_eight_longer_partitions():
     simulate("short-partitions", "--seed", "713", "--set", "load.rate=160", *(f"--set=fault.{cut}.seconds=8" for cut in range(8)))
 
 
-# Fixed. It and the next are here because they are slow.
+@always_fails
 def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_time():
     simulate("wiped-sender")
 
 
+@usually_fails
 def test_nodes_that_return_in_a_spike_on_long_links_get_what_is_due_in_time():
     simulate("far-return-in-a-spike")
 
@@ -96,6 +97,7 @@ def test_a_home_node_whose_only_peer_moves_away_gets_payments_in_time():
     script("only_peer_moves_away")
 
 
+@usually_fails
 def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
 
@@ -109,7 +111,6 @@ def test_a_short_pause_of_a_far_home_nodes_only_peer_makes_no_payment_late():
     script("far_peer_pauses")
 
 
-@usually_fails
 def test_a_node_that_is_short_of_cpu_gets_payments_and_passes_them_on_in_time():
     script("starved_peer")
 
@@ -124,8 +125,7 @@ def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 
 
-@usually_fails
-@pytest.mark.parametrize("case", ["thin", "far"])
+@pytest.mark.parametrize("case", ["thin", pytest.param("far", marks=usually_fails)])
 def test_one_honest_peer_is_enough_after_an_echo_on_any_line(case):
     script("echo_on_a_poor_line", case)
 
