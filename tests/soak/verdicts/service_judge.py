@@ -28,10 +28,11 @@ class ServiceJudge(Judge):
         """The pool has listed it, and no block ever left it unaffordable."""
         return self.listed.get(tx.id, NEVER) < a and tx.payer not in self.drained and self.lives(tx, a, b)
 
-    def lacked_funds(self, tx):
+    def was_set_aside(self, tx):
         """At some moment since the pool listed it, if only halfway through a reorganisation."""
         views = self.held_views(self.listed[tx.id] - LAG, self.r.end)
-        return tx.payer in self.drained or not all(self.r.chain.account(tx.payer, view.hashes)[0] for view in views)
+        poor = tx.payer in self.drained or not all(self.r.chain.account(tx.payer, view.hashes)[0] for view in views)
+        return poor or self.is_in_doubt(tx, self.listed[tx.id] - LAG, self.r.end)
 
     def is_in_doubt(self, tx, a, b):
         """A snapshot spent its nonce, and did not say on what. So it is set aside."""
@@ -206,7 +207,7 @@ class ServiceJudge(Judge):
         for id in self.listed if self.node.asks["payments"] else ():
             tx, times = self.r.txs[id], (self.r.end, self.node.read)
             if self.r.terms[id].payee[0] == PREFIX and self.lives(tx, *times) and not self.is_in_doubt(tx, *times):
-                if not read[id] or read[id] > 1 and id not in set_aside and not self.lacked_funds(tx):
+                if not read[id] or read[id] > 1 and id not in set_aside and not self.was_set_aside(tx):
                     self.flag(f"payee-is-told-{read[id]}-times", self.listed[id], id)
 
     def watch(self):
