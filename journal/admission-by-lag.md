@@ -79,7 +79,7 @@ A lower threshold was not tried, since it would risk refusals at the peak.
 | `capacity network --rate 7000`: five real nodes and the lab on three cores, for 20 s | Nothing refused, and the slowest took 0.3 s. |
 | The same at 24,000, in three runs | 12,722 to 13,766 a second were taken. Every wallet was answered within 0.7 s, and the slowest payment took 2.8 s. |
 | The same at 20,000, on four quiet cores without AVX-512 | 5,726 a second were taken, and the slowest took 8.4 s. |
-| `national.toml` on the testnet, seed 301, without AVX-512 | The machine was overloaded: 118,292 were refused, 253 late, and 2,395 answered slowly. |
+| `national.toml` on the testnet, seed 301, without AVX-512 | The machine was overloaded: 118,292 were refused, 253 late, and 2,395 answered slowly. [With it](capacity-benchmark.md#a-national-load-on-the-testnet), and a quicker lab, two runs kept every promise. |
 
 Each is one run, unless it says so. Other work was using the machine, unless the row says quiet or names the testnet.
 

@@ -32,6 +32,42 @@ Then we made the fixed limits bind on five nodes with wallets, in one run each. 
 
 The limit on declined ids was not made to bind. What is beyond it is found by a whole tally.
 
+## A national load on the testnet
+
+`national.toml` first seemed to collapse: over 100,000 payments were late or lost. But live streams showed entries 37 s after their time, and the judge believes the reader then.
+In a traced run the nodes had next to no lag. The lab read one chunk in each turn of a loop that also signed and posted payments. Readers now have threads of their own and take all that has come, and payments are signed beforehand.
+Beast's eager mode alone made it worse, since its read then returns only at a pause in the stream.
+
+| seed, on an EPYC with 32 cores and AVX-512 | refused | late | to every node, p50 / p99 / max | CPU seconds |
+| --- | --- | --- | --- | --- |
+| 401, with the new readers, and about 11 cores to itself | 141,025, and 68,686 were answered slowly | 0 | 0.45 / 3.97 / 6.29 | 492 |
+| 411 at `1a0d5830`, nearly quiet | 0 | 0 | 0.48 / 1.83 / 7.85 | 877 |
+| 412 at `1a0d5830`, quiet | 0 | 0 | 0.40 / 1.75 / 4.16 | 965 |
+
+So it wants about 20 cores, and the lab warned even then that nodes had waited for them. A payment takes 67 µs at home and 125 to 140 µs at a public node, on all threads.
+That is over twice what `capacity` shows. Each node there has single posts to sync, and sends many small messages. The profile is flat: signatures, ciphers, syncs and the lab's proxy take about a tenth each.
+
+## With AVX-512
+
+On the same machine. It was *crowded* while its load average was 50 to 100, and a thread then takes up to twice as long, even on cores of its own.
+
+| case | runs | a second, in time everywhere | deciding thread, µs |
+| --- | --- | --- | --- |
+| `relay --rate 50000 --peers 120 --cores 8`, at `1a0d5830`, beside the next row | 1 | 50,000, with p99 at 0.28 s | 14.6. Two runs of `da49afda` took 11.6 and 12.0, and the two were not timed side by side |
+| `wallets --rate 30000 --one-at-a-time`, at `1a0d5830` | 1 | 29,714. The rest got `queue-full`, and we did not trace why | 25.9 |
+| `relay --rate 100000 --peers 16 --block-every 1` for 6 s, crowded, with all on ten cores | 1 | 100,000, but the slowest took 6.7 s, so that would not last | 9.1 |
+
+A home node with no wallets, beside `185ce3b3`:
+
+| | runs | `185ce3b3` | now | without lanes |
+| --- | --- | --- | --- | --- |
+| µs a payment at 400 a second, on all threads (`capacity wallets`) | 3 | 92 to 93 | 34 to 36 | 87 to 91 |
+| MB a day at that rate (`node_traffic.py`) | 1 | 11,001 | 10,990 | |
+| MiB with 16,000 payments, on an open ledger (`node_cost.py`) | 1 | 3.7 | **4.2** | |
+| MiB with 480,000, and a chain of 100,000 accounts | 1 | 40 | 35 | |
+
+One whose wallets had sent half of those 16,000 took 7.8 MiB, against 4.8.
+
 ## The first figures
 
 `185ce3b3` and `206bea5a`, which has the new store and evidence of rivals, ran alternately, three times each, on a quiet EPYC with 32 cores. Each run had 15 s of load, with `--seed 77`.

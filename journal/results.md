@@ -51,11 +51,12 @@ Of ten runs of rolling-restarts, only four ended within the 200 s that they had.
 | --- | --- | --- | --- |
 | five nodes, at `185ce3b3`, offered 5,000 | 6 | 4,011 to 4,243 | 33 to 47 |
 | five nodes, offered 30,000 | 3 | 30,000, with none refused | 16 to 21 |
-| 120 peers on eight cores, offered 50,000 | 1 | 49,993. 59 payments were missing, perhaps for a payer's cap | 13.5 |
+| 120 peers on eight cores, offered 50,000 | 1 | 49,993. The benchmark [pushed more than a payer's cap](capacity-benchmark.md#payments-that-went-missing) | 13.5 |
 | single posts at one node, offered 30,000 | 1 | 28,809, and the rest were refused | 32 |
 | five nodes on four cores, offered 20,000, at `2e737e2e` | 1 | 5,726. The rest were refused, and none was late | 18 to 26 |
 
-national.toml kept every promise on the six simulated runs that we have. On that machine's testnet, at `2e737e2e`, it did not: 20 nodes without lanes overloaded the cores, 118,292 payments were refused and 253 were late.
+national.toml kept every promise in [19 of 20 simulated runs](admission-by-lag.md#what-it-does), and in [two runs on real nodes](capacity-benchmark.md#a-national-load-on-the-testnet) with AVX-512. That page also has the other figures of such a machine.
+Its one run without AVX-512, at `2e737e2e`, overloaded the cores: 118,292 payments were refused and 253 were late.
 
 ## With the new store, and evidence of rivals
 

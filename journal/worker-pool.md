@@ -49,6 +49,16 @@ Microseconds for each payment, with 120 peers that each take a quarter. So a pay
 The workers take 25 to 32 µs in all, with the signature. That is under two cores at 50,000 a second, so the loop still binds first.
 AES-GCM in libsodium 1.0.18 would seal in 6.2 µs. It needs a new wire version, and a second cipher for processors without it. It was not built.
 
+With lanes, these threads bind. The floors are those of [the study](study-capacity.md) for what is left on the loop, and [the runs](capacity-benchmark.md#with-avx-512) are few.
+
+| case | thread | floor | now | so it is full at, a second |
+| --- | --- | --- | --- | --- |
+| 120 peers | the loop | about 1.6 | 11.6 to 14.6, or 18 on a crowded machine | 68,000 to 86,000, or 55,000 |
+| 16 peers | the loop | about 1.1 | 9.1 | 110,000 |
+| Single posts | `http` | about 13, its system calls | about 37 on a crowded machine | 27,000, and about 30,000 on a quiet one |
+
+With 16 peers no function has over 6% of the loop. The largest are cache misses in the ledger's and the pool's tables.
+
 ## What failed, and wrong guesses
 
 - **Writes of 16 KiB** would have held a link to 16 KiB for each pass of the loop. So [the size](../src/link/write_size.hpp) follows what the link has lately carried.
