@@ -43,7 +43,8 @@ Those took about 1.5 µs for feeds and tallies together, and were not made quick
 ## What was on its way comes first
 
 Nodes often go down together. A payment that was in its stem then is due 10 s after its sender returns, at nodes that return in the same moment. It is the oldest of their backlog.
-So a node now says [where it left off](../src/relay/fluff/tallies/tally_sender.hpp), and every peer lists the next three seconds first.
+So a node now says [where it left off](../src/relay/fluff/tallies/tally_sender.hpp), and every peer lists the next three seconds after its first page.
+The figures below had them before that page. A fresh payment then took 54 s in one run of `return-to-a-thin-line.toml`.
 
 These are the late payments in a harder copy of `lossy-spike.toml`: 40 nodes, most homes on 16 Mbit/s, and 30% restarting.
 
