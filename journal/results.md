@@ -5,10 +5,13 @@ The section on the last round of fixes is from before `185ce3b3`, and so are the
 
 ## With a reserve hop
 
-None of these seeds was tuned on, and no run of the new code broke a promise.
+Only seed 101 was known while the code was changed. No run of the new code broke a promise.
 
 | scenario | seeds | commit | to 99%, at worst | named | at `185ce3b3` |
 | --- | --- | --- | --- | --- | --- |
+| black-holes | 56401 to 56405 | `83f8e7ba` | 0.46 / 1.06 / 1.56 | 10.5 to 11.7%; public senders 11.8% at most | |
+| black-holes | 56301 | `9e73de4b` | 0.46 / 1.03 / 1.59 | 11.3% | 0.60 / 2.00 / 4.84 and 11.4% |
+| light-wallets | 101, on which an earlier rule named 13.1% | `83f8e7ba` | 0.39 / 4.61 / 8.42 | 12.7% of light wallets | |
 | rolling-restarts | 56301 to 56310 | `9e73de4b` | 0.49 / 1.20 / 7.00 | 14.3 to 17.4% | 0.59 / 1.86 / 3.14 and **22.2%**, on the first |
 | the same, with 700 public and 1,400 home nodes | 56301 to 56310 | `9e73de4b` | 0.47 / 1.17 / 7.78 | 13.7 to 17.2% | 0.61 / 1.49 / 2.57 and **27.5%**, on the first |
 | dropping-spies | 56301 | `9e73de4b` | 0.48 / 1.61 / 3.94 | 13.0%; public senders 15.0% | 0.64 / 3.78 / 5.68 and 14.2%; 17.8% |
@@ -17,10 +20,22 @@ None of these seeds was tuned on, and no run of the new code broke a promise.
 | poisoning-spies | 56101 to 56103 | `da49afda` | 1.00 / 3.69 / 6.74 | 13.0 to 14.5% | 1.13 / 4.46 / 7.54 and 14.2 to 19.0% |
 | spies-in-a-partition | 56101 to 56103 | `da49afda` | 0.49 / 4.70 / 6.66 | 10.9 to 14.4% | 0.61 / 4.09 / 6.71 and 15.8 to 17.1% |
 
+On the five seeds of black-holes the slowest payments took 1.47, 1.56, 1.54, 1.49 and 1.43 s, so the median just meets 1.5 s.
 `da49afda` has quiet links, but no reserve yet. A third seed of combined-spies did not end in its 210 s. Nor did active-home or active-public, with either version.
 
 **Privacy in waves costs time.** Wallets were told `first-hop-away` for 2.5 to 7.2% of their payments, and for 7% in the partition. On seed 56301 the times from the first try were 0.45 / 7.55 / 15.3.
 The four runs that used to be expected to name over a fifth now name 13.6 to 16.7%.
+
+Capacity was timed alternately, for 8 s a run, with default settings, on 32 cores without the lanes.
+
+| case | commit | a second, in time everywhere | the relay's deciding thread, µs | its MiB |
+| --- | --- | --- | --- | --- |
+| 120 peers on eight cores, offered 50,000 | `da49afda` | 50,000, **48,689** and **42,883** | 17.6, 24.1, 27.6 | 267 to 275 |
+| | `83f8e7ba` | 50,000 three times | 16.3, 14.5, 17.6 | 345 to 365 |
+| five nodes, offered 30,000 | `83f8e7ba` | 30,000 three times | | |
+
+So that thread still misses its 12 µs. At `83f8e7ba`, `bench/many_keys.py` shipped 86,213 orders, and missed or repeated none.
+`bench/gateway_wallets.py --rate 10000` acknowledged all 200,000 payments within 0.31 s, beside a greedy caller. Each ran once.
 
 ## With quiet links, admission by lag, and one upload window
 
