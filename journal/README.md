@@ -135,6 +135,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [censor](censor.md) | A stranger that tries to stop every payment, and what it still gains |
 | [planted-bugs](planted-bugs.md), [fuzzing](fuzzing.md) | That the checks can fail |
 | [checking-from-outside](checking-from-outside.md) | 59 runs of real nodes against the promises, and what they found |
+| [outside-checks/](outside-checks/README.md) | The record of each such check |
 | [checking-shops-on-fresh-seeds](checking-shops-on-fresh-seeds.md) | 10,000 seeds with cheats, and how soon honest sales count |
 | [last-fresh-seeds](last-fresh-seeds.md) | The last sweeps of the simulator, and the cause of each failure |
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |

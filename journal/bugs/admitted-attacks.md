@@ -1,6 +1,6 @@
 # Attacks that had only been admitted
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 The journal and [hardening.md](../../docs/hardening.md) named these attacks, and most had never been tried. Each is now a deterministic test, but for the two timings at the end.
 Names that begin with `…` are in [lesser_attacks_test.cpp](../../tests/relay/lesser_attacks_test.cpp).

@@ -1,6 +1,6 @@
 # The leaks that the records admitted
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 Earlier pages admitted these, and none had a verdict. The promise is that spies name under a fifth of the senders.
 

@@ -1,6 +1,6 @@
 # The wrong answers that the records admitted
 
-**Found by.** Most were admitted by the developers before this round. The review of `3fb37f5` found the rows from the new key to the two runs of the swarm.
+**Found by.** Most were already known at `3fb37f5`. The review of `3fb37f5` found the rows from the new key to the two runs of the swarm.
 
 The journal and the documents once admitted each of these. This page says what became of them. A test whose name has a dot is in C++.
 

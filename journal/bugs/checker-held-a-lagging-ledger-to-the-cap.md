@@ -1,6 +1,6 @@
 # The outside checker held a lagging ledger to the strict cap
 
-**Found by.** The last outside check, in `spam` 15038. It is find 5 of [the sixth check](../../tests/promises/SIXTH.md).
+**Found by.** The last outside check, in `spam` 15038. It is find 5 of [the sixth check](../outside-checks/sixth.md).
 
 **How it showed.** The checker reported `over-limit` about 70 times. In the run that we traced, each of seven pools held 522 of a flooder's payments of 1 KiB. The cap of 512 KiB allows 512.
 

@@ -1,6 +1,6 @@
 # A payment that a block listed first left with no stem
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A wallet gave a payment to a block maker, and then to its node. The node put it straight into its pool. Every node asks for what a block lists, so a spy could see who had it first.
 

@@ -1,6 +1,6 @@
 # After a crash, a dropped sale stayed confirmed
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A block confirmed a sale, which then passed its expiry. The chain dropped that block with a snapshot 100 heights ahead, and the node was killed before it had logged the event. The shop's last word on the sale stayed `confirmed`.
 

@@ -1,6 +1,6 @@
 # A damaged outbox cost all its payments, or passed in silence
 
-**Found by.** Admitted by the developers before this round. Who found the forged records is not recorded.
+**Found by.** Already known at `3fb37f5`. Who found the forged records is not recorded.
 
 **How it showed.** One flipped bit in the outbox kept the node from starting, and the only remedy was to delete the file. If the damage was in the last batch and the power had failed too, the node cut the file there and said nothing.
 

@@ -1,6 +1,6 @@
 # One damaged byte in the pool kept a node from starting
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node with any damaged `pool-*` file would not start, so its acknowledged payments stayed in its outbox. The advice was to delete the whole pool.
 That lost the own payments in it, and gave every `seq` a new meaning.

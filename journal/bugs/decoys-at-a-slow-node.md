@@ -1,6 +1,6 @@
 # Expired decoys at a slow node kept two rivals covered
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node whose clock was three minutes slow was the only way between two others. A cheat gave it spends that had expired everywhere else, and then paid both ends with one nonce.
 Both ends called their payment `covered`.

@@ -1,6 +1,6 @@
 # A wallet of the demo could skip a nonce
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a restart, a pool refused spends that it had never held
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A pool had dropped two of a payer's set-aside spends. After a restart it refused every spend with a nonce between theirs.
 

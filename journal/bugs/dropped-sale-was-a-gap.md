@@ -1,6 +1,6 @@
 # A dropped payment that was then confirmed became a gap
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node dropped a payment that was set aside, and a block later confirmed it. Shops were told of a gap, though a peer held the payment.
 

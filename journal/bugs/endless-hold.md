@@ -1,6 +1,6 @@
 # A sender held its payment for as long as a peer kept a tally open
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` traced it.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** In swarm seed 133943, a public node's only live outbound peer was hostile. It offered the node's payments back, and never finished a round of tallies. The payments stayed at their sender, although honest home nodes were linked to it.
 

@@ -1,6 +1,6 @@
 # The simulator could take any amount of memory to score a run
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A clock that stayed ahead closed the pool for an hour
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node's clock leapt ahead for three minutes, or was ahead for eleven after a start. Once it was right again, the node refused most payments for up to 70 minutes.
 

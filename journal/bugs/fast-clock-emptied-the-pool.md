@@ -1,6 +1,6 @@
 # A clock that stayed ahead took acknowledged payments with the pool
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A payment leaves the outbox once peers have shown it, or never enters it if a peer brought it first. A clock that stayed ahead then emptied the pool. If those peers had only echoed the payment, it was gone.
 

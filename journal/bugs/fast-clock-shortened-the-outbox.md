@@ -1,6 +1,6 @@
 # A fast clock made the outbox give up payments early
 
-**Found by.** Admitted in part by the developers before this round. Who found the rest is not recorded.
+**Found by.** Known in part at `3fb37f5`. Who found the rest is not recorded.
 
 **How it showed.** With a clock that stayed ahead, an own payment was deleted up to a minute before it had really expired. After a restart it could be eleven minutes.
 And a confirmed payment that seemed expired got `202` without being saved, so a reorganisation could lose it.

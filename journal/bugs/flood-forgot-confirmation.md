@@ -1,6 +1,6 @@
 # A flood made the node forget a confirmed sale
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A cheat sent a shop 135,000 payments that no block could take. They expired with his real one, and the node forgot them all. The chain then dropped the real one's block, and the shop was not told. On a slow chain the same happened without a flood, two hours after the expiry.
 

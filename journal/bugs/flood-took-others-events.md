@@ -1,6 +1,6 @@
 # A flood to one shop cost the others their events
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A payer sent one key a flood of payments. Another shop on the same node, which was away meanwhile, got the gap `too-old` in place of its one sale.
 

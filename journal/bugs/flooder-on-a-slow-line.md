@@ -1,6 +1,6 @@
 # One outbound peer filled a slow line for a minute
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A home node had a line of 1 Mbit/s, and payments took 72% of it. One of its eight peers sent padding. Thousands of payments took over 10 s, and the slowest a minute.
 

@@ -1,6 +1,6 @@
 # One failed dial erased an address for good
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` traced it.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** In swarm seed 142678 a home node dialled two public nodes during their restart of 0.4 s. With longer faults it then stayed alone for 38 s,
 though both were up, and payments missed the 30 s.

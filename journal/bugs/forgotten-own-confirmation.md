@@ -1,6 +1,6 @@
 # An own payment could turn from `confirmed` to `replaced`
 
-**Found by.** The developers admitted the ledger's limit before this round. Who saw this effect of it is not recorded.
+**Found by.** The developers admitted the ledger's limit by `3fb37f5`. Who saw this effect of it is not recorded.
 
 **How it showed.** It was found by reading. The ledger remembers two million confirmed ids that the pool lacks, and forgets the oldest beyond that.
 A node that hears of blocks but has no peers gets there in 90 minutes at 400 payments a second, or sooner in a spike.

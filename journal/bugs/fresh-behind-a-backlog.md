@@ -1,6 +1,6 @@
 # A fresh payment waited 20 s behind a backlog
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A home node was catching up from eight peers. A new payment that only one of its four nearest peers had came after the whole backlog.
 

@@ -1,6 +1,6 @@
 # Beyond two million missed payments, gaps were false
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node missed more than 2,097,152 confirmed payments, which takes 12 minutes at the peak. The oldest were reported as gaps, though peers held them.
 

@@ -1,6 +1,6 @@
 # Payments with colliding short ids got honest nodes banned
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** An attacker made 5,000 groups of 14 payments, each group with one short id. That took 20 CPU-minutes. A home node that caught up on them was banned by its honest peer.
 

@@ -1,6 +1,6 @@
 # Payments that missed a pusher's slices got it demoted
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** This had been suspected, and a test confirmed it. A sender tries memos until its payments fall outside one pusher's slices. That honest pusher lost its place within seconds.
 

@@ -1,6 +1,6 @@
 # The judge left out senders whose own node went down
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** Spies named 43 to 47% of the public senders whose node had restarted, and the run still kept the fifth promise.
 

@@ -2,7 +2,7 @@
 
 This is open. It breaks R4. No cure was tried.
 
-**Found by.** The last outside check, in soak `clocks` 14014. It is find 3 of [the sixth check](../../tests/promises/SIXTH.md).
+**Found by.** The last outside check, in soak `clocks` 14014. It is find 3 of [the sixth check](../outside-checks/sixth.md).
 
 **How it showed.** Clocks were up to eight minutes apart, and nodes stopped and paused. In two runs, 129 and 115 deliveries were late. Two runs with such clocks and no faults held.
 

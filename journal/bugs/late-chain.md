@@ -1,6 +1,6 @@
 # Payments were late at a node whose chain's software started late
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` traced it.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** In `swarm --shops`, the chain's software began to post blocks 10 to 13 s after its node. Payments reached that node only then. The seeds were 701053, 702167, 703949 and 708995.
 

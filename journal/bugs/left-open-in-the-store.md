@@ -1,6 +1,6 @@
 # Faults of the store that are left open
 
-**Found by.** The developers admitted four before this round: the accounts, the dropped range, the reader and the closed pool. Who found the others is not recorded.
+**Found by.** The developers admitted four by `3fb37f5`: the accounts, the dropped range, the reader and the closed pool. Who found the others is not recorded.
 
 Each has a test in tests/store/known_issues_test.cpp that is expected to fail. For the first two, a cure was weighed on paper, and not built. For the rest, the entry says why none exists.
 

@@ -1,6 +1,6 @@
 # What is left open
 
-**Found by.** Admitted in part by the developers before this round. Who found the rest is not recorded.
+**Found by.** Known in part at `3fb37f5`. Who found the rest is not recorded.
 
 [The known issues](../../docs/known-issues.md) list the open bugs that have a test. [The store's](left-open-in-the-store.md) have a page of their own, and most others are at the end of the page of the fix that they outlasted.
 

@@ -1,6 +1,6 @@
 # A returning home node filled its upload with lists of its own pool
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` traced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** A home node with 1 Mbit/s of upload woke after 200 s, and the chain reorganised while it caught up. Its download could have carried the backlog in 17 s. It took 64 s.
 

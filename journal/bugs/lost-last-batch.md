@@ -1,6 +1,6 @@
 # A disk that lost the outbox's last write lost payments in silence
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** The power failed within a second of the outbox's last sync, and the disk also lost that batch whole. The payments were gone, and nothing said so.
 

@@ -1,6 +1,6 @@
 # A second restart forgot a missed payment
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A crash took a confirmed payment from the pool, and the node sought it after the restart. If it expired before it was fetched or reported, the next restart forgot it with no gap.
 

@@ -1,6 +1,6 @@
 # A node's memory followed an attacker's rate
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** Each entry cost up to 84 bytes for an hour, though it had been dropped. At 2,500 payments a second that is 0.9 GB, whatever `--pool-mb` says.
 

@@ -1,6 +1,6 @@
 # Strangers kept a restarted node out of full public nodes
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** Strangers with 5,000 addresses filled the slots of three public nodes while a home node restarted. They then dialled without pause. The home node had no peer for over 40 s.
 

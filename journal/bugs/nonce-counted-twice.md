@@ -1,6 +1,6 @@
 # A nonce with a stem and a rival was counted twice
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** An own payment was still in its stem, and a rival to it was in the pool. The payer's next payment was refused as `unfunded`, though the chain can take only one of the two.
 

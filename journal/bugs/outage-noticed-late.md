@@ -1,6 +1,6 @@
 # A node noticed too late that its peers were gone
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` showed that its tests passed by luck.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` showed that its tests passed by luck.
 
 **How it showed.** Hostile hops swallow both stems of a payment, which takes up to 6.5 s. If most public nodes then lose power, the payment was late at some home nodes.
 The scenarios of swarm seeds 6836 and 52758 do that, and their tests passed by the luck of one seed. Seeds 141787 and 605731 were late in the same way.

@@ -1,6 +1,6 @@
 # The outbox could fill the disk that the pool had left free
 
-**Found by.** Admitted in part by the developers before this round. Who found the rest is not recorded.
+**Found by.** Known in part at `3fb37f5`. Who found the rest is not recorded.
 
 **How it showed.** On a small disk, a node with no peers went on acknowledging until a write failed. A rewrite of the outbox could fail in the same way, and so could the claims of many repeats. Each stops the node.
 

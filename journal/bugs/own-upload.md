@@ -1,6 +1,6 @@
 # A home node took more than its upload carried, and then filled it with copies
 
-**Found by.** The developers admitted the first case before this round. The review of `3fb37f5` found that it was worse, and found the second.
+**Found by.** The developers admitted the first case by `3fb37f5`. The review of `3fb37f5` found that it was worse, and found the second.
 
 **How it showed.** With no fault at all, a wallet sent 3,000 payments a second on 5 Mbit/s. All were acknowledged, and 15,032 were late. Another node used 44% of its upload and lost its line for 3 s. Its payments were then late for as long as it paid.
 

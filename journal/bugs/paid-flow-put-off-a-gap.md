@@ -1,6 +1,6 @@
 # A peer that paid for a steady flow put off a gap without end
 
-**Found by.** The developers admitted before this round that a peer can put off a gap. Who found this way is not recorded.
+**Found by.** The developers admitted by `3fb37f5` that a peer can put off a gap. Who found this way is not recorded.
 
 **How it showed.** A peer kept having payments confirmed that only it held, and handed them over slowly. The shop heard of no gap for an older missed payment meanwhile.
 

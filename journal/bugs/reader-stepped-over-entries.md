@@ -1,6 +1,6 @@
 # A reader of the pool missed entries in silence
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node's clock was ahead, so it hid entries as expired. A reader of `/v1/pool` went past them. They came back when the clock was put right, and the reader never knew.
 

@@ -1,6 +1,6 @@
 # A clock that was put right froze a full node
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node started with a fast clock, and set its whole pool aside. When the clock was put right, it read every entry and every body again in one step. With a full pool that takes seconds, in which it answered nobody.
 

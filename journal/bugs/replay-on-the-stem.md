@@ -1,6 +1,6 @@
 # A spy on a stem could trace it back to its sender
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A spy that held a stem replayed it through each suspect. Through a bystander, it came round again. Through a node that had passed it on before, it did not.
 That also found one public sender in eight: those that would relay their own key by their first hop. Simulated spies that were told these results named 20.3% of public senders in place of 18.1%.

@@ -1,6 +1,6 @@
 # A stranger's replay of old payments got wallets refused
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A public node came back from an absence, and its chain's software had not yet given it the blocks that it missed. A stranger handed it 120,000 old payments. It then refused a steady wallet, while the network's true load was 100 a second.
 

@@ -1,6 +1,6 @@
 # A node that restarted at a heal refused valid payments
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` traced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** Wallets sent 3,000 payments a second, and a public node restarted just as a partition healed. It refused 968 with `queue-full`, though its pool was under 4% full.
 

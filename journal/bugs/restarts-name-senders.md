@@ -1,6 +1,6 @@
 # Restarts name senders
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` added the restarts in waves.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` added the restarts in waves.
 
 **How it showed.** When public nodes restart in waves, spies that only listen name 21 to 32% of home senders. They name about half of the busy public senders whose own node restarts.
 

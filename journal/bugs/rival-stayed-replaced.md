@@ -1,6 +1,6 @@
 # A rival stayed replaced after its block was dropped
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** On a chain that lists no accounts, a block confirmed one spend and so replaced its rival. The confirmed spend expired, and the chain dropped the block. The rival stayed `replaced` until the next start.
 

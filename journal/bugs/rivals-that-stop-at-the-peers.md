@@ -1,6 +1,6 @@
 # A shop shipped beside a rival that had stopped at its peers
 
-**Found by.** The developers admitted two cases before this round: slow clocks, and the last 10 s. The review of `3fb37f5` found the others.
+**Found by.** The developers admitted two cases by `3fb37f5`: slow clocks, and the last 10 s. The review of `3fb37f5` found the others.
 
 ## How it showed
 

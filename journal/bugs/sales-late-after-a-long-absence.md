@@ -2,7 +2,7 @@
 
 This is open. It breaks S8. No cure was tried.
 
-**Found by.** The last outside check, in soak `absence` 15013. It is find 4 of [the sixth check](../../tests/promises/SIXTH.md).
+**Found by.** The last outside check, in soak `absence` 15013. It is find 4 of [the sixth check](../outside-checks/sixth.md).
 
 **How it showed.** Two of 14 nodes were away for 405 s, at 400 payments a second. One had crashed, and one was cut off. They came back 16 s apart.
 A shop must see its confirmed sales within 30 s of its node's return. These two saw 4,429 later than that. One took up to 43 s, and the other over a minute.

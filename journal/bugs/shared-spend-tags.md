@@ -1,6 +1,6 @@
 # An honest payment was taken for one that had expired
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** By arithmetic, one honest payment in 12,000 to 90,000 was not covered for up to 2 minutes.
 

@@ -1,6 +1,6 @@
 # Own payments beyond the shelf were given up
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A block spent the nonces of 17,000 own payments that had not got out. The chain then dropped that block, and 616 of them were never sent.
 

@@ -1,6 +1,6 @@
 # A stranger could keep a new sender behind Tor to its seeds
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A stranger asked three seeds for addresses 20 times a second, and later flooded them. A new node with `--send-proxy` then got no payment out, though 61 other nodes were idle.
 

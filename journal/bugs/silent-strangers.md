@@ -1,6 +1,6 @@
 # Silent strangers kept the first node of a network from being `ready`
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** Ten strangers linked to a public node that had no outbound peer, and answered no tally. The node was not `ready` for as long as they stayed. The test had been changed to one stranger.
 

@@ -1,6 +1,6 @@
 # A slow node between two parts hides a rival
 
-**Found by.** Admitted by the developers before this round. [Evidence](../evidence.md) has since cured it. This page has the trials that came before.
+**Found by.** Already known at `3fb37f5`. [Evidence](../evidence.md) has since cured it. This page has the trials that came before.
 
 **How it shows.** The only node between two parts of a network has a clock that is ten minutes slow. A cheat pays a shop in one part, and gives the other a rival that expires in 65 minutes. The shop's count passes 10,000 ms.
 

@@ -1,6 +1,6 @@
 # A snapshot hid sales with no gap
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node was away for hours and then took a snapshot. Its shops never heard of the sales that the skipped blocks had confirmed.
 

@@ -1,6 +1,6 @@
 # A snapshot that left out a sale made it `replaced`
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A snapshot showed a payer's nonce as spent, and did not list the sale that had spent it. The shop was told `replaced`, and so was the wallet. The sale had been paid.
 

@@ -1,6 +1,6 @@
 # A stranger put off a gap for as long as it liked
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** A stranger had some payments confirmed that only it held. It handed over one every 8 s and never ended its answer. The shop heard of no gap for any missed payment meanwhile.
 

@@ -1,6 +1,6 @@
 # A swallowed burst was launched too slowly
 
-**Found by.** The swarm found seed 124328, before this round. Who found the other case is not recorded.
+**Found by.** The swarm found seed 124328, by `3fb37f5`. Who found the other case is not recorded.
 
 **How it showed.** Both first hops swallowed 2,000 payments while messages queued for a second on the sender's line. Most were launched over 10 s after their acknowledgement.
 In swarm seed 124328, a sender on 1 Mbit/s launched a burst at its deadline, and 90 payments were late.

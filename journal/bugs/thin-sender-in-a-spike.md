@@ -2,7 +2,7 @@
 
 This is open. It breaks R5 and R6. No cure was tried.
 
-**Found by.** The last outside check, in soak `thin_peak` 14001. It is find 2 of [the sixth check](../../tests/promises/SIXTH.md).
+**Found by.** The last outside check, in soak `thin_peak` 14001. It is find 2 of [the sixth check](../outside-checks/sixth.md).
 
 **How it showed.** A home node had 4 Mbit/s down and 1 Mbit/s up, in a spike of 2,950 payments a second. That download can't carry the spike, so nothing is due at that node in time.
 But the payments that it acknowledges are still due at the others. In the last run 1,707 such deliveries took over 10 s, and 25 took just over 30 s.

@@ -1,6 +1,6 @@
 # A peer could multiply the search for own payments
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** A node looks among its own payments for each body that a peer sends. A hit costs a little more than a miss. One message can hold the same body 512 times, so a peer might have timed the difference.
 Nobody has shown that to work over a network. A stranger could try it too, by adding one new payment to the message.

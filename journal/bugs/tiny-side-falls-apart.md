@@ -1,6 +1,6 @@
 # A tiny side of a partition fell apart
 
-**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+**Found by.** Already known at `3fb37f5`. The review of `3fb37f5` reproduced it.
 
 **How it showed.** One node in a hundred was cut off from a network of 400 public and 1,200 home nodes. A home node needed 45 s to find one of the four public nodes on its side.
 

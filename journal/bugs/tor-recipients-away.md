@@ -1,6 +1,6 @@
 # Payments through Tor were late while recipients were away
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` traced it.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** With most public nodes away, payments were up to 6 s late, and wallets got `proxy-down` though Tor worked. Swarm seed 619811 and `--shops` seed 706944 showed it.
 The judge hid the rest, since it counted Tor as down while most public nodes were out of reach.

@@ -1,6 +1,6 @@
 # A node behind Tor refused wallets that used many keys
 
-**Found by.** Admitted by the developers before this round.
+**Found by.** Already known at `3fb37f5`.
 
 **How it showed.** From about ten new keys a second, wallets got `queue-full`, however idle Tor was. The judge excused it. Without that excuse, swarm seed 25576 and `--shops` seed 30374 failed.
 

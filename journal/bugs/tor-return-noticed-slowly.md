@@ -1,6 +1,6 @@
 # Tor's return was noticed slowly
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` traced it.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` traced it.
 
 **How it showed.** Tor came back while some public nodes were away. Waiting payments were then up to a second late, and wallets got `proxy-down` though Tor worked.
 Swarm seeds 298, 607928, 615671, 600702, 611154 and 619676 showed it.

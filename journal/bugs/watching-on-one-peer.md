@@ -1,6 +1,6 @@
 # A node that started during a cut watched on one peer of seven
 
-**Found by.** [The outside check of the promises](../checking-from-outside.md), before this round.
+**Found by.** [The outside check of the promises](../checking-from-outside.md), by `3fb37f5`.
 
 **How it showed.** A node lost power during a partition. The new process reached one of the seven peers that it was told to dial, and said `ready` and `watching`.
 The outside checker had been changed to allow that.

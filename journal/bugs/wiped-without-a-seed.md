@@ -2,7 +2,7 @@
 
 A node with no peer [no longer reports a gap](../old-ledgers.md), so the rules for newcomers below are gone.
 
-**Found by.** The swarm, before this round. The review of `3fb37f5` noted that it had since been made to hide such runs.
+**Found by.** The swarm, by `3fb37f5`. The review of `3fb37f5` noted that it had since been made to hide such runs.
 
 **How it showed.** The scenarios of swarm seeds 52 and 126 have one seed and wiped nodes. Of 60 runs, 13 and 37 broke a promise. The swarm hid such runs: it made every public node a seed if a fault overlapped a wipe.
 

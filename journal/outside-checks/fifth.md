@@ -1,6 +1,6 @@
 # The fifth check
 
-This is the result for each promise on [the list](LIST.md) at `542497d6`, before the fixes that the finds below led to. Its seeds begin at 13001.
+This is the result for each promise on [the list](../../tests/promises/LIST.md) at `542497d6`, before the fixes that the finds below led to. Its seeds begin at 13001.
 *The reproductions* are scripts for the bugs of `3fb37f5`. They, the model and the *extra plans* are not in the tree. The known issues were not run again.
 
 The machine stood still for up to 19 s during `absence` 13013 and `clocks` 13014, so those runs say nothing about deadlines.
@@ -10,23 +10,23 @@ In two of the model's seven runs, a replaced payment was `seen` after the chain 
 
 | find | what | now |
 | --- | --- | --- |
-| 1 | [A repeat of a confirmed payment was charged twice](../../journal/bugs/confirmed-charged-twice.md) | mended |
-| 2 | [An own payment was `seen` at a node with no peers](../../journal/bugs/seen-with-no-peer.md) | a known issue. Its fix was undone |
-| 3 | [A dropped payment was called a conflict](../../journal/bugs/dropped-range-was-a-conflict.md), and [never spreads again](../../journal/bugs/dropped-never-returns.md) | the answer is mended. The rest is a known issue |
-| 4 | [Payments from a fast clock held up valid ones](../../journal/bugs/far-dated-held-up-valid.md) | mended for a catch-up. The outbox is a known issue |
-| 5 | [A confirmed own payment turned `replaced`](../../journal/bugs/replaced-after-a-spike.md) | mended |
-| 6 | [Expired payments counted just after a start](../../journal/bugs/expired-spends-counted.md) | mended |
-| 7 | [A network stayed collapsed after heavy loss, or longer routes](../../journal/bugs/longer-routes.md) | the collapse is mended. Late payments are among the known issues |
+| 1 | [A repeat of a confirmed payment was charged twice](../bugs/confirmed-charged-twice.md) | mended |
+| 2 | [An own payment was `seen` at a node with no peers](../bugs/seen-with-no-peer.md) | a known issue. Its fix was undone |
+| 3 | [A dropped payment was called a conflict](../bugs/dropped-range-was-a-conflict.md), and [never spreads again](../bugs/dropped-never-returns.md) | the answer is mended. The rest is a known issue |
+| 4 | [Payments from a fast clock held up valid ones](../bugs/far-dated-held-up-valid.md) | mended for a catch-up. The outbox is a known issue |
+| 5 | [A confirmed own payment turned `replaced`](../bugs/replaced-after-a-spike.md) | mended |
+| 6 | [Expired payments counted just after a start](../bugs/expired-spends-counted.md) | mended |
+| 7 | [A network stayed collapsed after heavy loss, or longer routes](../bugs/longer-routes.md) | the collapse is mended. Late payments are among the known issues |
 | 8 | In `uploads` 13004, one payment took just over 10 s to a public node with an upload of 1 Mbit/s, in both runs | not traced |
-| 9 | [A crash in a fork turned a paid sale into a replaced one](../../journal/bugs/lower-snapshot.md) | mended |
-| 10 | [After a reset of the ledger, a sale stayed `replaced`](../../journal/bugs/reset-kept-a-replacement.md) | mended |
-| 11 | [A snapshot just after a sleep turned a paid sale into a replaced one](../../journal/bugs/replaced-after-a-sleep.md) | mended |
-| 12 | [A wallet paid twice when it mixed two views of the chain](../../journal/bugs/wallet-mixed-two-views.md) | mended |
+| 9 | [A crash in a fork turned a paid sale into a replaced one](../bugs/lower-snapshot.md) | mended |
+| 10 | [After a reset of the ledger, a sale stayed `replaced`](../bugs/reset-kept-a-replacement.md) | mended |
+| 11 | [A snapshot just after a sleep turned a paid sale into a replaced one](../bugs/replaced-after-a-sleep.md) | mended |
+| 12 | [A wallet paid twice when it mixed two views of the chain](../bugs/wallet-mixed-two-views.md) | mended |
 
 ## After the fixes
 
 Part of the check was repeated at `b457c1c7`, before the last few fixes. Soak `batches` 13303, `restore` 13304 and `repeats` 13305 held, and so did outside `blackouts` 13316 and `proxied` 13308.
-Five outside runs with a chain broke A5, through [a fix that was then undone](../../journal/bugs/replaced-under-a-slow-clock.md). Without it, `shops-mayhem` 13301 and `shops-blackouts` 13302 held.
+Five outside runs with a chain broke A5, through [a fix that was then undone](../bugs/replaced-under-a-slow-clock.md). Without it, `shops-mayhem` 13301 and `shops-blackouts` 13302 held.
 
 ## Results
 

@@ -1,8 +1,8 @@
 # The sixth check
 
-This is the result for each promise on [the list](LIST.md) at `9aecbae1`. Its seeds begin at 14001.
+This is the result for each promise on [the list](../../tests/promises/LIST.md) at `9aecbae1`. Its seeds begin at 14001.
 *The reproductions* are 61 scripts for the bugs of `3fb37f5`, all of which held. One needed a longer wait, and one a second try, to be set up. Their simulator lines and the heaviest scripts were not run.
-*Known* means that the README or [the journal](../../journal/bugs/left-open.md) already listed the bug. It was shown again on real nodes, unless the row says *simulator* or *unit test*.
+*Known* means that the README or [the journal](../bugs/left-open.md) already listed the bug. It was shown again on real nodes, unless the row says *simulator* or *unit test*.
 The 52 known issues in C++, the 16 quick simulated ones and 7 slow simulated ones all still fail as expected.
 *Process tests* are 182 of tests/process, for clients, examples, wallets, events, proxies, the lab and embedding.
 The reproductions, the model, the *extra plans* and the *extra checks* are not in the tree.
@@ -14,9 +14,9 @@ The machine was busy, and runs shared their cores. `peak` 14002 and `thin_peak` 
 
 | find | what | now |
 | --- | --- | --- |
-| 1 | A node acknowledges 48,000 payments while it is cut off. For up to 15 s after the heal its wallets get `queue-full`, on lines with no cap, in all 7 runs. Fresh payments took up to 15 s in two of them. With 24,000 a few were refused, and with 12,000 none | [a known issue](../../journal/bugs/own-backlog.md) |
-| 2 | In `thin_peak` 14001, some payments of a home node whose download can't carry the spike, and whose upload is 1 Mbit/s, took over 10 s to other nodes | seen again on [the final code](#on-the-final-code), and now [a known issue](../../journal/bugs/thin-sender-in-a-spike.md) |
-| 3 | In `clocks` 14014, with clocks up to 8 minutes apart, 129 deliveries were late, and one count stood at 6 s at the end | seen again on [the final code](#on-the-final-code), and now [a known issue](../../journal/bugs/late-between-wrong-clocks.md). The check of `3fb37f5` saw such late payments too. Two runs with such clocks and no faults held |
+| 1 | A node acknowledges 48,000 payments while it is cut off. For up to 15 s after the heal its wallets get `queue-full`, on lines with no cap, in all 7 runs. Fresh payments took up to 15 s in two of them. With 24,000 a few were refused, and with 12,000 none | [a known issue](../bugs/own-backlog.md) |
+| 2 | In `thin_peak` 14001, some payments of a home node whose download can't carry the spike, and whose upload is 1 Mbit/s, took over 10 s to other nodes | seen again on [the final code](#on-the-final-code), and now [a known issue](../bugs/thin-sender-in-a-spike.md) |
+| 3 | In `clocks` 14014, with clocks up to 8 minutes apart, 129 deliveries were late, and one count stood at 6 s at the end | seen again on [the final code](#on-the-final-code), and now [a known issue](../bugs/late-between-wrong-clocks.md). The check of `3fb37f5` saw such late payments too. Two runs with such clocks and no faults held |
 
 ## After later fixes
 
@@ -25,7 +25,7 @@ The wrong `409` for a repeated block (C2) and the needless gap at a closed pool 
 
 ## On the final code
 
-Part of the check was repeated at `a6d538a3`, with seeds from 15001. The node has not changed since. The cure of find 6 came later, in `wallet watch`, and so did [one in the TypeScript client](../../journal/bugs/abort-lost-in-node-18.md).
+Part of the check was repeated at `a6d538a3`, with seeds from 15001. The node has not changed since. The cure of find 6 came later, in `wallet watch`, and so did [one in the TypeScript client](../bugs/abort-lost-in-node-18.md).
 The machine was busy again. In the results below, **Final** marks what these runs showed. A row without it was not checked again.
 
 | runs | result |
@@ -52,9 +52,9 @@ Five or six of the ten public nodes called them expired. They reached a first po
 
 | find | what | now |
 | --- | --- | --- |
-| 4 | In `absence` 15013 two nodes were away for 405 s, and came back 16 s apart. Their shops saw sales over a minute and up to 43 s after their return | [a known issue](../../journal/bugs/sales-late-after-a-long-absence.md), from one run. Its cores were full at the time. `away` held, with 6 s to spare, so a longer absence may not |
-| 5 | In `spam` 15038 a pool held about 70 more of a flooder's payments than the checker allows | [the checker was wrong](../../journal/bugs/checker-held-a-lagging-ledger-to-the-cap.md), and is mended. The run then held |
-| 6 | `wallet watch` shows a sale under a fast clock, and the clock is put right. The node loses its folder before that time comes. The watch then misses new sales | [mended](../../journal/bugs/watch-after-a-wipe.md) afterwards. It showed in 3 runs of 3, and its script now passes |
+| 4 | In `absence` 15013 two nodes were away for 405 s, and came back 16 s apart. Their shops saw sales over a minute and up to 43 s after their return | [a known issue](../bugs/sales-late-after-a-long-absence.md), from one run. Its cores were full at the time. `away` held, with 6 s to spare, so a longer absence may not |
+| 5 | In `spam` 15038 a pool held about 70 more of a flooder's payments than the checker allows | [the checker was wrong](../bugs/checker-held-a-lagging-ledger-to-the-cap.md), and is mended. The run then held |
+| 6 | `wallet watch` shows a sale under a fast clock, and the clock is put right. The node loses its folder before that time comes. The watch then misses new sales | [mended](../bugs/watch-after-a-wipe.md) afterwards. It showed in 3 runs of 3, and its script now passes |
 
 ### Half an hour
 

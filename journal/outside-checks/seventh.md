@@ -2,11 +2,11 @@
 
 This checks the rewritten store from outside: payment records, snapshots with `since`, the chain's time, the pool's changes, and the upgrade.
 Its author wrote none of that code. It ran while the last changes came in, so each run names its commit.
-The machine was busy throughout, and each run had one to four cores. [The sixth check](SIXTH.md) has the older promises that are not named here.
+The machine was busy throughout, and each run had one to four cores. [The sixth check](sixth.md) has the older promises that are not named here.
 
 ## Runs
 
-`verdicts` is [a new recorder](../soak/README.md#every-answer-against-the-nodes-own-blocks). One of its runs has about 16,000 payments, 30 faults, 50 snapshots and 300,000 events.
+`verdicts` is [a new recorder](../../tests/soak/README.md#every-answer-against-the-nodes-own-blocks). One of its runs has about 16,000 payments, 30 faults, 50 snapshots and 300,000 events.
 
 | commit | runs | result |
 | --- | --- | --- |
@@ -25,7 +25,7 @@ The machine was busy throughout, and each run had one to four cores. [The sixth 
 | 1 | After an upgrade, an own payment that was `replaced` before it reached any pool was `relaying`. It stayed so when a fork came, and a new block replaced it again. | Mended, unless the block that replaced it was a snapshot, or may have been the rest of one. |
 | 2 | A confirmed payment that seemed expired kept the `height` of a snapshot that had listed it again, and that a fork had dropped. | mended in `4ddf539a` |
 | 3 | A confirmed payment was `seen` for a moment, if a wallet first repeated it during a rollback of later blocks. | mended, with the test `AFirstRepeatDuringARollback…` |
-| 4 | Three nodes returned within 17 s, after over two minutes away. Some payments and sales took up to 41 s. Fourteen nodes shared three cores, which were 95% busy. | Not confirmed, and like [a known issue](../../journal/bugs/sales-late-after-a-long-absence.md). With those three absences alone, on four cores, the slowest catch-up took 7.3 s at `476c975a`, and 6.8 s at `185ce3b3`. |
+| 4 | Three nodes returned within 17 s, after over two minutes away. Some payments and sales took up to 41 s. Fourteen nodes shared three cores, which were 95% busy. | Not confirmed, and like [a known issue](../bugs/sales-late-after-a-long-absence.md). With those three absences alone, on four cores, the slowest catch-up took 7.3 s at `476c975a`, and 6.8 s at `185ce3b3`. |
 | 5 | `3fb37f5` missed a fork inside its first snapshot, and the upgrade kept its false `confirmed`. | Not mended: the old folder has no trace of the fork. |
 | 6 | A node has its ledger reset, and starts with a clock that is hours fast. A confirmed own payment then gets `404` until the snapshot comes. | It is no false verdict, and the judge allows just that case. |
 

@@ -2,11 +2,11 @@
 
 This checks from outside that the work on speed costs no right answer: threads for HTTP and ciphers, cold entries, admission by lag, quiet links, the new catch-up and the upload's window.
 Its author wrote none of that code. It ran while the last changes came in, so each run names its commit.
-The machine was overloaded throughout, so nothing here judges speed. [The seventh check](SEVENTH.md) lists the promises that `verdicts` judges.
+The machine was overloaded throughout, so nothing here judges speed. [The seventh check](seventh.md) lists the promises that `verdicts` judges.
 
 ## Runs
 
-`cold` is [a new recorder](../soak/README.md#cold-entries). One of its runs has about 300,000 payments, 20 to 30 faults, 12,000 clients that hang up, and forks that reopen over 100,000 payments.
+`cold` is [a new recorder](../../tests/soak/README.md#cold-entries). One of its runs has about 300,000 payments, 20 to 30 faults, 12,000 clients that hang up, and forks that reopen over 100,000 payments.
 
 | commit | runs | result |
 | --- | --- | --- |

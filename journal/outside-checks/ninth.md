@@ -2,11 +2,11 @@
 
 This checks the new requests from outside: gateways and light wallets, fees, replacements, watches, best blocks and lookups.
 Its author wrote none of that code, but did write the mends below. The machine was overloaded throughout, so **nothing here judges speed**: a payment had only to arrive by the end of its run.
-[The seventh check](SEVENTH.md) lists the older promises that `verdicts` also judges in each run.
+[The seventh check](seventh.md) lists the older promises that `verdicts` also judges in each run.
 
 ## Runs
 
-[The recorders](../soak/README.md) are `verdicts`, `cold` and `rolling`. A run of `wallets` has about 17,000 payments, of which 5,000 go by gateways, with 40 faults and 500 killed commands.
+[The recorders](../../tests/soak/README.md) are `verdicts`, `cold` and `rolling`. A run of `wallets` has about 17,000 payments, of which 5,000 go by gateways, with 40 faults and 500 killed commands.
 
 | commit | runs | result |
 | --- | --- | --- |

@@ -1,0 +1,13 @@
+# Checks from outside
+
+Each check records what clients send and get back while real nodes fail under load, and holds that against [the list of promises](../../tests/promises/LIST.md).
+*Held* means only that its runs saw no breach. *Not checked* means that none of them tried it, though the project's other tests may.
+
+| check | what it covers |
+| --- | --- |
+| [The first four](first-four.md) | Every promise on the list, up to `856c1bd` |
+| [The fifth](fifth.md) | The same at `542497d6`. It broke several that had held. |
+| [The sixth](sixth.md) | The same at `9aecbae1`, and so did this one. It is the last with a result for each. |
+| [The seventh](seventh.md) | The rewritten store: records, snapshots, the chain's time and the upgrade |
+| [The eighth](eighth.md) | Heavy load, threads and cold entries |
+| [The ninth](ninth.md) | Gateways, replacements, watches and best blocks |
