@@ -67,7 +67,8 @@ def test_every_document_that_the_code_names_exists():
     assert names and [name for name in names if not (ROOT / name).exists()] == []
 
 
-@pytest.mark.parametrize("folder, pages", [("docs", "**/*.md"), ("journal", "*.md"), ("journal/bugs", "*.md")])
+@pytest.mark.parametrize("folder, pages", [("docs", "**/*.md"), ("journal", "*.md"), ("journal/bugs", "*.md"),
+                                           ("journal/outside-checks", "*.md")])
 def test_an_index_lists_all_its_pages(folder, pages):
     index = ROOT / folder / "README.md"
     assert set((ROOT / folder).glob(pages)) - {file for file, _ in links(index)} == {index}
@@ -75,6 +76,31 @@ def test_an_index_lists_all_its_pages(folder, pages):
 
 def test_the_readme_is_short_enough_to_be_read():
     assert len((ROOT / "README.md").read_text().split()) < 1200
+
+
+def found(pattern, file):
+    matches = re.findall(pattern, (ROOT / file).read_text(), re.MULTILINE)
+    assert matches, f"{file} no longer has {pattern}"
+    return matches
+
+
+def test_the_specification_has_every_message_with_its_type():
+    coded = found(r"^struct (\w+) \{\n  static constexpr Type kType = (\d+);", "include/larkspur/protocol/messages.hpp")
+    assert len(coded) == len(found("kType =", "include/larkspur/protocol/messages.hpp"))
+    assert sorted(found(r"^\| (\d+) \| `(\w+)` \|", "docs/protocol.md")) == sorted(row[::-1] for row in coded)
+
+
+def test_the_specification_has_every_feature_bit():
+    masks = found(r"Features k\w+ = (\d+);", "include/larkspur/protocol/versions.hpp")
+    [table] = found(r"^\| bit \| feature \|\n((?:\|.*\n)+)", "docs/protocol.md")
+    assert [1 << int(bit) for bit in re.findall(r"^\| (\d+) ", table, re.MULTILINE)] == sorted(map(int, masks))
+
+
+def test_scenarios_and_the_packaged_configuration_give_the_same_protocol_keys_and_defaults():
+    [packaged] = found(r"^#design = .*\n([\s\S]*)", "packaging/node.toml")
+    [table] = found(r"^\| key \| default \| meaning \|\n((?:\|.*\n)+)", "docs/scenario-format.md")
+    documented = re.findall(r"^\| `(\w+)` \| `?([^ `]+)", table, re.MULTILINE)
+    assert documented == re.findall(r"^#(\w+) = (\S+)", packaged, re.MULTILINE)
 
 
 def test_no_document_gives_shops_a_number_for_a_cursor():
