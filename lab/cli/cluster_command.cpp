@@ -28,7 +28,8 @@ ExitStatus run(ClusterCommand options) {
   options.run.overrides.push_back(fmt::format("network.machines={}", hosts->size()));
   const auto scenario = load_real_scenario(options.run);
   if (!scenario) return fail(kBadUsage, scenario.error());
-  if (const auto objection = objection_to_spanning(*scenario)) return fail(kBadUsage, *objection);
+  if (const auto objection = objection_to_spanning(*scenario, machine.direct))
+    return fail(kBadUsage, *objection);
 
   machine.hosts = std::move(*hosts);
   machine.start = from_seconds(options.start);
@@ -68,6 +69,10 @@ void add_cluster_command(CLI::App& app, ExitStatus& status) {
       .add_option("--keep", options->machine.keep,
                   "Keep the nodes' data and logs here, so that the same command can rejoin")
       ->type_name("DIR");
+  command.add_flag("--direct", options->machine.direct,
+                   "Link the nodes by the real network alone; give it to every machine or to none");
+  command.add_option("--live", options->machine.live, "How many of this machine's pools to watch live too")
+      ->type_name("N");
   command.footer(R"(Examples:
   larkspur-lab cluster scenarios/small.toml --hosts one,two --index 0 --start "$START" --records records
   larkspur-lab cluster scenarios/small.toml --hosts one,two --index 1 --start "$START" --records records

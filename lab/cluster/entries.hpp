@@ -55,7 +55,8 @@ struct Failure {
   std::string why;
 };
 
-using RecordEntry = std::variant<Launch, Beat, ClockReading, Answered, ShareReport, Failure>;
+using RecordEntry =
+    std::variant<Launch, Beat, ClockReading, Answered, ShareReport, Failure, Hearing, Witnessed>;
 
 std::string encode(const RecordEntry& entry);
 std::string encode(NodeIndex node, const PoolHistory::Step& step);

@@ -25,6 +25,14 @@ struct Filer {
   }
   void operator()(ShareReport& report) const { record.lives.back().report = std::move(report); }
   void operator()(Failure& failure) const { record.lives.back().failure = std::move(failure.why); }
+  void operator()(const Hearing& hearing) const {
+    Settlements::Hearings& disks = record.heard[hearing.node];
+    disks.resize(std::max(disks.size(), hearing.disk + 1));
+    std::vector<Span>& blocks = disks[hearing.disk];
+    blocks.resize(std::max<std::size_t>(blocks.size(), hearing.block));
+    blocks.at(hearing.block - 1) = hearing.span;
+  }
+  void operator()(Witnessed& witnessed) const { record.witnessed.push_back(std::move(witnessed)); }
 
   MachineRecord& record;
 };

@@ -28,6 +28,8 @@ struct MachineRecord {
   std::vector<Life> lives;
   std::map<TxIndex, Answer> answers;
   std::map<NodeIndex, std::vector<PackedStep>> steps;
+  std::map<NodeIndex, Settlements::Hearings> heard;
+  std::vector<Witnessed> witnessed;          // by the chain
   std::shared_ptr<const std::string> bytes;  // that the steps point into
   std::size_t whole_size = 0;                // up to the end of the last whole entry
 };

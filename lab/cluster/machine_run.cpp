@@ -25,8 +25,8 @@ Value value_of(tl::expected<Value, std::string> outcome) {
 }
 
 std::uint64_t name_of_run(const Scenario& scenario, const MachineOptions& options) {
-  const std::string text =
-      fmt::format("{} {} {}", options.start.count(), options.settle.count(), to_toml(scenario));
+  const std::string text = fmt::format("{} {} {} {}", options.start.count(), options.settle.count(),
+                                       options.direct, to_toml(scenario));
   return XXH3_64bits(text.data(), text.size());
 }
 
@@ -38,7 +38,8 @@ std::optional<MachineRecord> read_earlier(const fs::path& file, const Plan& plan
   if (earlier.finished()) throw std::runtime_error(file.string() + " is finished already");
   if (!has_disks)
     throw std::runtime_error("only a machine that keeps its nodes' folders can rejoin; use --keep");
-  if (plan.scenario.chain.exists()) throw std::runtime_error("a machine can't rejoin a run that has a chain");
+  if (plan.scenario.chain.exists() && placement.index == 0)
+    throw std::runtime_error("machine 0 makes the blocks, and can't rejoin a run that has a chain");
   for (const Fault& fault : plan.faults.all()) {
     const auto here = [&](NodeIndex node) { return placement.here(node); };
     if (fault.kind == FaultKind::kWipe && std::ranges::any_of(fault.nodes, here)) {
@@ -63,12 +64,17 @@ void tell(Recorder& recorder, Share& share) {
   share.on_pool_step = [&](NodeIndex node, const PoolHistory::Step& step) {
     recorder.add(encode(node, step));
   };
+  share.on_hearing = [&](const Hearing& hearing) { recorder.add(encode(hearing)); };
+  share.on_witnessed = [&](const Witnessed& witnessed) { recorder.add(encode(witnessed)); };
   share.on_report = [&](const ShareReport& report) { recorder.add(encode(report)); };
 }
 
 }  // namespace
 
-std::optional<std::string> objection_to_spanning(const Scenario& scenario) {
+std::optional<std::string> objection_to_spanning(const Scenario& scenario, bool direct) {
+  if (direct && (scenario.discovery.seeds > 0 || !scenario.adversaries.empty() ||
+                 std::ranges::count(scenario.faults, FaultKind::kPartition, &Scenario::Fault::kind) > 0))
+    return "--direct: [discovery], adversaries and planned partitions need emulated links";
   if (scenario.chain.sales > 0 || scenario.chain.unrelayed > 0 || !scenario.overspenders.empty())
     return "shops (chain.sales, chain.unrelayed and [[overspender]]) work on one machine only";
   if (scenario.spam.rate > 0) return "[spam] works on one machine only";
@@ -86,7 +92,7 @@ tl::expected<fs::path, std::string> run_machine(const Scenario& scenario, const 
                                                 const std::atomic<bool>& stop) try {
   const std::string name = fmt::format("machine-{}", options.index);
   const Placement placement{value_of(resolve_hosts(options.hosts)), options.index,
-                            name_of_run(scenario, options)};
+                            name_of_run(scenario, options), options.direct};
   fs::path file = options.records / (name + ".record");
   fs::create_directories(options.records);
   Stopwatch stopwatch;
@@ -109,12 +115,15 @@ tl::expected<fs::path, std::string> run_machine(const Scenario& scenario, const 
     recorder.add(encode(reading));
   });
 
-  TestnetOptions testnet{.network = {.programs = options.programs,
-                                     .watched_live = (kWatchedLive - 1) / options.hosts.size() + 1,
-                                     .share = {placement, -options.settle, earlier.has_value()}}};
+  TestnetOptions testnet{
+      .network = {.programs = options.programs,
+                  .watched_live = options.live.value_or((kWatchedLive - 1) / options.hosts.size() + 1),
+                  .share = {placement, -options.settle, earlier.has_value()}}};
   if (options.keep) testnet.network.keep = *options.keep / name;
   tell(recorder, testnet.network.share);
   if (earlier) testnet.network.share.recall = std::bind_front(&MachineRecord::recall, &*earlier);
+  if (earlier) testnet.network.share.heard = earlier->heard;
+  if (options.keep) testnet.network.share.ids_file = *options.keep / name / "ids";
   const auto done = run_share(plan, testnet, stopwatch, stop);
   if (!done) recorder.add(encode(Failure{done.error()}));
   if (!recorder.close()) return tl::unexpected("could not write all of " + file.string());

@@ -22,11 +22,14 @@ struct MachineOptions {
   // Lets a machine rejoin with its disks. That gain was not measured. Off, so that a run leaves no data
   // behind. Turn it on if machines will be stopped. journal/cluster.md
   std::optional<std::filesystem::path>
-      keep;  // likewise, for the nodes' folders; without it there is no rejoining
+      keep;             // likewise, for the nodes' folders; without it there is no rejoining
+  bool direct = false;  // as `Placement::direct`
+  // Pools to watch live, each at ten times the bytes in the record. By default, this machine's part of eight.
+  std::optional<std::size_t> live;
 };
 
 // Why this scenario can't span machines, if it can't.
-std::optional<std::string> objection_to_spanning(const Scenario& scenario);
+std::optional<std::string> objection_to_spanning(const Scenario& scenario, bool direct);
 
 // The scenario's `network.machines` must be the number of hosts. Returns the record's path; see `run_testnet`
 // for the rest.

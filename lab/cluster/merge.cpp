@@ -44,6 +44,10 @@ class Merger {
   ClusterResult judge_all(bool details) {
     ClusterConditions conditions{.outages = outages_, .end = plan_.end};
     std::vector<Fault> faults = plan_.faults.all();
+    if (plan_.scenario.chain.exists()) {
+      record_.settlements = records_[0]->lives.back().report->settlements;
+      record_.settlements.heard.assign(plan_.nodes.size(), Settlements::Hearings(1));
+    }
     for (const std::optional<MachineRecord>& machine : records_) {
       conditions.machines.emplace_back();
       if (!machine) continue;
@@ -61,6 +65,9 @@ class Merger {
 
     Result result = judge(plan_, record_);
     if (details) result.details = find_details(plan_, record_);
+    // Nothing counts the bytes on direct links.
+    if (std::ranges::all_of(record_.traffic, [](const Traffic& it) { return it.sent == 0; }))
+      result.overhead.reset();
     result.submitted -= conditions.presumed_submitted;
     const Conditions overall = conditions.overall();
     result.cost.wall_seconds = overall.seconds;
@@ -96,19 +103,9 @@ class Merger {
       std::ranges::copy(life.report->witnessed, std::back_inserter(record_.witnessed));
       for (const auto& [tx, sighting] : life.report->sightings) spies_.note(tx, sighting);
       discovered_.add(life.report->discovered);
-      if (!life.report->settlements.heard.empty()) take_chain(placement, life.report->settlements);
     }
-  }
-
-  // Every machine has the same blocks, but one may have stopped before it had the last.
-  void take_chain(const Placement& placement, const Settlements& copy) {
-    auto heard = std::exchange(record_.settlements.heard, {});
-    heard.resize(copy.heard.size());
-    for (NodeIndex node = 0; node < heard.size(); ++node) {
-      if (placement.here(node)) heard[node] = copy.heard[node];
-    }
-    if (copy.made.size() >= record_.settlements.made.size()) record_.settlements = copy;
-    record_.settlements.heard = std::move(heard);
+    for (const auto& [node, heard] : machine.heard) record_.settlements.heard.at(node) = heard;
+    std::ranges::copy(machine.witnessed, std::back_inserter(record_.witnessed));
   }
 
   Fault as_fault(const Outage& outage) const {
@@ -196,9 +193,8 @@ tl::expected<ClusterResult, std::string> merge(const MachineRecords& records, bo
   if (plan.submissions.size() != launch.submissions) {
     return tl::unexpected<std::string>("these records were made by another version of the lab");
   }
-  const auto finished = [](const auto& record) { return record && record->finished(); };
-  if (scenario->chain.exists() && !std::ranges::all_of(records, finished))
-    return tl::unexpected<std::string>("a run with a chain can be judged only if every machine has finished");
+  if (scenario->chain.exists() && !(records[0] && records[0]->finished()))
+    return tl::unexpected<std::string>("a run with a chain can be judged only if machine 0 has finished");
   return Merger(std::move(plan), records, launch.unix_time_at_start).judge_all(details);
 }
 

@@ -80,6 +80,9 @@ class Run {
 
  private:
   bool join(const std::atomic<bool>& stop) {
+    // The time that this lab needs belongs to the outage, and not to its nodes' catching up.
+    while (share_.rejoins && chain_ && !chain_->is_current() && !stop && stopwatch_.now() < end_)
+      std::this_thread::sleep_for(kStep);
     if (!network_.start_on_time(stop)) return false;
     up_at_ = stopwatch_.now();
     if (up_at_ < 0s) unsettled_ = network_.count_unsettled(stop);
@@ -254,7 +257,7 @@ ShareReport Run::report(bool finished) {
   for (const HostileNode* node : network_.gang().members) {
     std::ranges::copy(node->testimony().wrongs, std::back_inserter(report.witnessed));
   }
-  if (chain_) chain_->add_to(report.settlements, report.witnessed);
+  if (chain_ && share_.placement.index == 0) report.settlements = chain_->settlements();
   report.discovered = discovered_;
   report.sightings = network_.gang().spies.notes();
   return report;

@@ -33,6 +33,7 @@ class Cluster:
         self.folder = folder
         self.hosts = [f"127.0.0.{10 + index}:{claim_port()}" for index in range(3)]
         self.labs = {}
+        self.flags = []
         self.enter = []  # what a command needs before it to run on the machines' network
 
     def plan(self, text):
@@ -41,7 +42,7 @@ class Cluster:
 
     def launch(self, index, program=MACHINE_LAB, environment={}):
         command = [*self.enter, program, "cluster", "scenario.toml", "--hosts", ",".join(self.hosts), "--index", str(index)]
-        command += ["--start", str(self.start), "--settle", str(SETTLE), "--records", "records", "--keep", "nodes"]
+        command += ["--start", str(self.start), "--settle", str(SETTLE), "--records", "records", "--keep", "nodes", *self.flags]
         self.labs[index] = subprocess.Popen(
             command, cwd=self.folder, env=os.environ | environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
         )
@@ -179,6 +180,29 @@ def test_nodes_discover_each_other_and_get_blocks_though_the_node_that_the_chain
     assert result["discovery"]["at_start"]["outbound"] >= 6
 
 
+def test_nodes_link_directly_and_a_machine_that_is_killed_rejoins_the_chain(cluster, own_loopbacks):
+    cluster.flags = ["--direct", "--live", "0"]
+    cluster.plan(scenario(10, 11, "latency = 3000", "[chain]\ninterval = 1\nconfirms_after = 1\nkeys = 1000\n"))
+    for index, enter in enumerate(own_loopbacks):
+        cluster.enter = enter
+        cluster.launch(index)
+    cluster.sleep_until(3)
+    cluster.cut_power(2)
+    with (cluster.folder / "nodes" / "machine-2" / "ids").open("r+b") as ids:
+        ids.write(bytes(4096))  # as a power cut may leave it
+    cluster.sleep_until(5)
+    cluster.launch(2)
+    cluster.finish()
+    result, _ = cluster.merge(0, "--outages", "1")
+    assert kept_every_promise(result) and outages(result) == [("down", [2])]
+    assert result["reach99_seconds"]["p50"] < 3 and not result.get("overhead"), "no link was emulated"
+    assert result["chain"]["confirmed"] > 0.8 * result["acknowledged"] > 300 and result["chain"]["passed_over"] == 0
+
+    (cluster.folder / "records" / "machine-1.record").unlink()
+    result, _ = cluster.merge(1, "--outages", "2")
+    assert kept_every_promise(result) and result["cluster"]["lost"] == [1]
+
+
 def test_the_promises_hold_while_the_plan_takes_whole_machines_away(cluster):
     kinds = ["power-loss", "pause", "partition"]
     faults = "".join(f'[[fault]]\nkind = "{kind}"\nat = {1 + place}\nseconds = 6\nmachines = 1\n' for place, kind in enumerate(kinds))
@@ -244,6 +268,7 @@ def test_a_machine_that_comes_back_without_what_its_pools_had_shown_fails_the_me
         (["--hosts", "a,b", "--index", "0", "--set", "load.double_spend=0.1"], "one machine only"),
         (["--hosts", "a,b", "--index", "0", "--set", "chain.interval=5", "--set", "chain.sales=0.1"], "one machine only"),
         (["--hosts", "a,b", "--index", "0", "--set", "fault.0.machines=3"], "more than network.machines"),
+        (["--hosts", "a,b", "--index", "0", "--direct", "--set", "fault.0.kind=partition"], "need emulated links"),
     ],
 )
 def test_a_run_that_cannot_work_is_refused_before_it_starts(tmp_path, arguments, words):

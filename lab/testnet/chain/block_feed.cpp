@@ -30,6 +30,15 @@ json::object block_to_json(const Block& block) {
   return body;
 }
 
+BlockFeed::BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& loop)
+    : shared_(shared), node_(node), client_(loop) {
+  const auto& earlier = shared.network.share().heard;
+  if (!earlier.contains(node.index())) return;
+  heard_ = earlier.at(node.index());
+  taken_ = heard_.back().size() - (heard_.back().back().end == kForever ? 1 : 0);
+  shared.network.wallets().set_blocks_taken(node.index(), taken_);
+}
+
 void BlockFeed::step() {
   Wallets& wallets = shared_.network.wallets();
   // The port first: a node that is back from a wipe has had its new disk for a while.
@@ -41,7 +50,7 @@ void BlockFeed::step() {
     wallets.set_blocks_taken(node(), taken_ = 0);
     token_.clear();
   }
-  if (busy_ || port == 0) return;
+  if (busy_ || port == 0 || shared_.blocks.size() < heard_.back().size()) return;
   if (token_.empty()) return ask_height();
   if (taken_ < blocks_due()) return post_block();
   if (std::exchange(pool_audited_, taken_) != taken_) return audit_pool();
@@ -92,6 +101,7 @@ void BlockFeed::ask_height() {
 
 void BlockFeed::post_block() {
   if (heard_.back().size() == taken_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
+  tell_hearing();
   std::string body = shared_.blocks[taken_].json;
   if (taken_ + 1 < blocks_due()) body.insert(1, R"("catching_up":true,)");
   client_.post_json(port_, "/v1/chain/blocks", token_, std::move(body),
@@ -99,8 +109,14 @@ void BlockFeed::post_block() {
                       if (reply.status != 204) throw std::runtime_error("it refused a block");
                       Duration& answered = heard_.back().at(taken_).end;
                       answered = std::min(answered, shared_.stopwatch.now());
+                      tell_hearing();
                       shared_.network.wallets().set_blocks_taken(node(), ++taken_);
                     }));
+}
+
+void BlockFeed::tell_hearing() const {
+  if (const auto& tell = shared_.network.share().on_hearing)
+    tell({node(), heard_.size() - 1, taken_ + 1, heard_.back().at(taken_)});
 }
 
 // The stream is oldest first, so whatever stays in it wrongly soon comes to the front.
@@ -151,8 +167,9 @@ void BlockFeed::audit_links() {
 }
 
 void BlockFeed::witness(Witnessed::What what, TxIndex tx, std::string detail) {
-  if (shared_.witnessed.size() < kMostWitnessed)
-    shared_.witnessed.push_back({what, node(), tx, shared_.stopwatch.now(), std::move(detail)});
+  if (shared_.witnessed.size() == kMostWitnessed) return;
+  shared_.witnessed.push_back({what, node(), tx, shared_.stopwatch.now(), std::move(detail)});
+  if (const auto& tell = shared_.network.share().on_witnessed) tell(shared_.witnessed.back());
 }
 
 }  // namespace larkspur::lab

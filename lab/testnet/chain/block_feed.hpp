@@ -32,8 +32,7 @@ class BlockFeed {
     std::vector<Witnessed> witnessed{};
   };
 
-  BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& loop)
-      : shared_(shared), node_(node), client_(loop) {}
+  BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& loop);
 
   // Call it every few milliseconds.
   void step();
@@ -46,6 +45,7 @@ class BlockFeed {
   ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
   void ask_height();
   void post_block();
+  void tell_hearing() const;
   void audit_pool();
   void audit_drops();
   void audit_links();

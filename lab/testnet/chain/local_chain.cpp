@@ -23,15 +23,15 @@ LocalChain::LocalChain(const Plan& plan, const Stopwatch& stopwatch, LocalNetwor
 }
 
 void LocalChain::take_turn() {
-  const Duration now = shared_.stopwatch.now();
+  const Step::Time now = step_time();
   read_stream(now);
   if (placement_.index != 0) {
     for (const Step& step : steps_from(0)) take(step);
   } else if (followed_.first != kNoNode && !placement_.here(followed_.first)) {
-    for (const Step& seen : steps_from(placement_.machine_with(followed_.first)))
-      take({now, seen.id, seen.tx});
+    for (const Step& seen : steps_from(placement_.machine_with(followed_.first))) take({now, seen.tx});
   }
   while (placement_.index == 0 && chain_.next_block_at() <= now) take({now});
+  next_block_at_ = chain_.next_block_at();
   for (BlockFeed& feed : feeds_) feed.step();
   timer_.expires_after(kChainStep);
   timer_.async_wait([this](ErrorCode) { take_turn(); });
@@ -39,7 +39,7 @@ void LocalChain::take_turn() {
 
 void LocalChain::take(const Step& step) {
   if (placement_.index == 0 && !placement_.alone()) publish(step);
-  if (step.tx != kUnknownTx) return chain_.saw(static_cast<TxIndex>(step.tx), step.id, step.at);
+  if (step.tx != kUnknownTx) return chain_.saw(step.tx, shared_.network.sent().id_of(step.tx), step.at);
   chain_.follow(step.at);
   // On one machine, the first block comes before the stopwatch knows when time 0 is.
   const Block block = chain_.make_block(
@@ -85,7 +85,7 @@ void LocalChain::take_page(const ApiClient::Reply& reply) try {
   const boost::json::array& entries = page.at("entries").as_array();
   for (const boost::json::value& entry : entries) {
     const TxId id = TxId::parse(entry.at("id").as_string()).value();
-    const Step seen{shared_.stopwatch.now(), id, shared_.network.sent().find(id)};
+    const Step seen{step_time(), shared_.network.sent().find(id)};
     if (seen.tx != kUnknownTx) placement_.index == 0 ? take(seen) : publish(seen);
     cursor_ = entry.at("seq").to_number<std::uint64_t>();
   }

@@ -17,16 +17,21 @@ class LocalChain {
   // Throws if a node has broken the API's format.
   void check_health() const;
   void stop() { worker_.stop(); }
+  // Whether this copy has had every block that was due.
+  bool is_current() const { return shared_.stopwatch.now() < next_block_at_.load(); }
   // Once it has stopped.
+  const Settlements& settlements() const { return chain_.settlements(); }
   void add_to(Settlements& settlements, std::vector<Witnessed>& witnessed) const;
 
  private:
+  // Machine 0 sends one for each payment to every machine, so it is small.
   struct Step {
-    Duration at{};
-    TxId id;
-    std::uint64_t tx = kUnknownTx;  // which was seen; with none, a block was made
+    using Time = std::chrono::duration<std::int32_t, std::milli>;
+    Time at{};
+    TxIndex tx = kUnknownTx;  // which was seen; with none, a block was made
   };
 
+  Step::Time step_time() const { return std::chrono::floor<Step::Time>(shared_.stopwatch.now()); }
   void take_turn();
   void take(const Step& step);
   void publish(const Step& step);
@@ -38,6 +43,7 @@ class LocalChain {
   const Placement& placement_;
   StandInChain chain_;
   BlockFeed::Shared shared_;
+  std::atomic<Duration> next_block_at_{Duration::min()};
   Workers worker_{1};
   ApiClient client_{worker_.next()};
   asio::steady_timer timer_{client_.loop()};

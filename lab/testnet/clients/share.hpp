@@ -49,6 +49,14 @@ struct Discovered {
   }
 };
 
+// A node was sent a block. It is told again once the span has its end.
+struct Hearing {
+  NodeIndex node = 0;
+  std::size_t disk = 0;
+  BlockNumber block = 0;
+  Span span;
+};
+
 // How the share has gone since this machine's lab started. Each takes the place of the last.
 struct ShareReport {
   Duration up_at{};           // when all its nodes had started
@@ -60,7 +68,7 @@ struct ShareReport {
   bool finished = false;  // only the last has what the adversaries and the chain saw:
   std::vector<Witnessed> witnessed;
   std::vector<std::pair<TxIndex, Sighting>> sightings;
-  Settlements settlements;  // with what this machine's nodes heard
+  Settlements settlements;  // on machine 0, and without what the nodes heard
   Discovered discovered;
 };
 
@@ -73,9 +81,14 @@ struct Share {
   // All are called from many threads. An answer is told when it is sent for, and again when it comes.
   std::function<void(TxIndex submission, const Answer&)> on_answer;
   std::function<void(NodeIndex, const PoolHistory::Step&)> on_pool_step;
+  std::function<void(const Hearing&)> on_hearing;
+  std::function<void(const Witnessed&)> on_witnessed;  // by the chain
   std::function<void(const ShareReport&)> on_report;
   // Tells a new history what earlier labs on this machine had read.
   std::function<void(NodeIndex, PoolHistory&)> recall;
+  std::map<NodeIndex, Settlements::Hearings> heard;  // under those labs
+  // If any, it keeps the plan's ids, so that a lab that rejoins need not sign everything again.
+  std::filesystem::path ids_file;
 };
 
 }  // namespace larkspur::lab

@@ -1,7 +1,10 @@
 #include "lab/testnet/clients/wallets.hpp"
 
+#include <xxhash.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
+#include <fstream>
 
 #include "lab/scenario/plan/payers.hpp"
 
@@ -30,9 +33,24 @@ Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions&
 }
 
 void Wallets::foresee_ids() {
-  on_all_cores(plan_.submissions.size(), [&](TxIndex tx) {
-    if (plan_.submissions[tx].tx == tx) sent_.add(sign(tx).id(), tx);
-  });
+  // The last is a hash of the others and of the run, since a power cut may tear the file.
+  std::vector<TxId> ids(plan_.submissions.size() + 1);
+  const std::span bytes(reinterpret_cast<char*>(ids.data()), ids.size() * sizeof(TxId));
+  const auto seal = [&] {
+    const auto hash = XXH3_64bits_withSeed(bytes.data(), bytes.size() - sizeof(TxId), share_.placement.run);
+    return TxId::of(std::bit_cast<std::array<std::uint8_t, sizeof hash>>(hash));
+  };
+  std::ifstream(share_.ids_file, std::ios::binary).read(bytes.data(), std::ssize(bytes));
+  if (ids.back() != seal()) {
+    on_all_cores(plan_.submissions.size(), [&](TxIndex tx) {
+      if (plan_.submissions[tx].tx == tx) ids[tx] = sign(tx).id();
+    });
+    ids.back() = seal();
+    std::ofstream(share_.ids_file, std::ios::binary).write(bytes.data(), std::ssize(bytes));
+  }
+  for (TxIndex tx = 0; tx < plan_.submissions.size(); ++tx) {
+    if (plan_.submissions[tx].tx == tx) sent_.add(ids[tx], tx);
+  }
 }
 
 void Wallets::sign_ahead() {

@@ -87,10 +87,17 @@ void LinkEmulator::accept() {
 }
 
 Address LinkEmulator::route(HostIndex from, HostIndex to) const {
+  if (network_->shape.placement.direct) return Address::of(network_->shape.placement.endpoint_of(to));
   return Address::of(
       {asio::ip::address_v4(kFirstRoute + network_->shape.placement.slot_of(from) * network_->hosts.size() +
                             to),
        port_});
+}
+
+Address LinkEmulator::listen_address(HostIndex host) const {
+  const Placement& placement = network_->shape.placement;
+  if (!placement.direct) return {"127.0.0.1", 0};
+  return Address::of({placement.listens_at().address(), placement.endpoint_of(host).port()});
 }
 
 Address LinkEmulator::public_address(HostIndex host) const {

@@ -50,6 +50,8 @@ class LinkEmulator {
 
   // What `from`, a host on this machine, must dial to reach `to`.
   Address route(HostIndex from, HostIndex to) const;
+  // Where a host on this machine is to listen.
+  Address listen_address(HostIndex host) const;
   // For discovery, whose nodes pass addresses on: where anybody who dials from its own
   // `source` reaches a host.
   Address public_address(HostIndex host) const;

@@ -11,6 +11,10 @@ struct Placement {
   std::vector<Tcp::endpoint> machines = std::vector<Tcp::endpoint>(1);
   std::size_t index = 0;  // of this one
   std::uint64_t run = 0;  // the same on all machines of a run, so that strangers can be told apart
+  // Nodes dial each other, and not the emulator, so real delay and loss act on their TCP and the lab carries
+  // no bytes. It is off, since the scenario's latency, bandwidth and partitions are then not applied. Turn it
+  // on for heavy loads, on a network that you shape yourself. journal/heavy-cluster.md
+  bool direct = false;
 
   bool alone() const { return machines.size() == 1; }
   std::size_t machine_with(NodeIndex node) const { return machine_of(node, machines.size()); }
@@ -30,6 +34,12 @@ struct Placement {
       if (!machine.address().is_loopback()) return {Tcp::v4(), machines[index].port()};
     }
     return machines[index];
+  }
+
+  // For direct links. The first port after the lab's is discovery's.
+  Tcp::endpoint endpoint_of(NodeIndex node) const {
+    const Tcp::endpoint& lab = machines[machine_with(node)];
+    return {lab.address(), static_cast<std::uint16_t>(lab.port() + 2 + slot_of(node))};
   }
 };
 

@@ -71,7 +71,7 @@ ChildProcess::Command HonestNode::command() const {
   flag("--outbound", std::to_string(site_.plan.discovers() ? network.outbound : plan.links));
   if (site_.plan.settings.chain_ledger) flag("--ledger", "chain");
   if (plan.kind == NodeKind::kPublic) {
-    flag("--listen", "127.0.0.1:0");
+    flag("--listen", site_.links.listen_address(node_).text());
     flag("--max-inbound", std::to_string(network.max_inbound));
   }
   if (site_.plan.discovers()) {

@@ -115,7 +115,7 @@ void LocalNetwork::add_members(std::size_t watched_live) {
           std::make_unique<HostileNode>(gang_, node, site_.folder / fmt::format("adversary-{}", node)));
       continue;
     }
-    const bool live = watched_live_ * honest <= honest_.size() * watched_live;
+    const bool live = watched_live > 0 && watched_live_ * honest <= honest_.size() * watched_live;
     watched_live_ += live ? 1 : 0;
     auto member = std::make_unique<HonestNode>(
         site_, node, readers_.emplace_back(reading_, node, reading_workers_.next(), live));

@@ -46,6 +46,7 @@ class LocalNetwork {
 
   const std::filesystem::path& folder() const { return site_.folder; }
   const Placement& placement() const { return share_.placement; }
+  const Share& share() const { return share_; }
   LinkEmulator& links() { return links_; }
   SentTransactions& sent() { return sent_; }
   Wallets& wallets() { return wallets_; }
