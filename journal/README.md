@@ -128,6 +128,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [judging-unpaid-sales](judging-unpaid-sales.md) | How the lab tests `covered_for_ms`, and the holes that it found |
 | [reviewed-checks](reviewed-checks.md) | Each loosened check, read by somebody who did not write it |
 | [cluster](cluster.md) | The testnet across machines, and what it costs |
+| [heavy-cluster](heavy-cluster.md) | 10,000 payments a second across machines, on direct links |
 | [building-on-the-node](building-on-the-node.md) | The dev chain, batches, the clients and the container image |
 | [demo](demo.md) | Judging a run that has no script and no end |
 | [judge](judge.md), [estimators](estimators.md) | How the promises are read, and the spies |
