@@ -534,6 +534,30 @@ TEST(Budget, ASlowAnswerThatOthersHaveOvertakenIsNoFloodUnlessItRepeatsItself) {
   }
 }
 
+TEST(Budget, AWideWindowOfAnswersThatOthersHaveOvertakenCostsNoLink) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::vector<RawTx> all;
+  while (all.size() < 20'000) all.push_back(make({.nonce = all.size(), .size = 1000}));
+  for (int idle = 0; idle < 2; ++idle)
+    network.dial(node, network.add(listening())).out.tamper = lose<wire::ResyncHint>;
+  TestLink& link = network.dial(node, network.add(listening(), all));
+  link.out.latency = link.back.latency = 50ms;
+  std::int64_t overtaken = 0;
+  link.back.tamper = [&](wire::Message& message) {
+    const auto* bodies = std::get_if<wire::Bodies>(&message);
+    if (bodies == nullptr || node.pool.count() < all.size() / 2) return true;
+    for (const RawTx& raw : bodies->transactions) {
+      slip_in(node, raw);
+      overtaken += static_cast<std::int64_t>(raw.size());
+    }
+    return true;
+  };
+  network.run(5s);
+  EXPECT_GT(overtaken, 2 * tuning::kMostOverdrawn);
+  EXPECT_FALSE(link.dropped);
+}
+
 TEST(Budget, AHomeNodesUploadHasATotalThatHoldsEvenThen) {
   Settings settings = home();
   settings.pool_bytes = saved_up(0);

@@ -38,7 +38,22 @@ TEST_F(OldPushes, CostItTheLinkIfTheyGoOnAfterItHasLostItsShare) {
   push(0, 1400);
   star.network.run(tuning::kDeadAfter + 1s);
   push(1400, 700);
-  EXPECT_TRUE(star.feeds[pusher]->dropped);
+  EXPECT_EQ(star.feeds[pusher]->dropped, Drop::Why::kUnwanted);  // it may not have heard
+}
+
+TEST_F(OldPushes, OfNewPaymentsCostNoLinkWhileWordToStopIsOnItsWay) {
+  const wire::Slices share = star.pushed_by(pusher);
+  push(0, 1400);
+  star.network.run(1s);
+  ASSERT_EQ(star.pushed_by(pusher), 0);
+  std::int64_t pushed = 0;
+  for (std::uint64_t nonce = 2'000'000; pushed < 2 * tuning::kMostOverdrawn; nonce += 200) {
+    std::vector<RawTx> news = payments(nonce, 200);
+    std::erase_if(news, [&](const RawTx& raw) { return (wire::slice_of(raw.id().short_id()) & share) == 0; });
+    for (const RawTx& raw : news) pushed += static_cast<std::int64_t>(raw.size());
+    star.network.say(*star.feeds[pusher], wire::Bodies{news});
+    ASSERT_FALSE(star.feeds[pusher]->dropped);
+  }
 }
 
 TEST_F(OldPushes, CostItTheLinkAtOnceIfTheyAreRepeated) {

@@ -25,8 +25,9 @@
 // that back from the allowance that it does not use. So loans add only once to what a peer costs, however
 // long it stays.
 //
-// Some charges are no fault of the peer, since its clock or its ledger may differ from ours. Whichever byte
-// ends a link, the peer is blamed only if it would have been dropped without those charges too.
+// Some charges are no fault of the peer. Its clock or its ledger may differ from ours, another peer may have
+// been quicker, and it may not have heard that we want no more pushes. Whichever byte ends a link, the peer
+// is blamed only if it would have been dropped without those charges too.
 //
 // Savings that are nothing to a fast line can fill a slow one for many seconds. So while a home node's line
 // is congested, a peer that wastes far more than the others *rests*: its credit counts as spent, so it is
@@ -67,11 +68,11 @@ class Budgets {
   // For what the peer sends at its own pace, which is all but its tallies and their pages.
   void charge_waste(PeerId peer, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
   // For a body that the pool holds.
-  void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
+  void charge_copy(PeerId peer, Flow flow, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
+  // The same, if it came as a push that we had subscribed to.
+  void charge_pushed_copy(PeerId peer, std::size_t bytes, Drop::Why why);
   // At home: the peer has been given this many bytes of an entry that it had not been given before.
   void gave_first_copy(PeerId peer, std::size_t bytes);
-  // The same, if it came as a push that we had subscribed to.
-  void charge_pushed_copy(PeerId peer, std::size_t bytes);
   // Call before the charge for a body that an honest peer might have sent. It is no sign of a flood.
   void excuse(PeerId peer, std::size_t bytes) {
     accounts_[peer].excused_lately += static_cast<std::int64_t>(bytes);
@@ -80,8 +81,10 @@ class Budgets {
   void invited(PeerId peer, std::size_t bytes) {
     accounts_[peer].invited_lately += static_cast<std::int64_t>(bytes);
   }
-  // For a declined body that we asked for. The peer must pay that debt, but is not dropped for it, since we
-  // ask for nothing more meanwhile.
+  // Call before the charge for a body that we asked for. The peer must pay that debt, but is not dropped for
+  // it, since we ask for nothing more meanwhile.
+  void allow_overdraft(PeerId peer, std::size_t bytes);
+  // For such a body, if it is declined.
   void charge_declined_answer(PeerId peer, std::size_t bytes);
   // Cancels the debt that such bodies have run up, and leaves it enough for the lists that name more.
   void forgive_overdraft(PeerId peer);
