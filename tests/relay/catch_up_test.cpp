@@ -240,6 +240,19 @@ TEST(CatchUp, HasEachPeerListAndSupplyItsOwnPartOfALargeBacklog) {
   EXPECT_LT(bodies, all.size() * 103 / 100);
 }
 
+TEST(CatchUp, TakesFewRoundTripsForScatteredEntriesThatOnlyOneOfManyPeersHolds) {
+  const auto all = history(20'000);
+  const std::vector<RawTx> most(all.begin() + 1000, all.end());
+  TestNetwork network;
+  TestNode& node = network.add(home(), most);
+  for (int other = 0; other < 5; ++other) network.dial(node, network.add(listening(), most));
+  TestNode& holder = network.add(listening(), all);
+  network.run(kSettle);
+  const TestLink& link = network.dial(node, holder);
+  ASSERT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
+  EXPECT_LE(link.out.all<wire::Itemize>().size(), 7U);  // six parts, which are not quite equal
+}
+
 TEST(CatchUp, HandsOverItsOwnSideOfAPartitionWhileItIsStillFetchingTheOther) {
   const auto ours = payments(100'000, 4000);
   const auto theirs = payments(0, 20'000);

@@ -150,6 +150,15 @@ TEST_F(Feeding, TheFirstSubscriptionReachesBackToo) {
   EXPECT_TRUE(link.out.carried<wire::Offer>(payment(1)));
 }
 
+TEST_F(Feeding, ASubscriptionThatReachesBackToMoreThanFitsInAnOfferGetsTheNewest) {
+  const auto recent = payments(0, wire::kMaxIds + 100);
+  network.inject(node, recent);
+  network.say(link, wire::Subscribe{.offer = wire::kAllSlices});
+  network.run(1s);
+  EXPECT_FALSE(link.out.carried<wire::Offer>(recent.front()));
+  EXPECT_TRUE(link.out.carried<wire::Offer>(recent.back()));
+}
+
 TEST_F(Feeding, APeerIsNotToldOfWhatItHasJustOffered) {
   network.run(1s);
   network.say(link, wire::Subscribe{.offer = wire::kAllSlices});
