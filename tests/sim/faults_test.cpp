@@ -128,15 +128,24 @@ TEST(SmallSide, FindsItselfFromShortListsIfEachNamesSomebodyOnIt) {
   }
 }
 
-TEST(KnownIssueOfARush, AfterAHealAtThePeakNoWalletIsRefusedAndNoBodyIsSentTwice) {
+Violations of_a_partition_at_the_peak(std::uint64_t seed) {
   constexpr std::string_view kScenario = R"(
     drain = 12
     network = {public = 4, home = 4}
     load = [{seconds = 26, rate = 3000}]
     fault = [{kind = "partition", among = "home", share = 1, at = 2, seconds = 15},
              {kind = "crash", among = "public", share = 0.25, at = 15, seconds = 2}])";
-  const Plan plan = make_plan(parse_scenario(kScenario, "rush", {}).value());
-  const Violations found = simulate(plan, {.threads = 1, .estimators = false}).value().violations;
+  Scenario scenario = parse_scenario(kScenario, "rush", {}).value();
+  scenario.seed = seed;
+  return simulate(make_plan(scenario), {.threads = 1, .estimators = false}).value().violations;
+}
+
+TEST(Faults, APartitionAtThePeakDoesNotPassForAFullUpload) {
+  EXPECT_EQ(of_a_partition_at_the_peak(1).total(), 0);
+}
+
+TEST(KnownIssueOfARush, AfterAHealAtThePeakNoWalletIsRefusedAndNoBodyIsSentTwice) {
+  const Violations found = of_a_partition_at_the_peak(3);
   EXPECT_EQ(found.total(), found.count(Broken::kRefusedNeedlessly));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.total(), 0), "found");
 }

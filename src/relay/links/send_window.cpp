@@ -70,8 +70,7 @@ std::size_t SendWindow::proven_size(Time now, Duration queue) const {
 
 std::size_t SendWindow::size(Time now, Duration queue) const {
   if (!is_free(now)) return std::max(proven_size(now, queue + slack_), tuning::kLeastSendWindow);
-  const double rate = std::max(rate_, tuning::kFirstUploadRate);
-  return static_cast<std::size_t>(rate * seconds(path_ + path_ / 2 + queue + tuning::kSocketQueue));
+  return static_cast<std::size_t>(capacity(now) * seconds(path_ + path_ / 2 + queue + tuning::kSocketQueue));
 }
 
 void SendWindow::drain_if_due(Time now) {

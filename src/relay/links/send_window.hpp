@@ -11,6 +11,7 @@
 // write takes after that is no queue of ours, and becomes the path.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "larkspur/protocol/tuning.hpp"
@@ -58,6 +59,10 @@ class SendWindow {
 
   // The bytes a second that have lately arrived, while any were on their way.
   double rate() const { return arrived_lately_ / busy_lately_; }
+  // What it is taken to carry. Until it shows a queue, `rate` says only how little has been asked of it.
+  double capacity(Time now) const {
+    return is_free(now) ? std::max(rate_, tuning::kFirstUploadRate) : rate();
+  }
   Duration path() const { return shortest_path_; }
   // Whether a receipt has been late within this time.
   bool queued_within(Time now, Duration time) const { return late_at_ > now - time; }
