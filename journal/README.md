@@ -16,16 +16,16 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A key's stems all go the same way, outward](outward-stems.md) | Of busy public senders, 11% were named, against 22% with a random walk. |
 | [A sender waits as long as its evidence warrants](stem-timers.md) | With the new fluff, the slowest payment among black holes fell from 5.3 to 2.6 s. |
 | [The first hop can read the payment](readable-first-hop.md) | No directory and no cover traffic, at the price of a floor of 10% named. |
-| [Own payments leave by quiet links](quiet-stems.md) | With black holes the slowest payment takes under 2 s. Never refusing wallets named 20.2% in waves of restarts, and lost. |
-| [Spies must find hidden first hops for themselves](hidden-first-hops.md) | A prototype with quiet links could be judged: 13 to 18% named in waves of restarts, and 45 to 71% if the links leak. Today's discovery would leak them. |
-| [Finding quiet links without showing them](quiet-discovery.md) | How are first hops drawn, kept and admitted, so that spies can neither find nor choose them? |
+| [Own payments leave by quiet links](quiet-stems.md) | With black holes the slowest payment fell from 5 s to 1.6. Never refusing wallets named 20.2% in waves of restarts, and lost. |
+| [Spies must find hidden first hops for themselves](hidden-first-hops.md) | A prototype with quiet links could be judged: 13 to 18% named in waves of restarts, and 45 to 71% if the links leak. The discovery of that time would have leaked them. |
+| [Finding quiet links without showing them](quiet-discovery.md) | Two probes had found 61 of 65 such links. They now find 1 of 42, which is chance. |
 | [Further attacks on quiet links](attacks-on-quiet-links.md) | Evictions show which network groups hold a quiet link. Eight short partitions name 20 to 27% of the senders, and three knock-outs name most. |
 | [A table of quiet places that is blind to addresses](quiet-places.md) | Spies who count their lost links learn nothing of where senders live. They had found 89% of those network groups. |
 | [A hidden reserve serves when both hops fail](reserve-hop.md) | Knock-outs no longer push a sender onto known links. Eight short partitions name 18.5%, and not 21.3%. A silent peer names no new sender. |
 | [A relay passes on one copy of a stem](one-copy-of-a-stem.md) | No duplicate is forwarded. The second copy had hidden nothing. |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
 | [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
-| [Wallets with no node pay through gateways](gateway.md) | A gateway's answers rest on the fluff alone, and leave on a beat. |
+| [Wallets with no node pay through gateways](gateway.md) | A phone moves under 100 MB a month, where a node moves 330 GB. With fresh keys, about 12% are named. |
 | [A light wallet believes no refusal](light-wallets.md) | An order gets one nonce, so no gateway can have it paid twice. |
 | [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |
 | [A link pays for every byte](one-budget.md) | A hostile peer costs a home node 2 GB a day, where it could cost 1,000. |
@@ -38,16 +38,16 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A node catches up newest first](newest-first.md) | After a return in a spike on long links, nothing is late and the catch-up takes half as long. |
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
 | [The simulator can run TCP](simulated-tcp.md) | It shows the late payments of thin lines as real TCP does. Of 100 seeds with thin uploads 21 fail, where the ideal line failed one. |
-| [Wallets are refused by measured lag](admission-by-lag.md) | Default settings take what the network carries, and refuse the rest. |
-| [One window and one scheduler for the upload](upload-window.md) | TCP's acknowledgements replace seven rules that guessed at a full line. |
+| [Wallets are refused by measured lag](admission-by-lag.md) | A constant had held every network to 3,600 a second. Five nodes on three cores, offered 24,000, took 13,000 with none late. |
+| [One window and one scheduler for the upload](upload-window.md) | TCP's acknowledgements replace seven rules that guessed at a full line. Of 100 seeds with thin uploads 12 fail, where 21 did. |
 | [Wallets are slowed in an overload](overload.md) | At three times the peak, late payments in the worst run fell from 19,069 to none. |
 | [One rule decides what a pool takes](covered.md) | No payer can fill a pool to hide a rival. It replaced 500 lines and two messages. |
 | [A shop gets a yes only on fresh evidence](watching.md) | It closed six ways to make a shop ship unpaid goods. |
 | [A rival also travels as evidence](evidence.md) | One node that is 2 s fast let a shop count for over 90 s beside a rival. The count now stops within 2 s. |
 | [Settled entries stay in the log](settlement.md) | Nodes agree on tallies without having heard of the same blocks. |
 | [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
-| [A fee is suggested by the bids to come](fees.md) | By what waits alone, as few as 7% got in during a spike. |
-| [The best block is chosen on request](best-block.md) | No node keeps its pool sorted. |
+| [A fee is suggested by the bids to come](fees.md) | In a spike 92% or more get into three blocks. By what waits alone, as few as 7% did. |
+| [The best block is chosen on request](best-block.md) | A block of 20,000 is chosen from a million in about 0.1 s, and no node keeps its pool sorted. |
 | [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock loses nothing. It closed five known issues. |
 | [A copy of the pool is a walk and a short log](pool-changes.md) | A maker of blocks keeps an exact copy through forks, and the node keeps nothing for it on disk. |
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |

@@ -143,7 +143,7 @@ These too were read by someone who had not changed them.
 | A traitor's cost at home | The download's burst hid over 9 GB a day of upload in a short run. | The upload has a limit of its own. |
 | A confirmed own payment | Any one peer could be given it. | It must be the first hop. |
 | Floods on real links | They sent 6 MB, where the budget is 1.5 MB. | 1.7 and 2 MB. |
-| Silent strangers at a node with no outbound peer | The case was gone. | It must still relay. It was no longer `ready`, [until the last round](bugs/silent-strangers.md). |
+| Silent strangers at a node with no outbound peer | The case was gone. | It must still relay. It was no longer `ready`, [until `185ce3b3`](bugs/silent-strangers.md). |
 | A payment that one peer gets during a catch-up | It had to come within 6 s, ahead of a 20 s backlog. | **Not restored.** It takes 18 s, since that peer's next tally waits for its first round. |
 
 ## A sixth look: Tor, the compact encoding and the new timers
