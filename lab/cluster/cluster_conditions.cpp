@@ -42,8 +42,9 @@ void add_later_life(Conditions& sum, const Conditions& life) {
     (sum.*kind).resize((life.*kind).size());
     for (std::size_t node = 0; const ChildProcess::Usage& more : life.*kind) {
       ChildProcess::Usage& usage = (sum.*kind)[node++];
-      usage = {usage.cpu_seconds + more.cpu_seconds, usage.waited_seconds + more.waited_seconds,
-               std::max(usage.private_mib, more.private_mib)};
+      usage = {.cpu_seconds = usage.cpu_seconds + more.cpu_seconds,
+               .waited_seconds = usage.waited_seconds + more.waited_seconds,
+               .private_mib = std::max(usage.private_mib, more.private_mib)};
     }
   }
 }
