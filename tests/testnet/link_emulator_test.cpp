@@ -70,6 +70,12 @@ class Emulated : public testing::Test {
                      2};
 };
 
+TEST(EmulatedAddresses, SufficeForDiscoveryAtFullSize) {
+  const Placement cluster{.machines = std::vector<Tcp::endpoint>(200)};
+  EXPECT_TRUE(LinkEmulator::has_addresses_for(14'000, cluster, true));
+  EXPECT_FALSE(LinkEmulator::has_addresses_for(17'000, cluster, true));
+}
+
 TEST_F(Emulated, TheFirstByteTakesARoundTripToDialAndOneLatencyMore) {
   const auto start = Clock::now();
   Socket dialler = dial(1);

@@ -5,12 +5,13 @@
 namespace larkspur::lab {
 namespace {
 
-constexpr std::uint32_t kFirstRoute = 0x7f020000;   // 127.2.0.0
+constexpr std::uint32_t kFirstRoute = 0x7f050000;   // 127.5.0.0
 constexpr std::uint32_t kFirstSource = 0x7f010001;  // 127.1.0.1: each host dials from an address of its own
 // Public addresses are in blocks of this many from `kFirstSource` on, one for each time that a host has
 // moved.
-constexpr std::uint32_t kBlock = 4096;
+constexpr std::uint32_t kBlock = 16384;
 constexpr std::uint32_t kBlocks = 15;
+static_assert(kFirstSource + kBlocks * kBlock <= kFirstRoute);
 constexpr std::uint32_t kFirstFalse = 0x7f000100;  // 127.0.1.0
 constexpr std::size_t kRoutes = 16'000'000;
 
