@@ -99,6 +99,10 @@ class Judge:
                 if meaning[n, final["life"]].get(seq) != id and self.got[n, final["life"]].get(id, 0 if seq < max(meaning[n, final["life"]], default=0) else NEVER) < self.r.end:
                     self.flag("A8", "seq-rewritten-or-skipped", n, self.r.end, seq)
 
+    def excuses(self, n, code, asked, answered):
+        """A subclass may know of more refusals that the promises allow."""
+        return False
+
     def answers(self):
         r, limit = self.r, (self.r.plan.pool_mb or 512) << 19
         half_full = [t for _, _, t, _, _, _, size in r.status if size > 0.9 * limit]
@@ -125,7 +129,7 @@ class Judge:
                     pass
                 elif code == "ledger-behind" and not any(p[:2] == [n, life] and p[5] == 204 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
                     pass  # An empty ledger has been told of no account yet.
-                elif code != "no-answer" and not stopped:
+                elif code != "no-answer" and not stopped and not self.excuses(n, code, asked, answered):
                     self.flag("R19", f"refused-{code}", n, asked)
 
     def signals(self):

@@ -128,7 +128,7 @@ def abused(draw):
 PLANS = {plan.__name__: plan for plan in (calm, thin, uploads, absence, restore, cuts, full, batches, clocks, peak, thin_peak, disks, repeats, aside, abused)}
 
 
-def report(r):
+def report(r, Judge=Judge):
     """Prints what a record shows, and returns its violations."""
     judge = Judge(r)
     bad, groups = judge.all(), collections.defaultdict(list)
@@ -148,15 +148,15 @@ def report(r):
     return bad
 
 
-async def soak():
+async def soak(usage=__doc__, plans=PLANS, Run=Run, Judge=Judge, doctored=doctored):
     # `--doctor` shows that the judge can fail, and `--keep` saves the record. Those gains were not measured. Both are
     # off, since a verdict needs neither. Turn on the first after a change to the judge, and the second to trace a
     # violation. No journal entry covers them; tests/soak/README.md does.
-    name, *rest = sys.argv[1:] or sys.exit(__doc__ + "\nPlans:\n" + "\n".join(f"  {n}: {p.__doc__}" for n, p in PLANS.items()))
-    r = await Run(PLANS[name](random.Random(f"{name} {rest[0]}")), rest[0]).run() if name in PLANS else pickle.load(open(name, "rb"))
+    name, *rest = sys.argv[1:] or sys.exit(usage + "\nPlans:\n" + "\n".join(f"  {n}: {p.__doc__}" for n, p in plans.items()))
+    r = await Run(plans[name](random.Random(f"{name} {rest[0]}")), rest[0]).run() if name in plans else pickle.load(open(name, "rb"))
     if "--keep" in rest:
         pickle.dump(r, open(rest[rest.index("--keep") + 1], "wb"))
-    bad = report(r)
+    bad = report(r, Judge)
     for promise, damaged in doctored(r) if "--doctor" in rest else ():
         caught = sum(b[0] == promise for b in Judge(damaged).all()) > sum(b[0] == promise for b in bad)
         print(f"doctored for {promise}: {'caught' if caught else 'MISSED'}")

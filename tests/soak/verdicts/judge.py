@@ -19,7 +19,11 @@ class Judge:
         self.r, self.node, self.counts, self.bad = r, node, counts, []
         self.views = sorted(node.views, key=lambda view: view[2])
         self.ends = [view[2] for view in self.views]
-        self.acknowledged = {}
+        self.acknowledged, self.rivals = {}, collections.defaultdict(list)
+        for tx in r.txs.values():
+            self.rivals[tx.payer, tx.nonce].append(tx)
+        self.dated = not any(error for _, error in node.clocks) and not r.sleeps  # Otherwise `at_ms` is of no use.
+        self.arrived = {id: at * self.dated for _, _, id, at in node.entries}
         thirds = (r.txs[paid.id] for paid in r.paid if paid.kind == "third" and paid.code is None)
         self.cheats = {(tx.payer, tx.nonce) for tx in thirds}  # A fast clock may hide a nonce's earlier spends.
         for n, _, answered, id, code in r.answers:
@@ -97,10 +101,10 @@ class Judge:
                    for f in self.node.faults)
 
     def was_only_in_the_old_outbox(self, tx, listed, a, b):
-        """An upgrade takes back the `replaced` that a block gave to an own payment which was in no pool."""
+        """An upgrade takes back the `replaced` that a snapshot gave to an own payment which was in no pool."""
         spends = [(view, *self.r.chain.spend(tx, view)) for view in self.held_views(a, b)]
         return listed.get(tx.id, NEVER) > a and any(
-            step.to_old_version and winner != tx.id and step.base < block.height <= step.top.height
+            step.to_old_version and step.snapshot and winner != tx.id and step.base < block.height <= step.top.height
             for view, block, winner in spends if block for step in view.steps)
 
     def lists(self, view, step, tx):
@@ -135,23 +139,34 @@ class Judge:
         last = max((i for i, post in enumerate(posts) if post.answered < a and post.status == 204), default=None)
         return {post.behind for post in posts[last:]} | ({True} if last is None else set())
 
+    def may_hold(self, id, t):
+        """Its pool had the payment by then, or the node soon stopped and may have lost the entry unread."""
+        return self.arrived.get(id, NEVER) <= t or self.struck(t, t + 1, but=("cut", "split", "step", "pause"))
+
+    def may_be_reorganising(self, a, b):
+        """It has dropped a block, and has not since been given the whole of the new branch."""
+        whole = max((p.answered for p in self.node.posts if p.answered < a and p.status == 204 and not p.behind),
+                    default=0)
+        views = self.held_views(whole + 0.001, b)
+        return any(view.hashes - views[-1].hashes for view in views)
+
     def refusal_is_true(self, tx, code, a, b):
         views, chain = self.held_views(a, b), self.r.chain
         poor = any(chain.account(tx.payer, view.hashes)[0] < tx.cost for view in views)
         if code in ("unfunded", "ledger-behind"):
             return poor and (code == "ledger-behind") in self.may_be_behind(a, b)
-        if code == "conflict":
-            return self.spends[tx.payer, tx.nonce] > 1 or any(
-                block and block.height not in view.listed for view in views for block, _ in [chain.spend(tx, view)])
+        if code == "conflict":  # Only against the pool or the chain, and never against a stem.
+            spends = [(view, *chain.spend(tx, view)) for view in views]
+            return any(self.may_hold(other.id, b) for other in self.rivals[tx.payer, tx.nonce] if other != tx) or any(
+                winner != tx.id or block.height not in view.listed for view, block, winner in spends if block)
         if code == "bad-expiry":
             return self.clock_error(a) or tx.expiry * 60 < self.time(b) + 305
         if code == "queue-full":  # It is stopping, or halfway through a reorganisation, or its clock has just stepped.
             stepped = self.clock_error(a) and any(f.kind == "step" and a - 10 < f.start < b for f in self.node.faults)
-            return stepped or self.struck(a, b) or len(set(views)) > 1 or True in self.may_be_behind(a, b)
+            return stepped or self.struck(a, b) or self.may_be_reorganising(a, b)
         return code == "no-answer" and self.struck(a, b)
 
     def submissions(self):
-        self.spends = collections.Counter((tx.payer, tx.nonce) for tx in self.r.txs.values())
         for n, asked, answered, id, code in self.r.answers:
             if n != self.node.index or asked < self.node.new_from:
                 continue
@@ -198,7 +213,7 @@ class Judge:
 
     def stream(self, events):
         """Returns each payment's last state."""
-        states, dated = {}, not any(error for _, error in self.node.clocks) and not self.r.sleeps
+        states, dated = {}, self.dated
         for seq, event in enumerate(events, 1):
             kind, id, at = event["type"], event.get("id"), event["at_ms"] / 1000 if dated else self.r.end
             self.counts["events"] += 1

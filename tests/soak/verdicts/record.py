@@ -14,14 +14,13 @@ import struct
 import types
 from pathlib import Path
 
-from ..lib import BROKEN, GATEWAY_PORT, PROGRAM, Key, Net, Tx, now, until
+from ..lib import BROKEN, GATEWAY, PROGRAM, Key, Net, Tx, now, until
 from .chain import RICH, Chain, Step, View
 from .readers import Readers
 from .services import Services
 from .wallets import Wallets
 
 Terms = collections.namedtuple("Terms", "payee amount fee size known")
-GATEWAY = [f"--public-api=0.0.0.0:{GATEWAY_PORT}", "--public-api-rate=100000"]
 NEVER = float("inf")
 WRONG_CLOCKS = (0, 0, 90, -90, 900, -900, 7200, -7200, 86400 * 400)
 RESET = "_restore({f.name: f.read_bytes() for f in d.folder.iterdir() if not f.name.startswith('ledger-')})"

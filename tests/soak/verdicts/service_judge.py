@@ -5,14 +5,15 @@ import collections
 from .judge import LAG, MOVES, NEVER, OPEN, Judge
 from .services import PREFIX, WHOLE_BLOCK
 
+UNPUBLISHED = 0.5  # Seconds for which a gateway keeps a new entry of its pool to itself.
+
 
 class ServiceJudge(Judge):
     def __init__(self, r, node, counts):
         super().__init__(r, node, counts)
         self.listed = {id: read for read, _, id, _ in reversed(node.entries)}
-        self.rivals, self.by_payer = collections.defaultdict(list), collections.defaultdict(list)
+        self.by_payer = collections.defaultdict(list)
         for tx in r.txs.values():
-            self.rivals[tx.payer, tx.nonce].append(tx)
             self.by_payer[tx.payer].append(tx)
         self.drained = {key for key, blocks in r.chain.history.items() if not all(b.accounts[key][0] for b in blocks)}
 
@@ -56,13 +57,11 @@ class ServiceJudge(Judge):
                 code = ask.answer.get("code")
                 if code == "stale-cursor" and self.began_again(before.asked, ask.answered):
                     continue
-                starting = ask.status == 503 and self.began_again(ask.asked - 2, ask.answered)
-                stopping = ask.status == 503 and self.struck(ask.asked - 2, ask.answered)
-                if code not in (None, "events-pending") and not (starting or stopping):
+                waited = code == "events-pending" and ask.answered - ask.asked > 2
+                if code and not (waited or ask.status == 503 and self.struck(ask.asked, ask.answered)):
                     self.flag(f"{kind}-got-{code}", ask.asked, ask.answer)
 
     def payments(self):
-        self.spends = collections.Counter({spend: len(txs) for spend, txs in self.rivals.items()})
         found = {id for ask in self.node.asks["lookup"] if ask.asked > self.r.end for id in ask.answer["found"]}
         for paid in self.r.paid:
             tx, times = self.r.txs[paid.id], (paid.asked, paid.answered)
@@ -79,8 +78,8 @@ class ServiceJudge(Judge):
                 if self.verdicts(tx, self.r.end, self.r.end) == {"confirmed"} and paid.id not in found:
                     if self.lives(tx, self.r.end, self.node.read):
                         self.flag("confirmed-and-lost-by-its-sender", paid.asked, paid)
-            elif paid.code == "conflict" and paid.kind != "third":
-                if self.is_open(tx, *times) and self.all_live(tx, *times):
+            elif paid.code == "conflict":
+                if paid.kind != "third" and self.is_open(tx, *times) and self.all_live(tx, *times):
                     self.flag(f"needless-conflict-for-a-{paid.kind}", paid.asked, paid)
             elif (paid.kind, paid.code) != ("cheap", "fee-too-low") and not self.refusal_is_true(tx, paid.code, *times):
                 self.flag(f"needless-{paid.code}-for-a-{paid.kind}", paid.asked, paid)
@@ -127,6 +126,8 @@ class ServiceJudge(Judge):
                 self.flag("best-has-a-wrong-height", a, answer["height"])
             if not any(self.could_confirm(txs, view, answer["height"]) for view in views):
                 self.flag("best-is-no-block", a, answer["height"])
+            for tx in txs:
+                self.shown("best", tx.id, b)
             if sum(self.r.terms[tx.id].size for tx in txs) > size:
                 self.flag("best-is-too-large", a, size)
             if size == WHOLE_BLOCK:
@@ -161,6 +162,8 @@ class ServiceJudge(Judge):
         if self.listed.get(id, NEVER) > t + LAG and tx.payer not in self.drained and not self.struck(t - 1, t + LAG):
             if self.lives(tx, t, t + LAG):
                 self.flag(f"{where}-shows-what-the-pool-lacks", t, id)
+        if id in self.arrived and not self.may_hold(id, t - UNPUBLISHED * (where == "gateway")):
+            self.flag(f"{where}-shows-it-too-soon", t, id)
 
     def accounts(self):
         for a, b, (key, gateway), _, answer in self.answers("account"):
@@ -234,8 +237,9 @@ class ServiceJudge(Judge):
                 self.from_height(height, events, told, start, asks[-1].answered)
 
     def safe(self, events):
-        last = {}
+        last, owed = {}, set()
         for event in events:
+            owed.add(event["id"]) if event["type"] == "covered" else owed.discard(event.get("id"))
             if event["type"] == "safe":
                 self.counts["safe"] += 1
                 before = last.get(event["id"], {})
@@ -243,6 +247,9 @@ class ServiceJudge(Judge):
                     self.flag("safe-too-soon", event["at_ms"] / 1000, (before, event))
             elif event["type"] in MOVES:
                 last[event["id"]] = event
+        for id in owed if self.dated else ():
+            if last[id]["at_ms"] / 1000 < self.r.end - 20:
+                self.flag("never-safe", self.r.end, id)
 
     def too_soon(self, event):
         """It was signed under 10 s before, or this pool had long listed a rival."""
