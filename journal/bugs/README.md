@@ -114,6 +114,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Two ways in which a doubt got lost](lost-doubts.md)
 - [A warning stopped at peers that had mixed reasons, or were far away](mixed-reasons.md)
 - [A pool takes a third spend beside a rival that it only shows](third-spend-beside-a-shown-rival.md)
+- [A node miscounted a nonce's spends, and turned confirmed payments away](counting-a-nonces-spends.md)
 - [A node that started during a cut watched on one peer of seven](watching-on-one-peer.md)
 - [A count reached back past a moment at which it was 0](count-that-reached-back.md)
 - [An underpaid payment was called covered](underpaid-was-covered.md)

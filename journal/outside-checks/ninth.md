@@ -28,9 +28,9 @@ Cold gives a node no block while it awaits an answer, and between two branches a
 | 1 | A payee's cursor at a gateway passed a payment while that was set aside. It never came, even once confirmed, and there was no gap. After a reset of the ledger, that hid hundreds. | mended |
 | 2 | A gateway that started with a fast clock never listed what the blocks' time then brought back. | mended |
 | 3 | Just as a clock was put right, `pending_nonce` and `available` left out payments in the pool. | mended |
-| 4 | A replacement that was sent again after a power cut got `409`, though it was on its way. | [Open](../../docs/known-issues.md). Evidence of the replacement gives that answer in a unit test. The run does not prove that this was its cause. |
+| 4 | A replacement that was sent again after a power cut got `409`, though it was on its way. | [Mended since](../bugs/counting-a-nonces-spends.md). Evidence of the replacement gave that answer in a unit test. The run does not prove that this was its cause. |
 | 5 | An own payment that a block had left unaffordable counted as its own rival, so it could not be bumped or cancelled. | mended |
-| 6 | A node that has just started with a clock 15 minutes fast takes a third spend, if it thinks that an earlier one has expired. Pools then differ on that nonce. | It stays: a node refuses only a third spend that it knows of. The wallets sign none. |
+| 6 | A node that has just started with a clock 15 minutes fast takes a third spend, if it thinks that an earlier one has expired. Pools then differ on that nonce. | Mended since, if blocks carry their time. Otherwise it is [a limit](../../docs/limits.md#the-promises). |
 
 The judge was corrected as it ran. It no longer wants a witness for `seen` at a node where another's stem ended, and it excuses find 6.
 It allows `queue-full` for 10 s after a clock's step, as the known issues do. A gateway may leave out a payment whose nonce a snapshot spent, and list again one that was set aside.

@@ -304,11 +304,9 @@ void AccountPolicy::heard(const Header& header) {
   update_cover(header.sender, *payer);
 }
 
-// Evidence does not give the rival's id. Its expiry tells it from the others.
 void AccountPolicy::disputed(const wire::Dispute& dispute) {
   const auto& [contest, until] = dispute;
-  heard({TxId::of(std::bit_cast<std::array<std::uint8_t, sizeof until>>(until)), contest.sender,
-         contest.conflict_key, until});
+  heard({HeardSpends::stand_in_id(until), contest.sender, contest.conflict_key, until});
 }
 
 void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered) {

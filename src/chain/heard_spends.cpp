@@ -12,13 +12,14 @@ bool HeardSpends::has(const Header& spend) const {
 bool HeardSpends::has_rival_to(const Header& spend, const TxId& besides) const {
   const auto found = payers_.find(spend.sender);
   if (found == payers_.end()) return false;
-  const auto& [expiries, merged] = found->second;
+  const auto& expiries = found->second.expiries;
   const std::uint64_t nonce = spend.conflict_key;
   for (auto each = expiries.lower_bound({nonce, {}}); each != expiries.end() && each->first.first == nonce;
        ++each) {
-    if (each->first != key_of(spend) && each->first.second != besides.fingerprint()) return true;
+    const std::array known{spend.id, besides, stand_in_id(each->second)};
+    if (std::ranges::count(known, each->first.second, &TxId::fingerprint) == 0) return true;
   }
-  return merged && first_nonce_in(*merged, nonce) == nonce && !has(spend);
+  return false;
 }
 
 void HeardSpends::add(const Header& spend) {

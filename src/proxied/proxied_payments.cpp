@@ -92,8 +92,9 @@ tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet_replacement(Now n
   InFlight counted;
   for (const auto& [id, payment] : payments) {
     const Header& other = payment.transaction.header();
-    if (other.sender == raw.header().sender && !pool.find(id) && other.expiry > relay.agreed(now).minute &&
-        (payment.in_flight || other.conflict_key == raw.header().conflict_key))
+    if (other.sender == raw.header().sender && !pool.find(id) &&
+        ((payment.in_flight && other.expiry > relay.agreed(now).minute) ||
+         other.conflict_key == raw.header().conflict_key))
       counted.emplace(other.conflict_key, other);
   }
   return relay.vet(now, raw, counted, in_flight.bytes(), Intent::kReplace);
@@ -178,9 +179,10 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw, Inte
   if (!transaction) return tl::unexpected(transaction.error());
   if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
   parts.visitor.proxy_wanted(now.time);
-  if (parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
+  const bool confirmed = parts.relay.confirmed(raw.id());
+  if (!confirmed && parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
   const std::size_t count = parts.payments.size() - std::min(parts.lapsed, tuning::kMostLapsed);
-  if (count >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
+  if (count >= most_own_payments(confirmed) || (!confirmed && parts.visitor.congested(now.time)))
     return tl::unexpected(Busy::kQueueFull);
   parts.add(*transaction, now.time + tuning::kLongestLifetime);
   parts.actions.push(action::Save{*transaction});

@@ -8,6 +8,7 @@ from nodes import wait_for
 from payments import ids
 from raw_peer import plant
 from test_clock_jumps import WallClock, expiry, offer_again
+from test_fees import replace
 
 CHAIN = ["--ledger", "chain"]
 
@@ -68,6 +69,25 @@ def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network
     assert node.get("/v1/pool") == {"entries": [before[0], middle, before[2]], "next_after": 3}
     chain.grow(node)
     assert {node.state(payment) for payment in payments} == {"seen"}
+
+
+@pytest.mark.parametrize("in_pool", [True, False])
+@pytest.mark.parametrize("clock_is_right", [True, False])
+def test_a_start_takes_no_third_spend_until_a_block_shows_that_another_has_expired(
+        network, wallet, clock, chain, in_pool, clock_is_right):
+    node = chain.grow(network.public(flags=CHAIN, env=clock.env))
+    first, second, third = (wallet.pay(nonce=0, minutes=minutes, fee=fee) for minutes, fee in ((7, 300), (55, 600), (55, 2400)))
+    if in_pool:
+        plant(node, [first, second])
+    else:
+        assert replace(node, first) == replace(node, second) == (202, None)
+    restart_at(node, clock, 15)
+    assert replace(node, third) == (503, "ledger-behind")
+    node.accept([wallet.pay(nonce=1, minutes=55)])
+    assert replace(node, wallet.pay(nonce=1, minutes=55, fee=600)) == (202, None)
+    chain.grow(node, minutes_ahead=15 if clock_is_right else 0)
+    wait_for(lambda: replace(node, third) != (503, "queue-full"), "the pool to be judged again")
+    assert replace(node, third) == ((202, None) if clock_is_right else (409, "conflict"))
 
 
 def test_a_reader_misses_nothing_that_a_chain_with_a_wrong_date_hides(network, wallet, chain):

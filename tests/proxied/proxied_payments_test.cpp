@@ -286,6 +286,19 @@ TEST(ProxiedPayments, WalletsAreRefusedWhileTheProxyIsCloggedAndWhatItTookGetsOu
   EXPECT_EQ(world.handed_over.size(), 200);
 }
 
+TEST(ProxiedPayments, AConfirmedPaymentIsAcknowledgedThoughTheProxyIsCloggedOrDown) {
+  for (const bool down : {false, true}) {
+    ProxiedNode world;
+    world.circuit_takes = 20ms;
+    if (down) world.fails = [](auto) { return VisitFailure::kNoProxy; };
+    for (std::uint64_t payer = 1; payer <= 200; ++payer) world.submit(make({.payer = payer}));
+    world.run(3500ms);
+    ASSERT_EQ(world.submit(kSecret), down ? "proxy-down" : "queue-full");
+    world.network.settle(world.node, {.confirmed = {kSecret.id()}});
+    EXPECT_EQ(world.submit(kSecret), "after-sync");
+  }
+}
+
 TEST(ProxiedPayments, WalletsAreRefusedWhenTheSocketsRunOut) {
   ProxiedNode world;
   world.most_visits = 256;

@@ -302,6 +302,17 @@ TEST(Admission, OnlySoManyOwnPaymentsWaitAtOnceAndOnlyAFewOfThemForOneNonce) {
   EXPECT_EQ(taken, tuning::kMostOwnPayments);
 }
 
+TEST(Admission, AConfirmedPaymentIsAcknowledgedThoughTheOutboxIsFull) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::uint64_t payer = 1;
+  while (network.submit(node, make({.payer = payer}))) ++payer;
+  const RawTx paid = make({.payer = payer});
+  network.settle(node, {.confirmed = {paid.id()}});
+  EXPECT_EQ(answer(network, node, paid), "after-sync");
+  EXPECT_EQ(answer(network, node, make({.payer = payer + 1})), "queue-full");
+}
+
 TEST(Admission, OneSlowPeerAmongSeveralGetsNoWalletRefused) {
   TestNetwork network;
   TestNode& node = network.add(home());

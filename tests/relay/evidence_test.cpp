@@ -1,6 +1,4 @@
 // What evidence of rivals costs a node, what hostile peers can do with it, and what it shows them.
-#include <gtest/gtest-spi.h>
-
 #include "tests/relay/line_of_nodes.hpp"
 
 namespace larkspur::testing {
@@ -106,20 +104,21 @@ TEST_F(Evidence, FromOneStrangerEndsACoverAndIsPassedOnButEntersNoPool) {
   EXPECT_TRUE(answers[2].bytes.empty());
 }
 
-// Evidence does not give the rival's id, so the node can't tell that this is the same one.
-using KnownIssueOfEvidence = Evidence;
-TEST_F(KnownIssueOfEvidence, AReplacementIsTakenThoughEvidenceOfItCameFirst) {
+TEST_F(Evidence, AReplacementIsTakenThoughEvidenceOfItCameFirstAndAnyOtherIsAThirdSpend) {
   hold({sale});
-  const RawTx bump = make({.nonce = 0, .expiry = kToday + 30, .payer = kPayer, .fee = 100'000});
-  const auto is_taken = [&] { return !node.relay->policy().judge_replacement(bump.header(), {}); };
-  ASSERT_TRUE(is_taken());
+  const auto bump = [](std::uint64_t memo) {
+    return make({.nonce = 0, .expiry = kToday + 30, .memo = memo, .payer = kPayer, .fee = 100'000});
+  };
   TestLink& link = peer();
   link.hears = [&](const wire::Message& message) {
-    if (std::holds_alternative<wire::GetEvidence>(message)) network.say(link, of(bump));
+    if (std::holds_alternative<wire::GetEvidence>(message)) network.say(link, of(bump(1)));
   };
   network.say(link, offer({sale}));
   network.run(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_taken()), "is_taken");
+  ASSERT_FALSE(covered(node, sale));
+  const auto third = node.relay->submit(network.now(node), bump(2), Intent::kReplace);
+  EXPECT_TRUE(!third && code(third.error()) == "conflict");
+  EXPECT_TRUE(node.relay->submit(network.now(node), bump(1), Intent::kReplace));
 }
 
 TEST_F(Evidence, ThatProvesNothingCostsItsPeerTheLinkAndEndsNoCover) {

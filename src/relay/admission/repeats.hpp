@@ -11,6 +11,12 @@ namespace larkspur {
 // Where a payment stands in the outbox. One that has lapsed is kept, but has expired by the wall clock.
 enum class OwnStage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
 
+// A wallet whose payment a block has confirmed must hear so, however many others wait. It is still kept,
+// since the chain may drop that block. So such payments have room that no others can take.
+constexpr std::size_t most_own_payments(bool confirmed) {
+  return (confirmed ? 2 : 1) * tuning::kMostOwnPayments;
+}
+
 class Repeats {
  public:
   explicit Repeats(Position synced) : synced_(synced) {}

@@ -197,6 +197,12 @@ DisputeLog::Piece DisputeLog::evidence(const wire::Contest& contest, Fingerprint
   return evidence != nullptr ? Piece{*evidence} : Piece{};
 }
 
+bool DisputeLog::has_evidence_against(const RawTx& spend) const {
+  const wire::Contest contest = wire::contest_of(spend.header());
+  const auto* evidence = until(contest) != 0 ? std::get_if<Bytes>(&disputes_.at(contest).rival) : nullptr;
+  return evidence != nullptr && chain_.rival_in(*evidence, spend);
+}
+
 std::uint64_t DisputeLog::read(std::uint64_t from, std::uint64_t to, wire::Disputes& page) const {
   for (auto line = log_.lower_bound(from); line != log_.end() && line->first < to; ++line) {
     if (page.disputes.size() == wire::kMaxDisputes) return line->first;

@@ -79,6 +79,8 @@ class DisputeLog {
   };
   // Of a rival to the transaction with this id. An entry that has no dispute here may be one, too.
   Piece evidence(const wire::Contest& contest, Fingerprint against);
+  // Whether a peer's evidence is of another spend of this valid transaction's conflict key.
+  bool has_evidence_against(const RawTx& spend) const;
 
   // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom
   // news, so those are let out together, once in each tally period.
