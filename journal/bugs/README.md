@@ -222,6 +222,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 - [A fresh payment waited 20 s behind a backlog](fresh-behind-a-backlog.md)
 - [A payment that is due in ten seconds waits in a backlog](due-payment-in-a-backlog.md)
+- [Nodes that returned on long links refused wallets, and were slow to finish catching up](far-returns.md)
 - [A moment without peers puts a gap off](gap-after-a-moment-alone.md)
 - [A whole tally left out all but the oldest 128 minutes](more-minutes-than-rows.md)
 - [A request or a round could stay open for the life of its link](answers-without-a-deadline.md)
@@ -239,6 +240,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A home node dropped honest peers for bringing back its own backlog](dropped-for-its-own-backlog.md)
 - [An honest peer was blamed for a debt that was no fault of its own](blamed-for-a-blameless-debt.md)
 - [Home nodes dropped honest peers as flooders](honest-flooders.md)
+- [A home node banned honest peers for what it had asked them for](blamed-for-what-we-asked.md)
 - [A cheat held a home node's honest peers in debt](held-in-debt.md)
 - [Payments with colliding short ids got honest nodes banned](ground-ids.md)
 - [Payments that missed a pusher's slices got it demoted](ground-slices.md)

@@ -69,3 +69,8 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered()
 
 def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
     simulate("../../../scenarios/lines/too-thin")
+
+
+@pytest.mark.parametrize("seed", [63000796, 63005397, 63005972, 63010533, 63013028])
+def test_a_small_network_keeps_its_promises_though_faults_of_half_its_nodes_overlap(seed):
+    swarm(f"--seed {seed}")

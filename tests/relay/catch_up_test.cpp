@@ -240,17 +240,23 @@ TEST(CatchUp, HasEachPeerListAndSupplyItsOwnPartOfALargeBacklog) {
   EXPECT_LT(bodies, all.size() * 103 / 100);
 }
 
-TEST(CatchUp, TakesFewRoundTripsForScatteredEntriesThatOnlyOneOfManyPeersHolds) {
-  const auto all = history(20'000);
-  const std::vector<RawTx> most(all.begin() + 1000, all.end());
+TEST(CatchUp, TakesAboutARoundTripForEachPartThoughEveryPeerHoldsSomethingElse) {
+  const auto common = payments(0, 10'000);
   TestNetwork network;
-  TestNode& node = network.add(home(), most);
-  for (int other = 0; other < 5; ++other) network.dial(node, network.add(listening(), most));
-  TestNode& holder = network.add(listening(), all);
-  network.run(kSettle);
-  const TestLink& link = network.dial(node, holder);
-  ASSERT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
-  EXPECT_LE(link.out.all<wire::Itemize>().size(), 7U);  // six parts, which are not quite equal
+  TestNode& node = network.add(home(), common);
+  std::vector<TestLink*> links;
+  while (links.size() < 5) {
+    auto pool = payments(100'000 * (links.size() + 1), 1000);
+    pool.insert(pool.end(), common.begin(), common.end());
+    links.push_back(&network.dial(node, network.add(listening(), pool)));
+    links.back()->back.latency = 20ms * links.size();
+    links.back()->out.tamper = lose<wire::ResyncHint>;
+  }
+  ASSERT_TRUE(network.run_until([&] { return node.pool.count() == 15'000; }, kAllowed));
+  network.run(2s);
+  const auto begins_a_part = [](const wire::Itemize& question) { return !question.buckets.empty(); };
+  for (const TestLink* link : links)
+    EXPECT_LE(std::ranges::count_if(link->out.all<wire::Itemize>(), begins_a_part), 7);
 }
 
 TEST(CatchUp, HandsOverItsOwnSideOfAPartitionWhileItIsStillFetchingTheOther) {
