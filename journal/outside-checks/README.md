@@ -11,3 +11,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The seventh](seventh.md) | The rewritten store: records, snapshots, the chain's time and the upgrade |
 | [The eighth](eighth.md) | Heavy load, threads and cold entries |
 | [The ninth](ninth.md) | Gateways, replacements, watches and best blocks |
+| [The tenth](tenth.md) | Deadlines with gateways and first hops, and old nodes beside new |
