@@ -23,6 +23,9 @@ Those have 24 nodes and about 170 payments a second.
 The same plans first ran at `e388099b`, on seeds 20001 to 20011, and showed finds 1 to 3. There verdicts `forks` 20012 and `sleeps` 20013 held too.
 So did soak `disks` 20015, and `peak` 20014, whose slowest payment took 4.8 s at 2,950 a second.
 
+A short repeat at `ec52779d` still showed finds 1 to 3. Timed `failures` 20033 and `upgrade` 20032 held, with 44,062 payments and a slowest of 5.9 s.
+Verdicts `wallets` 20031 had one violation: a gateway that had just started refused a list with `503 queue-full`, which its page does not mention.
+
 ## Finds
 
 | find | promise | what | now |
@@ -30,8 +33,8 @@ So did soak `disks` 20015, and `peak` 20014, whose slowest payment took 4.8 s at
 | 1 | O2 | SIGTERM hangs up on wallets that wait at a gateway, though their payments may travel. Post one, and send the signal within 0.2 s: 20 of 20 got no answer. | open |
 | 2 | N4 | A snapshot spends a pooled payment's nonce, and its `since` is too high to say on what. The node says `seen`, but its gateway drops the payment from both lists, with no `gap`. A payee's reader missed 105 in one run. | open |
 | 3 | N7, N9, R19 | For about 0.15 s after a very fast clock is put back, a node still goes by it: `expired`, `bad-expiry` and a taken `pending_nonce`. Seed 20027 also had three misses by `lookup`, and four `queue-full` that the judge does not allow. | open |
-| 4 | N11 | A watch that was made again at a wiped node gave no gap for `from_height=1`. | not traced |
-| 5 | | The changelog said that an older program refuses a wallet that has bumped. `185ce3b3` goes on paying from it. | reported |
+| 4 | N11 | A watch that was made again at a wiped node gave no gap for `from_height=1`. | The judge's fault, not yet mended: the watch began before block 2, so none was owed. |
+| 5 | | The changelog said that an older program refuses a wallet that has bumped. `185ce3b3` goes on paying from it. | mended |
 
 ## Old and new nodes
 
