@@ -115,6 +115,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A warning stopped at peers that had mixed reasons, or were far away](mixed-reasons.md)
 - [A pool takes a third spend beside a rival that it only shows](third-spend-beside-a-shown-rival.md)
 - [A node miscounted a nonce's spends, and turned confirmed payments away](counting-a-nonces-spends.md)
+- [What 40,000 fresh seeds of the shops' swarms found](shop-swarms-on-fresh-seeds.md)
 - [A node that started during a cut watched on one peer of seven](watching-on-one-peer.md)
 - [A count reached back past a moment at which it was 0](count-that-reached-back.md)
 - [An underpaid payment was called covered](underpaid-was-covered.md)
