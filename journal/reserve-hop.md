@@ -43,6 +43,7 @@ So the wait also shrinks with the node's own usual round trip, from 200 ms, and 
 With spies, `short-partitions.toml` on seed 713 went from 21.3 to 18.5% named. **That gain depends on the length of the cuts.** Those of 8 s outlast the wait.
 The cause is that a node acknowledges payments for up to 2.8 s after both hops are cut off. Keep-alives twice a second would halve that, by our reckoning, for a third more traffic on an idle node.
 We left it, since [the sides of the cuts](../docs/threat-model.md#so-do-partitions) name more senders than any route does.
+So only longer waits were really tried against such cuts, and they broke the second promise. Quicker keep-alives were never built.
 
 The `refused_needlessly` of those runs were the judge's fault. It joined outages that were under 5 s apart. Seed 713 had 12, and has none.
 

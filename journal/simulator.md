@@ -108,3 +108,15 @@ Found by reading it against the scenario format, except the last, which showed a
 - A resumed node accepted dials that had been given up long before, and they took its inbound slots for a round trip.
 - A greedy spy asked for every body, and its own relay then dropped its peers for wasting bytes. So it lost the links that
   it was meant to load, and the honest peers were blamed.
+
+## Why the active scenarios are dear
+
+active-home.toml and active-public.toml did not end in 210 s on 32 cores, and took over 33 GiB. We suspected the relay, or the `restarts` estimator, whose budget allows over a gigabyte a thread.
+Two smaller runs at `e388099b` show no such growth. Neither broke a promise, and both have too few senders to judge privacy.
+
+| scenario and seed | nodes | keys | deliveries | CPU s | GiB | to 99%: p50 / p99 / max | named | first hop a spy |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| active-home, 9301 | 1,400 | 100 | 60 million | 731 | 2.8 | 0.92 / 1.29 / 7.73 | 13.2% | 12.0% |
+| active-public at 16 payments a second, 9302 | 14,000 | 40 | 24 million | 1,547 | 5.6 | 0.98 / 1.53 / 5.09 | 9.9% | 10.0% |
+
+A full run has 605 million deliveries. Ten times the first row is 7,300 CPU seconds and 28 GiB, so its size explains most of the cost. The estimator was not measured with 1,000 keys.

@@ -16,6 +16,8 @@ first and answers late or never. A sender counts as named if the prober gets the
 
 No bystander was named. The load averages were 37 and 46, on 32 cores.
 
+With quiet links, at `e388099b`, it named 0 of 324 and no bystander. It swallowed 47 of their stems, and the load average was 86.
+
 ## What it found
 
 We expected the danger to be in the fluff, as before. It was in a relay's patience. A spy that passed most stems on earned a longer wait from

@@ -66,3 +66,18 @@ few threads carry all their links; at 10, other work on the machine starved them
 
 small.toml at 9,000 tx/s does not fit 32 cores, since its signatures alone take 33. `scripts/fault-runs` therefore shrinks the
 network as the rate grows.
+
+## Against the simulator, with black holes
+
+Both ran `scenarios/black-holes.toml --set network.public=40 --set network.home=200` at `e388099b`. Times are seconds to 99% of the nodes, as p50 / p99 / max. No run broke a promise.
+
+| seed | real processes | simulator | named, real and simulated |
+| --- | --- | --- | --- |
+| 57201 | 0.37 / 1.00 / 1.21 | 0.35 / 0.83 / 1.00 | 11.8, 13.7% |
+| 57202 | 0.37 / 0.99 / 1.17 | 0.36 / 0.92 / 1.20 | 10.3, 11.8% |
+| 57203 | 0.39 / 0.97 / 1.29 | 0.36 / 0.85 / 1.27 | 8.3, 9.8% |
+| 57204 | 0.37 / 1.08 / 1.19 | 0.34 / 0.89 / 0.96 | 8.3, 10.3% |
+| 57205 | 0.44 / 1.05 / 1.29 | 0.44 / 0.92 / 1.16 | 10.8, 10.8% |
+
+On average real nodes took 5 / 16 / 10% longer, and the overheads of what nodes receive were within a point. **Two single seeds miss the 20% that we aim for**, by 20 to 25% in p99 and the slowest.
+A run has about 200 payments, so those two figures rest on three of them. The 240 nodes also shared three busy cores: the lab warned of overload, and its links ran 31 to 38 ms late at p99. We did not repeat it on quiet cores.
