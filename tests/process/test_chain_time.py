@@ -76,7 +76,9 @@ def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network
 def test_a_start_takes_no_third_spend_until_a_block_shows_that_another_has_expired(
         network, wallet, clock, chain, in_pool, clock_is_right):
     node = chain.grow(network.public(flags=CHAIN, env=clock.env))
-    first, second, third = (wallet.pay(nonce=0, minutes=minutes, fee=fee) for minutes, fee in ((7, 300), (55, 600), (55, 2400)))
+    first, second, third = (
+        wallet.pay(nonce=0, minutes=minutes, fee=fee) for minutes, fee in ((7, 300), (55, 600), (55, 2400))
+    )
     if in_pool:
         plant(node, [first, second])
     else:
