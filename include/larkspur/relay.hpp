@@ -78,6 +78,8 @@ class Relay final : public Endpoint {
   std::optional<Refusal> submit_for_guest(Now now, RawTx raw, Intent intent = Intent::kPay);
   void guest_synced(Now now, const TxId& id);
   void restore_for_guest(Now now, const Transaction& payment);
+  // The outbox has deleted these own payments, long after they expired. No clock has them sent again.
+  void give_up(std::span<const TxId> ids);
   // Every pool entry before `end` is on disk.
   void pool_synced(Position end);
   bool is_synced(Position position) const;

@@ -154,6 +154,7 @@ class Node {
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
+    relay_.give_up(news.given_up);
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     for (const TxId& id : news.saved_for_guests) {
       relay_.guest_synced(now, id);

@@ -263,6 +263,7 @@ StoreNews Store::poll(bool reviewing) {
   news.returned = std::move(kept.returned);
   news.saved_for_guests = std::move(kept.saved_for_guests);
   news.returned_for_guests = std::move(kept.returned_for_guests);
+  news.given_up = std::move(kept.given_up);
   news.failure = parts.alarm.take();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
   // After a piece, to look at what the relay sets aside for it.

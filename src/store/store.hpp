@@ -72,6 +72,7 @@ struct StoreNews {
   std::optional<std::string> failure;    // for `Relay::disk_failed`; a sentence for the operator
   std::vector<TxId> saved_for_guests{};  // for `Relay::guest_synced`
   std::vector<Transaction> returned_for_guests{};  // for `Relay::restore_for_guest`
+  std::vector<TxId> given_up{};                    // for `Relay::give_up`
 };
 
 class Store {

@@ -13,16 +13,6 @@ add_dependencies(unit_tests store-model)
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfAWatch COMMAND store-model --seeds 100000000..100000600)
 
-# Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
-# other seeds with `--kind` before you call it gone.
-macro(known_issue name seed kind)
-  add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
-  set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
-endmacro()
-known_issue(AStartUnderASlightlyFastClockDeletesNothing 5679242 "pool: an entry is lost")
-known_issue(NoGapFollowsASnapshotAndAPowerCut 5676232 "events: a gap for a payment that it had")
-known_issue(AnOwnPaymentThatOutlivesItsRecordIsNotSeen 5636675 "lookup: seen, not relaying or expired")
-
 # Each of these seeds once showed a wrong answer.
 macro(cured name seed)
   add_test(NAME StoreModel.${name} COMMAND store-model --seeds ${seed}..${seed})
@@ -62,3 +52,9 @@ cured(ALateBlockDoesNotBearOutASlowClock 5206067)
 cured(ARivalThatTheClockBringsBackIsNamed 5230321)
 cured(AHiddenEntryThatIsListedAgainIsNotMissed 5285414)
 cured(NoGapFollowsTwoSnapshotsThatListedAPaymentAgain 5434634)
+cured(AStartUnderASlightlyFastClockDeletesNothing 5679242)
+cured(NoGapFollowsASnapshotAndAPowerCut 5676232)
+cured(AnOwnPaymentThatOutlivesItsRecordIsNotSeen 5636675)
+cured(ADroppedBlockHidesNoGapForAForgottenSale 107062596)
+cured(AForkOfASnapshotDoesNotReplaceWhatAForgottenOneSpent 7160801)
+cured(ALeapGivesUpNoRecordThatThePoolStillShows 107146680)

@@ -55,6 +55,8 @@ TEST(AgreedClock, TheWallClockIsInChargeWithinAMinuteOfChainTime) {
     EXPECT_EQ(machine.clock->read(machine.wall()).second, machine.wall().second);
     EXPECT_FALSE(machine.clock->status(machine.wall()).instead);
     EXPECT_TRUE(machine.clock->confirmed());
+    EXPECT_EQ(machine.clock->expired(), machine.wall().minute);
+    machine.run(tuning::kClockProbation);
     EXPECT_EQ(machine.clock->gone(), machine.wall().minute);
   }
 }
@@ -162,6 +164,23 @@ TEST(AgreedClock, AStartHidesAtOnceAndDeletesOnceEvenARepeatBearsThatOut) {
   EXPECT_EQ(machine.clock->gone(), machine.true_minute() - 30);
   machine.block({}, /*fresh=*/false);
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+}
+
+TEST(AgreedClock, AStartUnderASlightlyFastClockDeletesNothingEarly) {
+  for (const int blocks : {0, 5}) {
+    for (const Duration error : {10s, 20s, 50s, 80s}) {
+      Machine machine;
+      machine.blocks(blocks);
+      machine.run(71min);
+      machine.error = error;
+      machine.restart_after(1s);
+      for (Duration ran{}; ran < 69min; ran += 1s) {
+        ASSERT_LE(machine.clock->gone(), machine.true_minute());
+        ASSERT_GE(machine.clock->gone() + 1, machine.true_minute());
+        machine.run(1s);
+      }
+    }
+  }
 }
 
 TEST(AgreedClock, AStartNeverGoesBehindWhatTheChainHadBorneOut) {

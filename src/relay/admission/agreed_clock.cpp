@@ -25,7 +25,8 @@ AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool 
       reckoning_(holds_nothing && !dated_ ? followed_
                                           : offset_of(wall.time, std::chrono::minutes(memory.minute))),
       believed_from_(wall.time),
-      on_trust_until_(wall.time + probation) {
+      on_trust_until_(wall.time + probation),
+      step_stands_at_(on_trust_until_) {
   if (dated_) chain_ = passed_ = reckoning_;
   followed_ = offset_of(read(wall));
   follow(wall);

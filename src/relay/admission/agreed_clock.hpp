@@ -7,7 +7,7 @@
 //     came. It is seconds off, and a chain need not give it.
 //   - The *reckoning* is a time that was once agreed, plus the running time since. It follows a clock that
 //     ticks or goes back. It follows one that steps ahead only after a probation, by the end of which all
-//     that the pool held before has really expired. A start after a long stop looks like a leap.
+//     that the pool held before has really expired. A start is such a step, from the minute last agreed.
 //
 // What can be undone goes by the wall clock, unless chain time is over a minute away. A block can come late
 // but not early. So one block shows that the wall clock is slow, and it takes three to show that it is fast.
@@ -78,7 +78,7 @@ class AgreedClock {
   Offset reckoning_;
   Time believed_from_;  // what `followed_` last leapt to
   Time on_trust_until_;
-  Time step_stands_at_ = Time::min();
+  Time step_stands_at_;
   Minute expired_ = 0;
   ClockMemory agreed_;
 };

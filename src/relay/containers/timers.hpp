@@ -25,6 +25,13 @@ class Timers {
     return value;
   }
 
+  // It takes a pass over all of them.
+  void cancel_if(const auto& unwanted) {
+    std::erase_if(heap_, [&](const Timer& timer) { return unwanted(timer.value); });
+    std::ranges::make_heap(heap_, later);
+    deadline_ = heap_.empty() ? kNever : heap_.front().due;
+  }
+
   Time deadline() const { return deadline_; }
 
  private:

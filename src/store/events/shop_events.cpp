@@ -422,6 +422,8 @@ void ShopEvents::forget_unpaid(Minute final_minute) {
   for (const Fingerprint id : ids) {
     PaymentRecord record = *records_.active(id);
     notes.forgotten_through = std::max(notes.forgotten_through, record.expiry);
+    // A dropped block's note would pass for that of the next block at its height.
+    if (records_.shop_log().get(ItemKind::kMissed, id)) note_no_news(id, 0);
     record.sale.reset();
     records_.update(record);
   }

@@ -1,6 +1,7 @@
 // What the ledger writes down about a block: enough to give the pool its fates back after a restart, and to
 // undo the block. Some fates are known only later, and follow in records without a header: those of replaced
-// entries, and those of confirmed payments that reached the pool after their block.
+// entries, and those of confirmed payments that reached the pool after their block. A snapshot has such
+// fates itself, for what it lists again after that has left the pool.
 //
 // A transaction is known by its id and not by its position in the pool. It may not be in the pool yet, and a
 // crash gives unsynced positions to others.

@@ -320,6 +320,7 @@ void DurableLedger::prepare_record() {
   const Block& block = incoming_->change;
   record_->confirmed.reserve(block.confirmed.size());
   const std::vector<TxId> ids = take(block.confirmed, ids_looked_up_, kLookupsAtOnce);
+  std::vector<Confirmation> absent;
   for (const TxId& id : ids) {
     prefetch_after(id, ids, pool_);
     // A snapshot may list an id again, and dropping the snapshot must leave that one confirmed.
@@ -328,6 +329,15 @@ void DurableLedger::prepare_record() {
     if (position ? entry.fate == Fate::kConfirmed : confirmed(id) || pool_.has_confirmed(id.fingerprint()))
       continue;
     record_->confirmed.push_back({id, position ? entry.expiry : FateRecord::kUnknownExpiry});
+    if (!position && record_->header->is_snapshot()) absent.push_back({id});
+  }
+  // The block that shows that the pool had such a payment will be forgotten before this one.
+  if (!absent.empty()) {
+    const auto expiry_of = pool_.left_as_confirmed(absent);
+    for (const Confirmation& one : absent) {
+      if (const auto expiry = expiry_of(one.id.fingerprint()))
+        record_->later.push_back({one.id.fingerprint(), *expiry});
+    }
   }
   if (ids_looked_up_ < block.confirmed.size()) return wake_();
   drop_old_generations();

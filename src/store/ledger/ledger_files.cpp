@@ -173,7 +173,7 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
         if (one.fate == Fate::kReplaced) {
           dropped.settled.push_back(one.id);
           dropped.rollback.replaced.push_back(one.id);
-        } else {
+        } else if (!record.header) {
           unheld.erase(one.id);
         }
       }

@@ -146,6 +146,10 @@ class DurablePool final : public Pool {
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
   // Removes those that the pool delivered, and that have lately expired. Returns them, with their expiry.
   std::vector<MissedPayment> remove_delivered(std::vector<MissedPayment>& missed) const;
+  // A function that gives the expiry of one of these, if it has left the pool as confirmed.
+  auto left_as_confirmed(const auto& payments) const {
+    return expired_.deliveries_of(payments, Fate::kConfirmed);
+  }
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }

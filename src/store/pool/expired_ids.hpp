@@ -99,13 +99,13 @@ class ExpiredIds {
     }
   }
 
-  // Returns a function that gives the expiry of one of these, if it was delivered.
-  auto deliveries_of(std::span<const MissedPayment> missed) const {
+  // Returns a function that gives the expiry of one of these, if it was delivered with such a `fate`.
+  auto deliveries_of(const auto& payments, std::optional<Fate> fate = std::nullopt) const {
     boost::unordered_flat_map<std::uint64_t, std::optional<Minute>> asked;
-    for (const MissedPayment& each : missed) asked.try_emplace(key_of(each.id.fingerprint()));
+    for (const auto& each : payments) asked.try_emplace(key_of(each.id.fingerprint()));
     for (auto expiry = expiries_.begin(); const std::uint64_t entry : ids_) {
-      const auto found =
-          (entry & kDelivered) != 0 ? asked.find(entry >> kFateBits << kFateBits) : asked.end();
+      const bool counts = (entry & kDelivered) != 0 && (!fate || static_cast<Fate>(entry & kFate) == fate);
+      const auto found = counts ? asked.find(entry >> kFateBits << kFateBits) : asked.end();
       if (found != asked.end()) found->second = *expiry;
       ++expiry;
     }

@@ -223,7 +223,7 @@ void Outbox::expiring(Minute now) {
   wake_();
 }
 
-Minute Outbox::give_up_old(Minute now) {
+Minute Outbox::give_up_old(Minute now, News& news) {
   records_.set_minute(now);
   Minute unneeded = now;
   const auto has_lapsed = [&](const PaymentRecord& record) {
@@ -242,6 +242,7 @@ Minute Outbox::give_up_old(Minute now) {
     }
     if (!record.is_confirmed()) pool_.doubt_expired(id);
     size_ -= is_in_outbox(record) ? 1 : 0;
+    if (is_in_outbox(record)) news.given_up.push_back(record.id);
     record.give_up_own();
     records_.update(record);
   }
@@ -280,12 +281,13 @@ void Outbox::remove_old_files(Minute now) {
 }
 
 Outbox::News Outbox::poll() {
+  News news;
   if (const auto now = std::exchange(new_minute_, std::nullopt)) {
     const bool went_back = std::exchange(went_back_, false);
-    // What the pool only hides may come back, and needs its record then.
-    const Minute gone =
-        pool_.expired_through() > pool_.gone_through() ? std::min(*now, pool_.gone_through()) : *now;
-    unneeded_through_ = give_up_old(gone);
+    // What the pool only hides, or has yet to hide after a leap, still needs its record.
+    const bool hides = pool_.expired_through() > pool_.gone_through();
+    const Minute gone = std::min(*now, hides ? pool_.gone_through() : pool_.lapsed_through());
+    unneeded_through_ = give_up_old(gone, news);
     records_.running_time().save();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
     if (went_back || some_wait_) look_for_missing();
@@ -293,7 +295,6 @@ Outbox::News Outbox::poll() {
   // Until the pool's disk has them as expired, a crash can bring their entries back.
   if (unneeded_through_ && pool_.synced_final_minute() == pool_.final_minute())
     remove_old_files(std::exchange(unneeded_through_, std::nullopt).value());
-  News news;
   for (std::size_t done = 0; done < Settlements::kRecordsAtOnce && walk_; ++done) {
     if (const auto item = walk_->next()) recall(*item);
     if (walk_->done()) walk_.reset();

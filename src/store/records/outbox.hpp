@@ -43,6 +43,7 @@ class Outbox final : private PoolOwner {
     std::vector<Transaction> returned;
     std::vector<TxId> saved_for_guests;
     std::vector<Transaction> returned_for_guests;
+    std::vector<TxId> given_up;  // while they were still being sent
   };
 
   // Call before anything is set aside in the pool. It calls `wake` when `poll` has work.
@@ -89,7 +90,7 @@ class Outbox final : private PoolOwner {
   void recall(const Item& item);
   void look_for_missing();
   // Returns the minute through which their files are no longer needed.
-  Minute give_up_old(Minute now);
+  Minute give_up_old(Minute now, News& news);
   void remove_old_files(Minute now);
 
   Folder& folder_;

@@ -164,6 +164,10 @@ void Settlements::erase(const PaymentRecord& record) {
   const bool shop_knows = !record.sale || record.sale->told() == Told::kConfirmed;
   const bool is_dropped = record.is_confirmed() && !(is_reset_ && shop_knows);
   Settlement left{.confirmed_at = is_dropped ? 0 : confirmed_long_ago(record)};
+  // Its nonce stays spent if the dropped block only listed it again. The ledger may have forgotten on what.
+  if (is_dropped && height_ != 0 && chain_.is_spent(record.header(), ledger_.account(record.sender)) &&
+      !ledger_.spent_unlisted(record.header()))
+    left.kind = SettlementKind::kUnjudged;
   // No clock can make it live again, so it need not come back to memory.
   if (record.is_confirmed() && left.confirmed_at != 0 && record.expiry <= pool_.gone_through())
     left.kind = SettlementKind::kConfirmed;
