@@ -84,7 +84,20 @@ Each row is 100,000 fresh seeds, played after the finds of the row before were c
 | 5,300,000, on `71d62b1d` | 0 | |
 | 5,400,000 | 2 | A needless gap after two snapshots had listed a payment again. The other was the model's error again. |
 | 5,500,000, on `4a17e57f` | 0 | |
-| 5,600,000, on `c81b213f` | 3 | These are [open](../docs/known-issues.md). |
+| 5,600,000, on `c81b213f` | 3 | A start was believed at once if its clock was under 90 s fast. The relay went on sending what the outbox had given up. Only the shops' log knew that the pool had had what a snapshot listed again, and a power cut lost that. |
+
+Later runs were not all made after the cures of the one before. Seeds from 100,000,000 have watches.
+
+| seeds | code | failed | causes |
+| --- | --- | --- | --- |
+| 100,000 from 7,000,000 | before those three cures | 0 | |
+| 100,000 from 107,000,000 | the same | 2 | A needless gap, which those cures ended. A dropped block's note hid the gap for a forgotten sale. |
+| 100,000 from 7,100,000 | with them | 1 | A fork dropped the snapshot that listed a sale, after the ledger had forgotten the incomplete one that spent its nonce. The sale was `replaced`. |
+| 100,000 from 107,100,000 | the same | 2 | A leap gave up a record whose entry the pool had yet to hide. Seed 107195385 still fails, and seems to be the model's error: it dates a watch's key only after judging the first page. |
+| 30,000 from 107,200,000 | with all six cures | 0 | |
+| 100,000 from 7,200,000 | the same | 1 | Seed 7201070 is [open](../docs/known-issues.md#with-no-test-yet). |
+
+Without its migrations `src/store` has 10,275 lines, against an aim of under 8,850. No pass was made to shrink it after these cures.
 
 The guess about records that were given up went by their file's age, and had been patched three times. A fourth patch cured one seed and broke five. Giving a record up is now written to the log, and the guess is gone.
 The finds came at a few in 100,000, so a clean run does not show that none is left.

@@ -23,8 +23,8 @@ The relay corrects each time that it is given, so the simulator and an embedder'
 A hidden entry used to leave the index's tables, with a bit to say where it had been, and was put back by a pass over the whole pool. Now it stays, and presence is judged by its expiry.
 Bringing back is a sum over at most 75 minutes. That removed the bits, the second kind of sweep, and the search for hidden entries after a fork. A hidden entry keeps its two slots in the tables, about 12 bytes.
 
-The third clock is kept in the pool's manifest, once a minute. Without it every start was doubted for 70 minutes. Now only a stop of over half a minute to a minute and a half is,
-and what had expired before the stop is not. With chain time the doubt ends at the first block, even a repeat.
+The third clock is kept in the pool's manifest, once a minute. Without it every start was doubted for 70 minutes. Now what had expired before the stop is not.
+A short stop was at first not doubted at all, so a start with a clock 20 s fast deleted an entry early. With chain time, each block ends the doubt up to its own time, even a repeat.
 
 ## A reader that passes a hidden entry
 
