@@ -14,9 +14,11 @@ SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool, co
 
 void SimShop::restarted(Duration now, Relay& relay) {
   vigil_.started(relay);
-  // A real stream would not have shown what a power loss could take from the pool.
+  // A real stream would not have shown what a power loss could take from the pool. And it ends the cover of
+  // what a fast clock has expired at this start.
   for (const auto& [tx, what] : shown_) {
-    if (!pool_.holds(tx) && catalogue_.expiry(tx) > pool_.expired_through()) show(now, tx, kOpen);
+    if (!pool_.holds(tx) && (what == kCovered || catalogue_.expiry(tx) > pool_.expired_through()))
+      show(now, tx, kOpen);
   }
   next_ = pool_.begin();
   update(now, relay);
