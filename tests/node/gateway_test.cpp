@@ -22,6 +22,11 @@ struct ManyPayees final : LarkspurChain {
   }
 };
 
+struct IncompleteLedger final : Ledger {
+  bool spent_unlisted(const Header& header) const override { return header.conflict_key < next_nonce; }
+  std::uint64_t next_nonce = 0;
+};
+
 struct Published : ::testing::Test {
   std::vector<std::string> arrive(std::size_t count, Minute expiry = kToday + 30) {
     std::vector<std::string> ids;
@@ -68,8 +73,9 @@ struct Published : ::testing::Test {
   }
 
   NaivePool pool;
+  IncompleteLedger ledger;
   ManyPayees chain;
-  std::unique_ptr<Bulletin> bulletin = std::make_unique<Bulletin>(pool, chain, 0);
+  std::unique_ptr<Bulletin> bulletin = std::make_unique<Bulletin>(pool, ledger, chain, 0);
 };
 
 TEST_F(Published, AnEntryWaitsAWholePeriodAndItsBatchShowsNoOrderOfArrival) {
@@ -127,7 +133,7 @@ TEST_F(Published, AnAnswerIsBoundedAndWithoutACursorHasTheNewestIds) {
 }
 
 TEST_F(Published, AReaderThatHasMissedSomethingIsTold) {
-  bulletin = std::make_unique<Bulletin>(pool, chain, 0, 2);
+  bulletin = std::make_unique<Bulletin>(pool, ledger, chain, 0, 2);
   const std::string cursor = after(ask(List::kPayees, "&after=now"));
   arrive(1, kToday + 5);
   const std::vector<std::string> lasting = arrive(1);
@@ -159,10 +165,24 @@ TEST_F(Published, AReaderThatPassedOverWhatWasSetAsideGetsItWhenItReturns) {
   EXPECT_EQ(ids_in(ask(List::kIds, after(page))), ids);
 }
 
+TEST_F(Published, WhatAnIncompleteSnapshotMayHaveConfirmedIsListedAsSeen) {
+  const std::vector<std::string> ids = arrive(2);
+  for (Position position = 0; position < ids.size(); ++position) pool.settle(position, Fate::kDeferred);
+  pass_periods();
+  const auto before = ask(List::kPayees, "&after=");
+  ASSERT_TRUE(ids_in(before).empty());
+  ledger.next_nonce = 1;
+  EXPECT_EQ(ids_in(ask(List::kIds, "&after=")), std::vector{ids[0]});
+  pass_periods(4);
+  const auto page = ask(List::kPayees, after(before));
+  ASSERT_EQ(ids_in(page), std::vector{ids[0]});
+  EXPECT_EQ(page.at("entries").at(0).at("state"), "seen");
+}
+
 TEST_F(Published, WhatAFastClockHidAtTheStartIsListedOnceItIsBack) {
   const std::vector<std::string> hidden = arrive(1);
   pool.set_aside(kToday + 30);
-  bulletin = std::make_unique<Bulletin>(pool, chain, 0);
+  bulletin = std::make_unique<Bulletin>(pool, ledger, chain, 0);
   pass_periods();
   const std::string cursor = after(ask(List::kPayees, ""));
   ASSERT_TRUE(pool.bring_back(kToday));
@@ -175,7 +195,7 @@ TEST_F(Published, AfterARestartNewEntriesShowWhileTheNewestOfTheOldAreReadAgain)
   const std::vector<std::string> old = arrive(4000);
   pass_periods();
   const std::string cursor = after(ask(List::kPayees, "&after=now"));
-  bulletin = std::make_unique<Bulletin>(pool, chain, std::uint64_t{1} << 40, 3000);
+  bulletin = std::make_unique<Bulletin>(pool, ledger, chain, std::uint64_t{1} << 40, 3000);
   const std::vector<std::string> fresh = arrive(1);
   bulletin->note_end();
   bulletin->note_end();

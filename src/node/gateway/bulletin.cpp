@@ -11,8 +11,13 @@ constexpr Position kRereadAtOnce = 1024;
 
 }  // namespace
 
-Bulletin::Bulletin(const Pool& pool, const Chain& chain, std::uint64_t secret, std::size_t most_entries)
-    : pool_(pool), chain_(chain), most_entries_(most_entries), first_((secret / 2) + most_entries) {}
+Bulletin::Bulletin(const Pool& pool, const Ledger& ledger, const Chain& chain, std::uint64_t secret,
+                   std::size_t most_entries)
+    : pool_(pool),
+      ledger_(ledger),
+      chain_(chain),
+      most_entries_(most_entries),
+      first_((secret / 2) + most_entries) {}
 
 std::uint32_t Bulletin::key_of(ByteView bytes) { return boost::endian::load_big_u32(bytes.data()); }
 
@@ -39,12 +44,18 @@ Bulletin::Batch Bulletin::read(Position begin, Position end, std::vector<Positio
   return batch;
 }
 
+bool Bulletin::leaves_out(Position position) const {
+  if (entry_at(pool_, position).fate != Fate::kDeferred) return false;
+  const auto raw = pool_.body(position);
+  return !raw || !ledger_.spent_unlisted(raw->header());
+}
+
 std::vector<Position> Bulletin::take_returned() {
   std::vector<Position> returned;
   auto each = passed_over_.lower_bound(looked_through_);
   for (Position steps = 0; each != passed_over_.end() && steps < kRereadAtOnce; ++steps) {
     const PoolEntry entry = entry_at(pool_, *each);
-    const bool waits = entry.present && entry.fate == Fate::kDeferred;
+    const bool waits = entry.present && leaves_out(*each);
     if (entry.present && !waits) returned.push_back(*each);
     each = waits ? std::next(each) : passed_over_.erase(each);
   }

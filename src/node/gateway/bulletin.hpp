@@ -41,7 +41,7 @@ class Bulletin {
   using BatchNumber = std::uint64_t;
 
   // `secret` must be fresh. Numbers begin there, so those of another run or gateway are out of range.
-  Bulletin(const Pool& pool, const Chain& chain, std::uint64_t secret,
+  Bulletin(const Pool& pool, const Ledger& ledger, const Chain& chain, std::uint64_t secret,
            std::size_t most_entries = kMostEntries);
 
   static std::uint32_t key_of(ByteView bytes);
@@ -51,6 +51,9 @@ class Bulletin {
   // Takes a step of a few milliseconds. Returns whether there is more to do.
   bool work(Time now);
 
+  // What is set aside may never have left this node. But if an incomplete snapshot has spent its conflict
+  // key, it may be paid. A complete one would have had it listed too, as confirmed or replaced.
+  bool leaves_out(Position position) const;
   void note_passed_over(Position position) const { passed_over_.insert(position); }
 
   BatchNumber begin() const { return first_; }
@@ -73,6 +76,7 @@ class Bulletin {
   void start_again();
 
   const Pool& pool_;
+  const Ledger& ledger_;
   const Chain& chain_;
   std::size_t most_entries_;
   std::deque<Batch> batches_;

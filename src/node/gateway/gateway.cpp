@@ -44,7 +44,7 @@ Gateway::Gateway(boost::asio::io_context& io, Api& api, Relay& relay, WorkerPool
       keeper_(PaymentKeeper::of_guests(relay)),
       submissions_(io, api.program, keeper_, api.store, api.health.watch.ledger_age(), workers,
                    std::move(submitted)),
-      bulletin_(api.store.pool(), api.store.chain(), Random(fresh_seed()).bits()),
+      bulletin_(api.store.pool(), api.store.ledger(), api.store.chain(), Random(fresh_seed()).bits()),
       alarm_(io, [this] { publish(); }),
       limits_(api.health.config.public_api_rate),
       server_(io, sockets_, most_connections, hooks()) {}

@@ -85,9 +85,8 @@ class PrefixSearch final : public BodySource {
     if (!raw ||
         !matches(of_ids() ? raw->id().bytes : bulletin_.chain().recipient(*raw).value_or(Recipient{})))
       return;
-    // What is set aside may never have left this node.
+    if (bulletin_.leaves_out(position)) return bulletin_.note_passed_over(position);
     const Fate fate = entry_at(bulletin_.pool(), position).fate;
-    if (fate == Fate::kDeferred) return bulletin_.note_passed_over(position);
     items_.append(listed_++ > 0 ? "," : "").append(R"({"id":")").append(raw->id().hex());
     items_.append(R"(","state":")").append(state_name(fate));
     if (!of_ids()) items_.append(R"(","hex":")").append(to_hex(raw->bytes()));
