@@ -319,7 +319,10 @@ std::optional<wire::Message> Discovery::poll_transmit(Now now, PeerId peer) {
 std::optional<Drop> Discovery::poll_drop() {
   if (!drops_.empty()) return drops_.pop();
   const auto drop = relay_.poll_drop();
-  if (drop) forget(now_, drop->peer, drop->why == Drop::Why::kMisbehaved);
+  if (!drop) return drop;
+  if (drop->why == Drop::Why::kUnwanted && stage_of(drop->peer) == Stage::kRelaying && is_reserve(drop->peer))
+    hops_.give_up_reserve(*std::exchange(at(drop->peer).link.ticket, std::nullopt));
+  forget(now_, drop->peer, drop->why == Drop::Why::kMisbehaved);
   return drop;
 }
 

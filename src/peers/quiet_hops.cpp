@@ -196,7 +196,8 @@ QuietHops::Entry* QuietHops::next_reserve(Time now) {
       return hop.role == Entry::Role::kHop && hop.rank == entry.rank;
     };
     return entry.role == Entry::Role::kCandidate && entry.link == Entry::Link::kDown &&
-           !peers_.is_peer(entry.address) && std::ranges::none_of(entries_, shares_group);
+           entry.address != failed_reserve_ && !peers_.is_peer(entry.address) &&
+           std::ranges::none_of(entries_, shares_group);
   };
   // A node that has restarted may have heard of none.
   if (const auto tried = peers_.book().tried(); !tried.empty() && std::ranges::none_of(entries_, is_free)) {
@@ -223,6 +224,11 @@ std::optional<DialTicket> QuietHops::want_reserve(bool wanted) {
   if (Entry* last = reserve_that_is(Entry::Link::kDown)) last->failures = 0;
   Entry* surplus = reserve_that_is(Entry::Link::kUp);
   return surplus != nullptr ? std::optional(put_back(*surplus)) : std::nullopt;
+}
+
+void QuietHops::give_up_reserve(DialTicket ticket) {
+  failed_reserve_ = std::exchange(at(ticket), {}).address;
+  due_ = kLongAgo;
 }
 
 std::optional<Dial> QuietHops::poll_dial(Now now) {

@@ -15,7 +15,7 @@
 // - **An eviction is no absence.** Strangers can cause one every second, so whoever admits us is there.
 // - **A reserve** is dialled only while the hops fail the relay. The node must send by something then, and
 //   spies who have traced two of its peers can name it. It is the same one each time, until that is absent
-//   and another has served.
+//   and another has served, or the relay finds that it swallows payments.
 //
 // Nothing here is written to the address book, or read by whatever chooses peers and visits. So a hop may
 // become a peer as well, by chance: avoiding it would show where it is.
@@ -53,6 +53,8 @@ class QuietHops {
   void closed(Time now, DialTicket ticket, DialFailure failure);
   // Returns a link to close, as `connected` does.
   std::optional<DialTicket> want_reserve(bool wanted);
+  // In place of `closed`, for a reserve that the relay has dropped as of no use.
+  void give_up_reserve(DialTicket ticket);
   bool is_reserve(DialTicket ticket) const {
     return owns(ticket) &&
            entries_[static_cast<std::size_t>(ticket) - kFirstTicket].role == Entry::Role::kReserve;
@@ -116,6 +118,7 @@ class QuietHops {
   Time draw_at_ = kNever;
   bool first_draw_over_ = false;
   bool wants_reserve_ = false;
+  std::optional<NetAddress> failed_reserve_;  // it would have the best rank again, once somebody names it
   Time reserve_sought_at_ = kLongAgo;
   Time reserve_sought_since_ = kNever;  // in vain
   Time due_ = kLongAgo;

@@ -26,11 +26,12 @@ struct PayingRelay final : Endpoint {
   Time deadline() const override { return kNever; }
   std::optional<PeerId> poll_ready() override { return std::nullopt; }
   std::optional<wire::Message> poll_transmit(Now /*now*/, PeerId /*peer*/) override { return wire::Stem{}; }
-  std::optional<Drop> poll_drop() override { return std::nullopt; }
+  std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
 
   std::map<PeerId, LinkInfo> links;
   std::size_t expected = 0;
   bool stranded = false;
+  std::optional<Drop> drop;
 };
 
 struct QuietNode {
@@ -363,6 +364,21 @@ TEST(QuietHops, EvictionsDoNotMoveTheNodeToAnotherReserve) {
   const AddressSet reserve = use_a_reserve(node);
   EXPECT_EQ(node.evict_every(1s, 600), 600);
   EXPECT_EQ(node.hops(), reserve);
+}
+
+TEST(QuietHops, AReserveThatTheRelayDropsAsOfNoUseHasALastingSuccessorButASilentOneHasNone) {
+  QuietNode node(200);
+  const AddressSet reserve = use_a_reserve(node);
+  node.relay.drop = {node.discovery->quiet_links().at(0), Drop::Why::kSilent};
+  EXPECT_EQ(node.pay(), reserve);
+
+  node.relay.drop = {node.discovery->quiet_links().at(0), Drop::Why::kUnwanted};
+  const AddressSet successor = node.pay();
+  ASSERT_THAT(successor, SizeIs(1));
+  EXPECT_NE(successor, reserve);
+  EXPECT_FALSE(node.peers().contains(*successor.begin()));
+  node.restart();
+  EXPECT_EQ(node.pay(), successor);
 }
 
 TEST(QuietHops, AReserveThatWasOutOfReachIsKeptUnlessAnotherHasServed) {

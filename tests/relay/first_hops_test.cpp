@@ -14,6 +14,26 @@ PeerId swallow(Router& router) {
   return hop;
 }
 
+TEST(FirstHop, AReserveThatSwallowsIsDroppedOnceAnotherHasDeliveredButOnlyNowAndThen) {
+  Router router(home());
+  const auto drops = [&](std::uint16_t number) {
+    router.links.open(router.time, PeerId{number},
+                      {.address = AddressKey{number}, .quiet = true, .reserve = true}, number);
+    EXPECT_EQ(router.first_hop(), PeerId{number});
+    router.routes->first_hops().swallowed(router.time, router.links[PeerId{number}].address);
+    EXPECT_FALSE(router.links.any_to_disconnect()) << "the fault may be the sender's own";
+    router.routes->first_hops().delivered(Router::address_of(router.first_hop().value()));
+    const auto drop = router.links.poll_disconnect();
+    router.links.close(PeerId{number});
+    return drop && drop->peer == PeerId{number} && drop->why == Drop::Why::kUnwanted;
+  };
+  EXPECT_TRUE(drops(20));
+  router.time += tuning::kHopForgiven - 1s;
+  EXPECT_FALSE(drops(21)) << "each successor is another chance of a spy";
+  router.time += 1s;
+  EXPECT_TRUE(drops(22));
+}
+
 TEST(FirstHop, IsAnyOutboundPeerEquallyOften) {
   std::map<PeerId, int> counts;
   for (std::uint64_t seed = 0; seed < 1600; ++seed) ++counts[Router(listening(), seed).first_hop().value()];

@@ -1,4 +1,4 @@
-// Own payments that the pool has yet to take, by sender. A policy counts them against their sender's limits.
+// Own payments, or stems, that the pool has yet to take. A policy counts them against their sender's limits.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
