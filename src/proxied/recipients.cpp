@@ -77,8 +77,8 @@ std::vector<NetAddress> vouched_for(std::span<const std::vector<NetAddress>> lis
 Recipients::Recipients(Time now, std::size_t seeds, bool local_addresses, ByteView saved, Random& random)
     : random_(random), local_addresses_(local_addresses), seeds_(seeds) {
   if (!restore(saved)) {
-    secret_ =
-        std::bit_cast<RandomSeed>(std::array{random.bits(), random.bits(), random.bits(), random.bits()});
+    secret_ = {};
+    random.fill_if_blank(secret_);
     seeds_.assign(seeds, {});
     unsaved_ = true;
   }

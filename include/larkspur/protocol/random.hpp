@@ -29,6 +29,9 @@ class Random {
   // A stream of its own: how much is drawn from either does not show in the other.
   Random fork();
 
+  // Draws a secret that is meant to last, unless there is one already.
+  const RandomSeed& fill_if_blank(RandomSeed& secret);
+
   // A stream of its own for each subject and setting, which takes nothing from this one.
   Random about(Fingerprint subject, std::uint64_t setting) const;
 

@@ -12,7 +12,13 @@ Random::Random(const RandomSeed& seed) {
 }
 
 Random Random::fork() {
-  return Random(std::bit_cast<RandomSeed>(std::array{bits(), bits(), bits(), bits()}));
+  RandomSeed seed{};
+  return Random(fill_if_blank(seed));
+}
+
+const RandomSeed& Random::fill_if_blank(RandomSeed& secret) {
+  if (secret == RandomSeed{}) secret = std::bit_cast<RandomSeed>(std::array{bits(), bits(), bits(), bits()});
+  return secret;
 }
 
 Random Random::about(Fingerprint subject, std::uint64_t setting) const {
