@@ -63,3 +63,8 @@ The first wait outlasts the tallies, and so shows that the payment is not out. T
 
 The next slowest had one hop that swallows and one that stays away, and each of their payments waited 4 s for the last resort. Spares now serve there after 17 s.
 Letting them serve at once raised the exposure to 19.7%.
+
+## A reserve that swallows
+
+It was never replaced, so peers served in its place. The relay now drops it once another hop has delivered, which shows that the fault is not the sender's own. Discovery then draws a successor.
+Each is another chance of a spy, so that happens once in ten minutes at most. A peer still carries the payments in between. Only unit tests show this, and its effect on the share named was not measured.
