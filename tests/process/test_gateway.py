@@ -148,6 +148,15 @@ def test_an_answer_is_dated_by_its_request_and_not_by_the_work_for_it(network):
     assert asked_at - 2 < parsedate_to_datetime(answer.headers["Date"]).timestamp() <= time.time() - 3
 
 
+def test_a_stop_lets_an_answer_wait_for_its_beat(network, wallet):
+    node, payment = gateway(network), wallet.pay()
+    with ThreadPoolExecutor() as thread:
+        answer = thread.submit(ask, node, PAY, payment)
+        wait_for(lambda: 'gateway_submissions_total{answer="accepted"} 1' in node.get("/metrics"), "it to be taken")
+        node.stop()
+        assert answer.result().status == 202
+
+
 def test_a_payment_outlives_a_crash_and_leaves_as_a_stem_though_the_send_proxy_is_down(network, wallet, tmp_path):
     def stems_at(listener):
         peer = RawPeer.accept(listener)

@@ -234,6 +234,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (!charge(server_.answers_, output_.capacity())) return close();
     if (beat_ == Duration{}) return release_last();
     if (stranger_) wait_for_client();
+    written_at_ = monotonic_time() + beat_;  // at the latest; a stop must not take it for an unread answer
     // Rounded, so that a busy server wakes once for many.
     const auto beats = 1 + (std::chrono::steady_clock::now() - came_at_) / beat_;
     beat_timer_->expires_at(std::chrono::ceil<std::chrono::milliseconds>(came_at_ + beats * beat_));
