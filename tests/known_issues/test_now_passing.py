@@ -42,3 +42,8 @@ def test_rivals_in_two_full_pools_do_not_stay_covered():
 def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links(first):
     for seed in sorted(set(range(first, first + 10)) - {47}):
         simulate("most-nodes-fail", "--seed", str(seed))
+
+
+@pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221])
+def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_slow_links(seed):
+    simulate("most-nodes-fail", "--seed", str(seed))

@@ -40,6 +40,11 @@ TEST(LightWallets, WhatAGatewaySwallowsIsOutInTimeAndChecksTellSpiesLittle) {
   EXPECT_LT(named_by_checks(result), 0.025);
 }
 
+// A tenth of the checkers spy, and hardly any other payment fits the time.
+TEST(LightWallets, OnAQuietNetworkTheJudgeLetsACheckNameItsPayment) {
+  EXPECT_GT(named_by_checks(run_among_spies({"load.rate=1", "load.seconds=150", "network.home=100"})), 0.025);
+}
+
 TEST(LightWallets, PaymentsOutliveGatewaysThatLosePower) {
   const Result result =
       run_small({"network.light_wallets=1", "drain=35", "fault.0.kind=power-loss", "fault.0.among=public",
