@@ -392,6 +392,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
     options.fresh_bytes = config.settings.pool_bytes / kPoolBytesPerFreshByte;
   }
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
+  options.pool_is_shown = config.settings.takes_guests;
   options.most_expired = config.settings.pool_bytes;
   if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
   options.pool_repaired = [](std::string_view damage) {

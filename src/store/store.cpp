@@ -72,6 +72,7 @@ struct Store::Parts final : store::PoolListener {
                {.most_strays = options.most_strays,
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
                 .lowest_unread = [this] { return std::min(missed.lowest_needed(), records.notes().fork); }}) {
+    if (options.pool_is_shown) pool.drop_own_too();
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);

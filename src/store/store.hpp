@@ -44,6 +44,9 @@ struct StoreOptions {
   std::size_t fresh_bytes = 0;
   // Beyond this many bytes of other nodes' transactions that are set aside, the pool drops some.
   std::size_t most_set_aside = SIZE_MAX;
+  // A gateway shows anybody what its pool keeps. So that drops own payments too, and the outbox has them
+  // back.
+  bool pool_is_shown = false;
   // Beyond this many bytes of expired transactions, the pool rewrites the files that others keep alive.
   std::size_t most_expired = SIZE_MAX;
   // Confirmed ids that the pool lacks, and that the ledger keeps in memory.

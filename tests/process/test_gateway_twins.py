@@ -1,12 +1,15 @@
-"""Two gateways have the same blocks, and only one has an own payment that never left. Can their answers tell which?"""
+"""Two gateways have the same blocks, and only one has a payment as its own. Can their answers tell which?"""
 
+import itertools
 import json
 import time
 from functools import partial
 
 from nodes import wait_for
 from payments import Wallet, tx_id
+from raw_peer import plant
 from test_gateway import CHAIN, PAY, ask, gateway, states
+from test_safekeeping import flood
 
 MORE_THAN_ARE_SHELVED = 17_000
 
@@ -18,8 +21,8 @@ def demand_alike(twins, target, body=None, rounds=20):
         time.sleep(0.5)
 
 
-def twins_with(network, accounts):
-    twins = gateway(network, flags=CHAIN), gateway(network, flags=CHAIN)
+def twins_with(network, accounts, flags=CHAIN):
+    twins = gateway(network, flags=flags), gateway(network, flags=flags)
     for node in twins:
         node.take_block(1, accounts=accounts)
     return twins
@@ -53,3 +56,27 @@ def test_own_payments_that_overflow_the_shelf_do_not_show(network):
     for node in twins:
         node.take_block(2, accounts=[payer.account(0) for payer in payers])
     demand_alike(twins, "/v1/fees")
+
+
+def test_a_flood_drops_an_own_payment_like_any_other_and_it_still_gets_out(network, wallet):
+    own, other = wallet.pay(), Wallet()  # the other's payment keeps the cursors from going stale
+    twins = twins_with(network, [wallet.account(1000), other.account(1000)], [*CHAIN, "--pool-mb", 0.25])
+    listing, answers = f"/v1/ids?prefix={tx_id(own)}", []
+    twins[0].accept([own])
+    for node in twins:
+        cursor, heights = ask(node, f"{listing}&after=now").body["next_after"], itertools.count(2)
+        plant(node, [other.pay(nonce=0), own])
+        assert states(node, own) == ["seen"]
+        node.take_block(next(heights), accounts=[wallet.account(0)])
+        flood(node, heights)
+        answers.append(ask(node, f"{listing}&after={cursor}").body | {"next_after": None, "prefix_bits": None})
+        node.take_block(next(heights), accounts=[wallet.account(1000)])
+    assert answers[0] == answers[1]
+    demand_alike(twins, f"/v1/accounts/{own[5:37].hex()}", rounds=3)
+
+    peer = network.public(flags=CHAIN)
+    peer.take_block(1, accounts=[wallet.account(1000)])
+    twins[0].kill()
+    twins[0].flags += ["--connect", peer.listen]
+    twins[0].start()
+    peer.wait_holds([own])

@@ -1,6 +1,7 @@
 // The outbox keeps a gateway's guests' payments too, and never mistakes them for the node's own.
 #include <gtest/gtest.h>
 
+#include "store/records/outbox.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 
@@ -56,6 +57,31 @@ TEST(GuestsOnDisk, AnOwnPaymentStaysOneWhicheverCameFirstAndItsCopyStillTakesASy
     EXPECT_EQ(node.store.proxied_outbox().size(), 1);
     EXPECT_EQ(node.guests(), 0);
   }
+}
+
+TEST(GuestsOnDisk, AnOwnPaymentStaysOneThoughItsCopyComesAfterItHasLeftThePool) {
+  FragileFolder folder;
+  HostingNode node(folder, /*proxied=*/false, /*has_ledger=*/true, /*started_at=*/50);
+  const Transaction payment = make({1});
+  ASSERT_TRUE(node.take({.height = 2, .confirmed = {payment.id()}}));
+  node.send(payment);
+  node.pool.set_aside(node.minute = payment.expiry() + 1);
+  node.poll_all();
+  ASSERT_TRUE(node.ledger.confirmed(payment.id()));  // so a gateway takes the copy
+  ASSERT_TRUE(!node.pool.find(payment.id()) && node.store.has_acknowledged(payment.raw()));
+  node.host(payment);
+  EXPECT_TRUE(node.store.has_acknowledged(payment.raw()));
+  EXPECT_TRUE(node.store.history(payment.id()).raw);
+}
+
+TEST(GuestsOnDisk, HoweverManyAreStuckAnOwnPaymentThatThePoolDropsIsReturned) {
+  FragileFolder folder;
+  HostingNode node(folder, /*proxied=*/true, /*has_ledger=*/true, /*started_at=*/50);
+  for (std::uint64_t serial = 0; serial < Outbox::kMostReturned; ++serial)
+    node.store.save_for_guest(make({.serial = 10'000 + serial, .payer = 8}));
+  node.send(make({1}));
+  node.flood();
+  EXPECT_TRUE(node.holds(make({1})));
 }
 
 TEST(GuestsOnDisk, OneThatWasLeftToTheDiskReturnsAsAGuestsIfTheChainDropsItsRival) {

@@ -6,7 +6,7 @@
 // Fates are not in its log: `DurableLedger` keeps them, and restores them after a restart.
 //
 // Entries with the fate `kDeferred` cost their senders nothing, so their disk has a limit. Beyond it they are
-// dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
+// dropped, a segment at a time, from where there are most of them. By default the node's own are spared.
 // One that is appended again is an entry like any other, but its record says that it is no new delivery.
 //
 // Expired entries cost nothing either, and have a limit of their own. That holds while they are only hidden
@@ -125,8 +125,9 @@ class DurablePool final : public Pool {
   void set_owner(PoolOwner* owner) { owner_ = owner; }
   // Of a present entry. The log remembers only what the owner said when it was appended.
   void mark_own(Position position) { index_.mark_own(position); }
-  // Call it before anything is given the fate `kDeferred`.
+  // Call these before anything is given the fate `kDeferred`.
   void drop_nothing_before(Position position) { index_.drop_nothing_before(position); }
+  void drop_own_too() { index_.drop_own_too(); }
   // The listener has on disk all that it had to say of what expires before this minute. While later entries
   // have expired too, no file is deleted or rewritten, since a start would have to show it those again.
   void keep_records_from(Minute expiry);

@@ -133,8 +133,9 @@ class PoolIndex {
            bool backlog);
   // This present entry is one that the node acknowledged.
   void mark_own(Position position);
-  // Call it while no entry has the fate `kDeferred`.
+  // Call these while no entry has the fate `kDeferred`.
   void drop_nothing_before(Position position) { droppable_from_ = position; }
+  void drop_own_too() { spares_own_ = false; }
   // Of the block that settled the entry.
   void set_height(Position position, std::uint64_t height);
   std::uint64_t height_at(Position position) const;
@@ -279,7 +280,7 @@ class PoolIndex {
   std::vector<Position> spends(std::uint64_t tag) const;
 
   bool is_spare(Position position, const Row& row) const {
-    return row.fate() == Fate::kDeferred && position >= droppable_from_ && !row.own;
+    return row.fate() == Fate::kDeferred && position >= droppable_from_ && !(row.own && spares_own_);
   }
   // For a position that is later than any before. A new chunk gets this many rows.
   Chunk& extend_to(Position position, std::size_t rows);
@@ -313,6 +314,7 @@ class PoolIndex {
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
   Position droppable_from_ = 0;
+  bool spares_own_ = true;
   Totals totals_;
   boost::container::flat_map<Minute, Totals> by_expiry_;  // of the hidden too, but not of those that are gone
   std::size_t spare_bytes_ = 0;

@@ -19,7 +19,7 @@ Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements
   for (const Fingerprint id :
        records_.select([](const PaymentRecord& record) { return record.own.has_value(); })) {
     const PaymentRecord::Own& own = records_.active(id)->own.value();
-    size_ += own.in_outbox ? 1 : 0;
+    recount(std::nullopt, own);
     if (const auto position = own.proxied ? std::nullopt : pool_.find(id)) pool_.mark_own(*position);
   }
   look_for_missing();
@@ -60,17 +60,21 @@ void Outbox::remember_routes(RouteMemory routes) {
   log_.write(/*urgent=*/true);
 }
 
+void Outbox::recount(const std::optional<PaymentRecord::Own>& before,
+                     const std::optional<PaymentRecord::Own>& after) {
+  if (before && before->in_outbox) --size_of_kind(*before);
+  if (after && after->in_outbox) ++size_of_kind(*after);
+}
+
 Place Outbox::add(PaymentRecord record, const Transaction& body, const PaymentRecord::Own& own) {
-  size_ += (own.in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
-  record.own = own;
+  recount(std::exchange(record.own, own), own);
   const Place place = records_.update(record, body);
   sync_soon();
   return place;
 }
 
 void Outbox::change(PaymentRecord record, const PaymentRecord::Own& own) {
-  size_ += (own.in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
-  record.own = own;
+  recount(std::exchange(record.own, own), own);
   if (!log_.has_unsealed()) wake_();
   records_.update(record);
 }
@@ -92,7 +96,7 @@ void Outbox::save_for_guest(const Transaction& transaction) {
   const PaymentRecord record = record_for(transaction.header());
   // What was kept for a send proxy would not be sent by a node that has none.
   const bool kept = record.own && (proxied_ || !record.own->proxied) &&
-                    (record.own->in_outbox || pool_.find(record.id.fingerprint()));
+                    (record.is_ours() || record.own->in_outbox || pool_.find(record.id.fingerprint()));
   const Place place =
       kept ? records_.write_again(record) : add(record, transaction, {.in_outbox = true, .for_guest = true});
   if (kept) sync_soon();
@@ -179,8 +183,8 @@ void Outbox::look_at(Fingerprint id, News& news) {
   record.set_aside = fate == Fate::kDeferred;
   const bool wanted = !own.in_outbox && !position;
   // A clock that is far behind would have the node show its peers which old payments were its own.
-  const bool may_return = record.expiry <= ExpiryRange::from_peer(now).latest && size_ < kMostReturned &&
-                          !folder_.space().is_all_but_full();
+  const bool may_return = record.expiry <= ExpiryRange::from_peer(now).latest &&
+                          size_of_kind(own) < kMostReturned && !folder_.space().is_all_but_full();
   some_wait_ |= wanted && !may_return;
   if (auto body = wanted && may_return ? records_.body(record) : std::nullopt) {
     own.in_outbox = true;
@@ -241,8 +245,8 @@ Minute Outbox::give_up_old(Minute now, News& news) {
       continue;
     }
     if (!record.is_confirmed()) pool_.doubt_expired(id);
-    size_ -= is_in_outbox(record) ? 1 : 0;
     if (is_in_outbox(record)) news.given_up.push_back(record.id);
+    recount(record.own, std::nullopt);
     record.give_up_own();
     records_.update(record);
   }

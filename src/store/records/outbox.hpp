@@ -18,7 +18,8 @@
 // that runs without its send proxy *withholds* the payments that were meant for it.
 //
 // A gateway's guests have their payments kept in the same way, but those are handed over apart, and never go
-// to a send proxy. A payment that is both an own one and a guest's counts as own.
+// to a send proxy. A payment that is both an own one and a guest's counts as own. A gateway's pool spares
+// neither kind, since anybody may ask what it has kept.
 //
 // Without a ledger, every entry looks unaffordable. So the pool drops nothing that it held when the node
 // started without one. That was on the disk already, and nothing more is admitted until there is a ledger.
@@ -83,6 +84,10 @@ class Outbox final : private PoolOwner {
   void expiring(Minute now) override;
 
   PaymentRecord record_for(const Header& header);
+  // Guests are counted apart, or strangers could keep own payments from being returned.
+  std::size_t& size_of_kind(const PaymentRecord::Own& own) { return own.for_guest ? guests_size_ : size_; }
+  void recount(const std::optional<PaymentRecord::Own>& before,
+               const std::optional<PaymentRecord::Own>& after);
   Place add(PaymentRecord record, const Transaction& body, const PaymentRecord::Own& own);
   void sync_soon() { added_++ == 0 ? log_.write(/*urgent=*/true) : wake_(); }
   void change(PaymentRecord record, const PaymentRecord::Own& own);
@@ -103,6 +108,7 @@ class Outbox final : private PoolOwner {
   bool proxied_ = false;
   std::size_t added_ = 0;  // since the last `poll`, which writes all but the first in one batch
   std::size_t size_ = 0;
+  std::size_t guests_size_ = 0;
   std::deque<Waiting> saving_;
   std::map<Fingerprint, Waiting> claiming_;
   std::deque<Fingerprint> to_look_at_;
