@@ -90,3 +90,36 @@ outlived a restart. So a gateway keeps them out of its pool. The surplus stays o
 [Both cases](../tests/process/test_gateway_twins.py) now show no difference.
 
 We also killed a gateway four times under 40 wallets, while its only peer was frozen. All 680 payments that it had acknowledged arrived.
+
+## A second try
+
+Somebody who had written none of it tried again at `e388099b`, as a client of real gateways. **It found one more leak.**
+
+The pool spares own entries when a flood makes it drop what is set aside. Two gateways had the same payment in their pools, and at one it was an own one. A block made it unaffordable, and 1,200 other payments were then set aside in a pool of 0.25 MB.
+
+| request | the sender | the other gateway |
+| --- | --- | --- |
+| The list of that id, from an earlier cursor | nothing | `"gap": true`, or `410` |
+| The same list, once the money is back | the payment | nothing |
+| The payer's `pending_nonce` then | 1 | 0 |
+
+A spy needs such a block, and a flood of twice the pool. Hiding the entry in the lists would have left the last row. Sparing only guests' payments would have shown the sender to a spy who posts a copy.
+So a gateway's pool spares nothing, as with a send proxy, and the outbox takes back what is dropped. That had a limit which stuck guests could use up, so they are now counted apart.
+It costs this: while 32,768 guests' payments are stuck, a guest's payment that was dropped waits on the disk.
+
+A stranger's copy could also turn the record of an own payment into a guest's, once that had left the pool. It no longer can.
+
+Nothing else showed. One gateway held 300 own payments and 300 stems, and 300 more were new to it. They were asked about in a random order, a hundred at a time.
+The status, the length and every header but `Date` were the same for all 900. Luck moves the last two columns by 2.4 points.
+
+| request | median, ms: own / stem / new | own faster than new | stem faster than new |
+| --- | --- | --- | --- |
+| The payer's account | 51.59 / 51.44 / 51.53 | 48% | 51% |
+| The list of that id | 54.27 / 53.69 / 53.78 | 47% | 49% |
+| The same by `HEAD` | 52.10 / 51.96 / 51.83 | 46% | 48% |
+| A forged replacement | 251.40 / 251.40 / 251.41 | 50% | 50% |
+| A copy | 251.41 / 251.34 / 251.36 | 48% | 51% |
+
+By reading only: a slow body can't shift the beat, which begins at the last byte. The limits on callers count nothing of the node's. A thin line puts own payments in the pool only at home.
+A post that the pool alone would refuse does show when a known payment reaches the pool, before that is published. Any peer can ask for that too.
+Not tried: loading a gateway until its work outlasts the beat. Nobody has tried since this cure.

@@ -102,6 +102,27 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | The known issue `most-nodes-fail` runs its nine worst seeds, and not the first sixty | Right, since the bug is not gone. |
 | `return-beside-a-backlog` runs four seeds, and swarm seed 124328 is an ordinary test | Right. Both bugs keep a case that fails. |
 
+## Since `5c25bb7b`
+
+A verdict with no figures is by reading alone.
+
+| change | verdict |
+| --- | --- |
+| The judge of light wallets (`named_wallets.cpp`) | Sound, and generous to spies in what it tells them. Its wallets take `prefix_bits` from their own gateway, as the real ones do. Only an expected failure would have noticed if it ignored checks, so it now has a test of that. It leaves out checkers that list half of the suspects, to see who asks again. |
+| Its figure of under 13% | It needs a busy network. On 1,000 nodes, seeds 131 and 132, checks add 1.6 and 1.5 points at 400 payments a second, 2.0 and 1.6 at 20, and 4.6 and 5.0 at 2. With a tenth of the wallets light, they add 2.0 and 3.7. |
+| Seed 47 of `most-nodes-fail` is expected to fail (`16b6426a`) | Fair. `185ce3b3` passes that seed, but fails 3 of the fresh seeds 3001 to 3120, where `e388099b` fails one. But 47 led a loop that ends at its first failure, so nine other seeds never ran. Seven of them pass and are ordinary tests again. Each of the three others must fail by itself. |
+| `return-beside-a-backlog` runs four seeds in such a loop | Seeds 2 and 4 fail. The loop is there to keep a failing case when the dice shift. |
+| `ALineIsNotBlamedForDelays…` and `test_peers_that_vary_their_delay…` are expected to fail (`7b1711fa`) | The tests were right, and their cure was taken out. The bug has its row. |
+| `wiped-sender` and `far-return-in-a-spike` are expected to fail (`7a61c6c2`) | The tests were right, and both are regressions with rows. The second is deterministic, yet its mark is not strict, so it checks nothing. |
+| `starved_peer`, the thin case of the echo, and four kinds of spy must pass | Stricter. |
+| The soak excuses a missing payment if a third spend of its nonce was taken (`1a0d5830`) | Wider than it need be, since it covers all three spends. But taking the third is itself a violation, unless a clock hid the others. |
+| The soak lets a gateway tell a payee twice, after a rollback or a snapshot (`8fed5f99`) | As the guide says. Telling it never is still a violation, except for a payment that a snapshot left in doubt. That older excuse hides a wrong answer: the lists leave it out with no `gap`. |
+| The gateway's fuzzer sets no wait; a crowded gateway waits; a stand-in is asked first; one copy of a stem; 17,000 echoed payments | As strict, or stricter. |
+| `KnownIssueOfARush` takes seed 3 (`22839ef0`) | Right. Seed 1 is an ordinary test, and the bug is not gone. |
+| `OldPushes.CostItTheLink…` names the reason (`2695e7aa`) | Stricter. Repeated pushes still have their own test. |
+| A cluster's run with a chain is judged once machine 0 has finished (`27b03adc`) | Sound. A lost machine still fails the merge, and a test shows that. With `--direct`, no overhead is judged. |
+| The soak's verdicts, and its timed judge (`d8450a92`) | Stricter. `first-hop-away` is excused only if both hops were away within 8 s, or just after the node's own freeze. |
+
 ## Two seeds with a send proxy
 
 Both fail `swarm --set network.send_proxy=0.3`, and both are [known issues](../docs/known-issues.md) that now name them.
