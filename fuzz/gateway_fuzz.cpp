@@ -20,7 +20,8 @@ struct Published {
   }
 
   testing::NaivePool pool;
-  Bulletin bulletin{pool, larkspur_chain(), 0, 250};
+  Ledger ledger;
+  Bulletin bulletin{pool, ledger, larkspur_chain(), 0, 250};
 };
 
 }  // namespace
