@@ -4,6 +4,8 @@
 // the endpoint sends keep-alives and drops silent peers. It closes a link only for a failed handshake or a
 // frame that doesn't parse.
 //
+// A full node shakes hands before it turns us away. So a listed address takes its slot only with its `Hello`.
+//
 // In each turn it reads from links, ticks the endpoint if that is due, and writes to links. `LinkScheduler`
 // decides which links get the time. The endpoint must keep each call short, since what it does for a peer in
 // `tick` is charged to nobody.
@@ -96,6 +98,7 @@ class PeerLinks final : private PeerSocket::Owner {
     Time since{};
     Duration standing{};                 // as the endpoint gave it when it dialled us
     bool answered = false;               // it dialled us, and has had its first step
+    bool awaits_admission = false;       // it is listed, and has no slot yet
     bool has_input = false;              // a `take` is due
     std::optional<Inbox> inbox;          // while it has an id
     std::optional<CloseReason> failure;  // which comes after all that is in the inbox
@@ -118,6 +121,7 @@ class PeerLinks final : private PeerSocket::Owner {
   void dial(Time now);
   std::optional<CloseReason> objection(const Peer& peer);
   void close(Peer& peer, CloseReason why);
+  void take_slot(Peer& peer, Now now, const wire::Hello& hello);
   void close_surplus(const DialRequest& dialled);
   void forget(Peer& peer, CloseReason why);
   Peer* find(PeerId peer) const;

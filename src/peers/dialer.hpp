@@ -24,7 +24,8 @@ class Dialer {
   void set_replaceable(std::size_t links) { replaceable_ = links; }
   bool full() const { return connected_ >= slots_; }
 
-  // The next candidate to dial now. Every attempt ends in `connected` or `closed`.
+  // The next candidate to dial now. Every attempt ends in `closed`, or in `connected` once the far end has
+  // admitted us.
   std::optional<Candidate> poll_dial(Time now);
   // False for a backup if the slots filled in the meantime: the shell then closes the link, and reports
   // nothing more.

@@ -124,6 +124,7 @@ void Discovery::reach_hop(Now now, PeerId peer, DialTicket ticket) {
   at(peer).stage = Stage::kCalling;
   at(peer).link.quiet = true;
   at(peer).link.reserve = hops_.is_reserve(ticket);
+  at(peer).link.awaits_admission = true;
   const auto unwanted = hops_.connected(now, ticket);
   relay_.expect_hops(hops_.expected());
   if (unwanted) dismiss(now, *unwanted);

@@ -20,7 +20,10 @@ struct Counter : Endpoint {
   Duration standing_of(Time, const NetAddress& remote) const override {
     return remote.ip == old_peer.ip ? 1h : 0h;
   }
-  void connected(Now, PeerId peer, LinkInfo link) override { links[peer] = link; }
+  void connected(Now, PeerId peer, LinkInfo link) override {
+    links[peer] = link;
+    if (admits) other_to_send = wire::Hello{};
+  }
   void disconnected(Now, PeerId peer) override {
     links.erase(peer);
     std::erase(stalled, peer);
@@ -61,6 +64,7 @@ struct Counter : Endpoint {
   std::span<const PeerId> replaceable() const override { return stalled; }
 
   NetAddress old_peer;
+  bool admits = false;  // it greets a new link
   int receipts_owed = 0;
   Duration slowest_receipt{};
   bool finds_waste = false;
@@ -478,6 +482,27 @@ TEST(PeerLinks, HandOverWhatAPeerSentBeforeHangingUpThoughItsChecksEndLater) {
   EXPECT_EQ(world.server.endpoint.received[PeerId{}], 3U);
 }
 
+TEST(PeerLinks, HandOverTheWholeMessagesThatWaitWhenAWriteFails) {
+  StuckCheck world(1000);
+  world.client->endpoint.ids_in_each = 100;
+  ASSERT_TRUE(world.run_server_until([&] {
+    return world.server.links.waiting_input() > Inbox::kMostInboundBytes + 8000 &&
+           world.server.links.traffic().received > Inbox::kMostInboundBytes / 2;
+  }));
+  world.run_server_until([] { return false; }, 100ms);
+  world.client.reset();
+  Counter& endpoint = world.server.endpoint;
+  endpoint.to_send = 1000;
+  endpoint.ready = {PeerId{}};
+  world.server.links.wake();
+  world.run_server_until([] { return false; }, 100ms);
+  world.chain.release();
+  ASSERT_TRUE(world.run_server_until([&] { return world.server.endings[CloseReason::kHungUp] == 1; }));
+  const std::size_t frame = wire::encoded_size(wire::Offer{std::vector<ShortId>(100)}) + wire::kFrameOverhead;
+  // The handshake, the body and half a frame make up the rest.
+  EXPECT_GE(endpoint.received[PeerId{}] + 3, world.server.links.traffic().received / frame);
+}
+
 TEST(PeerLinks, StopReadingALinkWhoseChecksAreBehind) {
   StuckCheck world(1000);
   ASSERT_TRUE(world.run_server_until(
@@ -523,6 +548,7 @@ TEST(PeerLinks, LetTheRestOfTheLoopRunBetweenAnOutboundPeersCostlyMessages) {
 
 TEST(PeerLinks, ReplaceADroppedPeerWithABackupAndKeepTheExtraLinkOutOfTheSlots) {
   Host first, backup, supernode;
+  first.endpoint.admits = backup.endpoint.admits = supernode.endpoint.admits = true;
   Host client(
       {.connect = {first.address, backup.address}, .outbound = 1, .dial_as_inbound = {supernode.address}});
   ASSERT_TRUE(run_until({&client, &first}, [&] { return client.endpoint.links.size() == 1; }));
@@ -545,9 +571,10 @@ std::optional<PeerId> link_to(const Host& client, const Host& server) {
 
 TEST(PeerLinks, CloseAStalledLinkOnlyOnceABackupIsUpAndSpareTheFirstHop) {
   Host trusted, listed, backup;
+  trusted.endpoint.admits = listed.endpoint.admits = backup.endpoint.admits = true;
   Host client({.first_hop = trusted.address, .connect = {listed.address, backup.address}, .outbound = 1});
-  ASSERT_TRUE(run_until({&client, &trusted, &listed},
-                        [&] { return link_to(client, trusted) && link_to(client, listed); }));
+  const auto& greetings = client.endpoint.others_received;
+  ASSERT_TRUE(run_until({&client, &trusted, &listed}, [&] { return greetings.size() == 2; }));
   const PeerId first_hop = link_to(client, trusted).value();
   client.endpoint.stalled = {link_to(client, listed).value(), first_hop};
   client.links.wake();
@@ -555,15 +582,41 @@ TEST(PeerLinks, CloseAStalledLinkOnlyOnceABackupIsUpAndSpareTheFirstHop) {
   ASSERT_TRUE(run_until({&client}, [&] { return client.endings[CloseReason::kTimedOut] > 0; }));
   EXPECT_EQ(client.endpoint.links.size(), 2U);
 
-  ASSERT_TRUE(run_until({&client, &backup}, [&] { return link_to(client, backup).has_value(); }));
+  ASSERT_TRUE(
+      run_until({&client, &backup}, [&] { return link_to(client, backup) && greetings.size() == 3; }));
   EXPECT_EQ(client.endings[CloseReason::kSilent], 1);
   EXPECT_EQ(link_to(client, listed), std::nullopt);
   EXPECT_EQ(link_to(client, trusted), first_hop);
 
   // A peer that stalls on purpose only gets its own slot back.
-  ASSERT_TRUE(run_until({&client, &listed}, [&] { return link_to(client, listed).has_value(); }));
+  ASSERT_TRUE(
+      run_until({&client, &listed}, [&] { return link_to(client, listed) && greetings.size() == 4; }));
   EXPECT_EQ(link_to(client, backup), std::nullopt);
   EXPECT_EQ(link_to(client, trusted), first_hop);
+}
+
+TEST(PeerLinks, KeepABackupWhileItsPrimaryOnlyShakesHands) {
+  Host primary, backup;
+  backup.endpoint.admits = true;
+  Host client({.connect = {primary.address, backup.address}, .outbound = 1});
+  const auto turn_away = [&] {
+    if (!primary.endpoint.links.empty()) primary.endpoint.drop = Drop{PeerId{}, Drop::Why::kUnwanted};
+    primary.endpoint.links.clear();
+    primary.links.wake();
+    return client.endings[CloseReason::kHungUp] >= 4 && !client.endpoint.others_received.empty();
+  };
+  ASSERT_TRUE(run_until({&client, &primary, &backup}, turn_away));
+  EXPECT_EQ(client.endings[CloseReason::kNoRoom], 0);
+  EXPECT_TRUE(link_to(client, backup));
+}
+
+TEST(Receipts, AreGivenEvenIfTheKernelWillNotSayWhatIsOut) {
+  Receipts receipts;
+  receipts.owe(Time{}, 100);
+  receipts.owe(Time{}, 200);
+  int given = 0;
+  receipts.look(Time{}, /*socket=*/-1, 150, [&](Duration) { ++given; });
+  EXPECT_EQ(given, 1);
 }
 
 TEST(PeerLinks, ReadWhatIsWaitingBeforeTickingAfterAStall) {

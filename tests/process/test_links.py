@@ -47,6 +47,14 @@ def test_a_frozen_peer_is_noticed_and_a_spare_replaces_it(network, wallet):
     first.wait_holds(payments)
 
 
+def test_a_primary_with_no_room_never_takes_the_slot_of_a_backup(network, wallet):
+    backup = network.public()
+    primary = network.public(backup, flags=["--max-inbound", 0])
+    home = network.home(primary, backup, flags=["--outbound", 1]).wait_ready()
+    backup.wait_holds(home.accept([wallet.pay()]))
+    assert home.peers() == {backup.listen}
+
+
 def test_a_node_that_was_frozen_does_not_blame_peers_that_kept_talking(network, tmp_path):
     (tmp_path / "patient.toml").write_text("[protocol]\nkeep_alive = 0.2\ndead_after = 60\n")
     (tmp_path / "hasty.toml").write_text("[protocol]\nkeep_alive = 0.2\ndead_after = 1.5\n")

@@ -124,6 +124,51 @@ TEST(QuietStems, WalletsAreRefusedOnlyWhileBothHopsAreAwayAndForUnderTwentySecon
   EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
 }
 
+TEST(QuietStems, AHopThatComesAndGoesDoesNotStartTheRefusalsAgain) {
+  for (const Duration stays : {10ms, 1000ms, 4000ms}) {
+    QuietSender world;
+    for (TestLink* hop : world.hops) world.network.hang_up(*hop);
+    for (const Time end = world.network.time() + 20s; world.network.time() < end; world.network.run(1s)) {
+      world.dial_hop(0);
+      world.network.run(stays);
+      world.network.hang_up(*world.hops[0]);
+    }
+    EXPECT_FALSE(world.refuses(kSecret));
+    world.await_fluff(kSecret, kPromised);
+  }
+}
+
+TEST(QuietStems, ALinkCountsOnlyOnceItsFarEndHasAdmittedTheNode) {
+  QuietSender world;
+  for (TestLink* hop : world.hops) world.network.hang_up(*hop);
+  Relay& relay = *world.node.relay;
+  const Now now = world.network.now(world.node);
+  relay.connected(now, PeerId{40}, {.address = AddressKey{40}, .quiet = true, .awaits_admission = true});
+  relay.connected(now, PeerId{41}, {.address = AddressKey{41}, .awaits_admission = true});
+  for (const PeerId link : {PeerId{40}, PeerId{41}}) relay.receive(now, link, wire::Unknown{});
+  EXPECT_TRUE(world.refuses(kSecret));
+  EXPECT_EQ(relay.status(now).peers.size(), world.peers.size());
+  for (const PeerId link : {PeerId{40}, PeerId{41}}) relay.receive(now, link, wire::Hello{.listens = true});
+  EXPECT_FALSE(world.refuses(kSecret));
+  EXPECT_EQ(relay.status(now).peers.size(), world.peers.size() + 1);
+}
+
+TEST(QuietStems, APaymentLeavesThoughNoLinkLivesForASecond) {
+  for (const std::size_t hops : {0, 2}) {
+    Watched world(home());
+    world.node.relay->expect_hops(hops);
+    for (TestLink* peer : world.peers) world.network.hang_up(*peer);
+    ASSERT_TRUE(world.network.submit(world.node, kSecret));
+    for (int round = 0; round < 8; ++round) {
+      world.network.run(500ms);
+      TestLink& peer = world.add(Direction::kOutbound, 1);
+      world.network.run(900ms);
+      world.network.hang_up(peer);
+    }
+    EXPECT_FALSE(world.given(kSecret).empty());
+  }
+}
+
 TEST(QuietStems, ANodeWhoseOwnLineIsDownRefusesNobodyAndLaunchesNothing) {
   QuietSender world;
   for (const auto& links : {world.peers, world.hops}) {

@@ -35,6 +35,9 @@ struct LinkInfo {
   // It carries only its dialler's own stems, and keep-alives. An ordinary link may have the same `address`.
   bool quiet = false;
   bool reserve = false;  // an outbound quiet link that answers `wants_reserve`
+  // The far end has only shaken hands, and may yet turn us away. The link counts for nothing until its
+  // `Hello`.
+  bool awaits_admission = false;
 };
 
 // Asks the shell to close a link. The endpoint has already forgotten the peer; `disconnected` is harmless.

@@ -64,6 +64,8 @@ struct OwnPayment {
   Duration patience{};     // for a restart or our own upload
   Duration respite{};      // from its deadline, since all quiet hops were away
   Duration rest{};         // the length of its last rest
+  // `FirstHops::connected_before`, when the node first came back from an outage after `began_at`.
+  std::optional<Duration> first_return{};
   boost::container::small_vector<Attempt, 2> attempts{};
   boost::container::small_flat_map<AddressKey, Time, 2> witnesses{};  // when each last showed it
 };
