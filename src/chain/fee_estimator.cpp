@@ -18,8 +18,19 @@ constexpr double kSteepestRise = 2;
 constexpr std::int64_t kSmallestAssumedBlock = 16 << 10;
 // A couple of dozen payments may miss any block by bad luck.
 constexpr std::int64_t kSmallestBacklog = 8 << 10;
+// Of bids, after which the suggestion is worked out again to tell who follows it.
+constexpr std::int64_t kBytesBetweenLooks = 4 << 10;
 
 }  // namespace
+
+void FeeEstimator::add(FeeBand band, std::int64_t bytes, bool news) {
+  waiting_.add(band, bytes);
+  if (!news) return;
+  arrived_.add(band, bytes);
+  if (full_ > 0) return;
+  if (band > 0 && band == suggested_lately_) following_.add(band, bytes);
+  if (arrived_.total() % kBytesBetweenLooks < bytes) suggested_lately_ = band_of(suggested());
+}
 
 void FeeEstimator::block_ended(std::int64_t bytes) {
   BytesByBand gone;
@@ -30,7 +41,9 @@ void FeeEstimator::block_ended(std::int64_t bytes) {
   }
   // Some of those that are gone may have expired, and some of the block may never have been here.
   const std::int64_t size = std::min(bytes, gone.total());
+  if (size == 0 && waiting_.total() <= kSmallestBacklog) forget_backlog();
   if (size == 0) return;
+  following_ = {};
   left_ = waiting_;
   follow_crowd(size);
   remember_arrivals();
@@ -44,7 +57,14 @@ void FeeEstimator::block_ended(std::int64_t bytes) {
       !ignored_fees && outbid > kSmallestBacklog && (outbid > size || passed_over.below(median) > size / 20);
   full_ = full ? std::min(full_ + 1, sizes_.size()) : 0;
   if (!full) most_better_.clear();
-  suggested_then_ = band_of(suggested());
+  suggested_then_ = suggested_lately_ = band_of(suggested());
+}
+
+void FeeEstimator::forget_backlog() {
+  FeeEstimator calm;
+  calm.waiting_ = calm.left_ = waiting_;
+  calm.sizes_ = std::move(sizes_);
+  *this = std::move(calm);
 }
 
 void FeeEstimator::follow_crowd(std::int64_t block) {
@@ -73,8 +93,8 @@ FeeBand FeeEstimator::lowest_within(std::int64_t bytes) const {
   std::int64_t better = 0;  // of those that have arrived since
   for (FeeBand above = waiting_.end(); above > 0; --above) {
     const FeeBand band = above - 1;
-    const std::int64_t fresh = std::max<std::int64_t>(waiting_[band] - left_[band], 0);
-    left += waiting_[band] - fresh;
+    const std::int64_t fresh = std::max<std::int64_t>(waiting_[band] - left_[band] - following_[band], 0);
+    left += std::min(waiting_[band], left_[band]);
     const std::int64_t ahead =
         left + fresh + kBlocksAimedAt * std::max(better, band < most_better_.size() ? most_better_[band] : 0);
     if (ahead > kBlocksAimedAt * bytes) return above;
@@ -84,6 +104,7 @@ FeeBand FeeEstimator::lowest_within(std::int64_t bytes) const {
 }
 
 std::uint64_t FeeEstimator::suggested() const {
+  if (waiting_.total() == 0) return 0;
   std::int64_t room = kSmallestAssumedBlock;
   if (full_ > 0) {
     const auto count = static_cast<std::int64_t>(full_);

@@ -11,7 +11,8 @@
 //
 // A chain may be slow without being full. Bids then wait whatever they pay, and wallets that followed the
 // suggestion would outbid each other for ever. So a block counts as full only if it has left cheaper bids
-// behind, and has not passed over better ones.
+// behind, and has not passed over better ones. Until one is full, nothing shows that blocks have a limit. So
+// bids that merely follow the suggestion don't raise it.
 #pragma once
 
 #include <array>
@@ -23,17 +24,15 @@ namespace larkspur {
 class FeeEstimator {
  public:
   // Bids have come or gone. It is `news` if a new payment is the cause.
-  void add(FeeBand band, std::int64_t bytes, bool news) {
-    waiting_.add(band, bytes);
-    if (news) arrived_.add(band, bytes);
-  }
+  void add(FeeBand band, std::int64_t bytes, bool news);
   // The bids that a block has settled are gone. It had about this many bytes. One that took none shows
-  // nothing.
+  // only whether the backlog is gone.
   void block_ended(std::int64_t bytes);
   // It may be below the least that the node takes.
   std::uint64_t suggested() const;
 
  private:
+  void forget_backlog();
   void follow_crowd(std::int64_t block);
   double rise_in_two_blocks() const;
   void remember_arrivals();
@@ -41,8 +40,10 @@ class FeeEstimator {
   FeeBand lowest_within(std::int64_t bytes) const;
 
   BytesByBand waiting_;
-  BytesByBand left_;                       // by the last block
-  BytesByBand arrived_;                    // since then
+  BytesByBand left_;       // by the last block
+  BytesByBand arrived_;    // since then
+  BytesByBand following_;  // those of them that paid the suggestion while no block was full
+  FeeBand suggested_lately_ = 0;
   std::int64_t arrived_before_ = 0;        // between the last two blocks
   std::vector<std::int64_t> most_better_;  // than each band, that came between any two recent blocks
   std::vector<std::int64_t> sizes_;        // of the newest blocks that took any bid, the newest last

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <functional>
 #include <random>
+#include <utility>
 
 namespace larkspur {
 namespace {
@@ -124,6 +125,24 @@ TEST(FeeEstimator, ItOutbidsABacklogByTheLeastStepAndFallsBackOnceThatIsGone) {
   chain.run(5, 0.3, 1, 1);
   EXPECT_EQ(chain.highest, 51);
   chain.run(30, 0.3, 1, 1);
+  EXPECT_EQ(chain.suggestion(), 1);
+}
+
+TEST(FeeEstimator, ARushOfWalletsThatFollowItDoesNotRaiseItBeforeAnyBlockIsFull) {
+  Auction chain{.room = 100'000, .delay = 0};
+  chain.run(5, 0.00002, 1);
+  chain.run(1, 0.04, 1, 1);
+  EXPECT_LE(chain.highest, 2);
+}
+
+TEST(FeeEstimator, ItFallsBackOnceABacklogHasExpiredThoughNoBlockTakesAnything) {
+  Auction chain;
+  chain.run(5, 3, 40);
+  for (const Auction::Bid& each : std::exchange(chain.waiting, {}))
+    chain.estimator.add(each.band, -kBidSize, false);
+  EXPECT_EQ(chain.suggestion(), 1);
+  chain.make_block();
+  chain.bid(1);
   EXPECT_EQ(chain.suggestion(), 1);
 }
 
