@@ -65,7 +65,7 @@ std::string describe_for_people(const DevNetwork& network, const std::filesystem
     text += fmt::format("  {}  key  {}\n     seed {}\n", number++, to_hex(account.key), to_hex(account.seed));
   return text + fmt::format(
                     "\nTo pay 25 from account 0 to account 1:\n\n"
-                    "  {} wallet pay {} 25 --wallet {} --data {} --wait\n",
+                    "  {} wallet pay {} 25 --order first --wallet {} --data {} --wait\n",
                     shell_word(program), to_hex(network.accounts()[1].key),
                     shell_word(network.accounts()[0].wallet), shell_word(home.folder));
 }

@@ -14,6 +14,7 @@
 #include "link/socks.hpp"
 #include "node/contact_files.hpp"
 #include "node/service/config.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
@@ -23,7 +24,8 @@ namespace json = boost::json;
 using boost::system::error_code;
 
 constexpr std::chrono::seconds kAnswerTimeout{5};
-constexpr std::chrono::seconds kGatewayTimeout{3}, kProxiedTimeout{20};
+constexpr std::chrono::seconds kGatewayTimeout{3}, kProxiedTimeout{20}, kLongestBusy{10};
+constexpr int kAddressesOfEachFamily = 2;
 constexpr std::uint64_t kLargestGatewayAnswer = 1 << 20;
 
 // The node may have been started by the line before, as when the README's are pasted.
@@ -57,6 +59,7 @@ class ApiClient::Exchange {
            std::chrono::seconds wait = {})
       : client_(client),
         address_(client.address_),
+        wait_(wait),
         is_long_poll_(wait.count() > 0),
         connection_(is_long_poll_ && client.kept_ ? std::exchange(client.kept_, nullptr)
                                                   : std::make_shared<Connection>()),
@@ -64,9 +67,7 @@ class ApiClient::Exchange {
     request_.set(http::field::host, address_.text());
     if (client.token_) request_.set(http::field::authorization, "Bearer " + *client.token_);
     parser_.body_limit(client.is_gateway_ ? kLargestGatewayAnswer : UINT64_MAX);
-    if (!client.is_gateway_) return;
-    input_.max_size(kLargestGatewayAnswer);
-    deadline_ = std::chrono::steady_clock::now() + (client.proxy_ ? kProxiedTimeout : kGatewayTimeout) + wait;
+    if (client.is_gateway_) input_.max_size(kLargestGatewayAnswer);
   }
 
   http::request<http::string_body>& request() { return request_; }
@@ -75,6 +76,10 @@ class ApiClient::Exchange {
     send();
     Answer document = read_document();
     if (document && is_long_poll_ && parser_.keep_alive()) client_.kept_ = connection_;
+    if (!document && parser_.is_header_done()) {
+      const std::string pause(parser_.get()[http::field::retry_after]);
+      document.error().retry_after = std::chrono::seconds(parse_decimal<std::uint32_t>(pause).value_or(0));
+    }
     return document;
   }
 
@@ -117,17 +122,34 @@ class ApiClient::Exchange {
     }
   }
 
+  void start_deadline() {
+    if (client_.is_gateway_)
+      deadline_ = std::chrono::steady_clock::now() + (client_.proxy_ ? kProxiedTimeout : kGatewayTimeout);
+  }
+
+  // A slow look-up, or an address that drops all packets, leaves the next address its whole time.
   void dial() {
     const auto endpoints =
         client_.proxy_ ? NameLookups::Endpoints{*client_.proxy_} : NameLookups::ask_system(address_);
     if (endpoints.empty()) error_ = boost::asio::error::host_not_found;
-    await(kAnswerTimeout, [&](auto done) { stream_.async_connect(endpoints, done); });
+    std::array<int, 2> tried{};
+    for (const Tcp::endpoint& endpoint : endpoints) {
+      if (++tried.at(endpoint.address().is_v6() ? 1 : 0) > kAddressesOfEachFamily && client_.is_gateway_)
+        continue;
+      error_ = {};
+      start_deadline();
+      await(kAnswerTimeout,
+            [&](auto done) { stream_.async_connect(NameLookups::Endpoints{endpoint}, done); });
+      if (!error_) break;
+    }
     if (client_.proxy_) ask_proxy();
   }
 
   void send() {
     request_.prepare_payload();
+    start_deadline();
     if (!stream_.socket().is_open()) dial();
+    if (deadline_) *deadline_ += wait_;
     await(kAnswerTimeout, [&](auto done) { http::async_write(stream_, request_, done); });
     await(kAnswerTimeout, [&](auto done) { http::async_read_header(stream_, input_, parser_, done); });
   }
@@ -169,6 +191,7 @@ class ApiClient::Exchange {
   const ApiClient& client_;
   const Address& address_;
   std::optional<std::chrono::steady_clock::time_point> deadline_;  // of all the steps together
+  std::chrono::seconds wait_;
   bool is_long_poll_;
   std::shared_ptr<Connection> connection_;
   boost::asio::io_context& io_ = connection_->io;
@@ -224,15 +247,28 @@ ApiClient ApiClient::of_gateway(const Address& address, const std::optional<Tcp:
   return client;
 }
 
+ApiClient::Answer ApiClient::when_free(const std::function<Answer()>& ask) const {
+  for (std::chrono::seconds waited{};;) {
+    Answer answer = ask();
+    if (answer || !is_gateway_ || answer.error().status != 429) return answer;
+    const std::chrono::seconds pause = std::max(answer.error().retry_after, 1s);
+    if ((waited += pause) > kLongestBusy) return answer;
+    std::this_thread::sleep_for(pause);
+  }
+}
+
 ApiClient::Answer ApiClient::get(const std::string& target, std::chrono::seconds wait) const {
-  return Exchange(*this, http::verb::get, target, wait).answer();
+  return when_free([&] { return Exchange(*this, http::verb::get, target, wait).answer(); });
 }
 
 ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) const {
-  Exchange exchange(*this, http::verb::post, replace ? "/v1/transactions?replace=true" : "/v1/transactions");
-  exchange.request().set(http::field::content_type, "application/octet-stream");
-  exchange.request().body().assign(transaction.bytes().begin(), transaction.bytes().end());
-  Answer answer = exchange.answer();
+  Answer answer = when_free([&] {
+    Exchange exchange(*this, http::verb::post,
+                      replace ? "/v1/transactions?replace=true" : "/v1/transactions");
+    exchange.request().set(http::field::content_type, "application/octet-stream");
+    exchange.request().body().assign(transaction.bytes().begin(), transaction.bytes().end());
+    return exchange.answer();
+  });
   const json::value* id = answer ? answer->as_object().if_contains("id") : nullptr;
   if (!answer || (id != nullptr && *id == json::string(transaction.id().hex()))) return answer;
   return tl::unexpected(ApiError{0, address_.text() + " answered without the payment's id"});

@@ -21,6 +21,7 @@ struct ApiError {
   std::string message;
   std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
   std::string code;                      // empty unless the node itself answered, and not a proxy before it
+  std::chrono::seconds retry_after{};
 
   // Whether the node surely did not take what this request carried. Only three 503s say so.
   bool is_final() const {
@@ -37,8 +38,9 @@ class ApiClient {
   using Answer = tl::expected<boost::json::value, ApiError>;
 
   static tl::expected<ApiClient, std::string> locate(const NodeLocation& location);
-  // A stranger's. A request to it takes 3 s at most, or 20 s through the SOCKS5 proxy, and reads 1 MiB at
-  // most. Each gateway has a circuit of its own, and its name goes to the proxy as it is.
+  // A stranger's. A request to it takes 3 s at each of up to four addresses, or 20 s through the SOCKS5
+  // proxy, and reads 1 MiB at most. It waits out `429` for 10 s. Each gateway has a circuit of its own, and
+  // its name goes to the proxy as it is.
   static ApiClient of_gateway(const Address& address, const std::optional<Tcp::endpoint>& proxy);
 
   const Address& address() const { return address_; }
@@ -54,6 +56,8 @@ class ApiClient {
  private:
   class Exchange;
   struct Connection;
+
+  Answer when_free(const std::function<Answer()>& ask) const;
 
   Address address_;
   std::optional<std::string> token_;

@@ -166,13 +166,19 @@ class CommandLine {
           constexpr std::size_t kLongest = layout::kMaxSize - layout::kMinSize;
           return memo.size() <= kLongest ? "" : fmt::format("is longer than {} bytes", kLongest);
         });
+    command.add_option("--order", pay_.order, "Your id for this order, which is then paid only once")
+        ->type_name("ID")
+        ->check([](const std::string& id) {
+          constexpr std::size_t kLongest = 200;
+          return !id.empty() && id.size() <= kLongest ? "" : fmt::format("must have 1 to {} bytes", kLongest);
+        });
     // One more than the node's least, since the minute may turn on the way.
     command.add_option("--expires-in", pay_.expires_in, "Minutes until it expires, 6 to 60 (default 20)")
         ->transform(whole_number(6, 60));
     command.add_option("--give-up", pay_.give_up, "Pay anew, if the node can't tell how this payment ended")
         ->type_name("ID")
         ->check(kHexKey);
-    command.add_flag("--again", pay_.again, "Pay a second time, though only the fee differs");
+    command.add_flag("--again", pay_.again, "Without --order: pay an equal order a second time");
     command.add_flag("--wait", pay_.wait, "Then wait until it has reached a peer");
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
+#include <set>
 #include <thread>
 
 #include "cli/funds.hpp"
@@ -54,6 +55,21 @@ void show_entry(const CommandContext& context, const json::value& entry, std::st
   show(context, document, lines);
 }
 
+// A stream of one payee's payments has passed by any rival that came before the payment.
+std::vector<json::value> with_rivals(const ApiClient& node, const json::value& entry,
+                                     const std::string& payee) {
+  std::vector<json::value> entries(1, entry);
+  const json::value* conflicts = entry.as_object().if_contains("conflicts");
+  if (conflicts == nullptr || payee.empty()) return entries;
+  for (const json::value& id : conflicts->as_array()) {
+    auto rival = node.get("/v1/transactions/" + text(id));
+    if (!rival || !rival->as_object().contains("hex") || text(rival->at("payee")) == payee) continue;
+    rival->as_object()["seq"] = entry.at("seq");
+    entries.push_back(*rival);
+  }
+  return entries;
+}
+
 }  // namespace
 
 std::string_view meaning(std::string_view state) {
@@ -61,8 +77,8 @@ std::string_view meaning(std::string_view state) {
   if (state == "seen") return ": in the pool";
   if (state == "confirmed") return ": the chain has settled it";
   if (state == "replaced")
-    return ": the chain has spent its nonce otherwise, so it will never be paid. If it was bumped, ask about "
-           "its rival";
+    return ": the chain has spent its nonce otherwise, so only a reorganisation could pay it. If it was "
+           "bumped, ask about its rival";
   return "";
 }
 
@@ -143,11 +159,17 @@ Outcome watch(const CommandContext& context, const NodeBackend& backend, const W
   std::uint64_t after = request.after;
   std::string epoch;
   std::uint64_t shown = 0;
+  std::set<std::string> alerts;  // that have been shown
   const auto take = [&](const json::value& entry) {
     after = entry.at("seq").to_number<std::uint64_t>();
     epoch = text(entry.at("epoch"));
-    show_entry(context, entry, payee);
-    return ++shown != request.count;
+    for (const json::value& each : with_rivals(node, entry, payee)) {
+      const bool is_alert = !payee.empty() && text(each.at("payee")) != payee;
+      if (is_alert && !alerts.insert(text(each.at("id"))).second) continue;
+      show_entry(context, each, payee);
+      if (++shown == request.count) return false;
+    }
+    return true;
   };
   const std::string pool = "/v1/pool?settled=true" + (request.all ? "" : "&payee=" + payee);
   for (;; std::this_thread::sleep_for(kRetryPause)) {

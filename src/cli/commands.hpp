@@ -22,11 +22,12 @@ struct PayRequest {
   std::uint64_t amount = 0;
   FeeChoice fee;
   std::string memo;
+  std::string order;  // the caller's id for it, which is paid once
   Minute expires_in = 20;
   // Frees a command that is stuck on an old payment. That gain was not measured. Off, since the old one may
   // have been paid. Use it once the payee says that it was not. journal/bugs/spent-nonce-called-paid.md
   std::string give_up;  // the id of an unfinished payment whose end the node can't tell
-  // Lets an order be repeated with a higher fee. Off, since that is mostly an attempt to hurry the first
+  // Lets an order without an id be repeated at once. Off, since that is mostly an attempt to hurry the first
   // payment. Turn it on when two payments are meant. journal/bugs/edited-wallet-paid-twice.md
   bool again = false;
   // Tells you that the payment has left this node. That gain was not measured. Off, since the node goes on

@@ -11,6 +11,9 @@ std::string funds_lines(const boost::json::value& account) {
   const bool has_chain = number("height") > 0;
   std::string lines =
       has_chain ? fmt::format("\nchain balance {} at height {}", number("balance"), number("height")) : "";
+  if (const auto* watching = account.as_object().if_contains("watching");
+      watching != nullptr && *watching == false)
+    lines += "\nnote  that ledger is not `watching`, so it may be old";
   if (!account.as_object().contains("available")) return lines;  // the node is older
   const std::uint64_t count = number("pending_nonce") - number("next_nonce");
   const std::uint64_t cost = number("balance") - number("available");

@@ -20,9 +20,9 @@ constexpr int kDeliveryRounds = 4;
 constexpr int kEnoughRefusals = 2;        // more carriers would only learn whose it is
 constexpr unsigned kMostPrefixBits = 12;  // right for 60,000 payments a second
 constexpr unsigned kWholeIdBits = 8 * sizeof(TxId);
-constexpr unsigned kListedIds = 300;  // at least 10 s of them
-// A prefix that matches 10 s of ids matches as many of the pool's with up to this many more bits.
-constexpr unsigned kMostExtraBits = 9;
+constexpr unsigned kListedIds = 300;                // at least 10 s of them
+constexpr unsigned kLongestPrefixBits = 20;         // no pool has enough ids to cut a list of those
+constexpr std::chrono::seconds kStandInTime = 20s;  // after which the own gateway is tried again
 
 // A stranger's document may lack a member, or have one of another type.
 template <typename Read>
@@ -59,22 +59,23 @@ GatewayBackend::Places GatewayBackend::carriers_from(std::size_t first) const {
   return carriers;
 }
 
-GatewayBackend::Places GatewayBackend::checkers(const Places& unused) const {
+GatewayBackend::Places GatewayBackend::checkers() const {
   Places places;
   for (std::size_t place = 0; place < gateways_.size(); ++place) {
     if (is_checker(place)) places.push_back(place);
   }
-  return places.empty() ? unused : places;
+  return places;
 }
 
 // The checkers come last, since what they learnt here would narrow down the prefixes that they see.
 GatewayBackend::Places GatewayBackend::seconders() const {
   Places places = carriers_from(own_.value().from + 1);
-  std::ranges::copy(checkers({}), std::back_inserter(places));
+  std::ranges::copy(checkers(), std::back_inserter(places));
   return places;
 }
 
-tl::expected<GatewayBackend::Quote, ApiError> GatewayBackend::first_quote(const Places& places) const {
+tl::expected<GatewayBackend::Quote, ApiError> GatewayBackend::first_quote(const Places& places,
+                                                                          bool unless_busy) const {
   std::string troubles = "no gateway can be used:";
   for (const std::size_t place : places) {
     const ApiClient& gateway = gateways_[place];
@@ -85,7 +86,7 @@ tl::expected<GatewayBackend::Quote, ApiError> GatewayBackend::first_quote(const 
       return Quote{place, number_in(fees, "min_fee"), number_in(fees, "suggested"),
                    static_cast<unsigned>(bits)};
     });
-    if (quote && is_our_network) return quote;
+    if (quote ? is_our_network : unless_busy && quote.error().status == 429) return quote;
     troubles +=
         "\n  " + (quote ? fmt::format("{} is not on the network {}", gateway.address().text(), name(network_))
                         : quote.error().message);
@@ -111,19 +112,21 @@ tl::expected<GatewayBackend::Listing, ApiError> GatewayBackend::first_listing(co
     // Whoever can tell that two prefixes came from one wallet can look for the key that they have in common.
     const ApiClient gateway = bits == kWholeIdBits ? gateways_[*place] : gateways_[*place].on_fresh_circuit();
     listing = read_answer(gateway, gateway.get(target), find);
+    if (listing) listing->from = *place;
   }
   return listing;
 }
 
 tl::expected<Address, ApiError> GatewayBackend::own_gateway() {
-  if (!own_) {
-    auto quote = first_quote(carriers_from(0));
-    if (!quote || quote->from != 0) {  // it may have been our own line that was down
+  if (!own_ || (own_->from != 0 && std::chrono::steady_clock::now() >= chosen_at_ + kStandInTime)) {
+    auto quote = first_quote({0}, true);
+    if (!quote && quote.error().status != 429) {  // it may have been our own line that was down
       std::this_thread::sleep_for(kRetryPause);
-      quote = first_quote(carriers_from(0));
+      quote = first_quote(carriers_from(0), true);
     }
     if (!quote) return tl::unexpected(quote.error());
     own_ = *quote;
+    chosen_at_ = std::chrono::steady_clock::now();
   }
   return gateways_[own_->from].address();
 }
@@ -132,25 +135,48 @@ ApiClient::Answer GatewayBackend::ask_own(const std::string& target, std::chrono
   for (int attempt = 1;; ++attempt, std::this_thread::sleep_for(kRetryPause)) {
     if (const auto own = own_gateway(); !own) return tl::unexpected(own.error());
     auto answer = gateways_[own_.value().from].get(target, wait);
-    if (answer || answer.error().is_final()) return answer;
+    if (answer || answer.error().is_final() || answer.error().status == 429) return answer;
     own_.reset();
     if (attempt == kSubmitAttempts) return answer;
   }
 }
 
-tl::expected<PaymentTerms, std::string> GatewayBackend::terms(const PublicKey& payer) {
-  const Minute minute = read_clocks().minute;
-  const auto answer = ask_own("/v1/accounts/" + to_hex(payer));
-  if (!answer) return tl::unexpected(answer.error().message);
-  const Quote own = own_.value();
-  const auto account = read_answer(gateways_[own.from], answer, [&](const boost::json::value& given) {
+tl::expected<boost::json::object, ApiError> GatewayBackend::account_of(const PublicKey& payer) {
+  const std::string target = "/v1/accounts/" + to_hex(payer);
+  const auto read = [&](const boost::json::value& given) {
     boost::json::object checked{{"key", to_hex(payer)}};
     for (const char* member : {"balance", "next_nonce", "height", "pending_nonce", "available"})
       checked[member] = number_in(given, member);
     if (given.as_object().contains("watching")) checked["watching"] = given.at("watching").as_bool();
     return checked;
-  });
+  };
+  const auto is_stale = [](const auto& account) {
+    return account && account->contains("watching") && account->at("watching") == false;
+  };
+  const auto ask = [&] {
+    const auto answer = ask_own(target);
+    accountant_ = own_.value_or(Quote()).from;
+    return read_answer(gateways_[accountant_], answer, read);
+  };
+  if (auto first = ask(); !is_stale(first)) return first;
+  std::this_thread::sleep_for(kRetryPause);
+  auto account = ask();
+  if (!is_stale(account)) return account;
+  const auto stand_in = first_quote(carriers_from(accountant_ + 1));
+  if (!stand_in) return account;
+  auto other = read_answer(gateways_[stand_in->from], gateways_[stand_in->from].get(target), read);
+  if (!other || !other->contains("watching") || is_stale(other) ||
+      number_in(*other, "height") < number_in(*account, "height"))
+    return account;
+  accountant_ = stand_in->from;
+  return other;
+}
+
+tl::expected<PaymentTerms, std::string> GatewayBackend::terms(const PublicKey& payer) {
+  const Minute minute = read_clocks().minute;
+  const auto account = account_of(payer);
   if (!account) return tl::unexpected(account.error().message);
+  const Quote own = own_.value();
   const Quote other = std::max(own.min_fee, own.suggested) > 1 ? first_quote(seconders()).value_or(own) : own;
   return PaymentTerms::of(minute, network_, *account,
                           boost::json::object{{"min_fee", std::min(own.min_fee, other.min_fee)},
@@ -163,21 +189,29 @@ bool GatewayBackend::hand_on(Delivery& delivery, const RawTx& payment, Submissio
     const std::size_t place = delivery.waiting.front();
     delivery.waiting.erase(delivery.waiting.begin());
     const auto answer = gateways_[place].submit(payment, kind == Submission::kReplace);
-    if (answer) {
-      delivery.takers.push_back(place);
-      return true;
-    }
+    delivery.given.push_back(place);
+    if (answer) return delivery.is_taken = true;
     if (answer.error().is_final()) ++delivery.refusals;
     if (answer.error().is_final() || delivery.refusals == 0) delivery.trouble = answer.error();
   }
   return false;
 }
 
-bool GatewayBackend::takers_outvote_the_rest(const Delivery& delivery, const TxId& id) const {
-  const auto lists_it = [&](std::size_t place) {
-    return first_listing({place}, id, kWholeIdBits).value_or(Listing()).state != "unknown";
-  };
-  return std::ranges::count_if(delivery.takers, lists_it) > delivery.refusals + (delivery.denied ? 1 : 0);
+std::optional<bool> GatewayBackend::is_listed(Delivery& delivery, const Places& places, const TxId& id,
+                                              unsigned bits) const {
+  const auto listing = first_listing(places, id, bits);
+  if (!listing) return std::nullopt;
+  if (listing->state == "replaced" && delivery.call_it_replaced.insert(listing->from).second) {
+    for (const std::size_t taker : delivery.given) is_listed(delivery, {taker}, id, kWholeIdBits);
+  }
+  return listing->state == "seen" || listing->state == "confirmed";
+}
+
+bool GatewayBackend::takers_outvote_the_rest(Delivery& delivery, const TxId& id) const {
+  const auto votes = std::ranges::count_if(delivery.given, [&](std::size_t place) {
+    return is_listed(delivery, {place}, id, kWholeIdBits) == true;
+  });
+  return votes >= quorum() && votes > delivery.refusals + (delivery.denied ? 1 : 0);
 }
 
 std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission kind) {
@@ -187,26 +221,31 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
   int checks = 0;
   const auto is_out_after = [&](std::chrono::milliseconds pause) {
     std::this_thread::sleep_for(pause);
-    Places places = checkers(delivery.waiting);
+    Places places = checkers();
     if (checks++ > 0) std::ranges::reverse(places);
-    const auto listing = first_listing(places, payment.id(), own.prefix_bits);
-    delivery.denied = listing && listing->state == "unknown";
-    return listing && !delivery.denied;
+    const auto listed = is_listed(delivery, places, payment.id(), own.prefix_bits);
+    delivery.denied = listed == false;
+    return listed == true;
   };
-  const auto next_lists_it = [&] {
-    return !delivery.waiting.empty() &&
-           first_listing({delivery.waiting.front()}, payment.id(), own.prefix_bits)
-                   .value_or(Listing())
-                   .state != "unknown";
+  const auto next_carrier_agrees = [&] {
+    const auto lists_it = [&](std::size_t place, unsigned bits = kWholeIdBits) {
+      return is_listed(delivery, {place}, payment.id(), bits) == true;
+    };
+    return !delivery.waiting.empty() && lists_it(delivery.waiting.front(), own.prefix_bits) &&
+           std::ranges::any_of(delivery.given, lists_it);
   };
   const auto first_check = kEarliestCheck + randombytes_uniform((kLatestCheck - kEarliestCheck) / 1ms) * 1ms;
   for (int round = 0; round < kDeliveryRounds; ++round) {
     const bool is_last_carrier = !hand_on(delivery, payment, kind) || delivery.waiting.empty();
-    if (delivery.takers.empty()) break;
+    if (!delivery.is_taken) break;
     const bool is_out = round == 0 ? is_out_after(first_check) || is_out_after(kSecondCheck)
                                    : is_out_after(kCheckAfterResend);
     // When no carrier is left to try, it may be the checkers that lie.
-    if (is_out || next_lists_it() || (is_last_carrier && takers_outvote_the_rest(delivery, payment.id()))) {
+    const bool is_shown = is_out || next_carrier_agrees() ||
+                          (is_last_carrier && takers_outvote_the_rest(delivery, payment.id()));
+    if (delivery.call_it_replaced.size() > 1)
+      return Unsent{{409, "two gateways say that the chain has spent the payment's nonce otherwise"}, true};
+    if (is_shown) {
       known_out_.insert(payment.id());
       return std::nullopt;
     }
@@ -216,13 +255,32 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
       true};
 }
 
-std::string GatewayBackend::second_opinion(const TxId& id) const {
+std::optional<std::string> GatewayBackend::narrowed_state(std::size_t place, const TxId& id,
+                                                          unsigned bits) const {
+  for (; bits <= kLongestPrefixBits; ++bits) {
+    const auto listing = first_listing({place}, id, bits);
+    if (!listing) break;
+    if (!listing->cut) return listing->state;
+  }
+  return std::nullopt;
+}
+
+// Each gives one word at most. A checker is shown a longer prefix only when nobody else is left.
+void GatewayBackend::ask_others(const TxId& id,
+                                const std::function<bool(const std::string&)>& is_enough) const {
   const Quote own = own_.value();
-  Listing listing =
-      first_listing(checkers(carriers_from(own.from + 1)), id, own.prefix_bits).value_or(Listing());
-  for (unsigned extra = 1; listing.cut && extra <= kMostExtraBits; ++extra)
-    listing = first_listing(seconders(), id, own.prefix_bits + extra).value_or(Listing());
-  return listing.state;
+  Places rest = carriers_from(own.from + 1);
+  unsigned bits = own.prefix_bits;
+  for (const std::size_t checker : checkers()) {
+    const auto listing = first_listing({checker}, id, own.prefix_bits);
+    if (listing && !listing->cut && is_enough(listing->state)) return;
+    if (!listing || !listing->cut) continue;
+    rest.push_back(checker);
+    bits = own.prefix_bits + 1;
+  }
+  for (const std::size_t place : rest) {
+    if (const auto state = narrowed_state(place, id, bits); state && is_enough(*state)) return;
+  }
 }
 
 tl::expected<std::string, ApiError> GatewayBackend::state_of(const TxId& id) {
@@ -232,11 +290,23 @@ tl::expected<std::string, ApiError> GatewayBackend::state_of(const TxId& id) {
     own_.reset();
     return tl::unexpected(own.error());
   }
-  if (gateways_.size() == 1 || (own->state == "seen" && known_out_.contains(id))) return own->state;
-  std::string other = second_opinion(id);
-  if (other != "unknown") known_out_.insert(id);
-  if (other == own->state) return other;
-  return known_out_.contains(id) ? "seen" : "unknown";
+  if (own->state == "seen" && known_out_.contains(id)) return own->state;
+  std::multiset<std::string> said;
+  std::string agreed;
+  const auto is_enough = [&](const std::string& state) {
+    said.insert(state);
+    if (std::cmp_equal(said.count(state), quorum())) agreed = state;
+    return !agreed.empty();
+  };
+  if (own->cut || !is_enough(own->state)) ask_others(id, is_enough);
+  if (agreed.empty() && (std::ssize(said) < quorum() || said.contains("replaced")))
+    return tl::unexpected(ApiError{0, "too few gateways answer, or agree, about payment " + id.hex()});
+  if (agreed.empty())
+    agreed =
+        (said.contains("seen") && said.contains("confirmed")) || known_out_.contains(id) ? "seen" : "unknown";
+  known_out_.erase(id);
+  if (agreed == "seen" || agreed == "confirmed") known_out_.insert(id);
+  return agreed;
 }
 
 }  // namespace larkspur

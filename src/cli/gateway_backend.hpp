@@ -3,13 +3,16 @@
 // The gateways have lasting roles, by their place in the list. The second and fourth are *checkers*, and the
 // others are *carriers*. The first carrier that answers is the wallet's *own*, and the next its *stand-in*.
 //
-// - Only the own gateway is asked what names a key.
+// - Only the own gateway is asked what names a key. The stand-in takes its place while it is down, but not
+//   while it is busy, and is asked for the account while the own one's ledger may be old.
 // - A payment is out once a checker lists it under a prefix. A checker can't make up an id that it has not
 //   seen. If neither lists it, the same bytes go to one carrier after another. Each of those is asked
 //   first, or two checkers that lie would have it shown to them all.
 // - A checker is never given a payment, or a spy there would only have to say "not out". With just two
 //   gateways, the second has to do both.
-// - A fee above the chain's least, and a payment's state, take the word of two gateways.
+// - A fee above the chain's least, and a payment's state, take the word of two gateways. So does "out", when
+//   no checker says it: a carrier may have been given the bytes, by this command or an earlier one.
+// - No answer, a 429 and a list that is cut are no word. The next gateway is asked, or a longer prefix.
 //
 // A hostile gateway can cost one `ApiClient`'s timeout and one bounded answer for each request.
 // clients/ has the same rules, and tests/process/test_lying_gateways.py holds all three to them.
@@ -32,15 +35,14 @@ class GatewayBackend final : public WalletBackend {
   tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) override;
   // Returns once it is out.
   std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
-  // A checker lists only recent ids, so one that came out long ago would be shown to every carrier.
-  std::optional<Unsent> submit_again(const RawTx& payment, Submission kind) override {
-    return state_of(payment.id()).value_or("unknown") == "unknown" ? submit(payment, kind) : std::nullopt;
-  }
+  // What two gateways agree on. It fails if too few answer.
   tl::expected<std::string, ApiError> state_of(const TxId& id) override;
 
   Network network() const { return network_; }
-  // It stays the same until a request to it has failed.
+  // It stays the same until a request to it has failed. A stand-in serves for a short while at a time.
   tl::expected<Address, ApiError> own_gateway();
+  // Whose word the last `terms` took for the account.
+  const Address& accountant() const { return gateways_[accountant_].address(); }
   // Asks the own gateway, which may take `wait` longer than usual.
   ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait = {});
 
@@ -54,30 +56,42 @@ class GatewayBackend final : public WalletBackend {
     unsigned prefix_bits = 0;
   };
   struct Listing {
+    std::size_t from = 0;
     std::string state = "unknown";
     bool cut = false;  // it is not listed, but older ids were left out
   };
   struct Delivery {
     Places waiting;  // the carriers that have yet to be given it
-    Places takers;
+    Places given;
+    bool is_taken = false;
+    std::set<std::size_t> call_it_replaced;
     int refusals = 0;
     bool denied = false;  // the last check was answered, and did not list it
     std::optional<ApiError> trouble;
   };
 
-  tl::expected<Quote, ApiError> first_quote(const Places& places) const;
+  tl::expected<Quote, ApiError> first_quote(const Places& places, bool unless_busy = false) const;
   tl::expected<Listing, ApiError> first_listing(const Places& places, const TxId& id, unsigned bits) const;
   bool is_checker(std::size_t place) const { return gateways_.size() > 2 && (place == 1 || place == 3); }
+  std::ptrdiff_t quorum() const { return gateways_.size() > 1 ? 2 : 1; }
   Places carriers_from(std::size_t first) const;
-  Places checkers(const Places& unused) const;
+  Places checkers() const;
   Places seconders() const;
-  std::string second_opinion(const TxId& id) const;
+  tl::expected<boost::json::object, ApiError> account_of(const PublicKey& payer);
+  std::optional<std::string> narrowed_state(std::size_t place, const TxId& id, unsigned bits) const;
+  // Stops once `is_enough` has said so of a state.
+  void ask_others(const TxId& id, const std::function<bool(const std::string&)>& is_enough) const;
+  // Whether the first of these that answers lists it as out. None if nobody answers.
+  std::optional<bool> is_listed(Delivery& delivery, const Places& places, const TxId& id,
+                                unsigned bits) const;
   bool hand_on(Delivery& delivery, const RawTx& payment, Submission kind) const;
-  bool takers_outvote_the_rest(const Delivery& delivery, const TxId& id) const;
+  bool takers_outvote_the_rest(Delivery& delivery, const TxId& id) const;
 
   std::vector<ApiClient> gateways_;
   Network network_;
   std::optional<Quote> own_;
+  std::chrono::steady_clock::time_point chosen_at_;
+  std::size_t accountant_ = 0;
   std::set<TxId> known_out_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "cli/wallet_file.hpp"
 #include "link/gateway_search.hpp"
+#include "link/name_lookups.hpp"
 #include "node/contact_files.hpp"
 #include "program/text_file.hpp"
 
@@ -63,6 +64,7 @@ class GatewayChoice {
     if (!network) return tl::unexpected(network.error());
     learn(named_, *network);
     if (!searched_ && usable(*network).size() < kEnoughGateways) learn(search(*network), *network);
+    forget_second_names();
     if (usable(*network).empty()) return none_found();
     GatewayBackend gateways(usable(*network), *network);
     if (options_.seeds.empty() || gateways.own_gateway()) return gateways;
@@ -71,6 +73,7 @@ class GatewayChoice {
     if (found.empty() || gateways.own_gateway()) return gateways;
     std::erase_if(known_, [&](const KnownGateway& each) { return each.network == *network; });
     learn(found, *network);
+    forget_second_names();
     return GatewayBackend(usable(*network), *network);
   }
 
@@ -100,6 +103,28 @@ class GatewayChoice {
     }
   }
 
+  // Through a proxy, no name is looked up.
+  bool may_be_one_machine(const Address& one, const Address& other) const {
+    if (one.port != other.port || options_.proxy) return one.port == other.port;
+    const NameLookups::Endpoints places = NameLookups::ask_system(one);
+    return std::ranges::find_first_of(places, NameLookups::ask_system(other)) != places.end();
+  }
+
+  // A search finds a seed under the name that it was given, and perhaps under its IP address too.
+  void forget_second_names() {
+    for (auto each = known_.end(); each != known_.begin();) {
+      const KnownGateway& seed = *--each;
+      const auto is_twin = [&](const KnownGateway& other) {
+        return other != seed && other.network == seed.network &&
+               may_be_one_machine(seed.address, other.address);
+      };
+      if (!seed.address.literal() &&
+          std::ranges::count(options_.seeds, seed.address.host, &Address::host) > 0 &&
+          std::ranges::count(named_, seed.address) == 0 && std::ranges::any_of(known_, is_twin))
+        each = known_.erase(each);
+    }
+  }
+
   std::vector<Address> search(Network network) {
     searched_ = true;
     if (options_.seeds.empty()) return {};
@@ -109,9 +134,11 @@ class GatewayChoice {
 
   tl::expected<Network, std::string> find_network() {
     if (options_.network) return *options_.network;
+    const bool is_any_allowed =
+        std::ranges::any_of(known_, std::bind_front(&GatewayChoice::is_allowed, this));
     std::set<Network> networks;
     for (const KnownGateway& each : known_) {
-      if (is_allowed(each)) networks.insert(each.network);
+      if (!is_any_allowed || is_allowed(each)) networks.insert(each.network);
     }
     if (networks.size() > 1)
       return tl::make_unexpected("the wallet has gateways of both networks; give --network");

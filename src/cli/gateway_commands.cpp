@@ -120,7 +120,7 @@ Outcome show_status(const CommandContext& context, GatewayBackend& gateways, con
   const auto key = read_wallet(context.wallet);
   const auto terms = key.and_then([&](const SigningKey& own) { return gateways.terms(own.public_key()); });
   if (!terms) return tl::unexpected(terms.error());
-  const std::string gateway = gateways.own_gateway().value().text();
+  const std::string gateway = gateways.accountant().text();
   const boost::json::value& account = terms->account;
   show(context,
        {{"key", account.at("key")},

@@ -12,23 +12,23 @@ inline const std::map<std::string, std::string> kHelpExamples{
   larkspur node --data hub --network test --listen 127.0.0.1:7400 &
   larkspur node --data home --network test --seed-node 127.0.0.1:7400 &
   larkspur wallet new
-  larkspur wallet pay KEY 25 --data home --wait
+  larkspur wallet pay KEY 25 --order bill-17 --data home --wait
   larkspur wallet watch --all --data hub
   larkspur peers --data hub
 
 Exit status: 0 done, 1 failed, 2 bad usage.)"},
     {"wallet", R"(
   larkspur wallet new
-  larkspur wallet pay KEY 25 --wait
+  larkspur wallet pay KEY 25 --order bill-17 --wait
   larkspur wallet status ID
   larkspur wallet watch)"},
     {"new", R"(
   larkspur wallet new
   larkspur wallet new --wallet shop.wallet --json)"},
     {"pay", R"(
-  larkspur wallet pay KEY 25 --memo 'two coffees' --wait
-  larkspur wallet pay --to KEY --amount 25 --data home --json
-  larkspur wallet pay KEY 25 --seed-node 192.0.2.1:7400 --proxy 127.0.0.1:9050)"},
+  larkspur wallet pay KEY 25 --order bill-17 --memo 'two coffees' --wait
+  larkspur wallet pay --to KEY --amount 25 --order bill-17 --data home --json
+  larkspur wallet pay KEY 25 --order bill-17 --seed-node 192.0.2.1:7400 --proxy 127.0.0.1:9050)"},
     {"bump", R"(
   larkspur wallet bump ID
   larkspur wallet bump ID --fee 20000 --json)"},

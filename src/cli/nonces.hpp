@@ -1,44 +1,49 @@
-// What a wallet has signed, and which nonce it uses next, from lines that `check_wallet_lines` has passed.
+// What a wallet has signed with each nonce, and which it uses next.
 //
 // A chain may settle a payer's nonces only in order, so a gap would strand every later payment. Hence the
-// lowest free nonce is used. One that the chain has not spent is free again once its payment has expired.
-// A reorganisation may still bring that payment back. So it stays unfinished, whoever has its nonce now.
+// lowest free nonce is used. One that the chain has not spent is free again once its payment is over.
 #pragma once
 
 #include <map>
 #include <vector>
 
-#include "cli/wallet_line.hpp"
+#include "chain/larkspur_chain.hpp"
 
 namespace larkspur {
 
 struct NonceUse {
-  Minute expiry = 0;             // the latest of its spends
-  std::optional<RawTx> payment;  // none if it is not this wallet's
-  bool reported = false;
+  std::uint64_t nonce = 0;
+  Minute expiry = 0;                   // the latest of its spends
+  std::optional<RawTx> payment;        // none if the file does not have it
   std::optional<RawTx> replacement{};  // its bump or its cancellation
+  std::string order{};                 // its id
+  bool given_up = false;
 
   // The payment and then its replacement, as far as it has them.
   std::vector<RawTx> spends() const;
+  // Those that the wallet may send again, the newest first.
+  std::vector<RawTx> wanted() const;
+  // Whether a cancellation was signed.
   bool is_cancelled() const;
-  bool holds(const RawTx& other) const { return payment && payment->id() == other.id(); }
+  // The id is in hex, and may be only its start.
+  bool has(std::string_view id) const;
 };
 using NonceUses = std::map<std::uint64_t, NonceUse>;
 
 struct NonceQuery {
-  std::uint64_t next_nonce = 0;  // the chain's
+  std::uint64_t next_nonce = 0;     // the chain's
+  std::uint64_t pending_nonce = 0;  // the pool has payments up to here, perhaps from a copy of the wallet
   // Payments that expired by then, at or above `next_nonce`, are surely dead. 0 where no chain can say so.
   Minute dead_through = 0;
+  bool is_stale = false;             // the ledger may lack the block that spent a nonce
   Network network = Network::kTest;  // each has nonces of its own
 };
 
-// The latest use of each nonce.
-NonceUses read_nonce_uses(std::string_view lines, Network network);
-// The payments that may have been sent, and that no command has reported, oldest first. Those with one payee,
-// amount and memo are attempts at one order, so a report of any ends them all.
-std::vector<RawTx> read_unfinished(std::string_view lines, Network network);
-std::uint64_t choose_nonce(std::string_view lines, const NonceQuery& query);
+// A stale ledger may only extend the highest that was used.
+std::uint64_t choose_nonce(const NonceUses& holders, const NonceQuery& query);
 
 ByteView memo_in(const RawTx& payment);
+// The payee, the amount and the memo.
+bool have_same_terms(const RawTx& one, const RawTx& other);
 
 }  // namespace larkspur

@@ -1,29 +1,14 @@
-// `larkspur wallet pay`.
+// `larkspur wallet pay`. docs/shops-and-wallets/orders.md has the rules, which clients/ shares.
 //
-// A command that failed or was killed is safe to run again. Its payment is *unfinished* until a command has
-// reported how it ended. One with the same payee, amount and memo takes it up, and signs nothing unless the
-// chain shows that it is dead. If it can no longer be made, and the node can't tell whether it was, only the
-// user can give it up.
-//
-// A dead payment stays unfinished, since a reorganisation may bring it back. So an order is signed again only
-// with the nonce of its earlier attempts. Then no branch can confirm two of them, whatever the clocks say.
-//
-// A bump is one more attempt at its order, with the same nonce: cli/replace.hpp.
-//
-// A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
-// Without them, no block could take it.
-//
-// A gateway may hold a payment back, and lie about it. So through gateways only the wallet's own clock can
-// end a payment: until then it can't be given up, and its order is repeated only once it is confirmed.
+// A command first finds the order that it means. It sends that order's payment again, or reports how it
+// ended. It signs only for a new order, for one that the chain shows to have expired unpaid, or for one that
+// the user gives up.
 #include <fmt/format.h>
 
-#include <ranges>
 #include <thread>
 
-#include "chain/spends_by_nonce.hpp"
-#include "cli/commands.hpp"
-#include "cli/nonces.hpp"
-#include "cli/wallet_file.hpp"
+#include "cli/ledger_view.hpp"
+#include "cli/order_choice.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
@@ -50,213 +35,171 @@ class Paying {
         request_(request),
         key_(key),
         wallet_(wallet),
-        terms_(terms),
-        uses_(read_nonce_uses(wallet.lines(), terms.nonces.network)),
-        attempts_(read_unfinished(wallet.lines(), terms.nonces.network)) {
-    std::erase_if(attempts_, [&](const RawTx& payment) { return !is_requested(payment); });
-  }
+        ledger_(backend, wallet, key.public_key(), terms) {}
 
   Outcome run() {
-    const NonceUse* live = find_live_attempt();
-    for (const RawTx& payment : attempts_) {
-      if (live != nullptr && live->spends().back().id() == payment.id()) continue;
-      const auto state = backend_.state_of(payment.id());
-      if (!state) return unfinished(state.error().message, payment);
-      if (*state != "confirmed") continue;
-      resumed_ = true;
-      return report(payment, "the chain has confirmed it", false);
-    }
-    if (live == nullptr) return pay_unless_in_doubt();
-    const std::vector<RawTx> spends = live->spends();
-    if (live->is_cancelled()) return cancelled(spends.front(), spends.back());
-    return resume(spends.back(), live->replacement ? Submission::kReplace : Submission::kNew);
+    const auto meant = choose_order(request_, ledger_, backend_);
+    if (!meant) return signed_nothing(meant.error());
+    if (*meant == nullptr) return pay_anew();
+    order_ = **meant;
+    resumed_ = true;
+    return resume();
   }
 
  private:
-  const NonceUse* find_live_attempt() const {
-    for (const auto& [nonce, use] : uses_) {
-      if (use.payment && !use.reported && is_requested(*use.payment) && !is_dead(nonce, use)) return &use;
-    }
-    return nullptr;
-  }
-
-  // Each earlier attempt is dead, or has lost its nonce.
-  Outcome pay_unless_in_doubt() {
-    const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
-    std::optional<RawTx> doubtful;
-    for (const RawTx& payment : attempts_) {
-      if (payment.header().conflict_key != nonce) doubtful = payment;
-      if (payment.header().conflict_key < nonce) continue;
-      if (const Outcome dead = check_dead(payment); !dead) return signed_nothing(dead.error());
-    }
-    if (attempts_.empty()) {
-      return check_not_a_correction().and_then([&] { return check_not_held_back(); }).and_then([&] {
-        return pay_anew();
-      });
-    }
-    if (!doubtful) return pay_anew();
-    return in_doubt(
-        *doubtful,
-        "the payment has expired by this machine's clock, and a new one would have another nonce. "
-        "So the wallet can't be sure that the chain will never confirm both.");
-  }
-
-  // Whoever repeats an order with another fee means to correct it. A block may have taken it meanwhile.
-  Outcome check_not_a_correction() const {
-    for (const auto& [nonce, use] : uses_ | std::views::reverse) {
-      if (!use.payment || !is_requested(*use.payment) || use.expiry + kLateBlocks <= terms_.minute) continue;
-      if (request_.again || !request_.fee.exactly || request_.fee.exactly == fee_of(*use.payment)) break;
-      return signed_nothing(fmt::format(
-          "this is the payment {0} with only another fee, and both would be paid. To raise its fee, use "
-          "`larkspur wallet bump {0}`. To pay a second time, add --again.",
-          use.payment->id().hex()));
-    }
-    return {};
-  }
-
-  // A gateway that overstates the nonce strands a payment in the pools. The user, who is told that it has not
-  // arrived, orders it again. Once the gap is filled, both are paid.
-  Outcome check_not_held_back() const {
-    if (request_.again) return {};
-    for (const auto& [nonce, use] : uses_) {
-      if (!use.payment || !is_requested(*use.payment) || !may_be_held_back(*use.payment)) continue;
-      if (std::ranges::any_of(use.spends(), std::bind_front(&Paying::is_confirmed, this))) continue;
-      return signed_nothing(
-          fmt::format("this is the same order as payment {}, which may yet be confirmed. To pay a second "
-                      "time, add --again.",
-                      use.payment->id().hex()));
-    }
-    return {};
-  }
-
-  bool may_be_held_back(const RawTx& payment) const {
-    const auto use = uses_.find(payment.header().conflict_key);
-    const Minute expiry =
-        use != uses_.end() && use->second.holds(payment) ? use->second.expiry : payment.header().expiry;
-    return !backend_.is_trusted() && expiry + kLateBlocks > terms_.minute;
-  }
-
-  bool is_confirmed(const RawTx& payment) const { return backend_.state_of(payment.id()) == "confirmed"; }
-
-  Outcome cancelled(const RawTx& payment, const RawTx& cancellation) {
-    if (is_confirmed(cancellation))
-      return in_doubt(payment, "not paid: it was cancelled. But a reorganisation could still confirm it.");
-    return in_doubt(payment,
-                    "a cancellation of this payment was sent, but the chain has not been seen to confirm it. "
-                    "`larkspur wallet cancel` waits for that.");
-  }
-
   static Outcome signed_nothing(const std::string& why) {
     return tl::unexpected(why + "\nThis command has signed nothing.");
   }
 
+  // No refusal is final now, since an earlier try may have got through.
+  Outcome resume() {
+    const NonceUse& use = order_->newest();
+    const bool is_open = ledger_.is_open(use);
+    // The user's own node has the last word on whether it is too late.
+    const bool is_offered =
+        backend_.is_trusted() && !order_->reported && ledger_.is_holder(use) && !ledger_.is_dead(use);
+    if (use.is_cancelled() || use.given_up || !(is_open || is_offered)) return look_back();
+    const std::uint64_t fee = fee_of(use.spends().back());
+    if (is_open)
+      fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
+    if (is_open && request_.fee.exactly.value_or(fee) != fee)
+      fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee);
+    const auto sent = ledger_.send_again(use);
+    if (is_open && !sent) return unfinished(sent.error().error.message, use.spends().back());
+    if (!is_open || !sent->is_on_its_way()) return look_back();
+    const Outcome clear = ledger_.clear_the_way(use.nonce);
+    return clear ? report(*sent) : unfinished(clear.error(), sent->payment);
+  }
+
+  // The order has nothing to send.
+  Outcome look_back() {
+    const NonceUse& use = order_->newest();
+    const RawTx newest = use.is_cancelled() ? order_->payment() : use.spends().back();
+    const auto states = ledger_.update_outcome(*order_);
+    if (!states) return unfinished(states.error(), newest);
+    if (order_->is_cancelled()) return cancelled();
+    if (const auto paid = order_->confirmed()) return report({*paid, "confirmed"});
+    if (ledger_.is_dead(use)) return revive();
+    if (use.given_up) return pay_anew();
+    if (!is_giving_up() && was_paid_and_forgotten(*states))
+      return report(newest, "an earlier command sent it, and the chain has spent its nonce", false);
+    const std::string& state = states->at(newest.id());
+    if (state == "replaced")
+      return in_doubt(
+          "not paid, as far as the node knows: the chain has spent the payment's nonce otherwise. But that "
+          "may have been an earlier attempt, and a reorganisation could still confirm it.");
+    if (ledger_.is_spent(use) && (state == "seen" || state == "relaying") && !ledger_.is_over(use))
+      return unfinished("the payment's nonce is said to be spent, and it is not yet known on what.", newest);
+    if (ledger_.is_spent(use))
+      return in_doubt("the chain has spent the payment's nonce, but the node can't say on what.");
+    if (ledger_.may_give_up(use))
+      return in_doubt("the payment has expired, and this node has no chain to say whether it was made.");
+    if (use.is_cancelled())
+      return unfinished(
+          "a cancellation was signed, but is not confirmed. `larkspur wallet cancel` finishes that.", newest);
+    return report({newest, "expired"});
+  }
+
+  // It was on its way, its nonce is spent, and the wallet has signed nothing else that could have spent it.
+  bool was_paid_and_forgotten(const LedgerView::States& states) const {
+    const NonceUse& use = order_->newest();
+    for (const WalletOrder& order : ledger_.book().orders) {
+      for (const NonceUse& other : order.attempts) {
+        if (other.nonce == use.nonce && (order.id != order_->id || other.is_cancelled())) return false;
+      }
+    }
+    return order_->reported && order_->outcome == WalletLine::Kind::kUnsettled && ledger_.is_holder(use) &&
+           ledger_.is_spent(use) && use.expiry <= terms_.minute &&
+           std::ranges::all_of(states, [](const auto& each) { return each.second == "unknown"; });
+  }
+
+  // It has expired unpaid. With the same nonce, no branch can confirm two attempts, whatever the clocks say.
+  Outcome revive() {
+    const NonceUse& use = order_->newest();
+    if (const Outcome dead = ledger_.check_clock(use); !dead) return signed_nothing(dead.error());
+    if (use.is_cancelled()) {
+      return ledger_.save_outcome(*order_, WalletLine::Kind::kWithdrawn, order_->payment()).and_then([&] {
+        return cancelled();
+      });
+    }
+    const std::uint64_t nonce = choose_nonce(ledger_.book().holders, terms_.nonces);
+    const auto keeps_its_nonce = [&](const NonceUse& each) { return each.given_up || each.nonce == nonce; };
+    if (std::ranges::all_of(order_->attempts, keeps_its_nonce)) return pay_anew();
+    return in_doubt(
+        "the payment has expired by this machine's clock, and a new one would have another nonce. "
+        "So the wallet can't be sure that the chain will never confirm both.");
+  }
+
+  // It stays so. Without an id, giving it up makes a new order.
+  Outcome cancelled() {
+    if (request_.order.empty() && is_giving_up()) return in_doubt("not paid: it was cancelled.");
+    return signed_nothing(
+        fmt::format("not paid: payment {} was cancelled. To pay after all, give a new --order.",
+                    order_->payment().id().hex()));
+  }
+
+  bool is_giving_up() const {
+    return !request_.give_up.empty() && std::ranges::any_of(order_->attempts, [&](const NonceUse& use) {
+      return !use.given_up && use.has(TxId::parse(request_.give_up).value().hex());
+    });
+  }
+
+  // The payment is said to have ended, but it may have been made.
+  Outcome in_doubt(std::string_view why) {
+    const RawTx payment = order_->payment();
+    const auto has_ended = [&](const NonceUse& use) { return use.given_up || ledger_.may_give_up(use); };
+    if (!std::ranges::all_of(order_->attempts, has_ended)) {
+      const std::string more = fmt::format(
+          " That is only a gateway's word, so it can't be given up until {} minutes after its expiry.",
+          kLateBlocks);
+      return unfinished(std::string(why) + (backend_.is_trusted() ? "" : more), payment);
+    }
+    if (!is_giving_up()) {
+      return tl::unexpected(
+          fmt::format("{}\nAsk the payee. To make a new payment all the same, add --give-up {}", why,
+                      payment.id().hex()));
+    }
+    if (Outcome saved = wallet_.add(note_line(WalletLine::Kind::kGivenUp, payment)); !saved) return saved;
+    if (order_->newest().is_cancelled() && !request_.order.empty()) return cancelled();
+    if (order_->newest().is_cancelled()) order_.reset();
+    return pay_anew();
+  }
+
   Outcome pay_anew() {
     resumed_ = false;
-    const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
-    const Outcome clear = fill_gaps_before(nonce).and_then([&] { return check_free(nonce); });
-    if (!clear) return signed_nothing(clear.error());
-    return sign_and_submit(nonce);
-  }
-
-  PublicKey payee() const { return load<PublicKey>(from_hex(request_.payee).value(), 0); }
-  Bytes memo() const { return {request_.memo.begin(), request_.memo.end()}; }
-
-  bool is_requested(const RawTx& payment) const {
-    return payee_of(payment) == payee() && amount_of(payment) == request_.amount &&
-           std::ranges::equal(memo_in(payment), memo());
-  }
-
-  bool is_dead(std::uint64_t nonce, const NonceUse& use) const {
-    return nonce >= terms_.nonces.next_nonce && use.expiry <= terms_.nonces.dead_through;
-  }
-
-  Outcome fill_gaps_before(std::uint64_t nonce) const {
-    if (!terms_.chained || nonce < terms_.nonces.next_nonce) return {};
-    for (auto each = uses_.lower_bound(terms_.nonces.next_nonce); each != uses_.lower_bound(nonce); ++each) {
-      const NonceUse& use = each->second;
-      if (use.expiry <= terms_.minute) {
-        return tl::unexpected(fmt::format(
-            "the payment with nonce {} has expired, and no later one can be confirmed before that nonce is "
-            "spent. The wallet can use it again {} minutes after the expiry, at a node that is `watching`.",
-            each->first, kLateBlocks));
-      }
-      // Gateways have shown that a reported payment is out, and they would see it once more.
-      if (!use.payment || (use.reported && !backend_.is_trusted())) continue;
-      const std::string id = use.payment->id().hex();
-      if (!use.reported) fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
-      if (use.replacement && !backend_.submit_again(*use.replacement, Submission::kReplace)) continue;
-      // After a conflict, somebody else's payment fills the gap.
-      if (const auto unsent = backend_.submit_again(*use.payment, Submission::kNew);
-          unsent && unsent->error.status != 409) {
-        return tl::unexpected(
-            fmt::format("{}\nThat was the answer to the earlier payment {}. No later one can "
-                        "be confirmed until the node takes it, or it has expired.",
-                        unsent->error.message, id));
-      }
+    const std::uint64_t nonce = choose_nonce(ledger_.book().holders, terms_.nonces);
+    for (const auto& [used, use] : ledger_.book().holders) {
+      if (used > nonce || !ledger_.is_dead(use)) continue;
+      if (const Outcome dead = ledger_.check_clock(use); !dead) return signed_nothing(dead.error());
     }
-    return {};
-  }
-
-  Outcome check_free(std::uint64_t nonce) const {
-    const auto use = uses_.find(nonce);
-    for (const RawTx& spend : use != uses_.end() ? use->second.spends() : std::vector<RawTx>()) {
-      if (Outcome dead = check_dead(spend); !dead) return dead;
-    }
-    return {};
-  }
-
-  // A payment is dead by this machine's clock, which may be ahead.
-  Outcome check_dead(const RawTx& payment) const {
-    const auto state = backend_.state_of(payment.id());
-    if (!state) return tl::unexpected(state.error().message);
-    if (*state == "unknown" || *state == "expired") return {};
-    return tl::unexpected(
-        fmt::format("payment {} has expired by this machine's clock, but the node says that "
-                    "it is {}. Check the clocks.",
-                    payment.id().hex(), *state));
-  }
-
-  // A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
-  Outcome check_acceptable(std::uint64_t fee, std::uint64_t nonce) const {
-    if (backend_.is_trusted() || !terms_.chained) return {};
-    const Coins least =
-        Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + memo().size());
-    if (fee < least) return tl::unexpected(fmt::format("this payment needs a fee of {}.", least));
-    Coins cost = Coins{request_.amount} + fee;
-    for (const auto& [earlier, use] : uses_) {
-      if (earlier >= terms_.nonces.next_nonce && earlier < nonce && use.payment)
-        cost += Terms::of(use.spends().back()).cost;
-    }
-    const auto balance = terms_.account.at("balance").to_number<std::uint64_t>();
-    if (cost <= balance) return {};
-    return tl::unexpected(
-        fmt::format("the gateway says that the balance is {}. With fees, and any earlier payments that are "
-                    "open, this needs {}.",
-                    balance, cost));
-  }
-
-  // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
-  Outcome sign_and_submit(std::uint64_t nonce) {
-    const auto fee = request_.fee.choose(terms_.fees, layout::kMinSize + memo().size());
-    const Outcome fit = fee.and_then([&](std::uint64_t whole) { return check_acceptable(whole, nonce); });
-    if (!fit) return signed_nothing(fit.error());
+    const auto fee = request_.fee.choose(terms_.fees, layout::kMinSize + request_.memo.size());
+    if (!fee) return signed_nothing(fee.error());
     Payment payment{.network = terms_.nonces.network,
-                    .payee = payee(),
+                    .payee = load<PublicKey>(from_hex(request_.payee).value(), 0),
                     .amount = request_.amount,
                     .fee = *fee,
                     .nonce = nonce,
-                    .expiry = read_clocks().minute + request_.expires_in,
-                    .memo = memo()};
+                    .memo = {request_.memo.begin(), request_.memo.end()}};
+    const Outcome fit =
+        ledger_.check_acceptable(payment).and_then([&] { return ledger_.clear_the_way(nonce); });
+    if (!fit) return signed_nothing(fit.error());
+    payment.expiry = read_clocks().minute + request_.expires_in;
+    return sign_and_submit(payment);
+  }
+
+  // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
+  Outcome sign_and_submit(Payment& payment) {
+    OrderCall call = call_of(request_);
+    call.again |= order_ && (!order_->call || order_->call->again);
     for (int attempt = 1;; ++attempt) {
       const RawTx raw = key_.sign(payment);
-      if (const Outcome saved = wallet_.add(signed_line(raw)); !saved) return unfinished(saved.error(), raw);
-      const auto unsent = backend_.submit(raw, Submission::kNew);
-      if (!unsent) return report(raw, safe_where());
-      const ApiError& error = unsent->error;
-      if (unsent->may_travel) return unfinished(error.message, raw);
-      // After a conflict the nonce is somebody's: another copy of this wallet's, most likely.
-      const Outcome closed =
-          wallet_.add(error.status == 409 ? used_nonce_line(nonce, payment.expiry) : refused_line(raw));
+      const Outcome saved = wallet_.add(order_line(raw, order_id(), call));
+      if (!saved) return unfinished(saved.error(), raw);
+      const auto sent = ledger_.send(raw, Submission::kNew, true);
+      if (sent) return report(*sent);
+      const ApiError& error = sent.error().error;
+      if (sent.error().may_travel) return unfinished(error.message, raw);
+      const Outcome closed = wallet_.add(note_line(WalletLine::Kind::kFree, raw));
       if (!closed) return unfinished(error.message + "\n" + closed.error(), raw);
       if (!error.min_fee || request_.fee.exactly || attempt == kSubmitAttempts) return refused(error, raw);
       const auto raised = request_.fee.choose(terms_.fees, raw.size(), *error.min_fee * raw.size());
@@ -275,69 +218,36 @@ class Paying {
     return tl::unexpected(error.message + advice);
   }
 
-  // No refusal is final now, since an earlier attempt may have got through.
-  Outcome resume(const RawTx& payment, Submission kind) {
-    resumed_ = true;
-    if (!may_give_up(payment))
-      fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
-    if (request_.fee.exactly && request_.fee.exactly != fee_of(payment))
-      fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee_of(payment));
-    const auto unsent = backend_.submit_again(payment, kind);
-    const auto state = backend_.state_of(payment.id());
-    if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
-    if (*state == "replaced") return replaced(payment);
-    if (*state == "confirmed") return report(payment, "the chain has confirmed it", false);
-    const std::uint64_t nonce = payment.header().conflict_key;
-    if (nonce < terms_.nonces.next_nonce) {
-      return in_doubt(payment,
-                      "the chain has spent the payment's nonce, but the node can't say on what. Unless "
-                      "another wallet has this key, the payment was made.");
-    }
-    if (!unsent && *state != "expired") {
-      const Outcome clear = fill_gaps_before(nonce);
-      return clear ? report(payment, safe_where()) : unfinished(clear.error(), payment);
-    }
-    if (unsent && unsent->error.code != "bad-expiry") return unfinished(unsent->error.message, payment);
-    if (!terms_.chained && payment.header().expiry <= terms_.minute)
-      return in_doubt(payment,
-                      "the payment has expired, and this node has no chain to say whether it was made.");
-    if (!terms_.chained)
-      return unfinished("it is too late to send it again, and it has yet to expire.", payment);
-    return unfinished(fmt::format("it is too late to send it again. A node that is `watching` can tell {} "
-                                  "minutes after its expiry whether it was made.",
-                                  kLateBlocks),
-                      payment);
+  // Empty if its first payment is to name it.
+  const std::string& order_id() const { return order_ ? order_->id : request_.order; }
+
+  Outcome report(const LedgerView::Sent& sent) {
+    if (sent.state == "confirmed") return report(sent.payment, "the chain has confirmed it", false);
+    if (!sent.is_on_its_way()) return ended_unpaid(sent);
+    return report(sent.payment, backend_.is_trusted() ? "the node has it safe" : "it is out on the network",
+                  true);
   }
 
-  std::string_view safe_where() const {
-    return backend_.is_trusted() ? "the node has it safe" : "it is out on the network";
-  }
-
-  bool may_give_up(const RawTx& payment) const { return TxId::parse(request_.give_up) == payment.id(); }
-
-  // The payment can no longer be made, but it may have been.
-  Outcome in_doubt(const RawTx& payment, std::string_view why) {
-    if (may_be_held_back(payment)) {
+  static Outcome ended_unpaid(const LedgerView::Sent& sent) {
+    if (sent.state == "replaced")
       return unfinished(
-          fmt::format(
-              "{} That is only a gateway's word, so it can't be given up until {} minutes after its expiry.",
-              why, kLateBlocks),
-          payment);
-    }
-    if (may_give_up(payment)) {
-      attempts_.clear();
-      return wallet_.add(reported_line(payment)).and_then([&] { return pay_anew(); });
-    }
-    return tl::unexpected(fmt::format(
-        "{}\nAsk the payee. To make a new payment all the same, add --give-up {}", why, payment.id().hex()));
+          "not paid: the chain has spent the payment's nonce otherwise. But a reorganisation could still "
+          "confirm it.",
+          sent.payment);
+    return unfinished(fmt::format("the payment has expired. A node that is `watching` can tell {} minutes "
+                                  "after its expiry whether it was made.",
+                                  kLateBlocks),
+                      sent.payment);
   }
 
   // The file is told last. If the command dies in between, the next one reports the same payment again.
-  Outcome report(const RawTx& payment, std::string_view where, bool in_flight = true) {
+  Outcome report(const RawTx& payment, std::string_view where, bool in_flight) {
     const std::string id = payment.id().hex();
     // Before any wait, since someone who sees no id may give up and pay in another way.
     show(context_,
          {{"id", id},
+          {"order", order_id().empty() ? id : order_id()},
+          {"network", name(terms_.nonces.network)},
           {"amount", amount_of(payment)},
           {"fee", fee_of(payment)},
           {"nonce", payment.header().conflict_key},
@@ -351,20 +261,8 @@ class Paying {
   }
 
   void mark_reported(const RawTx& payment) {
-    if (const Outcome marked = wallet_.add(reported_line(payment)); !marked)
+    if (const Outcome marked = wallet_.add(note_line(WalletLine::Kind::kReported, payment)); !marked)
       fmt::print(stderr, "{}. The same command may report this payment once more.\n", marked.error());
-  }
-
-  Outcome replaced(const RawTx& payment) {
-    if (std::ranges::any_of(attempts_, [&](const RawTx& other) { return other.id() != payment.id(); })) {
-      return in_doubt(
-          payment,
-          "the chain has spent the payment's nonce otherwise, but it may have confirmed an earlier "
-          "attempt at the same payment.");
-    }
-    return in_doubt(payment,
-                    "not paid: the chain has spent the payment's nonce otherwise. But a reorganisation could "
-                    "still confirm it.");
   }
 
   Outcome wait_until_seen(const RawTx& payment) {
@@ -373,7 +271,7 @@ class Paying {
     for (const Time end = monotonic_time() + kLongestWait; monotonic_time() < end;
          std::this_thread::sleep_for(50ms)) {
       const std::string state = backend_.state_of(payment.id()).value_or("");
-      if (state == "replaced") return replaced(payment);
+      if (state == "replaced") return ended_unpaid({payment, state});
       if (state != "seen" && state != "confirmed") continue;
       if (!context_.json) fmt::print(stderr, "It has reached a peer, and it is in the pool.\n");
       return {};
@@ -387,9 +285,9 @@ class Paying {
   const PayRequest& request_;
   const SigningKey& key_;
   LockedWallet& wallet_;
-  PaymentTerms terms_;
-  NonceUses uses_;               // as the command found them
-  std::vector<RawTx> attempts_;  // the unfinished payments that it found for its request
+  LedgerView ledger_;
+  const PaymentTerms& terms_ = ledger_.terms();
+  std::optional<WalletOrder> order_;  // unless it is new
   bool resumed_ = false;
 };
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "chain/spends_by_nonce.hpp"
-#include "cli/wallet_file.hpp"
+#include "cli/ledger_view.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
@@ -17,6 +17,7 @@ struct Replaced {
   RawTx payment;
   RawTx replacement;
   bool resumed = false;
+  bool is_confirmed = false;
 
   boost::json::object json() const {
     return {{"id", replacement.id().hex()},
@@ -39,28 +40,49 @@ class Replacing {
 
   Replacing(WalletBackend& backend, const ReplaceRequest& request, Purpose purpose, const SigningKey& key,
             LockedWallet& wallet, const PaymentTerms& terms)
-      : backend_(backend), request_(request), purpose_(purpose), key_(key), wallet_(wallet), terms_(terms) {}
+      : backend_(backend),
+        request_(request),
+        purpose_(purpose),
+        key_(key),
+        wallet_(wallet),
+        ledger_(backend, wallet, key.public_key(), terms) {}
 
   Result run() {
-    const auto is_named = [id = TxId::parse(request_.id)](const auto& each) {
-      return std::ranges::any_of(each.second.spends(), [&](const RawTx& spend) { return spend.id() == id; });
-    };
-    const auto found = std::ranges::find_if(uses_, is_named);
-    if (found == uses_.end())
+    auto order = find_order();
+    if (!order)
       return tl::make_unexpected(
-          "this wallet has no such payment on this network, or has used its nonce again.");
-    const NonceUse& use = found->second;
-    const RawTx payment = use.spends().front();
-    const auto state = backend_.state_of(payment.id());
-    if (!state) return tl::unexpected(state.error().message);
-    if (*state == "confirmed") return too_late(payment);
-    if (use.replacement) return send_again({payment, *use.replacement, true}, use.is_cancelled());
-    if (found->first < terms_.nonces.next_nonce || *state == "replaced")
+          "this wallet has no such payment on this network, or has given it up, or has used its nonce "
+          "again.");
+    const NonceUse& use = order->newest();
+    const auto states = ledger_.update_outcome(*order);
+    if (!states) return tl::unexpected(states.error());
+    const auto confirmed = order->confirmed();
+    if (confirmed && !(use.replacement && use.replacement->id() == confirmed->id()))
+      return too_late(*confirmed);
+    if (use.replacement) return send_again(*order);
+    if (ledger_.is_spent(use) || states->at(use.payment->id()) == "replaced")
       return tl::make_unexpected("too late: the chain has spent the payment's nonce.");
-    return sign(payment).and_then([&](const RawTx& replacement) { return send_new({payment, replacement}); });
+    return sign(*use.payment).and_then([&](const RawTx& rival) { return send_new({*use.payment, rival}); });
   }
 
  private:
+  // Only the order that holds a nonce may replace its payment.
+  std::optional<WalletOrder> find_order() const {
+    const auto is_named = [id = TxId::parse(request_.id).value().hex()](const NonceUse& use) {
+      return !use.given_up && use.has(id);
+    };
+    for (const WalletOrder& order : ledger_.book().orders) {
+      if (std::ranges::any_of(order.attempts, is_named) && ledger_.is_holder(order.newest())) return order;
+    }
+    return std::nullopt;
+  }
+
+  // A cancellation is worth sending behind a gap, which a later order may fill.
+  Outcome clear_the_way(std::uint64_t nonce) const {
+    const Outcome clear = ledger_.clear_the_way(nonce);
+    return purpose_ == Purpose::kBump ? clear : Outcome();
+  }
+
   tl::expected<RawTx, std::string> sign(const RawTx& payment) const {
     const Terms old = Terms::of(payment);
     Payment order{.network = terms_.nonces.network,
@@ -79,28 +101,29 @@ class Replacing {
     if (!fee) return tl::unexpected(fee.error());
     if (*fee < least)
       return tl::unexpected(fmt::format("a replacement needs twice the fee, which is {}.", least));
-    // No gateway's refusal would give the nonce its one replacement back.
-    const boost::json::value* available = terms_.account.as_object().if_contains("available");
-    if (terms_.chained && available != nullptr &&
-        Coins{order.amount} + *fee > Coins{old.cost} + available->to_number<std::uint64_t>())
-      return tl::unexpected(fmt::format("the wallet can't afford a fee of {}.", *fee));
     order.fee = *fee;
-    return key_.sign(order);
+    return ledger_.check_acceptable(order).and_then([&] { return clear_the_way(order.nonce); }).map([&] {
+      return key_.sign(order);
+    });
   }
 
   Result send_new(const Replaced& both) {
     if (const Outcome saved = wallet_.add(replacement_line(both.replacement)); !saved)
       return in_doubt(saved.error(), both);
-    const auto unsent = backend_.submit(both.replacement, Submission::kReplace);
-    if (!unsent) return sent(both);
-    if (unsent->may_travel || !wallet_.add(refused_line(both.replacement)))
-      return in_doubt(unsent->error.message, both);
-    return tl::unexpected(unsent->error.message + "\nThe payment stands as it was.");
+    const auto sent = ledger_.send(both.replacement, Submission::kReplace, true);
+    if (sent) return judge(both, *sent);
+    if (sent.error().may_travel || !wallet_.add(note_line(WalletLine::Kind::kFree, both.replacement)))
+      return in_doubt(sent.error().error.message, both);
+    return tl::unexpected(sent.error().error.message + "\nThe payment stands as it was.");
   }
 
-  Result send_again(const Replaced& both, bool is_cancelled) {
+  Result send_again(const WalletOrder& order) {
+    const NonceUse& use = order.newest();
+    const Replaced both{*use.payment, *use.replacement, true};
+    const bool is_cancelled = use.is_cancelled();
     const std::string id = both.replacement.id().hex();
-    const bool pays_itself = payee_of(both.replacement) == key_.public_key();
+    const bool pays_itself =
+        payee_of(both.replacement) == key_.public_key() && amount_of(both.replacement) == 1;
     if (purpose_ == Purpose::kBump ? is_cancelled : !pays_itself) {
       return tl::unexpected(
           fmt::format("the payment has had its one replacement, the {} {}. A third spend of "
@@ -109,17 +132,25 @@ class Replacing {
     }
     fmt::print(stderr, "A payment gets one replacement, and this one has it. Its fee stays {}.\n",
                fee_of(both.replacement));
-    const auto unsent = backend_.submit_again(both.replacement, Submission::kReplace);
-    const std::string state = backend_.state_of(both.replacement.id()).value_or("");
-    if (state == "confirmed") return both;
-    if (state == "replaced" || state == "expired")
-      return tl::unexpected(fmt::format("the replacement {} is {} itself.", id, state));
-    return unsent ? in_doubt(unsent->error.message, both) : sent(both);
+    if (order.confirmed()) return judge(both, {both.replacement, "confirmed"});
+    if (ledger_.is_spent(use))
+      return tl::make_unexpected(
+          "the chain has spent the payment's nonce, and is not known to have taken the replacement.");
+    if (!ledger_.is_open(use)) return judge(both, {both.replacement, "expired"});
+    if (const Outcome clear = clear_the_way(use.nonce); !clear) return in_doubt(clear.error(), both);
+    const auto sent = ledger_.send(both.replacement, Submission::kReplace, false);
+    return sent ? judge(both, *sent) : in_doubt(sent.error().error.message, both);
   }
 
-  Result sent(const Replaced& both) const {
+  Result judge(Replaced both, const LedgerView::Sent& sent) const {
+    both.is_confirmed = sent.state == "confirmed";
+    if (both.is_confirmed) return both;
+    if (!sent.is_on_its_way()) {
+      return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
+                                        sent.state == "replaced" ? "replaced" : "expired"));
+    }
     const auto suggested = terms_.fees.at("suggested").to_number<std::uint64_t>();
-    for (const auto& [nonce, use] : uses_) {
+    for (const auto& [nonce, use] : ledger_.book().holders) {
       if (nonce < terms_.nonces.next_nonce || nonce >= both.payment.header().conflict_key || !use.payment)
         continue;
       if (const RawTx earlier = use.spends().back(); fee_of(earlier) / earlier.size() < suggested)
@@ -141,8 +172,8 @@ class Replacing {
   Purpose purpose_;
   const SigningKey& key_;
   LockedWallet& wallet_;
-  const PaymentTerms& terms_;
-  NonceUses uses_ = read_nonce_uses(wallet_.lines(), terms_.nonces.network);
+  LedgerView ledger_;
+  const PaymentTerms& terms_ = ledger_.terms();
 };
 
 Replacing::Result replace_payment(const CommandContext& context, WalletBackend& backend,
@@ -174,7 +205,7 @@ Outcome cancel(const CommandContext& context, WalletBackend& backend, const Repl
   const std::string id = both->replacement.id().hex();
   if (!context.json) fmt::print(stderr, "Waiting for the chain. Until then the payment may still be made.\n");
   const Time end = monotonic_time() + std::chrono::seconds(request.timeout);
-  while (true) {
+  while (!both->is_confirmed) {
     const std::string state = backend.state_of(both->replacement.id()).value_or("");
     if (state == "confirmed") break;
     if (backend.state_of(both->payment.id()) == "confirmed") return too_late(both->payment);
@@ -188,6 +219,12 @@ Outcome cancel(const CommandContext& context, WalletBackend& backend, const Repl
     }
     std::this_thread::sleep_for(backend.is_trusted() ? Duration(kRetryPause) / 10 : kRetryPause * 2);
   }
+  const auto note = [&](LockedWallet wallet) {
+    return wallet.add(note_line(WalletLine::Kind::kConfirmed, both->replacement));
+  };
+  if (Outcome noted = both->is_confirmed ? Outcome() : LockedWallet::open(context.wallet).and_then(note);
+      !noted)
+    return noted;
   show(
       context, both->json(),
       fmt::format("Cancelled, for a fee of {}. The chain has confirmed this payment to yourself instead:\n{}",

@@ -12,10 +12,16 @@ PaymentTerms PaymentTerms::of(Minute minute, Network network, const boost::json:
   const boost::json::value* watching = account.as_object().if_contains("watching");
   // A ledger that is catching up may not have come to the block that spent a nonce.
   const bool current = watching != nullptr && *watching == true;
+  const auto next_nonce = account.at("next_nonce").to_number<std::uint64_t>();
+  const boost::json::value* pending =
+      account.as_object().if_contains("pending_nonce");  // older nodes lack it
   return {.minute = minute,
           .chained = watching != nullptr,
-          .nonces = {.next_nonce = account.at("next_nonce").to_number<std::uint64_t>(),
+          .nonces = {.next_nonce = next_nonce,
+                     .pending_nonce =
+                         std::max(next_nonce, pending != nullptr ? pending->to_number<std::uint64_t>() : 0),
                      .dead_through = current ? minute - kLateBlocks : 0,
+                     .is_stale = watching != nullptr && !current,
                      .network = network},
           .account = account,
           .fees = fees};

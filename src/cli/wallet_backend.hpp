@@ -41,10 +41,6 @@ class WalletBackend {
   virtual tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) = 0;
   // It sends the same bytes every time, so that a retry can never pay twice.
   virtual std::optional<Unsent> submit(const RawTx& payment, Submission kind) = 0;
-  // The same, for a payment that an earlier command may have sent.
-  virtual std::optional<Unsent> submit_again(const RawTx& payment, Submission kind) {
-    return submit(payment, kind);
-  }
   // `unknown` if no such payment is known.
   virtual tl::expected<std::string, ApiError> state_of(const TxId& id) = 0;
   // What may keep an acknowledged payment from leaving, after a line break. Empty if nothing is known.

@@ -4,8 +4,12 @@
 #include <fmt/format.h>
 #include <sodium.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+#include <fstream>
+#include <iterator>
 #include <sstream>
 
 #include "cli/wallet_line.hpp"
@@ -16,7 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFirstWord = "larkspur-secret-key";
+constexpr std::string_view kFirstWord = "larkspur-secret-v2";
+constexpr std::string_view kOldFirstWord = "larkspur-secret-key";
 
 tl::unexpected<std::string> cannot(std::string_view verb, const fs::path& file) {
   return tl::unexpected(
@@ -26,6 +31,7 @@ tl::unexpected<std::string> cannot(std::string_view verb, const fs::path& file) 
 struct WalletText {
   SigningKey key;
   std::string lines;  // with the key's left blank, so that they keep their numbers
+  bool is_old = false;
 };
 
 tl::expected<WalletText, std::string> read_wallet_text(const fs::path& file) {
@@ -41,7 +47,7 @@ tl::expected<WalletText, std::string> read_wallet_text(const fs::path& file) {
   std::string word;
   std::string hex;
   in >> word >> hex;
-  if (word != kFirstWord)
+  if (word != kFirstWord && word != kOldFirstWord)
     return tl::unexpected(
         fmt::format("{} is not a wallet: its first word is not {}", file.string(), kFirstWord));
   const auto seed = from_hex(hex);
@@ -49,7 +55,13 @@ tl::expected<WalletText, std::string> read_wallet_text(const fs::path& file) {
     return tl::unexpected(file.string() + " is not a wallet: its key is not 64 hex digits");
   text->erase(text->find(hex, text->find(word) + word.size()), hex.size())
       .erase(text->find(word), word.size());
-  return WalletText{SigningKey(load<SigningKey::Seed>(*seed, 0)), std::move(*text)};
+  return WalletText{SigningKey(load<SigningKey::Seed>(*seed, 0)), std::move(*text), word == kOldFirstWord};
+}
+
+// An editor may change all else.
+std::vector<std::string> words_in(const std::string& lines) {
+  std::istringstream in(boost::to_lower_copy(lines));
+  return {std::istream_iterator<std::string>(in), {}};
 }
 
 }  // namespace
@@ -67,8 +79,19 @@ class WalletDescriptor {
   bool is_open() const { return number_ >= 0; }
   bool lock() const { return ::flock(number_, LOCK_EX) == 0; }
   bool sync() const { return ::fsync(number_) == 0; }
+  bool is_at(const fs::path& path) const {
+    struct stat ours{}, named{};
+    return ::fstat(number_, &ours) == 0 && ::stat(path.c_str(), &named) == 0 && ours.st_dev == named.st_dev &&
+           ours.st_ino == named.st_ino;
+  }
+  bool overwrite(std::size_t offset, std::string_view text) const {
+    return ::fcntl(number_, F_SETFL, 0) == 0 &&
+           ::pwrite(number_, text.data(), text.size(), static_cast<off_t>(offset)) == std::ssize(text) &&
+           sync();
+  }
   bool append(std::string_view text) const {
-    return ::write(number_, text.data(), text.size()) == std::ssize(text) && sync();
+    return ::fcntl(number_, F_SETFL, O_APPEND) == 0 &&
+           ::write(number_, text.data(), text.size()) == std::ssize(text) && sync();
   }
 
  private:
@@ -100,9 +123,13 @@ tl::expected<SigningKey, std::string> read_wallet(const fs::path& file) {
 tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file) {
   LockedWallet wallet;
   wallet.file_ = file;
-  wallet.out_ = std::make_shared<WalletDescriptor>(file, O_WRONLY | O_APPEND);
-  // The last command may have died between a write and its sync.
-  if (!wallet.out_->is_open() || !wallet.out_->lock() || !wallet.out_->sync()) return cannot("update", file);
+  do {
+    wallet.out_ = std::make_shared<WalletDescriptor>(file, O_WRONLY);
+    if (!wallet.out_->is_open() || !wallet.out_->lock()) return cannot("update", file);
+  } while (!wallet.out_->is_at(file));
+  // The last command may have died between a write and its sync, and an editor may not sync its rename.
+  const WalletDescriptor folder(fs::canonical(file).parent_path(), O_RDONLY);
+  if (!wallet.out_->sync() || (folder.is_open() && !folder.sync())) return cannot("update", file);
   auto text = read_wallet_text(file);
   if (!text) return tl::unexpected(text.error());
   auto cut_short = check_wallet_lines(text->lines);
@@ -113,6 +140,8 @@ tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file)
                     file.string(), cut_short.error()));
   }
   wallet.text_ = std::move(text->lines);
+  wallet.payer_ = text->key.public_key();
+  wallet.is_old_ = text->is_old;
   wallet.cut_short_ = std::move(*cut_short);
   wallet.torn_ = !wallet.text_.ends_with('\n');
   if (wallet.torn_) wallet.text_ += '\n';
@@ -120,11 +149,32 @@ tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file)
 }
 
 tl::expected<void, std::string> LockedWallet::add(const std::string& line) {
-  errno = ENOSPC;  // a short write sets none
-  torn_ = !out_->append(torn_ ? '\n' + line : line);
-  if (torn_) return cannot("update", file_);
-  text_ += line;
+  for (bool is_there = false; !is_there;) {
+    errno = ENOSPC;  // a short write sets none
+    if (is_old_ && !shut_out_older_programs()) return cannot("update", file_);
+    torn_ = !out_->append(torn_ ? '\n' + line : line);
+    if (torn_) return cannot("update", file_);
+    if (out_->is_at(file_)) {
+      text_ += line;
+      break;
+    }
+    auto saved = open(file_);
+    if (!saved) return tl::unexpected(saved.error());
+    is_there = words_in(saved->text_) == words_in(text_ + line);
+    if (saved->payer_ != payer_ || (!is_there && words_in(saved->text_) != words_in(text_)))
+      return tl::unexpected(fmt::format("the wallet {} was changed while this command ran", file_.string()));
+    *this = std::move(*saved);
+  }
   return {};
+}
+
+bool LockedWallet::shut_out_older_programs() {
+  std::ifstream in(file_, std::ios::binary);
+  const std::size_t offset = std::string(std::istreambuf_iterator<char>(in), {}).find(kOldFirstWord);
+  if (!out_->is_at(file_)) return true;  // `add` will turn to the new file
+  is_old_ = offset == std::string::npos ||
+            !out_->overwrite(offset, fmt::format("{:{}}", kFirstWord, kOldFirstWord.size()));
+  return !is_old_;
 }
 
 }  // namespace larkspur

@@ -1,8 +1,14 @@
 // A wallet on disk: a secret key, and lines for the payments that it has signed (cli/wallet_line.hpp).
 //
-// Only its owner may read it, and it is only ever appended to, so no crash can lose the key. A payment is
-// synced before it is sent, and a command that pays holds a lock from start to end. So neither a crash nor a
-// second command at the same time can use a nonce again. A copy of the file can: spend from one copy only.
+// Only its owner may read it, and its lines are only ever appended, so no crash can lose the key. A payment
+// is synced before it is sent, and a command that pays holds a lock from start to end. So neither a crash nor
+// a second command at the same time can use a nonce again. A copy of the file can: spend from one copy only.
+//
+// An editor may put a new file in its place at any time. So a line counts as added only once it is in the
+// file that has the name, and a command goes on only if that file says what the old one did.
+//
+// Some older programs pass over lines that they don't know. So before it adds one, a command changes an old
+// file's first word, in place, to one that they all refuse.
 #pragma once
 
 #include <filesystem>
@@ -36,7 +42,11 @@ class LockedWallet {
   tl::expected<void, std::string> add(const std::string& line);
 
  private:
+  bool shut_out_older_programs();
+
   std::filesystem::path file_;
+  PublicKey payer_{};
+  bool is_old_ = false;  // by its first word
   std::shared_ptr<const WalletDescriptor> out_;
   std::string text_;
   std::vector<std::size_t> cut_short_;

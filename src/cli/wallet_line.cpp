@@ -16,6 +16,22 @@ using Kind = WalletLine::Kind;
 using Words = std::span<const std::string>;
 
 constexpr std::size_t kIdDigits = 2 * sizeof(TxId);
+constexpr std::size_t kCheckDigits = 8;
+
+struct FirstWord {
+  std::string_view word;
+  Kind kind;
+};
+constexpr auto kFirstWords = std::to_array<FirstWord>({{"order", Kind::kUsed},
+                                                       {"used-nonce", Kind::kUsed},
+                                                       {"replacement", Kind::kReplacement},
+                                                       {"reported", Kind::kReported},
+                                                       {"free-nonce", Kind::kFree},
+                                                       {"given-up", Kind::kGivenUp},
+                                                       {"confirmed", Kind::kConfirmed},
+                                                       {"replaced", Kind::kReplaced},
+                                                       {"unsettled", Kind::kUnsettled},
+                                                       {"withdrawn", Kind::kWithdrawn}});
 
 bool is_hex(std::string_view word) { return word.find_first_not_of("0123456789abcdef") == std::string::npos; }
 
@@ -43,9 +59,24 @@ bool read_end(Kind kind, Words words, WalletLine& line) {
   return line.cut_short || line.id.size() == kIdDigits || (kind == Kind::kFree && line.id.empty());
 }
 
-std::string line_with(std::string_view word, const RawTx& payment) {
-  return fmt::format("{} {} {} {} .\n", word, payment.header().conflict_key, payment.header().expiry,
-                     to_hex(payment.bytes()));
+std::string check_word(const std::string& label) {
+  return TxId::of(Bytes(label.begin(), label.end())).hex().substr(0, kCheckDigits);
+}
+
+// The words are EXPIRY ORDER HOW FEES CHECK HEX, or the first of them.
+bool read_order(Words words, WalletLine& line) {
+  if (words.size() < 6)
+    return line.cut_short && read_use(Kind::kUsed, words.first(words.empty() ? 0 : 1), line);
+  if (words.size() > 6 || !read_use(Kind::kUsed, std::array{words[0], words[5]}, line)) return false;
+  if (!line.payment) return true;
+  const Bytes order = from_hex(words[1]).value_or(Bytes());
+  line.order.assign(order.begin(), order.end());
+  line.call = {.again = words[2] == "again", .fees = words[3]};
+  return words[4] == check_word(fmt::format("{} {} {}", words[1], words[2], words[3]));
+}
+
+std::string line_with(std::string_view word, const RawTx& payment, std::string_view rest) {
+  return fmt::format("{} {} {} {} .\n", word, payment.header().conflict_key, payment.header().expiry, rest);
 }
 
 }  // namespace
@@ -56,18 +87,19 @@ std::optional<WalletLine> WalletLine::parse(std::string_view text) {
   if (words.empty()) return WalletLine();
   WalletLine line{.cut_short = words.size() < 3 || words.back() != "."};
   if (!line.cut_short) words.pop_back();
-  const auto is = [&](std::string_view word) {
-    return words.size() == 1 ? word.starts_with(words[0]) : word == words[0];
-  };
-  const bool is_use = is("used-nonce") || is("replacement");
-  if (!is_use && !is("reported") && !is("free-nonce")) return std::nullopt;
+  const auto* first = std::ranges::find_if(kFirstWords, [&](const FirstWord& each) {
+    return words.size() == 1 ? each.word.starts_with(words[0]) : each.word == words[0];
+  });
+  if (first == kFirstWords.end()) return std::nullopt;
   if (words.size() == 1) return line;
   const auto nonce = parse_decimal<std::uint64_t>(words[1]);
   if (!nonce) return std::nullopt;
   line.nonce = *nonce;
   const Words rest = Words(words).subspan(2);
-  const bool sound = is_use ? read_use(is("used-nonce") ? Kind::kUsed : Kind::kReplacement, rest, line)
-                            : read_end(is("reported") ? Kind::kReported : Kind::kFree, rest, line);
+  const bool is_use = first->kind == Kind::kUsed || first->kind == Kind::kReplacement;
+  const bool sound = first->word == "order" ? read_order(rest, line)
+                     : is_use               ? read_use(first->kind, rest, line)
+                                            : read_end(first->kind, rest, line);
   return sound ? std::optional(std::move(line)) : std::nullopt;
 }
 
@@ -100,16 +132,21 @@ tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::stri
   return cut_short;
 }
 
-std::string signed_line(const RawTx& payment) { return line_with("used-nonce", payment); }
-std::string replacement_line(const RawTx& payment) { return line_with("replacement", payment); }
-std::string reported_line(const RawTx& payment) {
-  return fmt::format("reported {} {} .\n", payment.header().conflict_key, payment.id().hex());
+std::string order_line(const RawTx& payment, std::string_view order, const OrderCall& call) {
+  const std::string label =
+      fmt::format("{} {} {}", order.empty() ? "-" : to_hex(Bytes(order.begin(), order.end())),
+                  call.again ? "again" : "once", call.fees);
+  return line_with("order", payment,
+                   fmt::format("{} {} {}", label, check_word(label), to_hex(payment.bytes())));
 }
-std::string refused_line(const RawTx& payment) {
-  return fmt::format("free-nonce {} {} .\n", payment.header().conflict_key, payment.id().hex());
+
+std::string replacement_line(const RawTx& payment) {
+  return line_with("replacement", payment, to_hex(payment.bytes()));
 }
-std::string used_nonce_line(std::uint64_t nonce, Minute expiry) {
-  return fmt::format("used-nonce {} {} .\n", nonce, expiry);
+
+std::string note_line(Kind kind, const RawTx& payment) {
+  return fmt::format("{} {} {} .\n", std::ranges::find(kFirstWords, kind, &FirstWord::kind)->word,
+                     payment.header().conflict_key, payment.id().hex());
 }
 
 }  // namespace larkspur

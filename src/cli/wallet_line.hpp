@@ -1,11 +1,20 @@
 // The lines that follow the key in a wallet's file:
 //
-//   used-nonce N EXPIRY HEX .   this payment was signed, and may have been sent
+//   order N EXPIRY ORDER HOW FEES CHECK HEX .
+//       This payment was signed with nonce N, and may have been sent. ORDER is its order's id in hex, or `-`
+//       for the payment's own. HOW is `once` or `again`, FEES is --fee/--max-fee, and CHECK hashes the three.
 //   replacement N EXPIRY HEX .  so was this bump or cancellation of it
-//   reported N ID .             its command has told the user how it ended
+//   reported N ID .             a command has printed it
 //   free-nonce N ID .           the node refused it for good, and it never travelled
-//   used-nonce N EXPIRY .       somebody else holds N, as when the file was copied
-//   free-nonce N .              nobody does after all
+//   given-up N ID .             its order may have another nonce
+//   confirmed N ID .            what was last seen of its order. Or `replaced`, or `unsettled` after a
+//                               reorganisation, or `withdrawn` if both it and its cancellation expired
+//
+// Older programs wrote these too:
+//
+//   used-nonce N EXPIRY HEX .   as `order`, without one
+//   used-nonce N EXPIRY .       a payment holds N that the file does not have
+//   free-nonce N .              none does after all
 //
 // Each ends in a full stop, since a number that a crash has cut short is still a number. Spaces and case mean
 // nothing. A line that is lost may be a payment that is made twice, so whatever else a file holds is an
@@ -18,8 +27,25 @@
 
 namespace larkspur {
 
+// The flags of the command that signed an order's payment.
+struct OrderCall {
+  bool again = false;
+  std::string fees;  // one word
+};
+
 struct WalletLine {
-  enum class Kind : std::uint8_t { kNothing, kUsed, kReplacement, kReported, kFree };
+  enum class Kind : std::uint8_t {
+    kNothing,
+    kUsed,
+    kReplacement,
+    kReported,
+    kFree,
+    kGivenUp,
+    kConfirmed,
+    kReplaced,
+    kUnsettled,
+    kWithdrawn
+  };
 
   // A line that was cut short says nothing, unless it has a whole payment or reports one. That errs on the
   // safe side: the first may have been sent, and the second was true before its first byte was written.
@@ -29,6 +55,8 @@ struct WalletLine {
   Minute expiry = 0;
   std::optional<RawTx> payment;
   std::string id;  // or as much as there is of it
+  std::optional<OrderCall> call;
+  std::string order;  // its id, unless that is the payment's
 
   // Nothing unless the text is blank, or is such a line, or the start of one.
   static std::optional<WalletLine> parse(std::string_view text);
@@ -38,10 +66,9 @@ struct WalletLine {
 // shows that another is lost. It never quotes one, which may hold a key.
 tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::string_view lines);
 
-std::string signed_line(const RawTx& payment);
+std::string order_line(const RawTx& payment, std::string_view order, const OrderCall& call);
 std::string replacement_line(const RawTx& payment);
-std::string reported_line(const RawTx& payment);
-std::string refused_line(const RawTx& payment);
-std::string used_nonce_line(std::uint64_t nonce, Minute expiry);
+// Any of the lines that name a payment by its id.
+std::string note_line(WalletLine::Kind kind, const RawTx& payment);
 
 }  // namespace larkspur

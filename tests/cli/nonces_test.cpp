@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "chain/signing_key.hpp"
+#include "tests/cli/wallet_lines.hpp"
 
 namespace larkspur {
 namespace {
@@ -23,6 +24,12 @@ TEST(Nonces, OneThatWasRefusedOrHasExpiredUnspentIsUsedAgainOnce) {
   EXPECT_EQ(choose_nonce(kThreeUsed, {.dead_through = 90}), 1U);
   EXPECT_EQ(choose_nonce(kThreeUsed, {.next_nonce = 2, .dead_through = 90}), 3U);
   EXPECT_EQ(choose_nonce(kThreeUsed + used_nonce_line(1, 120), {.dead_through = 90}), 3U);
+}
+
+TEST(Nonces, ThoseThatThePoolHoldsAreSkippedAndAStaleLedgerOnlyExtendsTheHighest) {
+  EXPECT_EQ(choose_nonce(kThreeUsed, {.pending_nonce = 5}), 5U);
+  EXPECT_EQ(choose_nonce(used_nonce_line(7, 100), {.next_nonce = 2}), 2U);
+  EXPECT_EQ(choose_nonce(used_nonce_line(7, 100), {.next_nonce = 2, .is_stale = true}), 8U);
 }
 
 TEST(Nonces, ALineThatIsCutShortAnywhereFreesNothing) {
@@ -53,8 +60,9 @@ TEST(Nonces, APaymentIsKeptAndIsUnfinishedUntilItIsReportedOrRefused) {
   const RawTx payment = signed_with(0);
   const std::string lines = signed_line(payment);
   const NonceUse use = read_nonce_uses(lines, Network::kTest).at(0);
-  EXPECT_TRUE(use.payment && use.payment->id() == payment.id() && !use.reported);
-  EXPECT_TRUE(read_nonce_uses(lines + reported_line(payment), Network::kTest).at(0).reported);
+  EXPECT_TRUE(use.payment && use.payment->id() == payment.id());
+  EXPECT_EQ(read_unfinished(lines, Network::kTest).size(), 1U);
+  EXPECT_TRUE(OrderBook::read(lines + reported_line(payment), Network::kTest).orders.at(0).reported);
   EXPECT_TRUE(read_nonce_uses(lines + refused_line(payment), Network::kTest).empty());
 }
 
@@ -84,7 +92,7 @@ TEST(Nonces, AReportEndsEveryAttemptAtItsOrder) {
     const std::string lines = signed_line(first) + signed_line(second) + reported_line(reported);
     EXPECT_TRUE(unfinished_expiries(lines).empty());
     for (const auto& [nonce, use] : read_nonce_uses(lines, Network::kTest))
-      EXPECT_TRUE(use.reported) << nonce;
+      EXPECT_EQ(use.order, first.id().hex()) << nonce;
   }
 }
 

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "chain/signing_key.hpp"
-#include "cli/nonces.hpp"
+#include "tests/cli/wallet_lines.hpp"
 
 namespace larkspur {
 namespace {
@@ -15,7 +15,9 @@ RawTx payment_with(std::uint64_t nonce) {
 TEST(WalletLines, ALineThatIsCutShortAnywhereCountsOrIsNamed) {
   const RawTx first = payment_with(11);
   for (const std::string& line :
-       {signed_line(payment_with(12)), reported_line(first), refused_line(first), used_nonce_line(12, 100)}) {
+       {signed_line(payment_with(12)), reported_line(first), refused_line(first), used_nonce_line(12, 100),
+        order_line(payment_with(12), "Rent, May", {true, "169/-"}),
+        note_line(WalletLine::Kind::kGivenUp, first), note_line(WalletLine::Kind::kReplaced, first)}) {
     for (std::size_t size = 1; size < line.size(); ++size) {
       const std::string cut = line.substr(0, size);
       const auto named = check_wallet_lines(signed_line(first) + cut + "\n" + signed_line(payment_with(13)));
@@ -36,6 +38,19 @@ TEST(WalletLines, NoChangeOfOneCharacterLosesAnUnfinishedPaymentInSilence) {
       if (!named) continue;
       const auto found = read_unfinished(changed, Network::kTest);
       EXPECT_TRUE(!named->empty() || (found.size() == 1 && found[0].id() == payment.id())) << changed;
+    }
+  }
+}
+
+TEST(WalletLines, NoChangeOfOneCharacterLosesAnOrdersIdInSilence) {
+  const std::string line = order_line(payment_with(11), "Rent, May", {false, "-/-"});
+  ASSERT_NE(OrderBook::read(line, Network::kTest).find("Rent, May"), nullptr);
+  for (std::size_t at = 0; at < line.size(); ++at) {
+    for (const char* other : {"", " ", "\n", "7", "x", "."}) {
+      const std::string changed = std::string(line).replace(at, 1, other);
+      const auto named = check_wallet_lines(changed);
+      if (!named || !named->empty()) continue;
+      EXPECT_NE(OrderBook::read(changed, Network::kTest).find("Rent, May"), nullptr) << changed;
     }
   }
 }

@@ -1,10 +1,11 @@
 """What a shop and a wallet see of double spends and of blocks, by the API and by the commands."""
 
 import json
+import subprocess
 
 import pytest
 
-from nodes import larkspur
+from nodes import BUILD, larkspur
 from payments import Wallet, tx_id
 from raw_peer import plant
 from test_chain import CHAIN, PLENTY, conflicts
@@ -102,6 +103,15 @@ def test_a_shop_that_was_away_finds_what_the_chain_has_settled_since(lone, walle
     assert command(lone, "status", tx_id(cheated)).stdout.startswith("replaced: ")
 
 
+def test_a_watching_wallet_is_alerted_to_a_rival_that_came_before_its_payment(lone, wallet):
+    words = "wallet", "watch", "--payee", SHOP.hex(), "--count", "3", "--json", "--api", lone.api
+    with subprocess.Popen([BUILD / "larkspur", *words], stdout=subprocess.PIPE) as watching:
+        plant(lone, [wallet.pay(payee=SHOP, nonce=0), stolen := wallet.pay(nonce=1)])
+        watching.stdout.readline()
+        plant(lone, [wallet.pay(payee=SHOP, nonce=1), wallet.pay(payee=SHOP, nonce=2)])
+        assert [entry["id"] for entry in map(json.loads, watching.stdout) if entry["alert"]] == [tx_id(stolen)]
+
+
 def test_the_wallet_starts_at_the_chains_nonce_and_leaves_no_gap_after_a_refusal(network, command):
     node = network.public(flags=CHAIN)
 
@@ -113,7 +123,7 @@ def test_the_wallet_starts_at_the_chains_nonce_and_leaves_no_gap_after_a_refusal
     assert json.loads(pay(1).stdout)["nonce"] == 7
     assert "unfunded" in pay(5000).stderr
     assert "needs a fee of 163" in pay(1, "--fee", 5, "--again").stderr
-    assert json.loads(pay(1).stdout)["nonce"] == 8
+    assert json.loads(pay(1, "--again").stdout)["nonce"] == 8
     assert "balance 1000 at height 1" in command(node, "status").stdout
 
 

@@ -111,7 +111,7 @@ def test_no_nonce_is_reused_by_commands_at_once_or_after_a_torn_write(run, lone,
     run("wallet", "new")
 
     def pay(_=None):
-        return run("wallet", "pay", KEY, 1, "--api", lone.api, "--json")[0]["nonce"]
+        return run("wallet", "pay", KEY, 1, "--again", "--api", lone.api, "--json")[0]["nonce"]
 
     with ThreadPoolExecutor(16) as threads:
         assert sorted(threads.map(pay, range(32))) == list(range(32))

@@ -134,7 +134,7 @@ def test_an_unfinished_payment_that_was_bumped_is_not_paid_again(hub, payer, win
     if winner is not None:
         confirm(hub, payer, both[winner])
     assert payer.pay(hub, 25)["id"] == both[1 if winner is None else winner]
-    assert payer.pay(hub, 25)["nonce"] == 1
+    assert payer.pay(hub, 25, *["--again"] * (winner is None))["nonce"] == 1
 
 
 def test_the_wallet_signs_one_replacement_whatever_is_lost_or_repeated(hub, payer, wallet):

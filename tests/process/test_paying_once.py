@@ -70,7 +70,7 @@ def test_a_command_that_failed_pays_once_when_it_is_run_again(payer, lone, later
         payer.fail(proxy, 25)
     first = payer.pay(lone, 25)
     assert first["id"] == tx_id(proxy.posted[0])
-    assert payer.pay(lone, 25)["nonce"] == 1
+    assert payer.pay(lone, 25, "--again")["nonce"] == 1
 
 
 def test_a_command_that_was_killed_while_it_waited_pays_once_when_it_is_run_again(payer, lone):
@@ -222,7 +222,7 @@ def test_a_payment_that_has_lost_its_nonce_gets_a_higher_one_only_if_it_is_given
     assert payer.pay(node, 40)["nonce"] == 0
     assert f"--give-up {first}" in payer.fail(node, 25)
     assert payer.pay(node, 25, "--give-up", first)["nonce"] == 1
-    assert payer.pay(node, 25)["nonce"] == 2
+    assert payer.pay(node, 25, "--again")["nonce"] == 2
 
 
 def test_a_fast_clock_does_not_get_a_live_payment_signed_again_with_a_lower_nonce(payer, network, tmp_path):

@@ -68,8 +68,8 @@ async def test_the_documented_session_pays_from_one_node_to_another(bench):
     key = json.loads(larkspur("wallet", "new", *wallet).stdout)["key"]
     assert wallet[1].stat().st_mode & 0o077 == 0
     assert larkspur("wallet", "new", *wallet).returncode == 1
-    paid = [json.loads(larkspur("wallet", "pay", key, 25, "--data", home.disk.folder, "--wait", *wallet).stdout)
-            for _ in range(2)]
+    paid = [json.loads(larkspur("wallet", "pay", key, 25, "--data", home.disk.folder, "--wait", *wallet,
+                                "--order", order).stdout) for order in range(2)]
     assert paid[0]["nonce"] != paid[1]["nonce"]
     watched = larkspur("wallet", "watch", "--data", hub.disk.folder, "--count", 2, *wallet).stdout.splitlines()
     assert [json.loads(line)["id"] for line in watched] == [payment["id"] for payment in paid]

@@ -41,7 +41,8 @@ class Run:
         subprocess.run([node.program, "wallet", "new", *file], check=True, capture_output=True)
         while self.paying:
             with node.inside():
-                child = subprocess.Popen([node.program, "wallet", "pay", "ab" * 32, "5", "--json", *file],
+                again = ["--again"] * (node.program == PROGRAM)  # which the first releases lack
+                child = subprocess.Popen([node.program, "wallet", "pay", "ab" * 32, "5", "--json", *file, *again],
                                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
             output, _ = await asyncio.to_thread(child.communicate)
             if child.returncode == 0:

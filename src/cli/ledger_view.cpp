@@ -1,0 +1,168 @@
+#include "cli/ledger_view.hpp"
+
+#include <fmt/format.h>
+
+#include "chain/spends_by_nonce.hpp"
+#include "link/clock.hpp"
+
+namespace larkspur {
+
+bool LedgerView::Sent::is_on_its_way() const {
+  return state != "confirmed" && state != "replaced" && state != "expired" &&
+         payment.header().expiry > read_clocks().minute;
+}
+
+LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const PublicKey& payer,
+                       PaymentTerms terms)
+    : backend_(backend),
+      wallet_(wallet),
+      payer_(payer),
+      terms_(std::move(terms)),
+      book_(OrderBook::read(wallet.lines(), terms_.nonces.network)) {}
+
+bool LedgerView::is_holder(const NonceUse& use) const {
+  const NonceUse& holder = book_.holders.at(use.nonce);
+  return use.payment && holder.payment && holder.payment->id() == use.payment->id();
+}
+
+bool LedgerView::may_give_up(const NonceUse& use) const {
+  if (terms_.chained && !is_spent(use)) return is_dead(use);
+  return backend_.is_trusted() ? is_spent(use) || use.expiry <= terms_.minute : is_over(use);
+}
+
+Outcome LedgerView::check_clock(const NonceUse& dead) const {
+  for (const RawTx& payment : dead.spends()) {
+    const auto state = backend_.state_of(payment.id());
+    if (!state) return tl::unexpected(state.error().message);
+    if (*state == "unknown" || *state == "expired" || *state == "replaced") continue;
+    return tl::unexpected(fmt::format(
+        "payment {} has expired by this machine's clock, but the node says that it is {}. Check the clocks.",
+        payment.id().hex(), *state));
+  }
+  return {};
+}
+
+tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletOrder& order) {
+  using enum WalletLine::Kind;
+  States states;
+  const auto save = [&](WalletLine::Kind outcome, const RawTx& payment) {
+    return save_outcome(order, outcome, payment).map([&] { return states; });
+  };
+  for (const RawTx& payment : order.payments()) {
+    const auto state = backend_.state_of(payment.id());
+    if (!state) return tl::unexpected(state.error().message);
+    states[payment.id()] = *state;
+    if (*state == "confirmed") return save(kConfirmed, payment);
+  }
+  const auto noted = order.confirmed();
+  const RawTx likeliest = noted.value_or(order.payments().front());
+  if (states[likeliest.id()] == "replaced") return save(kReplaced, likeliest);
+  const bool is_undone = terms_.chained && !terms_.nonces.is_stale && !is_spent(order.newest());  // by a fork
+  if (noted && (is_undone || !is_holder(order.newest()))) return save(kUnsettled, *noted);
+  return states;
+}
+
+Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) {
+  if (order.outcome == outcome && order.outcome_of == payment.id().hex()) return {};
+  order.outcome = outcome;
+  order.outcome_of = payment.id().hex();
+  return wallet_.add(note_line(outcome, payment));
+}
+
+Outcome LedgerView::check_acceptable(const Payment& payment) const {
+  const Coins least =
+      Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + payment.memo.size());
+  if (!backend_.is_trusted() && payment.fee < least)
+    return tl::unexpected(fmt::format("this payment needs a fee of {}.", least));
+  if (!terms_.chained) return {};
+  Coins others = 0;
+  Coins replaced = 0;
+  for (const auto& [nonce, use] : book_.holders) {
+    if (!is_open(use)) continue;
+    const Coins dearest = std::max(Terms::of(*use.payment).cost, Terms::of(use.spends().back()).cost);
+    (nonce == payment.nonce ? replaced : others) += dearest;
+  }
+  if (backend_.is_trusted() && replaced == 0) return {};  // its refusal is final, and says more
+  const Coins cost = Coins{payment.amount} + payment.fee;
+  const auto balance = terms_.account.at("balance").to_number<std::uint64_t>();
+  const boost::json::value* available = terms_.account.as_object().if_contains("available");
+  const Coins spare = replaced + (available != nullptr ? available->to_number<std::uint64_t>() : balance);
+  if (cost <= replaced ? cost <= balance : cost <= spare && cost + others <= balance) return {};
+  return tl::unexpected(fmt::format(
+      "{} The balance is said to be {}. With its fee this needs {}, besides the payments that are open.",
+      terms_.nonces.is_stale
+          ? "ledger-behind: the ledger may be old. Nothing was paid. Try again once it has caught up."
+          : "unfunded: the wallet can't afford it.",
+      balance, cost));
+}
+
+Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {
+  if (!terms_.chained) return {};
+  const std::uint64_t pending = terms_.nonces.pending_nonce;
+  for (const auto& [earlier, use] : book_.holders) {
+    if (earlier >= std::min(nonce, pending) || !is_open(use) || use.wanted().empty()) continue;
+    // A gateway's `pending_nonce` is only its word. The user's own node takes on what it is given.
+    if (!backend_.is_trusted() && book_.find(use.order)->reported) continue;
+    if (Outcome filled = fill(earlier); !filled) return filled;
+  }
+  for (std::uint64_t earlier = pending; earlier < nonce; ++earlier) {
+    if (Outcome filled = fill(earlier); !filled) return filled;
+  }
+  return {};
+}
+
+Outcome LedgerView::fill(std::uint64_t nonce) const {
+  const auto found = book_.holders.find(nonce);
+  if (found == book_.holders.end() || !is_open(found->second) || found->second.wanted().empty()) {
+    return tl::unexpected(fmt::format(
+        "the wallet has no live payment with nonce {}, and no later one can be confirmed before that nonce "
+        "is "
+        "spent. It can use a nonce again {} minutes after its expiry, at a node that is `watching`.",
+        nonce, kLateBlocks));
+  }
+  const NonceUse& use = found->second;
+  const std::string id = use.wanted().front().id().hex();
+  if (!book_.find(use.order)->reported)
+    fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
+  const auto sent = send_again(use);
+  if (sent) return {};
+  if (sent.error().error.status == 409) {  // somebody else's payment may fill the gap
+    if (const auto now = backend_.terms(payer_); now && now->nonces.pending_nonce > nonce) return {};
+  }
+  return tl::unexpected(
+      fmt::format("{}\nThat was the answer to the earlier payment {}. No later one can "
+                  "be confirmed until the node takes it, or it has expired.",
+                  sent.error().error.message, id));
+}
+
+tl::expected<LedgerView::Sent, Unsent> LedgerView::send(const RawTx& payment, Submission kind,
+                                                        bool is_new) const {
+  const auto state_if_any = [&] { return backend_.state_of(payment.id()).value_or("unknown"); };
+  if (!is_new && !backend_.is_trusted()) {
+    if (const std::string state = state_if_any(); state != "unknown") return Sent{payment, state};
+  }
+  if (const auto unsent = backend_.submit(payment, kind)) {
+    const bool may_have_spent_its_nonce = unsent->error.status == 409 && (unsent->may_travel || !is_new);
+    const std::string state = may_have_spent_its_nonce ? state_if_any() : "";
+    if (state == "confirmed" || state == "replaced") return Sent{payment, state};
+    return tl::unexpected(*unsent);
+  }
+  if (!backend_.is_trusted()) return Sent{payment, "seen"};
+  const auto state = backend_.state_of(payment.id());
+  if (!state) return tl::unexpected(Unsent{state.error(), true});
+  return Sent{payment, *state};
+}
+
+tl::expected<LedgerView::Sent, Unsent> LedgerView::send_again(const NonceUse& use) const {
+  std::optional<Unsent> first;
+  for (const RawTx& payment : use.wanted()) {
+    if (first && payment.header().expiry <= terms_.minute) break;
+    auto sent =
+        send(payment, payment.id() == use.payment->id() ? Submission::kNew : Submission::kReplace, false);
+    if (sent) return sent;
+    if (!first) first = sent.error();
+  }
+  return tl::unexpected(first.value());
+}
+
+}  // namespace larkspur

@@ -1,0 +1,86 @@
+#include "cli/order_choice.hpp"
+
+#include <fmt/format.h>
+
+namespace larkspur {
+namespace {
+
+using EqualOrders = std::vector<const WalletOrder*>;  // the oldest first
+
+bool has_terms_of(const PayRequest& request, const RawTx& payment) {
+  return amount_of(payment) == request.amount &&
+         payee_of(payment) == load<PublicKey>(from_hex(request.payee).value(), 0) &&
+         std::ranges::equal(memo_in(payment), Bytes(request.memo.begin(), request.memo.end()));
+}
+
+const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& equal) {
+  const auto given_up = TxId::parse(request.give_up);
+  for (const WalletOrder* order : given_up ? equal : EqualOrders()) {
+    for (const NonceUse& use : order->attempts) {
+      if (use.has(given_up->hex()) && (use.given_up ? !use.is_cancelled() : !order->reported)) return order;
+    }
+  }
+  const auto may_be_again = [](const WalletOrder* order) { return !order->call || order->call->again; };
+  for (const bool again : {request.again, true}) {
+    for (const WalletOrder* order : equal) {
+      if (order->is_unfinished() && may_be_again(order) == again) return order;
+    }
+  }
+  // The retry of a command whose order has been cancelled since.
+  const WalletOrder* last = equal.empty() ? nullptr : equal.back();
+  const bool is_retry = last != nullptr && !last->reported && !last->newest().given_up;
+  return is_retry && (may_be_again(last) || !request.again) ? last : nullptr;
+}
+
+Outcome check_no_repeat(const PayRequest& request, const WalletOrder& last, WalletBackend& backend) {
+  const std::string id = last.payment().id().hex();
+  // Whoever repeats an order with another fee means to correct it. A block may have taken it meanwhile.
+  const bool has_other_flags =
+      last.call ? last.call->fees != call_of(request).fees : request.fee.exactly.has_value();
+  if (has_other_flags && request.fee.exactly != fee_of(last.payment())) {
+    return tl::unexpected(fmt::format(
+        "this is the payment {0} with only another fee, and both would be paid. To raise its fee, use "
+        "`larkspur wallet bump {0}`. To pay a second time, give a new --order, or add --again.",
+        id));
+  }
+  const auto is_confirmed = [&](const RawTx& payment) {
+    return backend.state_of(payment.id()) == "confirmed";
+  };
+  if (last.confirmed() || std::ranges::any_of(last.payments(), is_confirmed)) return {};
+  return tl::unexpected(
+      fmt::format("this is the same order as payment {}, which may yet be confirmed. To pay a second "
+                  "time, give a new --order, or add --again.",
+                  id));
+}
+
+}  // namespace
+
+OrderCall call_of(const PayRequest& request) {
+  const auto word = [](std::optional<std::uint64_t> fee) { return fee ? std::to_string(*fee) : "-"; };
+  return {.again = request.again && request.order.empty(),
+          .fees = word(request.fee.exactly) + "/" + word(request.fee.limit)};
+}
+
+tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& request,
+                                                           const LedgerView& ledger, WalletBackend& backend) {
+  if (!request.order.empty()) {
+    const WalletOrder* named = ledger.book().find(request.order);
+    if (named == nullptr || has_terms_of(request, named->payment())) return named;
+    return tl::unexpected(fmt::format("that --order has another payee, amount or memo. Its payment is {}.",
+                                      named->payment().id().hex()));
+  }
+  EqualOrders equal;
+  const WalletOrder* last = nullptr;  // of the live ones
+  for (const WalletOrder& order : ledger.book().orders) {
+    if (!has_terms_of(request, order.payment())) continue;
+    equal.push_back(&order);
+    const NonceUse& use = order.newest();
+    if (!use.given_up && !ledger.is_over(use) && (last == nullptr || last->newest().nonce <= use.nonce))
+      last = &order;
+  }
+  const WalletOrder* resumed = find_resumed(request, equal);
+  if (resumed != nullptr || last == nullptr || request.again) return resumed;
+  return check_no_repeat(request, *last, backend).map([&] { return resumed; });
+}
+
+}  // namespace larkspur
