@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A wallet on the Python client: it pays once, whatever goes wrong, and follows the payment.
 
-    examples/wallet.py PAYEE 25 --memo order-17 --api 127.0.0.1:7401
+    examples/wallet.py PAYEE 25 --order 17 --memo order-17 --api 127.0.0.1:7401
 """
 
 import argparse
@@ -19,6 +19,8 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("payee", type=bytes.fromhex)
 parser.add_argument("amount", type=int)
 parser.add_argument("--memo", default="")
+parser.add_argument("--order", help="your id for this order, which is then paid only once")
+parser.add_argument("--token-file", type=Path, help="the api.token in the node's folder")
 parser.add_argument("--api", default="127.0.0.1:7401")
 parser.add_argument("--network", default="test", choices=["test", "lark"])
 parser.add_argument("--file", default="wallet.json", help="the key and its used nonces; made if missing")
@@ -28,6 +30,8 @@ parser.add_argument("--until", default="seen", choices=["seen", "confirmed"])
 args = parser.parse_args()
 if len(args.payee) != 32:
     parser.error("the payee is 64 hex digits")
+if args.order == "":
+    parser.error("the order's id is empty")
 args.file = os.path.realpath(args.file)  # or saving would replace a link, and leave two wallets with one key
 
 LATE_BLOCKS = 5  # minutes for which a block may still bring a payment that has expired
@@ -52,8 +56,8 @@ def load():
 
     try:
         found = json.loads(Path(args.file).read_bytes(), object_pairs_hook=once_each)
-        if set(found) not in ({"seed", "expiries", "unsent"}, {"seed", "expiries", "unsent", "aside"}, {"seed", "nonce", "unsent"}):
-            raise ValueError("its members must be seed, expiries, unsent and perhaps aside")
+        if set(found) - {"orders"} not in ({"seed", "expiries", "unsent"}, {"seed", "expiries", "unsent", "aside"}, {"seed", "nonce", "unsent"}):
+            raise ValueError("its members must be seed, expiries, unsent and perhaps aside and orders")
         public = Key(found["seed"]).public
         unsent = [] if found["unsent"] is None else [Payment.from_hex(found["unsent"])]
         if "aside" in found:
@@ -97,8 +101,18 @@ def state_of(payment):
     return (node.transaction(payment.id) or {"state": "unknown"})["state"]
 
 
-def is_requested(payment):
+def has_the_terms(payment):
     return (payment.payee, payment.amount, payment.memo) == (args.payee.hex(), args.amount, args.memo.encode())
+
+
+def order_of(payment):
+    return wallet.get("orders", {}).get(payment.id)
+
+
+def is_requested(payment):
+    if args.order and order_of(payment) == args.order and not has_the_terms(payment):
+        sys.exit("not paid: that --order has another payee, amount or memo")
+    return has_the_terms(payment) and order_of(payment) == args.order
 
 
 def earlier_attempts():
@@ -132,7 +146,10 @@ def finish(payment):
     if not is_requested(payment):
         set_aside(payment)
         sys.exit("not paid: that was the last run's payment. Run this again to make the new one.")
-    save(unsent=None, aside=aside_without(earlier_attempts()))
+    if args.order:
+        set_aside(payment)
+    else:
+        save(unsent=None, aside=aside_without(earlier_attempts()))
     sys.exit(0)
 
 
@@ -158,7 +175,16 @@ def go_by_the_chain(payment, why):
     sys.exit(f"{why}\n{payment.id} may be paid all the same. Run this again to finish it.")
 
 
-node = Node(args.api, timeout=None, on_retry=lambda why: print(f"trying again: {why}", file=sys.stderr))
+def explain(kind, error, trace):
+    if isinstance(error, Refused) and error.status == 401:
+        print(f"{error}\nRun this again with --token-file.", file=sys.stderr)
+    else:
+        sys.__excepthook__(kind, error, trace)
+
+
+sys.excepthook = explain
+token = args.token_file and args.token_file.read_text()
+node = Node(args.api, token=token, timeout=None, on_retry=lambda why: print(f"trying again: {why}", file=sys.stderr))
 lock = open(args.file + ".lock", "w")
 fcntl.flock(lock, fcntl.LOCK_EX)  # or two runs at once would sign with one nonce
 sync_folder()  # the last run may have died before it did
@@ -182,6 +208,8 @@ if in_doubt:
 while True:
     if not in_doubt:
         payment = sign()
+        if args.order or order_of(payment):
+            wallet.setdefault("orders", {})[payment.id] = args.order
         save(unsent=payment.hex, expiries=wallet["expiries"] | {str(payment.nonce): payment.expiry})
     try:
         node.submit(payment)

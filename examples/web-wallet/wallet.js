@@ -1,11 +1,14 @@
 // A wallet in a web page, with no node. docs/shops-and-wallets/light-wallets.md says how to run it.
 // It keeps its key in the browser's storage, unencrypted, so use it only on a test network.
-import { Gateways, InDoubt, Key, Wallet } from "larkspur-client";
+import { Gateways, InDoubt, Key, NotPaid, Wallet } from "larkspur-client";
 
 const network = "test";
 const find = (selector) => document.querySelector(selector);
 const say = (words) => (find("#notice").textContent = words);
+const termsOf = ({ payee, amount, memo }) => `${payee.toLowerCase()} ${amount} ${memo.join()}`;
+const unanswered = new Map(); // the ids of the orders that this page has yet to call sent, by their terms
 let key, gateways, wallet;
+let lastQuestion = Promise.resolve();
 
 function open(settings) {
   key = new Key(settings.seed);
@@ -29,6 +32,11 @@ async function watch() {
   }
 }
 
+// One at a time, since gateways limit how much each address may ask.
+function stateOf(id) {
+  return (lastQuestion = lastQuestion.then(() => gateways.state(id)).catch(() => "unknown"));
+}
+
 // Lists a payment, and asks less and less often until two gateways agree on how it ended.
 async function follow({ id, payer, payee, amount, memo, expiry }) {
   if (document.getElementById(id)) return;
@@ -38,7 +46,7 @@ async function follow({ id, payer, payee, amount, memo, expiry }) {
   row.append(what, state);
   find("#payments").prepend(row);
   for (let pauseMs = 1000; Date.now() < expiry * 60_000; pauseMs = Math.min(1.5 * pauseMs, 60_000)) {
-    const end = await gateways.state(id).catch(() => "unknown");
+    const end = await stateOf(id);
     if (end === "confirmed" || end === "replaced") {
       state.textContent = end;
       return showBalance().catch((error) => say(error.message));
@@ -47,15 +55,25 @@ async function follow({ id, payer, payee, amount, memo, expiry }) {
   }
 }
 
-async function pay(order) {
+// Whoever enters an order again that has had no good answer means the same order.
+async function idFor(entered) {
+  const left = (await wallet.unfinished()).find((payment) => termsOf(payment) === termsOf(entered));
+  return unanswered.get(termsOf(entered)) ?? left?.order ?? crypto.randomUUID();
+}
+
+async function pay(terms) {
   find("#pay button").disabled = true;
   say("Sending…");
   try {
-    follow(await wallet.pay(order));
+    const order = terms.order ?? (await idFor(terms));
+    unanswered.set(termsOf(terms), order);
+    follow(await wallet.pay({ ...terms, order }));
+    unanswered.delete(termsOf(terms));
     find("#pay").reset();
     say("Sent. It is out on the network.");
   } catch (error) {
     say(error.mayTravel ? `${error.message}. It may still be paid, so don't pay in any other way. Reload to finish it.` : error.message);
+    if (error instanceof NotPaid) unanswered.delete(termsOf(terms));
     if (error instanceof InDoubt) await offerToGiveUp(error);
   }
   find("#pay button").disabled = false;
@@ -83,7 +101,7 @@ function onSubmit(selector, take) {
 }
 
 onSubmit("#setup", (form) => open({ gateways: form.gateways.trim().split(/[\s,]+/), seed: form.seed || Key.generate().seed }));
-onSubmit("#pay", (form) => pay({ payee: form.payee.trim(), amount: BigInt(form.amount), memo: form.memo }));
+onSubmit("#pay", (form) => pay({ payee: form.payee.trim(), amount: BigInt(form.amount), memo: new TextEncoder().encode(form.memo) }));
 const saved = localStorage.getItem("settings");
 if (saved) open(JSON.parse(saved));
 else find("#setup").hidden = false;

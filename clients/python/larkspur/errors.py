@@ -45,3 +45,14 @@ class InDoubt(LarkspurError):
     def __init__(self, payment_id: str, why: str):
         super().__init__(f"payment {payment_id} {why}")
         self.id = payment_id
+
+
+def not_signed(status: int, code: str, detail: str) -> Refused:
+    """A wallet's own refusal."""
+    return Refused({"status": status, "code": code, "detail": f"{detail}; nothing was signed"})
+
+
+def not_affordable(is_watching: bool) -> Refused:
+    if is_watching:
+        return not_signed(422, "unfunded", "the balance does not cover this payment and the others that are open")
+    return not_signed(503, "ledger-behind", "the balance does not cover this payment, but the ledger may be old")

@@ -6,15 +6,19 @@ before they send it. Pass it back as `saved` in any later call for that payment,
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
 from .backend import Backend
-from .errors import LarkspurError, TimedOut
-from .payment import SMALLEST, USUAL_LIFE_MINUTES, Key, Payment
+from .errors import InDoubt, LarkspurError, TimedOut, not_affordable
+from .orders import terms_of
+from .payment import SMALLEST, USUAL_LIFE_MINUTES, Key, Payment, this_minute
+from .sending import is_trusted, judge, send
 
 USUAL_LIMIT_PER_BYTE = 256  # the most that any node demands, so a full pool alone never stops a wallet
 POLL_SECONDS = 1
+CANCEL_SECONDS = 120
 
 
 class FeeTooHigh(LarkspurError):
@@ -37,45 +41,67 @@ def fee_for(fees: dict[str, Any], size: int, max_fee: int | None = None, least: 
 def bump(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Payment], object],
          saved: Payment | None = None, fee: int | None = None, max_fee: int | None = None) -> Payment:
     """Sends the same order again, at twice the fee or the suggested one. The chain confirms one of the two."""
-    return _replace(backend, key, payment, payment, save, saved, fee, max_fee)
+    return send_rival(backend, key, payment, payment, save, saved, fee, max_fee)
 
 
 def cancel(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Payment], object],
            saved: Payment | None = None, fee: int | None = None, max_fee: int | None = None,
-           timeout: float = 120) -> Payment:
+           timeout: float = CANCEL_SECONDS) -> Payment:
     """Spends the nonce on paying 1 to the payer itself, and returns only once the chain has confirmed that."""
-    order = replace(payment, payee=key.public, amount=1, memo=b"")
-    cancellation = _replace(backend, key, payment, order, save, saved, fee, max_fee)
-    deadline = time.monotonic() + timeout
-    while (state := backend.state(cancellation.id)) != "confirmed":
-        if state == "replaced" or backend.state(payment.id) == "confirmed":
-            raise TooLate(f"the chain has spent the nonce of payment {payment.id}")
-        if time.monotonic() >= deadline:
-            raise TimedOut(f"payment {payment.id} is not cancelled yet, and may still be made")
-        time.sleep(POLL_SECONDS)
+    cancellation = send_rival(backend, key, payment, cancelling(payment), save, saved, fee, max_fee)
+    wait_until_cancelled(backend, payment, cancellation, timeout)
     return cancellation
 
 
-def _replace(backend: Backend, key: Key, payment: Payment, order: Payment, save: Callable[[Payment], object],
-             saved: Payment | None, fee: int | None, max_fee: int | None) -> Payment:
+def cancelling(payment: Payment) -> Payment:
+    """The terms of its cancellation."""
+    return replace(payment, payee=payment.payer, amount=1, memo=b"")
+
+
+def wait_until_cancelled(backend: Backend, payment: Payment, cancellation: Payment,
+                         timeout: float = CANCEL_SECONDS) -> None:
+    deadline = time.monotonic() + timeout
+    while True:
+        with suppress(TimedOut):
+            if (state := backend.state(cancellation.id)) == "confirmed":
+                return
+            if state == "replaced" or backend.state(payment.id) == "confirmed":
+                raise TooLate(f"the chain has spent the nonce of payment {payment.id}")
+        if time.monotonic() >= deadline:
+            raise TimedOut(f"payment {payment.id} is not known to be cancelled, and may still be made")
+        time.sleep(POLL_SECONDS)
+
+
+def send_rival(backend: Backend, key: Key, payment: Payment, order: Payment, save: Callable[[Payment], object],
+               saved: Payment | None, fee: int | None, max_fee: int | None) -> Payment:
+    """Returns the payment's replacement, which has the terms of `order`, once that is confirmed or on its way."""
     if key.public != payment.payer or (saved and (saved.payer, saved.nonce) != (payment.payer, payment.nonce)):
         raise ValueError("the key, the payment and any saved replacement must have one payer and nonce")
-    if saved and (saved.payee, saved.amount, saved.memo) != (order.payee, order.amount, order.memo):
+    if saved and terms_of(saved) != terms_of(order):
         raise TooLate(f"payment {payment.id} has had its one replacement, {saved.id}")
-    if saved and backend.state(saved.id) == "confirmed":
+    account = backend.account(key.public)
+    is_spent, state = payment.nonce < account["next_nonce"], backend.state((saved or payment).id)
+    if saved and state == "confirmed":
         return saved
-    state = backend.state(payment.id)
-    if state == "confirmed" or (state == "replaced" and not saved):
+    if state in ("confirmed", "replaced") or (backend.state(payment.id) == "confirmed" if saved else is_spent):
         raise TooLate(f"the chain has spent the nonce of payment {payment.id}")
-    if not saved:
-        least = max(2 * payment.fee, 1)
-        limit = USUAL_LIMIT_PER_BYTE * (SMALLEST + len(payment.memo)) if max_fee is None else max_fee
-        fee = fee_for(backend.fees(), SMALLEST + len(order.memo), limit, least) if fee is None else fee
-        if fee < least:
-            raise ValueError(f"a replacement needs twice the fee, which is {least}")
-        expiry = max(payment.expiry, int(time.time() // 60) + USUAL_LIFE_MINUTES)
-        saved = key.sign(network=order.network, payee=order.payee, amount=order.amount, nonce=order.nonce,
-                         memo=order.memo, fee=fee, expiry=expiry)
-        save(saved)
-    backend.submit(saved, replace=True)
-    return saved
+    if saved and is_spent:
+        raise InDoubt(saved.id, "may have been confirmed, since its nonce is said to be spent")
+    if saved:
+        return judge(saved, send(backend, judge(saved, state), replace=True))
+    least = max(2 * payment.fee, 1)
+    limit = USUAL_LIMIT_PER_BYTE * (SMALLEST + len(payment.memo)) if max_fee is None else max_fee
+    size, is_exact = SMALLEST + len(order.memo), fee is not None
+    fee = fee_for(backend.fees(), size, limit, least) if fee is None else fee
+    if fee < least:
+        raise ValueError(f"a replacement needs twice the fee, which is {least}")
+    # No gateway's refusal would give the nonce its one replacement back.
+    if is_exact and not is_trusted(backend):
+        fee_for(backend.fees(), size, fee)
+    more = order.amount + fee - payment.amount - payment.fee
+    if "watching" in account and more > account.get("available", more):
+        raise not_affordable(account["watching"])
+    rival = key.sign(network=order.network, payee=order.payee, amount=order.amount, nonce=order.nonce, memo=order.memo,
+                     fee=fee, expiry=max(payment.expiry, this_minute() + USUAL_LIFE_MINUTES))
+    save(rival)
+    return judge(rival, send(backend, rival, replace=True, is_new=True))

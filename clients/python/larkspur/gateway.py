@@ -1,10 +1,12 @@
-"""A stranger's gateway. Each request is one try, of bounded time and size, and its answer's form is checked."""
+"""A stranger's gateway. Each request is of bounded time and size, and its answer's form is checked."""
 
 import http.client
 import json
+import random
 import re
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -16,6 +18,7 @@ from .errors import Refused, TimedOut
 from .payment import Payment
 
 ANSWER_SECONDS = 3
+BUSY_SECONDS = 10  # for which a request waits out `429`
 LONG_POLL_SECONDS = 55  # nginx waits for 60
 LARGEST_ANSWER = 1 << 20
 MOST_PREFIX_BITS = 12  # right for 60,000 payments a second
@@ -24,6 +27,10 @@ LISTED_IDS = 300  # at least 10 s of them
 PAYEE_DIGITS = 16  # as good as all 64, and each poll is shorter
 
 T = TypeVar("T")
+
+
+class RateLimited(TimedOut):
+    """The gateway is up, but keeps saying that this address asks too much."""
 
 
 @dataclass(frozen=True)
@@ -111,7 +118,7 @@ class Gateway:
 
     def _ask(self, target: str, read: Callable[[dict[str, Any]], T], body: bytes | None = None, wait: int = 0) -> T:
         try:
-            status, text = self._exchange(target, body, wait)
+            status, text = self._exchange_when_free(target, body, wait)
             answer = json.loads(text)
             if status < 300:
                 return read(answer)
@@ -124,7 +131,18 @@ class Gateway:
             raise TimedOut(detail, code)
         raise Refused({"status": status, "code": code, "detail": detail}, may_travel=body is not None)
 
-    def _exchange(self, target: str, body: bytes | None, wait: int) -> tuple[int, bytes]:
+    def _exchange_when_free(self, target: str, body: bytes | None, wait: int) -> tuple[int, bytes]:
+        waited = 0.0
+        while True:
+            status, text, retry_after = self._exchange(target, body, wait)
+            if status != 429:
+                return status, text
+            pause = max(1, int(retry_after[:9]) if retry_after.isdecimal() else 0) + random.random() / 2
+            if (waited := waited + pause) > BUSY_SECONDS:
+                raise RateLimited(f"the gateway {self.name} says that this address asks too much", "rate-limited")
+            time.sleep(pause)
+
+    def _exchange(self, target: str, body: bytes | None, wait: int) -> tuple[int, bytes, str]:
         connection = self._connection(reuse=wait > 0)
         connection.sock.settimeout(None)
         # A socket's own timeout would start again at each byte.
@@ -138,7 +156,7 @@ class Gateway:
             with connection.getresponse() as response:
                 text = response.read(LARGEST_ANSWER)
                 is_kept = wait > 0 and response.isclosed() and connection.sock is not None
-                return response.status, text
+                return response.status, text, response.headers.get("Retry-After", "")
         finally:
             alarm.cancel()
             if is_kept:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 
 from . import doubt
 from .errors import LarkspurError, Refused, TimedOut
-from .gateway import WHOLE_ID_BITS, Gateway
+from .gateway import WHOLE_ID_BITS, Gateway, RateLimited
 from .payment import LATE_BLOCK_MINUTES, Key, Payment
 
 MOST_GATEWAYS = 6
@@ -18,27 +18,35 @@ TRIES, RETRY_SECONDS = 4, 1
 FIRST_CHECK_SECONDS, SECOND_CHECK_SECONDS, CHECK_AFTER_RESEND_SECONDS = (1.5, 3), 1, 2
 DELIVERY_ROUNDS = 4
 ENOUGH_REFUSALS = 2
-NOT_LISTED = None, "unknown"
-MOST_EXTRA_BITS = 9
+OUT = "seen", "confirmed"
+LONGEST_PREFIX_BITS = 20  # no pool has enough ids to cut a list of those
+STAND_IN_SECONDS = 20  # after which the own gateway is tried again
 SHORTEST_LIFE_SECONDS = 300  # so a watcher that was away for less has missed nothing
 
 T = TypeVar("T")
 
 
-def _first_answer(gateways: Sequence[Gateway], ask: Callable[[Gateway], T]) -> tuple[Gateway, T]:
+def _first_answer(
+    gateways: Sequence[Gateway], ask: Callable[[Gateway], T], unless: tuple[type[Exception], ...] = ()
+) -> tuple[Gateway, T]:
     troubles = []
     for gateway in gateways:
         try:
             return gateway, ask(gateway)
+        except unless:
+            raise
         except LarkspurError as trouble:
             troubles.append(str(trouble))
     raise TimedOut("no gateway can be used: " + "; ".join(troubles))
 
 
-def _listing(gateways: Sequence[Gateway], payment_id: str, bits: int) -> str | None:
-    with suppress(TimedOut):
-        return _first_answer(gateways, lambda gateway: gateway.listing(payment_id, bits))[1]
-    return "unknown"
+def _listing(gateway: Gateway, payment_id: str, bits: int, most_bits: int = 0) -> str | None:
+    """None is silence. While the list is cut, it asks by a longer prefix, up to `most_bits`."""
+    with suppress(LarkspurError):
+        for length in range(bits, max(bits, most_bits) + 1):
+            if state := gateway.listing(payment_id, length):
+                return state
+    return None
 
 
 def _hex_key(text: str) -> str:
@@ -56,18 +64,20 @@ class _Delivery:
 
     def __init__(self, payment: Payment, replace: bool, carriers: list[Gateway]):
         self._payment, self._replace, self.waiting = payment, replace, carriers
-        self.takers: list[Gateway] = []
+        self._given: list[Gateway] = []
+        self.is_taken = False
         self._refusals = 0
         self._denied = False  # the last check was answered, and did not list it
+        self._call_it_replaced: set[Gateway] = set()
         self.trouble: LarkspurError = TimedOut("gateways have taken the payment, but it has not come out")
 
     def hand_on(self) -> bool:
         """Whether one more carrier has taken it."""
         while self.waiting and self._refusals < ENOUGH_REFUSALS:
-            carrier = self.waiting.pop(0)
+            self._given.append(carrier := self.waiting.pop(0))
             try:
                 carrier.submit(self._payment, self._replace)
-                self.takers.append(carrier)
+                self.is_taken = True
                 return True
             except Refused as refusal:
                 self._refusals, self.trouble = self._refusals + 1, refusal
@@ -79,14 +89,33 @@ class _Delivery:
         time.sleep(seconds)
         self._denied = False
         with suppress(TimedOut):
-            _, state = _first_answer(checkers, lambda checker: checker.listing(self._payment.id, bits))
-            self._denied = state in NOT_LISTED
+            checker, state = _first_answer(checkers, lambda each: each.listing(self._payment.id, bits))
+            self._denied = not self._hear(checker, state)
             return not self._denied
         return False
 
-    def takers_outvote_the_rest(self) -> bool:
-        states = [_listing([taker], self._payment.id, WHOLE_ID_BITS) for taker in self.takers]
-        return sum(state not in NOT_LISTED for state in states) > self._refusals + self._denied
+    def next_carrier_agrees(self, bits: int) -> bool:
+        """An earlier call may have given it the payment, so a taker must list that too."""
+        is_listed = any(self._is_listed_by(carrier, bits) for carrier in self.waiting[:1])
+        return is_listed and any(self._is_listed_by(taker, WHOLE_ID_BITS) for taker in self._given)
+
+    def _is_listed_by(self, gateway: Gateway, bits: int) -> bool:
+        return self._hear(gateway, _listing(gateway, self._payment.id, bits))
+
+    def takers_outvote_the_rest(self, least: int) -> bool:
+        votes = sum(self._is_listed_by(taker, WHOLE_ID_BITS) for taker in self._given)
+        return votes >= least and votes > self._refusals + self._denied
+
+    def _hear(self, gateway: Gateway, state: str | None) -> bool:
+        """Whether that state is a yes. A second `replaced` ends the delivery."""
+        if state == "replaced" and gateway not in self._call_it_replaced:
+            self._call_it_replaced.add(gateway)
+            if len(self._call_it_replaced) > 1:
+                detail = "two gateways say that the chain has spent the payment's nonce otherwise"
+                raise Refused({"status": 409, "code": "conflict", "detail": detail}, may_travel=True)
+            for taker in self._given:
+                self._is_listed_by(taker, WHOLE_ID_BITS)
+        return state in OUT
 
 
 class Gateways:
@@ -105,7 +134,9 @@ class Gateways:
         ranked = sorted(named.values(), key=rank)[:MOST_GATEWAYS]
         self._checkers = ranked[1:4:2] if len(ranked) > 2 else []
         self._carriers = [gateway for gateway in ranked if gateway not in self._checkers]
+        self._quorum = min(2, len(ranked))
         self._chosen: tuple[Gateway, dict[str, Any]] | None = None
+        self._chosen_at = 0.0
         self._known_out: set[str] = set()
 
     def fees(self) -> dict[str, Any]:
@@ -118,44 +149,54 @@ class Gateways:
         return {member: min(fees[member], other[member]) for member in ("min_fee", "suggested")}
 
     def account(self, key: str) -> dict[str, Any]:
-        """On the word of the wallet's own gateway, which is the only one that is asked."""
-        return self._ask_own(lambda own: own.account(_hex_key(key)))
+        """On the word of the wallet's own gateway. Only while its ledger may be old is the stand-in asked."""
+        key = _hex_key(key)
+        for pause in 0, RETRY_SECONDS:
+            time.sleep(pause)
+            own, account = self._ask_own(lambda gateway: (gateway, gateway.account(key)))
+            if account.get("watching", True):
+                return account
+        with suppress(LarkspurError):
+            other = _first_answer(self._carriers_after(own), self._quote)[0].account(key)
+            if other.get("watching") and other["height"] >= account["height"]:
+                return other
+        return account
 
     def submit(self, payment: Payment, replace: bool = False) -> str:
         """Returns its id once it is out. After any error it may be on its way all the same, since a gateway may lie."""
         doubt.note_try(payment.id)
-        own, fees = self._chosen or self._choose()
+        own, fees = self._own()
         delivery = _Delivery(payment, replace, [own, *self._carriers_after(own)])
 
         def comes_out(is_first_round: bool) -> bool:
-            checkers, bits = self._checkers or delivery.waiting, fees["prefix_bits"]
-            first_wait = random.SystemRandom().uniform(*FIRST_CHECK_SECONDS)
-            if is_first_round and delivery.is_out_after(first_wait, checkers, bits):
+            first_wait, bits = random.SystemRandom().uniform(*FIRST_CHECK_SECONDS), fees["prefix_bits"]
+            if is_first_round and delivery.is_out_after(first_wait, self._checkers, bits):
                 return True
             wait = SECOND_CHECK_SECONDS if is_first_round else CHECK_AFTER_RESEND_SECONDS
-            if delivery.is_out_after(wait, checkers[::-1], bits):
-                return True
-            return _listing(delivery.waiting[:1], payment.id, bits) not in NOT_LISTED
+            return delivery.is_out_after(wait, self._checkers[::-1], bits) or delivery.next_carrier_agrees(bits)
 
         for attempt in range(DELIVERY_ROUNDS):
             is_last_carrier = not delivery.hand_on() or not delivery.waiting
-            if not delivery.takers:
+            if not delivery.is_taken:
                 break
-            if comes_out(attempt == 0) or (is_last_carrier and delivery.takers_outvote_the_rest()):
+            if comes_out(attempt == 0) or (is_last_carrier and delivery.takers_outvote_the_rest(self._quorum)):
                 self._known_out.add(payment.id)
                 return payment.id
         raise delivery.trouble
 
     def state(self, payment_id: str) -> str:
-        """`confirmed` or `replaced` if two gateways say so. Otherwise `seen` if it is out, or else `unknown`."""
-        payment_id = _hex_key(payment_id)
-        own, state = self._ask_own(lambda own: (own, own.listing(payment_id, WHOLE_ID_BITS) or "unknown"))
-        if len(self._carriers) == 1 or (state == "seen" and payment_id in self._known_out):
-            return state
-        other = self._second_opinion(own, payment_id)
-        if other != "unknown":
-            self._known_out.add(payment_id)
-        return state if other == state else "seen" if payment_id in self._known_out else "unknown"
+        """What two gateways agree on: `unknown`, `seen`, `confirmed` or `replaced`. TimedOut if too few answer."""
+        payment_id, said = _hex_key(payment_id), []
+        for state in filter(None, self._opinions(payment_id)):
+            said.append(state)
+            if said.count(state) == self._quorum or (said == ["seen"] and payment_id in self._known_out):
+                break
+        else:
+            if len(said) < self._quorum or "replaced" in said:
+                raise TimedOut(f"too few gateways answer, or agree, about payment {payment_id}")
+            state = "seen" if set(OUT) <= set(said) or payment_id in self._known_out else "unknown"
+        (self._known_out.add if state in OUT else self._known_out.discard)(payment_id)
+        return state
 
     def incoming(
         self, payee: str, on_retry: Callable[[Exception], None] = lambda why: None
@@ -199,21 +240,28 @@ class Gateways:
             raise TimedOut(f"{gateway.name} is not on the network {self._network}")
         return fees
 
+    def _own(self) -> tuple[Gateway, dict[str, Any]]:
+        """The wallet's own gateway, or its stand-in for a while, and its fees."""
+        chosen, is_recent = self._chosen, time.monotonic() < self._chosen_at + STAND_IN_SECONDS
+        return chosen if chosen and (is_recent or chosen[0] is self._carriers[0]) else self._choose()
+
     def _choose(self) -> tuple[Gateway, dict[str, Any]]:
-        """The wallet's own gateway, and its fees."""
-        chosen = None
-        with suppress(TimedOut):
-            chosen = _first_answer(self._carriers, self._quote)
-        if not chosen or chosen[0] is not self._carriers[0]:  # it may have been our own line that was down
-            time.sleep(RETRY_SECONDS)
-            chosen = _first_answer(self._carriers, self._quote)
-        self._chosen = chosen
+        try:
+            chosen = self._carriers[0], self._quote(self._carriers[0])
+        except RateLimited:
+            raise
+        except LarkspurError:
+            time.sleep(RETRY_SECONDS)  # it may have been our own line that was down
+            chosen = _first_answer(self._carriers, self._quote, unless=(RateLimited,))
+        self._chosen, self._chosen_at = chosen, time.monotonic()
         return chosen
 
     def _ask_own(self, ask: Callable[[Gateway], T], tries: int = TRIES) -> T:
-        own = (self._chosen or self._choose())[0]
+        own = self._own()[0]
         try:
             return ask(own)
+        except RateLimited:
+            raise
         except TimedOut:
             self._chosen = None
             if tries == 1:
@@ -221,9 +269,15 @@ class Gateways:
         time.sleep(RETRY_SECONDS)
         return self._ask_own(ask, tries - 1)
 
-    def _second_opinion(self, own: Gateway, payment_id: str) -> str:
-        bits, others = (self._chosen or self._choose())[1]["prefix_bits"], self._carriers_after(own)
-        state = _listing(self._checkers or others, payment_id, bits)
-        for extra in range(1, MOST_EXTRA_BITS + 1):
-            state = state or _listing(others + self._checkers, payment_id, bits + extra)
-        return state or "unknown"
+    def _opinions(self, payment_id: str) -> Iterator[str | None]:
+        """Each gateway's word, once at most. A checker is shown a longer prefix only when nobody else is left."""
+        own, state = self._ask_own(lambda gateway: (gateway, gateway.listing(payment_id, WHOLE_ID_BITS)))
+        yield state
+        bits, cut = self._own()[1]["prefix_bits"], []
+        for checker in self._checkers:
+            with suppress(LarkspurError):
+                if not (state := checker.listing(payment_id, bits)):
+                    cut.append(checker)
+                yield state
+        for gateway in self._carriers_after(own) + cut:
+            yield _listing(gateway, payment_id, bits + bool(cut), LONGEST_PREFIX_BITS)

@@ -66,7 +66,7 @@ def _refusal(response: http.client.HTTPResponse, token: str) -> Exception:
     if response.status < 500 and response.status not in (408, 429):
         return refused
     pause = response.headers.get("Retry-After", "")
-    return _Busy(refused, int(pause) if pause.isdigit() else RETRY_SECONDS)
+    return _Busy(refused, max(RETRY_SECONDS, int(pause) if pause.isdecimal() else 0))
 
 
 class Node:

@@ -20,6 +20,10 @@ USUAL_LIFE_MINUTES = 20
 LATE_BLOCK_MINUTES = 5  # a block that confirmed a payment at the last moment may take this long to reach a node
 
 
+def this_minute() -> int:
+    return int(time.time() // 60)
+
+
 @dataclass(frozen=True)
 class Payment:
     hex: str = field(repr=False)
@@ -34,6 +38,8 @@ class Payment:
     expiry: int
     """In minutes since the Unix epoch."""
     memo: bytes
+    order: str | None = field(default=None, compare=False, repr=False)
+    """Its order's id, if it comes from `Wallet.unfinished`."""
 
     @classmethod
     def from_hex(cls, text: str) -> "Payment":
@@ -76,7 +82,7 @@ class Key:
         """Without a `fee` it pays `fee_per_byte`, and at least 1. Without an `expiry` it lasts 20 minutes."""
         memo = memo.encode() if isinstance(memo, str) else memo
         fee = (SMALLEST + len(memo)) * max(1, fee_per_byte) if fee is None else fee
-        expiry = int(time.time() // 60) + USUAL_LIFE_MINUTES if expiry is None else expiry
+        expiry = this_minute() + USUAL_LIFE_MINUTES if expiry is None else expiry
         for holds, rule in [
             (len(network.encode()) == 4, "network must be 4 letters"),
             (len(bytes.fromhex(payee)) == 32, "payee must be 64 hex digits"),

@@ -1,24 +1,25 @@
 """Pays each order once, through a node or through gateways, whatever they answer and whenever the program dies.
 
-An *order* is a payee, an amount and a memo. Its payment is saved before it is sent, and is *unfinished* until a call
-returns it. While it is, the order is signed again only with the same nonce, so no chain can confirm it twice. Only the
-wallet's own clock says that a payment is over.
+docs/shops-and-wallets/orders.md has the rules, which the command line and the TypeScript client share.
 """
 
+import operator
 import os
-from collections.abc import Callable
 from contextlib import AbstractContextManager
+from dataclasses import replace
 from pathlib import Path
 
 from . import doubt, fees
 from .backend import Backend
-from .errors import InDoubt, LarkspurError, Refused
-from .payment import SMALLEST, Key, Payment
-from .wallet_book import Book, Spend, open_book, order_of, this_minute
+from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
+from .ledger_view import LedgerView
+from .order_fate import OrderFate
+from .orders import Order, Spend, Terms, terms_of
+from .payment import SMALLEST, Key, Payment, this_minute
+from .sending import judge, send
+from .wallet_book import Book, open_book
 
-
-def _not_signed(code: str, detail: str) -> Refused:
-    return Refused({"status": 422, "code": code, "detail": f"{detail}; nothing was signed"})
+LONGEST_ORDER_ID = 200
 
 
 class Wallet:
@@ -28,155 +29,192 @@ class Wallet:
         """`file` keeps what it has signed, but not the key. Calls on one file take turns. `max_fee` is a whole fee."""
         self._key, self._backend, self._network, self._max_fee = key, backend, network, max_fee
         self._file = Path(file).resolve()  # or saving would replace a link
+        self._listed: set[str | None] = set()  # by `unfinished`. Another program may finish them before this one does.
 
-    def pay(self, payee: str, amount: int, memo: str | bytes = b"", *, again: bool = False) -> Payment:
-        """Returns the payment once it is on its way. After an error or a crash, make the same call again.
+    def pay(
+        self, payee: str, amount: int, memo: str | bytes = b"", *, order: str | None = None, again: bool = False
+    ) -> Payment:
+        """Returns the payment once it is confirmed or on its way. After an error or a crash, make the same call again.
 
-        It raises InDoubt if the same order's last payment is not yet confirmed. `again` says that two are meant.
+        `order` is your own id for it, which is paid once however often the call is made. Without one, it raises InDoubt
+        while an equal order's payment is not yet confirmed. `again` then says that two are meant.
         """
-        order = payee.lower(), amount, memo.encode() if isinstance(memo, str) else memo
+        if order is not None and not (isinstance(order, str) and 0 < len(order.encode()) <= LONGEST_ORDER_ID):
+            raise ValueError(f"order must be a string of 1 to {LONGEST_ORDER_ID} bytes")
+        text = memo.encode() if isinstance(memo, str) else memoryview(memo).tobytes()
+        terms = bytes.fromhex(payee).hex(), operator.index(amount), text
         with self._open() as book:
-            same = [spend for spend in book.spends if order_of(spend.payment) == order]
-            attempts = [spend for spend in same if not spend.finished]
-            for spend in () if attempts or again else same:
-                if not spend.is_over(this_minute()) and not self._confirmed(spend.replacement, spend.payment):
-                    raise InDoubt(spend.payment.id, "is for the same order, and may yet be confirmed")
+            meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
+            is_new = not book.spends_of(meant)
             try:
-                payment = self._resume(attempts) or self._pay_anew(book, order, attempts)
-            except LarkspurError as error:
-                error.may_travel |= bool(attempts)
+                payment = self._carry_out(book, meant)
+            except NotPaid:
+                self._listed.discard(meant.id)
                 raise
-            self._finish(book, payment)
+            except LarkspurError as error:
+                error.may_travel |= bool(book.spends_of(meant))
+                raise
+            if is_new:
+                meant.id = order
+            self._finish(book, meant)
             return payment
 
     def unfinished(self) -> list[Payment]:
-        """What earlier calls left. Give each to `pay` again, by its payee, amount and memo."""
+        """What earlier calls left. Give each to `pay` again, by its payee, amount, memo and `order`."""
         with self._open() as book:
-            return list(
-                {order_of(spend.payment): spend.payment for spend in book.spends if not spend.finished}.values()
-            )
+            left = [replace(spend.payment, order=spend.order.id) for spend in book.unfinished()]
+            self._listed.update(payment.order for payment in left)
+            return left
 
     def give_up(self, payment_id: str) -> None:
-        """Lets an order that is in doubt be paid anew. Ask its payee first."""
+        """Lets an order that is in doubt be paid anew. Ask its payee first. One that is known to be paid stays so."""
         with self._open() as book:
-            payment = self._find(book, payment_id).payment
-            if not all(
-                spend.is_over(this_minute()) for spend in book.spends if order_of(spend.payment) == order_of(payment)
-            ):
-                raise InDoubt(payment_id, "may still be confirmed, so it can't be given up yet")
-            self._finish(book, payment)
+            named = self._find(book, payment_id)
+            if named.given_up:
+                return
+            order, ledger = named.order, self._ledger(book)
+            confirmed = OrderFate(self._backend, book, ledger, order).confirmed
+            if confirmed and terms_of(confirmed) == order.terms:
+                return
+            for spend in book.spends_of(order):
+                if not spend.given_up and not ledger.may_give_up(spend):
+                    raise InDoubt(payment_id, "may still be confirmed, so it can't be given up yet")
+                if not ledger.is_spent(spend):
+                    ledger.check_clock(spend)
+                spend.given_up = True
+            order.finished = True
+            book.save()
+            self._listed.discard(order.id)
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
         """Pays the same order with the same nonce, and a higher fee."""
         with self._open() as book:
-            return self._replace(book, payment_id, fees.bump, fee)
+            spend = self._replaceable(book, payment_id)
+            return self._replace(book, spend, spend.payment, fee)
 
     def cancel(self, payment_id: str, fee: int | None = None) -> Payment:
-        """Returns only once the chain has confirmed the payment that takes its place."""
+        """Returns only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile."""
         with self._open() as book:
-            return self._replace(book, payment_id, fees.cancel, fee)
+            spend = self._replaceable(book, payment_id)
+            if spend.is_cancelled:
+                if OrderFate(self._backend, book, self._ledger(book), spend.order).confirmed == spend.newest:
+                    return spend.newest
+            cancellation = self._replace(book, spend, fees.cancelling(spend.payment), fee)
+        fees.wait_until_cancelled(self._backend, spend.payment, cancellation)
+        with self._open() as book:
+            for each in book.spends:
+                if each.replacement == cancellation:
+                    each.order.outcome = cancellation.id
+                    self._listed.discard(each.order.id)
+            book.save()
+        return cancellation
 
     def _open(self) -> AbstractContextManager[Book]:
         return open_book(self._file, self._key.public, self._network)
 
+    def _ledger(self, book: Book) -> LedgerView:
+        return LedgerView(self._backend, book, self._key.public)
+
+    @staticmethod
+    def _named(book: Book, name: str, terms: Terms) -> Order:
+        order = next((spend.order for spend in book.spends if spend.order.id == name), Order(terms, name))
+        if order.terms != terms:
+            raise not_signed(409, "other-terms", f"the order {name!r} has another payee, amount or memo")
+        return order
+
+    def _unnamed(self, book: Book, terms: Terms, again: bool) -> Order:
+        """The order that a call without an id most likely means."""
+        equal = [spend for order, spend in book.newest_spends().items() if order.terms == terms]
+        unfinished = book.unfinished() + [spend for spend in equal if spend.given_up and not spend.is_cancelled]
+        left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
+        cancelled = [spend.order for spend in equal[-1:] if not spend.order.finished]
+        for order in sorted(left, key=lambda each: each.again) + cancelled:
+            if order.again or not again:
+                return order
+        live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
+        last = max(live, key=lambda spend: spend.nonce, default=None)
+        if last and not self._is_confirmed(book, last.order):
+            raise InDoubt(last.payment.id, "is for the same order, and may yet be confirmed")
+        return Order(terms, again=again)
+
+    def _is_confirmed(self, book: Book, order: Order) -> bool:
+        ids = [payment.id for spend in reversed(book.spends_of(order)) for payment in spend.payments]
+        return order.outcome in ids or any(self._backend.state(each) == "confirmed" for each in ids)
+
+    def _carry_out(self, book: Book, order: Order) -> Payment:
+        ledger, spend = self._ledger(book), book.newest_spends().get(order)
+        if spend and ledger.is_open(spend) and not spend.is_cancelled and not spend.given_up:
+            ledger.clear_the_way(spend.nonce)
+            payment, state = ledger.send_again(spend)
+            if state not in ("confirmed", "replaced"):
+                return judge(payment, state)
+        paid = spend and OrderFate(self._backend, book, ledger, order).payment()
+        return paid or self._sign(book, ledger, order)
+
+    def _sign(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
+        (payee, amount, memo), nonce = order.terms, ledger.free_nonce()
+        for spend in reversed(book.spends_of(order)):
+            if spend.nonce != nonce and not spend.given_up:
+                why = "is over, and a new one would have another nonce. Ask the payee, and then call give_up"
+                raise InDoubt(spend.payment.id, why)
+        fee = fees.fee_for(self._backend.fees(), SMALLEST + len(memo), self._max_fee)
+        ledger.check_funds(nonce, amount + fee)
+        ledger.clear_the_way(nonce)
+        payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
+        book.prune(ledger.next_nonce, ledger.minute)
+        order.id, order.finished, order.outcome = order.id or payment.id, False, None
+        book.spends.append(Spend(order, payment))
+        book.save()
+        try:
+            return judge(payment, send(self._backend, payment, replace=False, is_new=True))
+        except Refused as refused:
+            if not refused.may_travel:
+                book.spends.pop()
+                book.save()
+            raise
+
+    def _finish(self, book: Book, order: Order) -> None:
+        """An error invites a retry, so there is none once the next call would find the order finished."""
+        if not order.finished:
+            order.finished = True
+            try:
+                book.save()
+            except OSError:
+                if not book.is_saved():
+                    raise
+        self._listed.discard(order.id)
+
     @staticmethod
     def _find(book: Book, payment_id: str) -> Spend:
         for spend in book.spends:
-            if payment_id.lower() in (spend.payment.id, (spend.replacement or spend.payment).id):
+            if any(payment.id == payment_id.strip().lower() for payment in spend.payments):
                 return spend
         raise ValueError("the wallet has no such payment")
 
-    @staticmethod
-    def _finish(book: Book, payment: Payment) -> None:
-        for spend in book.spends:
-            spend.finished |= order_of(spend.payment) == order_of(payment)
-        book.save()
+    def _replaceable(self, book: Book, payment_id: str) -> Spend:
+        named = self._find(book, payment_id)
+        spend = book.holders()[named.nonce]
+        if spend.order is not named.order or spend.given_up:
+            raise fees.TooLate(f"payment {payment_id} was given up, or another order has its nonce")
+        return spend
 
-    def _replace(self, book: Book, payment_id: str, how: Callable[..., Payment], fee: int | None) -> Payment:
-        spend = self._find(book, payment_id)
+    def _replace(self, book: Book, spend: Spend, terms: Payment, fee: int | None) -> Payment:
+        ledger, saved = self._ledger(book), spend.replacement
 
-        def save(replacement: Payment | None) -> None:
-            spend.replacement = replacement
+        def save(replacement: Payment) -> None:
+            ledger.check_funds(spend.nonce, replacement.amount + replacement.fee)
+            spend.replacement, spend.order.outcome = replacement, None
             book.save()
 
-        saved = spend.replacement
         try:
-            replacement = how(
-                self._backend, self._key, spend.payment, save=save, saved=saved, fee=fee, max_fee=self._max_fee
-            )
-        except Refused as refused:
-            if spend.replacement and not doubt.may_travel(spend.replacement.id, refused.code):
-                save(saved)
-            raise
-        self._finish(book, spend.payment)
-        return replacement
-
-    def _confirmed(self, *payments: Payment | None) -> Payment | None:
-        return next((each for each in payments if each and self._backend.state(each.id) == "confirmed"), None)
-
-    def _resume(self, attempts: list[Spend]) -> Payment | None:
-        if confirmed := self._confirmed(*(payment for spend in attempts for payment in spend.versions)):
-            return confirmed
-        if not attempts or attempts[-1].is_over(this_minute()):
-            return None
-        spend = attempts[-1]
-        if spend.replacement not in (None, spend.versions[0]):
-            raise InDoubt(spend.payment.id, "is being cancelled; finish that first")
-        self._send_again(spend)
-        return spend.versions[0]
-
-    def _send_again(self, spend: Spend) -> None:
-        newest = spend.replacement or spend.payment
-        state = self._backend.state(newest.id)
-        if state == "replaced":
-            raise InDoubt(
-                spend.payment.id, "has lost its nonce to another, but a reorganisation could still confirm it"
-            )
-        if state not in ("seen", "confirmed"):
-            self._backend.submit(newest, replace=spend.replacement is not None)
-
-    def _pay_anew(self, book: Book, order: tuple[str, int, bytes], attempts: list[Spend]) -> Payment:
-        payee, amount, memo = order
-        fee = fees.fee_for(self._backend.fees(), SMALLEST + len(memo), self._max_fee)
-        minute, account = this_minute(), self._backend.account(self._key.public)
-        # A ledger that is catching up may not have come to the block that spent a nonce.
-        live = [spend for spend in book.spends if not (account.get("watching") and spend.is_over(minute))]
-        book.spends = [spend for spend in book.spends if spend in live or not spend.finished]
-        holders, nonce = {spend.payment.nonce: spend for spend in live}, account["next_nonce"]
-        while nonce in holders:
-            nonce += 1
-        for spend in attempts:
-            if spend.payment.nonce != nonce:
-                raise InDoubt(
-                    spend.payment.id, "is over, and may have been confirmed. Ask the payee, and then call give_up"
-                )
-        if "watching" in account:  # there is a chain, which takes nonces in order
-            self._clear_the_way(
-                [holders[each] for each in range(account["next_nonce"], nonce)], account["balance"] - amount - fee
-            )
-        spend = Spend(
-            self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
-        )
-        book.spends.append(spend)
-        book.save()
+            ledger.clear_the_way(spend.nonce)
+        except LarkspurError:
+            if terms is spend.payment:  # a cancellation is worth sending behind a gap, which a later order may fill
+                raise
         try:
-            self._backend.submit(spend.payment)
+            return fees.send_rival(self._backend, self._key, spend.payment, terms, save, saved, fee, self._max_fee)
         except Refused as refused:
-            if not refused.may_travel:
-                book.spends.remove(spend)
+            if spend.replacement is not saved and not doubt.may_travel(spend.newest.id, refused.code):
+                spend.replacement = saved
                 book.save()
             raise
-        return spend.payment
-
-    def _clear_the_way(self, earlier: list[Spend], spare: int) -> None:
-        """A payment that gateways refuse holds its nonce until it expires. So none is signed that they would."""
-        newest = [spend.replacement or spend.payment for spend in earlier]
-        if sum(payment.amount + payment.fee for payment in newest) > spare:
-            raise _not_signed("unfunded", "the balance does not cover this payment and those before it")
-        for spend in earlier:
-            if spend.expiry <= this_minute():
-                raise _not_signed(
-                    "nonce-held", f"payment {spend.payment.id} has expired, and its nonce is not free yet"
-                )
-            if not spend.finished:
-                self._send_again(spend)

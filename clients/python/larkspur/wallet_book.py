@@ -1,47 +1,22 @@
-"""What a wallet has signed, and the file that keeps it."""
+"""A wallet's orders, and the file that keeps them.
+
+An order that has an id is kept for ever. Format 1 had only `spends`. Later ones lack that member, so that its clients
+refuse them, and don't erase what they can't read.
+"""
 
 import fcntl
 import json
 import os
-import time
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-from .payment import LATE_BLOCK_MINUTES, Payment
+from .orders import WITHDRAWN, Order, Spend, Terms, terms_of
+from .payment import Payment, this_minute
 
-
-@dataclass(eq=False)
-class Spend:
-    """One use of a nonce."""
-
-    payment: Payment
-    replacement: Payment | None = None
-    """Its bump, or what cancels it."""
-    finished: bool = False
-    """The caller has been told how it ended."""
-
-    @property
-    def expiry(self) -> int:
-        return max(self.payment.expiry, (self.replacement or self.payment).expiry)
-
-    @property
-    def versions(self) -> list[Payment]:
-        """Those that pay the order, the newest first."""
-        return [each for each in (self.replacement, self.payment) if each and order_of(each) == order_of(self.payment)]
-
-    def is_over(self, minute: int) -> bool:
-        """Whether no block can confirm it any more."""
-        return self.expiry + LATE_BLOCK_MINUTES <= minute
-
-
-def order_of(payment: Payment) -> tuple[str, int, bytes]:
-    return payment.payee, payment.amount, payment.memo
-
-
-def this_minute() -> int:
-    return int(time.time() // 60)
+FORMAT = 2
 
 
 def _sync_folder(folder: Path) -> None:
@@ -52,49 +27,108 @@ def _sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
-@dataclass
+def _read_format_1(saved: list[dict[str, Any]]) -> Iterator[Spend]:
+    unfinished: dict[Terms, Order] = {}
+    for each in saved:
+        payment = Payment.from_hex(each["payment"])
+        order = Order(terms_of(payment), payment.id, again=True, finished=each["finished"] is True)
+        order = order if order.finished else unfinished.setdefault(order.terms, order)
+        yield Spend(order, payment, each["replacement"] and Payment.from_hex(each["replacement"]))
+
+
+def _read(saved: dict[str, Any]) -> Iterator[Spend]:
+    if "format" not in saved:
+        yield from _read_format_1(saved["spends"])
+        return
+    if saved["format"] != FORMAT:
+        raise ValueError("a newer client has written it")
+    orders: dict[str, Order] = {}
+    for each in saved["signed"]:
+        payment = Payment.from_hex(each["payment"])
+        order = Order(terms_of(payment), each["order"], each["again"], each["finished"], each["outcome"])
+        order = order if order.id is None else orders.setdefault(order.id, order)
+        yield Spend(order, payment, each["replacement"] and Payment.from_hex(each["replacement"]), each["given_up"])
+
+
 class Book:
-    file: Path
-    spends: list[Spend]
-
-    def save(self) -> None:
-        kept = [
-            {
-                "payment": spend.payment.hex,
-                "replacement": spend.replacement and spend.replacement.hex,
-                "finished": spend.finished,
-            }
-            for spend in self.spends
-        ]
-        with open(os.open(f"{self.file}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as draft:
-            json.dump({"spends": kept}, draft)
-            draft.flush()
-            os.fsync(draft.fileno())
-        os.replace(f"{self.file}.new", self.file)
-        _sync_folder(self.file.parent)
-
-
-@contextmanager
-def open_book(file: Path, payer: str, network: str) -> Iterator[Book]:
-    """Waits for its turn. It stops at what it can't read, since an overlooked payment might be made twice."""
-
-    def own(text: str) -> Payment:
-        payment = Payment.from_hex(text)
-        if (payment.payer, payment.network) != (payer, network) or not payment.is_signed():
-            raise ValueError("it has a payment of another key or network, or one that was changed")
-        return payment
-
-    with open(f"{file}.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        _sync_folder(file.parent)  # the last writer may have died before it did
+    def __init__(self, file: Path, payer: str, network: str):
+        """It stops at what it can't read, since an overlooked payment might be made twice."""
+        self._file = file
         try:
-            saved = json.loads(file.read_bytes())["spends"] if file.exists() else []
-            spends = [
-                Spend(own(each["payment"]), each["replacement"] and own(each["replacement"]), each["finished"] is True)
-                for each in saved
-            ]
+            self.spends = list(_read(json.loads(file.read_bytes()))) if file.exists() else []
+            """In the order of their signing."""
+            minute = this_minute()
+            for spend in self.spends:
+                is_history = spend.order.finished and spend.is_over(minute)
+                for payment in spend.payments:
+                    if (payment.payer, payment.network) != (payer, network) or not (is_history or payment.is_signed()):
+                        raise ValueError("it has a payment of another key or network, or one that was changed")
         except (ValueError, LookupError, TypeError) as why:
             raise ValueError(
                 f"cannot read {file}: {why!r}. Without it the wallet could pay twice, so mend it"
             ) from None
-        yield Book(file, spends)
+
+    def spends_of(self, order: Order) -> list[Spend]:
+        return [spend for spend in self.spends if spend.order is order]
+
+    def newest_spends(self) -> dict[Order, Spend]:
+        """The oldest order first."""
+        return {spend.order: spend for spend in self.spends}
+
+    def holders(self) -> dict[int, Spend]:
+        """Each nonce belongs to the spend that was signed last."""
+        return {spend.nonce: spend for spend in self.spends}
+
+    def unfinished(self) -> list[Spend]:
+        """The newest of each order that is neither finished nor cancelled."""
+        return [
+            spend
+            for order, spend in self.newest_spends().items()
+            if not order.finished and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
+        ]
+
+    def prune(self, next_nonce: int, minute: int) -> None:
+        """Forgets the orders that no call can name, and that say nothing of a nonce which still matters."""
+        uses = Counter(spend.nonce for spend in self.spends)
+        end = min(next_nonce, max(uses, default=0))
+        self.spends = [
+            spend
+            for spend in self.spends
+            if spend.order.id or spend.nonce >= end or uses[spend.nonce] > 1 or not spend.is_over(minute)
+        ]
+
+    def save(self) -> None:
+        with open(os.open(f"{self._file}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as draft:
+            draft.write(self._text())
+            draft.flush()
+            os.fsync(draft.fileno())
+        os.replace(f"{self._file}.new", self._file)
+        _sync_folder(self._file.parent)
+
+    def is_saved(self) -> bool:
+        """Whether the next call will read this, even if `save` has failed."""
+        return self._file.read_text() == self._text()
+
+    def _text(self) -> str:
+        signed = [
+            {
+                "order": spend.order.id,
+                "again": spend.order.again,
+                "finished": spend.order.finished,
+                "outcome": spend.order.outcome,
+                "payment": spend.payment.hex,
+                "replacement": spend.replacement and spend.replacement.hex,
+                "given_up": spend.given_up,
+            }
+            for spend in self.spends
+        ]
+        return json.dumps({"format": FORMAT, "signed": signed})
+
+
+@contextmanager
+def open_book(file: Path, payer: str, network: str) -> Iterator[Book]:
+    """Waits for its turn."""
+    with open(f"{file}.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        _sync_folder(file.parent)  # the last writer may have died before it did
+        yield Book(file, payer, network)

@@ -1,8 +1,10 @@
 // What to pay, and how to hurry or cancel a payment that blocks pass over.
 import type { Fees } from "./answers.js";
 import type { Backend } from "./backend.js";
-import { LarkspurError, TimedOut } from "./errors.js";
-import { type Key, type Payment, SMALLEST, USUAL_LIFE_MINUTES } from "./payment.js";
+import { InDoubt, LarkspurError, notAffordable, TimedOut } from "./errors.js";
+import { haveSameTerms } from "./orders.js";
+import { type Key, type Payment, SMALLEST, thisMinute, USUAL_LIFE_MINUTES } from "./payment.js";
+import { isSettled, isTrusted, judge, send } from "./sending.js";
 import { sleep } from "./transport.js";
 
 const USUAL_LIMIT_PER_BYTE = 256; // the most that any node demands, so a full pool alone never stops a wallet
@@ -42,42 +44,60 @@ export function feeFor(fees: Omit<Fees, "histogram">, size: number, maxFee?: big
 
 /** Sends the same order again, at twice the fee or the suggested one. The chain confirms one of the two. */
 export function bump(backend: Backend, key: Key, payment: Payment, how: Replacing): Promise<Payment> {
-  return replace(backend, key, payment, payment, how);
+  return sendRival(backend, key, payment, payment, how);
 }
 
 /** Spends the nonce on paying 1 to the payer itself, and resolves only once the chain has confirmed that. */
 export async function cancel(backend: Backend, key: Key, payment: Payment, how: Replacing & { timeoutMs?: number }): Promise<Payment> {
-  const order = { ...payment, payee: key.public, amount: 1n, memo: new Uint8Array() };
-  const cancellation = await replace(backend, key, payment, order, how);
-  for (const deadline = performance.now() + (how.timeoutMs ?? 120_000); ; await sleep(POLL_MS)) {
-    const state = await backend.state(cancellation.id);
-    if (state === "confirmed") return cancellation;
-    if (state === "replaced" || (await backend.state(payment.id)) === "confirmed") {
-      throw new TooLate(`the chain has spent the nonce of payment ${payment.id}`);
+  const cancellation = await sendRival(backend, key, payment, cancelling(payment), how);
+  await waitUntilCancelled(backend, payment, cancellation, how.timeoutMs);
+  return cancellation;
+}
+
+/** The terms of its cancellation. */
+export function cancelling(payment: Payment): Payment {
+  return { ...payment, payee: payment.payer, amount: 1n, memo: new Uint8Array() };
+}
+
+function nonceSpent({ id }: Payment): TooLate {
+  return new TooLate(`the chain has spent the nonce of payment ${id}`);
+}
+
+export async function waitUntilCancelled(backend: Backend, payment: Payment, cancellation: Payment, timeoutMs = 120_000): Promise<void> {
+  for (const deadline = performance.now() + timeoutMs; ; await sleep(POLL_MS)) {
+    try {
+      const state = await backend.state(cancellation.id);
+      if (state === "confirmed") return;
+      if (state === "replaced" || (await backend.state(payment.id)) === "confirmed") throw nonceSpent(payment);
+    } catch (error) {
+      if (!(error instanceof TimedOut)) throw error;
     }
-    if (performance.now() >= deadline) throw new TimedOut(`payment ${payment.id} is not cancelled yet, and may still be made`);
+    if (performance.now() >= deadline) throw new TimedOut(`payment ${payment.id} is not known to be cancelled, and may still be made`);
   }
 }
 
-async function replace(backend: Backend, key: Key, payment: Payment, order: Payment, how: Replacing): Promise<Payment> {
-  let { saved } = how;
+/** Gives the payment's replacement, which has the terms of `order`, once that is confirmed or on its way. */
+export async function sendRival(backend: Backend, key: Key, payment: Payment, order: Payment, how: Replacing): Promise<Payment> {
+  const { saved } = how;
   if (key.public !== payment.payer || (saved && (saved.payer !== payment.payer || saved.nonce !== payment.nonce))) {
     throw new RangeError("the key, the payment and any saved replacement must have one payer and nonce");
   }
-  if (saved && (saved.payee !== order.payee || saved.amount !== order.amount || saved.memo.join() !== order.memo.join())) {
-    throw new TooLate(`payment ${payment.id} has had its one replacement, ${saved.id}`);
-  }
-  if (saved && (await backend.state(saved.id)) === "confirmed") return saved;
-  const state = await backend.state(payment.id);
-  if (state === "confirmed" || (state === "replaced" && !saved)) throw new TooLate(`the chain has spent the nonce of payment ${payment.id}`);
-  if (!saved) {
-    const least = largest(2n * payment.fee, 1n);
-    const limit = how.maxFee ?? BigInt(USUAL_LIMIT_PER_BYTE * (SMALLEST + payment.memo.length));
-    const fee = how.fee ?? feeFor(await backend.fees(), SMALLEST + order.memo.length, limit, least);
-    if (fee < least) throw new RangeError(`a replacement needs twice the fee, which is ${least}`);
-    saved = key.sign({ ...order, fee, expiry: Math.max(payment.expiry, Math.floor(Date.now() / 60_000) + USUAL_LIFE_MINUTES) });
-    await how.save(saved);
-  }
-  await backend.submit(saved, { replace: true });
-  return saved;
+  if (saved && !haveSameTerms(saved, order)) throw new TooLate(`payment ${payment.id} has had its one replacement, ${saved.id}`);
+  const account = await backend.account(key.public);
+  const [isSpent, state] = [payment.nonce < account.next_nonce, await backend.state((saved ?? payment).id)];
+  if (saved && state === "confirmed") return saved;
+  if (isSettled(state) || (saved ? (await backend.state(payment.id)) === "confirmed" : isSpent)) throw nonceSpent(payment);
+  if (saved && isSpent) throw new InDoubt(saved.id, "may have been confirmed, since its nonce is said to be spent");
+  if (saved) return judge(saved, await send(backend, judge(saved, state), { replace: true }));
+  const least = largest(2n * payment.fee, 1n);
+  const limit = how.maxFee ?? BigInt(USUAL_LIMIT_PER_BYTE * (SMALLEST + payment.memo.length));
+  const fee = BigInt(how.fee ?? feeFor(await backend.fees(), SMALLEST + order.memo.length, limit, least));
+  if (fee < least) throw new RangeError(`a replacement needs twice the fee, which is ${least}`);
+  // No gateway's refusal would give the nonce its one replacement back.
+  if (how.fee !== undefined && !isTrusted(backend)) feeFor(await backend.fees(), SMALLEST + order.memo.length, fee);
+  const more = order.amount + fee - payment.amount - payment.fee;
+  if (account.watching !== undefined && more > account.available) throw notAffordable(account.watching);
+  const rival = key.sign({ ...order, fee, expiry: Math.max(payment.expiry, thisMinute() + USUAL_LIFE_MINUTES) });
+  await how.save(rival);
+  return judge(rival, await send(backend, rival, { replace: true, isNew: true }));
 }

@@ -1,13 +1,14 @@
-// A stranger's gateway. Each request is one try, of bounded time and size, and its answer's form is checked.
+// A stranger's gateway. Each request is of bounded time and size, and its answer's form is checked.
 import { hexToBytes } from "@noble/hashes/utils";
 import { checkedUrl } from "./access.js";
 import type { Account } from "./answers.js";
 import type { State } from "./backend.js";
 import { Refused, TimedOut } from "./errors.js";
 import { isSigned, type Payment, readPayment } from "./payment.js";
-import { unlessAborted } from "./transport.js";
+import { sleep, unlessAborted } from "./transport.js";
 
 const ANSWER_MS = 3_000;
+const BUSY_MS = 10_000; // for which a request waits out `429`
 const LONG_POLL_SECONDS = 55; // nginx waits for 60
 const LARGEST_ANSWER = 1 << 20;
 const MOST_PREFIX_BITS = 12; // right for 60,000 payments a second
@@ -16,6 +17,9 @@ const LISTED_IDS = 300; // at least 10 s of them
 const PAYEE_DIGITS = 16; // as good as all 64, and each poll is shorter
 // A gateway learns nothing of the page, and can't send its requests elsewhere.
 const GUARDED: RequestInit = { credentials: "omit", referrerPolicy: "no-referrer", redirect: "error" };
+
+/** The gateway is up, but keeps saying that this address asks too much. */
+export class RateLimited extends TimedOut {}
 
 export interface Quote {
   min_fee: number;
@@ -30,6 +34,12 @@ export interface Page {
   nextAfter: string;
   more: boolean;
   gap: boolean;
+}
+
+interface Answer {
+  status: number;
+  text: string;
+  retryAfter: number;
 }
 
 type Document = Record<string, unknown>;
@@ -115,7 +125,7 @@ export class Gateway {
   }
 
   async #ask<T>(target: string, read: (answer: Document) => T, request: RequestInit = {}, waitMs = 0): Promise<T> {
-    const { status, text } = await this.#exchange(target, request, waitMs);
+    const { status, text } = await this.#exchangeWhenFree(target, request, waitMs);
     let code: string, detail: string;
     try {
       // As JSON numbers, these would lose digits beyond 53 bits.
@@ -129,7 +139,17 @@ export class Gateway {
     throw new Refused({ status, code, detail }, request.body !== undefined);
   }
 
-  async #exchange(target: string, request: RequestInit, waitMs: number): Promise<{ status: number; text: string }> {
+  async #exchangeWhenFree(target: string, request: RequestInit, waitMs: number): Promise<Answer> {
+    for (let waitedMs = 0; ; ) {
+      const answer = await this.#exchange(target, request, waitMs);
+      if (answer.status !== 429) return answer;
+      const pauseMs = 1000 * (Math.max(1, answer.retryAfter || 0) + Math.random() / 2);
+      if ((waitedMs += pauseMs) > BUSY_MS) throw new RateLimited(`the gateway ${this.name} says that this address asks too much`, "rate-limited");
+      await sleep(pauseMs, request.signal ?? undefined);
+    }
+  }
+
+  async #exchange(target: string, request: RequestInit, waitMs: number): Promise<Answer> {
     request.signal?.throwIfAborted();
     const connection = new AbortController();
     const { signal } = connection;
@@ -145,7 +165,7 @@ export class Gateway {
       for (let piece; reader && text.length < LARGEST_ANSWER && !(piece = await unlessAborted(reader.read(), signal)).done; ) {
         text += decoder.decode(piece.value, { stream: true });
       }
-      return { status: response.status, text };
+      return { status: response.status, text, retryAfter: Number(response.headers.get("Retry-After")) };
     } catch (error) {
       request.signal?.throwIfAborted();
       throw new TimedOut(`no answer from the gateway ${this.name} (${printable(String(error))})`);

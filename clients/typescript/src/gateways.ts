@@ -5,7 +5,7 @@ import type { Account, Fees } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { noteTry } from "./doubt.js";
 import { LarkspurError, Refused, TimedOut } from "./errors.js";
-import { Gateway, type Page, type Quote, WHOLE_ID_BITS } from "./gateway.js";
+import { Gateway, type Page, type Quote, RateLimited, WHOLE_ID_BITS } from "./gateway.js";
 import { type Key, keyBytes, LATE_BLOCK_MINUTES, type Payment } from "./payment.js";
 import { sleep } from "./transport.js";
 
@@ -14,7 +14,8 @@ const [TRIES, RETRY_MS] = [4, 1_000];
 const [EARLIEST_CHECK_MS, LATEST_CHECK_MS, SECOND_CHECK_MS, CHECK_AFTER_RESEND_MS] = [1_500, 3_000, 1_000, 2_000];
 const DELIVERY_ROUNDS = 4;
 const ENOUGH_REFUSALS = 2;
-const MOST_EXTRA_BITS = 9;
+const LONGEST_PREFIX_BITS = 20; // no pool has enough ids to cut a list of those
+const STAND_IN_MS = 20_000; // after which the own gateway is tried again
 const SHORTEST_LIFE_MS = 300_000; // so a watcher that was away for less has missed nothing
 
 /** A `gap` says that payments may have been missed. */
@@ -25,25 +26,31 @@ export interface Watching {
   onRetry?: (why: Error) => void;
 }
 
-async function firstAnswer<T>(gateways: Gateway[], ask: (gateway: Gateway) => Promise<T>): Promise<[Gateway, T]> {
+async function firstAnswer<T>(gateways: Gateway[], ask: (gateway: Gateway) => Promise<T>, { unlessLimited = false } = {}): Promise<[Gateway, T]> {
   const troubles = [];
   for (const gateway of gateways) {
     try {
       return [gateway, await ask(gateway)];
     } catch (trouble) {
-      if (!(trouble instanceof LarkspurError)) throw trouble;
+      if (!(trouble instanceof LarkspurError) || (unlessLimited && trouble instanceof RateLimited)) throw trouble;
       troubles.push(trouble.message);
     }
   }
   throw new TimedOut(`no gateway can be used: ${troubles.join("; ")}`);
 }
 
-function listing(gateways: Gateway[], id: string, bits: number): Promise<State | undefined> {
-  return firstAnswer(gateways, (gateway) => gateway.listing(id, bits)).then(([, state]) => state, () => "unknown");
+function silence(trouble: unknown): undefined {
+  if (!(trouble instanceof LarkspurError)) throw trouble;
 }
 
-function isListed(state: State = "unknown"): boolean {
-  return state !== "unknown";
+/** Undefined is silence. While the list is cut, it asks by a longer prefix, up to `mostBits`. */
+async function listing(gateway: Gateway, id: string, bits: number, mostBits = bits): Promise<State | undefined> {
+  const narrowed = (state?: State) => state ?? (bits < mostBits ? listing(gateway, id, bits + 1, mostBits) : undefined);
+  return await gateway.listing(id, bits).then(narrowed, silence);
+}
+
+function isOut(state?: State): boolean {
+  return state === "seen" || state === "confirmed";
 }
 
 function sleepUntil(moment: number, signal?: AbortSignal): Promise<void> {
@@ -52,8 +59,10 @@ function sleepUntil(moment: number, signal?: AbortSignal): Promise<void> {
 
 /** One payment's way down the carriers. */
 class Delivery {
-  readonly takers: Gateway[] = [];
+  isTaken = false;
   trouble: LarkspurError = new TimedOut("gateways have taken the payment, but it has not come out");
+  readonly #given: Gateway[] = [];
+  readonly #callItReplaced = new Set<Gateway>();
   #refusals = 0;
   #denied = false; // the last check was answered, and did not list it
 
@@ -62,10 +71,10 @@ class Delivery {
   /** Whether one more carrier has taken it. */
   async handOn(): Promise<boolean> {
     for (let carrier; this.#refusals < ENOUGH_REFUSALS && (carrier = this.waiting.shift()); ) {
+      this.#given.push(carrier);
       try {
         await carrier.submit(this.payment, this.replace);
-        this.takers.push(carrier);
-        return true;
+        return (this.isTaken = true);
       } catch (trouble) {
         if (!(trouble instanceof LarkspurError)) throw trouble;
         if (trouble instanceof Refused) this.#refusals++;
@@ -78,14 +87,37 @@ class Delivery {
   async isOutAfter(ms: number, checkers: Gateway[], bits: number): Promise<boolean> {
     await sleep(ms);
     const answer = await firstAnswer(checkers, (checker) => checker.listing(this.payment.id, bits)).catch(() => undefined);
-    const isOut = isListed(answer?.[1]);
-    this.#denied = answer !== undefined && !isOut;
-    return isOut;
+    const isListed = answer !== undefined && (await this.#hear(...answer));
+    this.#denied = answer !== undefined && !isListed;
+    return isListed;
   }
 
-  async takersOutvoteTheRest(): Promise<boolean> {
-    const states = await Promise.all(this.takers.map((taker) => listing([taker], this.payment.id, WHOLE_ID_BITS)));
-    return states.filter(isListed).length > this.#refusals + Number(this.#denied);
+  /** An earlier call may have given it the payment, so a taker must list that too. */
+  async nextCarrierAgrees(bits: number): Promise<boolean> {
+    const [next] = this.waiting;
+    if (!next || !(await this.#isListedBy(next, bits))) return false;
+    for (const taker of this.#given) if (await this.#isListedBy(taker, WHOLE_ID_BITS)) return true;
+    return false;
+  }
+
+  async takersOutvoteTheRest(least: number): Promise<boolean> {
+    let votes = 0;
+    for (const taker of this.#given) votes += Number(await this.#isListedBy(taker, WHOLE_ID_BITS));
+    return votes >= least && votes > this.#refusals + Number(this.#denied);
+  }
+
+  async #isListedBy(gateway: Gateway, bits: number): Promise<boolean> {
+    return await this.#hear(gateway, await listing(gateway, this.payment.id, bits));
+  }
+
+  /** Whether that state is a yes. A second `replaced` ends the delivery. */
+  async #hear(gateway: Gateway, state?: State): Promise<boolean> {
+    if (state === "replaced" && !this.#callItReplaced.has(gateway)) {
+      const detail = "two gateways say that the chain has spent the payment's nonce otherwise";
+      if (this.#callItReplaced.add(gateway).size > 1) throw new Refused({ status: 409, code: "conflict", detail }, true);
+      for (const taker of this.#given) await this.#isListedBy(taker, WHOLE_ID_BITS);
+    }
+    return isOut(state);
   }
 }
 
@@ -94,7 +126,9 @@ export class Gateways implements Backend {
   readonly #carriers: Gateway[];
   readonly #checkers: Gateway[];
   readonly #knownOut = new Set<string>();
+  readonly #quorum: number;
   #chosen?: [Gateway, Quote];
+  #chosenAt = 0;
 
   /** Each address is HOST:PORT or a URL. Their roles follow from `key`'s secret, and so are the same in every run. */
   constructor(addresses: readonly string[], key: Key, { network }: { network: string }) {
@@ -103,6 +137,7 @@ export class Gateways implements Backend {
     if (ranked.size === 0) throw new RangeError("give at least one gateway");
     this.#network = network;
     const chosen = [...ranked].sort(([one], [other]) => (one < other ? -1 : 1)).slice(0, MOST_GATEWAYS).map(([, gateway]) => gateway);
+    this.#quorum = Math.min(2, chosen.length);
     this.#checkers = chosen.filter((_, place) => chosen.length > 2 && (place === 1 || place === 3));
     this.#carriers = chosen.filter((gateway) => !this.#checkers.includes(gateway));
   }
@@ -115,29 +150,32 @@ export class Gateways implements Backend {
     return { min_fee: Math.min(fees.min_fee, other.min_fee), suggested: Math.min(fees.suggested, other.suggested) };
   }
 
-  /** On the word of the wallet's own gateway, which is the only one that is asked. */
+  /** On the word of the wallet's own gateway. Only while its ledger may be old is the stand-in asked. */
   async account(key: string): Promise<Account> {
     const hex = bytesToHex(keyBytes("key", key));
-    return await this.#askOwn((own) => own.account(hex));
+    const ask = () => this.#askOwn(async (own) => [own, await own.account(hex)] as const);
+    let [own, account] = await ask();
+    if (account.watching === false) [own, account] = await sleep(RETRY_MS).then(ask);
+    if (account.watching !== false) return account;
+    const other = await this.#firstQuote(this.#carriersAfter(own)).then(([standIn]) => standIn.account(hex)).catch(silence);
+    return other?.watching && other.height >= account.height ? other : account;
   }
 
   /** Gives its id once it is out. After any error it may be on its way all the same, since a gateway may lie. */
   async submit(payment: Payment, { replace = false }: { replace?: boolean } = {}): Promise<string> {
     noteTry(payment.id);
-    const [own, fees] = this.#chosen ?? (await this.#choose());
+    const [own, fees] = await this.#own();
     const delivery = new Delivery(payment, replace, [own, ...this.#carriersAfter(own)]);
     const comesOut = async (isFirstRound: boolean) => {
-      const checkers = this.#checkersOr(delivery.waiting);
-      const firstWait = EARLIEST_CHECK_MS + Math.random() * (LATEST_CHECK_MS - EARLIEST_CHECK_MS);
-      if (isFirstRound && (await delivery.isOutAfter(firstWait, checkers, fees.prefix_bits))) return true;
+      const [firstWait, bits] = [EARLIEST_CHECK_MS + Math.random() * (LATEST_CHECK_MS - EARLIEST_CHECK_MS), fees.prefix_bits];
+      if (isFirstRound && (await delivery.isOutAfter(firstWait, this.#checkers, bits))) return true;
       const wait = isFirstRound ? SECOND_CHECK_MS : CHECK_AFTER_RESEND_MS;
-      if (await delivery.isOutAfter(wait, [...checkers].reverse(), fees.prefix_bits)) return true;
-      return isListed(await listing(delivery.waiting.slice(0, 1), payment.id, fees.prefix_bits));
+      return (await delivery.isOutAfter(wait, [...this.#checkers].reverse(), bits)) || (await delivery.nextCarrierAgrees(bits));
     };
     for (let round = 0; round < DELIVERY_ROUNDS; round++) {
       const isLastCarrier = !(await delivery.handOn()) || delivery.waiting.length === 0;
-      if (delivery.takers.length === 0) break;
-      if ((await comesOut(round === 0)) || (isLastCarrier && (await delivery.takersOutvoteTheRest()))) {
+      if (!delivery.isTaken) break;
+      if ((await comesOut(round === 0)) || (isLastCarrier && (await delivery.takersOutvoteTheRest(this.#quorum)))) {
         this.#knownOut.add(payment.id);
         return payment.id;
       }
@@ -145,14 +183,13 @@ export class Gateways implements Backend {
     throw delivery.trouble;
   }
 
-  /** `confirmed` or `replaced` if two gateways say so. Otherwise `seen` if it is out, or else `unknown`. */
+  /** What two gateways agree on: `unknown`, `seen`, `confirmed` or `replaced`. It throws TimedOut if too few answer. */
   async state(paymentId: string): Promise<State> {
     const id = bytesToHex(keyBytes("id", paymentId));
-    const [own, state = "unknown"] = await this.#askOwn(async (gateway) => [gateway, await gateway.listing(id, WHOLE_ID_BITS)] as const);
-    if (this.#carriers.length === 1 || (state === "seen" && this.#knownOut.has(id))) return state;
-    const other = await this.#secondOpinion(own, id);
-    if (other !== "unknown") this.#knownOut.add(id);
-    return other === state ? state : this.#knownOut.has(id) ? "seen" : "unknown";
+    const state = await this.#agreedState(id);
+    if (isOut(state)) this.#knownOut.add(id);
+    else this.#knownOut.delete(id);
+    return state;
   }
 
   /**
@@ -194,44 +231,61 @@ export class Gateways implements Backend {
     return this.#carriers.slice(this.#carriers.indexOf(own) + 1);
   }
 
-  #checkersOr(unused: Gateway[]): Gateway[] {
-    return this.#checkers.length > 0 ? this.#checkers : unused;
-  }
-
-  #firstQuote(gateways: Gateway[]): Promise<[Gateway, Quote]> {
-    return firstAnswer(gateways, async (gateway) => {
+  #firstQuote(gateways: Gateway[], options = {}): Promise<[Gateway, Quote]> {
+    const quote = async (gateway: Gateway) => {
       const fees = await gateway.fees();
       if (fees.network !== this.#network) throw new TimedOut(`${gateway.name} is not on the network ${this.#network}`);
       return fees;
-    });
+    };
+    return firstAnswer(gateways, quote, options);
   }
 
-  /** The wallet's own gateway, and its fees. */
+  /** The wallet's own gateway, or its stand-in for a while, and its fees. */
+  async #own(): Promise<[Gateway, Quote]> {
+    const [chosen, isRecent] = [this.#chosen, performance.now() < this.#chosenAt + STAND_IN_MS];
+    return chosen && (isRecent || chosen[0] === this.#carriers[0]) ? chosen : await this.#choose();
+  }
+
   async #choose(): Promise<[Gateway, Quote]> {
-    let chosen = await this.#firstQuote(this.#carriers).catch(() => undefined);
-    if (!chosen || chosen[0] !== this.#carriers[0]) {
+    const chosen = await this.#firstQuote(this.#carriers.slice(0, 1), { unlessLimited: true }).catch(async (trouble: unknown) => {
+      if (trouble instanceof RateLimited) throw trouble;
       await sleep(RETRY_MS); // it may have been our own line that was down
-      chosen = await this.#firstQuote(this.#carriers);
-    }
+      return await this.#firstQuote(this.#carriers, { unlessLimited: true });
+    });
+    this.#chosenAt = performance.now();
     return (this.#chosen = chosen);
   }
 
   async #askOwn<T>(ask: (own: Gateway) => Promise<T>): Promise<T> {
     for (let attempt = 1; ; attempt++, await sleep(RETRY_MS)) {
-      const [own] = this.#chosen ?? (await this.#choose());
+      const [own] = await this.#own();
       try {
         return await ask(own);
       } catch (error) {
-        if (error instanceof TimedOut) this.#chosen = undefined;
-        if (!(error instanceof TimedOut) || attempt === TRIES) throw error;
+        if (!(error instanceof TimedOut) || error instanceof RateLimited) throw error;
+        this.#chosen = undefined;
+        if (attempt === TRIES) throw error;
       }
     }
   }
 
-  async #secondOpinion(own: Gateway, id: string): Promise<State> {
-    const [bits, others] = [(this.#chosen ?? (await this.#choose()))[1].prefix_bits, this.#carriersAfter(own)];
-    let state = await listing(this.#checkersOr(others), id, bits);
-    for (let extra = 1; !state && extra <= MOST_EXTRA_BITS; extra++) state = await listing([...others, ...this.#checkers], id, bits + extra);
-    return state ?? "unknown";
+  async #agreedState(id: string): Promise<State> {
+    const said: State[] = [];
+    for await (const state of this.#opinions(id)) {
+      if (!state) continue;
+      const isKnown = said.push(state) === 1 && state === "seen" && this.#knownOut.has(id);
+      if (isKnown || said.filter((each) => each === state).length === this.#quorum) return state;
+    }
+    if (said.length < this.#quorum || said.includes("replaced")) throw new TimedOut(`too few gateways answer, or agree, about payment ${id}`);
+    return said.filter(isOut).length > 1 || this.#knownOut.has(id) ? "seen" : "unknown";
+  }
+
+  /** Each gateway's word, once at most. A checker is shown a longer prefix only when nobody else is left. */
+  async *#opinions(id: string): AsyncGenerator<State | undefined> {
+    const [own, state] = await this.#askOwn(async (gateway) => [gateway, await gateway.listing(id, WHOLE_ID_BITS)] as const);
+    yield state;
+    const [bits, cut] = [(await this.#own())[1].prefix_bits, [] as Gateway[]];
+    for (const checker of this.#checkers) yield await checker.listing(id, bits).then((word) => word ?? void cut.push(checker), silence);
+    for (const gateway of [...this.#carriersAfter(own), ...cut]) yield await listing(gateway, id, bits + Math.sign(cut.length), LONGEST_PREFIX_BITS);
   }
 }

@@ -8,5 +8,5 @@ export { type Best, LarkspurNode, type Expected, type Resuming } from "./node.js
 export { Key, readPayment, type Order, type Payment } from "./payment.js";
 export type { NodeOptions } from "./transport.js";
 export { type Paying, Wallet, type WalletOptions } from "./wallet.js";
-export type { WalletStorage } from "./wallet_book.js";
+export type { WalletStorage } from "./wallet_storage.js";
 export { Watch, type Page, type WatchEvent, type WatchOptions } from "./watch.js";

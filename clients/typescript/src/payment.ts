@@ -12,6 +12,10 @@ export const USUAL_LIFE_MINUTES = 20;
 /** A block that confirmed a payment at the last moment may take this long to reach a node. */
 export const LATE_BLOCK_MINUTES = 5;
 
+export function thisMinute(): number {
+  return Math.floor(Date.now() / 60_000);
+}
+
 export interface Payment {
   /** All of it. Save this before you submit it. */
   readonly hex: string;
@@ -99,7 +103,7 @@ export class Key {
     const [network, payee] = [utf8ToBytes(order.network), keyBytes("payee", order.payee)];
     const memo = typeof order.memo === "string" ? utf8ToBytes(order.memo) : (order.memo ?? new Uint8Array());
     const fee = BigInt(order.fee ?? (SMALLEST + memo.length) * Math.max(1, order.feePerByte ?? 1));
-    const expiry = order.expiry ?? Math.floor(Date.now() / 60_000) + USUAL_LIFE_MINUTES;
+    const expiry = order.expiry ?? thisMinute() + USUAL_LIFE_MINUTES;
     // A DataView would silently wrap a number that is out of range.
     demand(network.length === 4, "network must be 4 letters");
     demand(amount > 0n && amount < 2n ** 64n, "amount must be above 0, and fit in 64 bits");

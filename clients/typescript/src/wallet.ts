@@ -1,15 +1,20 @@
 // Pays each order once, through a node or through gateways, whatever they answer and whenever the program dies.
 //
-// An *order* is a payee, an amount and a memo. Its payment is saved before it is sent, and is *unfinished* until a call has returned
-// it. While it is, the order is signed again only with the same nonce, so no chain can confirm it twice. Only the wallet's own
-// clock says that a payment is over.
-import { utf8ToBytes } from "@noble/hashes/utils";
+// docs/shops-and-wallets/orders.md has the rules, which the command line and the Python client share.
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
 import type { Backend } from "./backend.js";
 import { mayTravel } from "./doubt.js";
-import { InDoubt, LarkspurError, Refused } from "./errors.js";
-import { bump, cancel, feeFor } from "./fees.js";
-import { type Key, type Payment, SMALLEST } from "./payment.js";
-import { Book, orderOf, type Purchase, Spend, thisMinute, type WalletStorage } from "./wallet_book.js";
+import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js";
+import { cancelling, feeFor, sendRival, TooLate, waitUntilCancelled } from "./fees.js";
+import { LedgerView } from "./ledger_view.js";
+import { OrderFate } from "./order_fate.js";
+import { haveSameTerms, type OrderRecord, type Purchase, Spend } from "./orders.js";
+import { type Key, keyBytes, type Payment, SMALLEST, thisMinute } from "./payment.js";
+import { isSettled, judge, send } from "./sending.js";
+import { Book } from "./wallet_book.js";
+import type { WalletStorage } from "./wallet_storage.js";
+
+const LONGEST_ORDER_ID = 200;
 
 export interface WalletOptions {
   network: string;
@@ -23,12 +28,10 @@ export interface Paying {
   payee: string;
   amount: bigint;
   memo?: string | Uint8Array;
-  /** Two payments for the same order are meant. */
+  /** Your own id for the order, which is paid once however often the call is made. */
+  order?: string;
+  /** Without an id: two equal orders are meant. */
   again?: boolean;
-}
-
-function notSigned(code: string, detail: string): Refused {
-  return new Refused({ status: 422, code, detail: `${detail}; nothing was signed` });
 }
 
 export class Wallet {
@@ -36,6 +39,7 @@ export class Wallet {
   readonly #backend: Backend;
   readonly #book: Book;
   readonly #maxFee?: bigint;
+  readonly #listed = new Set<string | null>(); // by `unfinished`. Another tab may finish them before this one does.
 
   constructor(key: Key, backend: Backend, { network, storage, maxFee }: WalletOptions) {
     this.#key = key;
@@ -45,141 +49,189 @@ export class Wallet {
   }
 
   /**
-   * Gives the payment once it is on its way. After an error or a crash, make the same call again.
-   * It throws InDoubt if the same order was paid before and is not yet confirmed, unless `again` is set.
+   * Gives the payment once it is confirmed or on its way. After an error or a crash, make the same call again.
+   * Without an `order`, it throws InDoubt while an equal order's payment is not yet confirmed, unless `again` is set.
    */
-  pay({ payee, amount, memo = "", again = false }: Paying): Promise<Payment> {
-    return this.#book.open(async () => {
-      const order = { payee: payee.toLowerCase(), amount: BigInt(amount), memo: typeof memo === "string" ? utf8ToBytes(memo) : memo };
-      const same = this.#book.spendsFor(order);
-      const attempts = same.filter((spend) => !spend.finished);
-      for (const spend of attempts.length > 0 || again ? [] : same) {
-        if (spend.isOver(thisMinute()) || (await this.#confirmed(spend.payments))) continue;
-        throw new InDoubt(spend.payment.id, "is for the same order, and may yet be confirmed");
-      }
-      try {
-        const payment = (await this.#resume(order, attempts)) ?? (await this.#payAnew(order, attempts));
-        await this.#finish(order);
-        return payment;
-      } catch (error) {
-        if (error instanceof LarkspurError) error.mayTravel ||= attempts.length > 0;
+  async pay({ payee, amount, memo = "", order: id, again = false }: Paying): Promise<Payment> {
+    if (id !== undefined && (typeof id !== "string" || id === "" || utf8ToBytes(id).length > LONGEST_ORDER_ID)) {
+      throw new RangeError(`order must be a string of 1 to ${LONGEST_ORDER_ID} bytes`);
+    }
+    const text = typeof memo === "string" ? utf8ToBytes(memo) : Uint8Array.of(...memo);
+    const terms = { payee: bytesToHex(keyBytes("payee", payee.trim())), amount: BigInt(amount), memo: text };
+    return await this.#book.open(async () => {
+      const order = id ? this.#named(id, terms) : await this.#unnamed(terms, Boolean(again));
+      const isNew = this.#book.spendsOf(order).length === 0;
+      const payment = await this.#carryOut(order).catch((error: unknown) => {
+        if (error instanceof NotPaid) this.#listed.delete(order.id);
+        else if (error instanceof LarkspurError) error.mayTravel ||= this.#book.spendsOf(order).length > 0;
         throw error;
-      }
+      });
+      if (isNew) order.id = id ?? null;
+      await this.#finish(order);
+      return payment;
     });
   }
 
-  /** What earlier calls left. Give each to `pay` again. */
-  unfinished(): Promise<Payment[]> {
+  /** What earlier calls left, each with its order's id. Give each to `pay` again. */
+  unfinished(): Promise<(Payment & { order: string })[]> {
     return this.#book.open(() => {
-      const left = this.#book.spends.filter((spend) => !spend.finished);
-      return [...new Map(left.map(({ payment }) => [orderOf(payment), payment])).values()];
+      const left = this.#book.unfinished().map(({ payment, order }) => ({ ...payment, order: order.id! }));
+      for (const { order } of left) this.#listed.add(order);
+      return left;
     });
   }
 
-  /** Lets an order that is in doubt be paid anew. Ask its payee first. */
+  /** Lets an order that is in doubt be paid anew. Ask its payee first. One that is known to be paid stays so. */
   giveUp(id: string): Promise<void> {
     return this.#book.open(async () => {
-      const { payment } = this.#find(id);
-      if (!this.#book.spendsFor(payment).every((spend) => spend.isOver(thisMinute()))) {
-        throw new InDoubt(id, "may still be confirmed, so it can't be given up yet");
+      const { order, givenUp } = this.#find(id);
+      if (givenUp) return;
+      const [ledger, spends] = [await this.#ledger(), this.#book.spendsOf(order)];
+      const { confirmed } = await OrderFate.ask(ledger, spends.at(-1)!);
+      if (confirmed && haveSameTerms(confirmed, order.terms)) return;
+      for (const spend of spends) {
+        if (!spend.givenUp && !ledger.mayGiveUp(spend)) throw new InDoubt(id, "may still be confirmed, so it can't be given up yet");
+        if (!ledger.isSpent(spend)) await ledger.checkClock(spend);
+        spend.givenUp = true;
       }
-      await this.#finish(payment);
+      order.finished = true;
+      await this.#book.save();
+      this.#listed.delete(order.id);
     });
   }
 
   /** Pays the same order with the same nonce, and a higher fee. */
   bump(id: string, fee?: bigint): Promise<Payment> {
-    return this.#book.open(() => this.#replace(id, bump, fee));
-  }
-
-  /** Resolves only once the chain has confirmed the payment that takes its place. */
-  cancel(id: string, fee?: bigint): Promise<Payment> {
-    return this.#book.open(() => this.#replace(id, cancel, fee));
-  }
-
-  #find(id: string): Spend {
-    const found = this.#book.spends.find((spend) => spend.payments.some((payment) => payment.id === id.toLowerCase()));
-    if (!found) throw new RangeError("the wallet has no such payment");
-    return found;
-  }
-
-  #finish(order: Purchase): Promise<void> {
-    for (const spend of this.#book.spendsFor(order)) spend.finished = true;
-    return this.#book.save();
-  }
-
-  async #replace(id: string, how: typeof bump, fee?: bigint): Promise<Payment> {
-    const spend = this.#find(id);
-    const saved = spend.replacement;
-    const save = (replacement?: Payment) => {
-      spend.replacement = replacement;
-      return this.#book.save();
-    };
-    const replacement = await how(this.#backend, this.#key, spend.payment, { save, saved, fee, maxFee: this.#maxFee }).catch(async (error: unknown) => {
-      if (error instanceof Refused && !mayTravel(spend.newest.id, error.code)) await save(saved);
-      throw error;
+    return this.#book.open(() => {
+      const spend = this.#replaceable(id);
+      return this.#replace(spend, spend.payment, fee);
     });
-    await this.#finish(spend.payment);
-    return replacement;
   }
 
-  async #confirmed(payments: Payment[]): Promise<Payment | undefined> {
-    for (const payment of payments) if ((await this.#backend.state(payment.id)) === "confirmed") return payment;
-    return undefined;
+  /** Resolves only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile. */
+  async cancel(id: string, fee?: bigint): Promise<Payment> {
+    const { cancellation, waiting } = await this.#book.open(async () => {
+      const spend = this.#replaceable(id);
+      const isDone = spend.isCancelled && (await OrderFate.ask(await this.#ledger(), spend)).confirmed === spend.newest;
+      return isDone ? { cancellation: spend.newest } : { cancellation: await this.#replace(spend, cancelling(spend.payment), fee), waiting: spend.payment };
+    });
+    if (!waiting) return cancellation;
+    await waitUntilCancelled(this.#backend, waiting, cancellation);
+    await this.#book.open(() => {
+      for (const { order } of this.#book.spends.filter((spend) => spend.newest.id === cancellation.id)) {
+        order.outcome = cancellation.id;
+        this.#listed.delete(order.id);
+      }
+      return this.#book.save();
+    });
+    return cancellation;
   }
 
-  async #resume(order: Purchase, attempts: Spend[]): Promise<Payment | undefined> {
-    const paysIt = (payment: Payment) => orderOf(payment) === orderOf(order);
-    const confirmed = await this.#confirmed(attempts.flatMap((spend) => spend.payments.filter(paysIt)));
-    const spend = attempts.at(-1);
-    if (confirmed || !spend || spend.isOver(thisMinute())) return confirmed;
-    if (!paysIt(spend.newest)) throw new InDoubt(spend.payment.id, "is being cancelled; finish that first");
-    await this.#sendAgain(spend);
-    return spend.newest;
+  #ledger(): Promise<LedgerView> {
+    return LedgerView.ask(this.#backend, this.#book);
   }
 
-  async #sendAgain(spend: Spend): Promise<void> {
-    const state = await this.#backend.state(spend.newest.id);
-    if (state === "replaced") throw new InDoubt(spend.payment.id, "has lost its nonce to another, but a reorganisation could still confirm it");
-    if (state !== "seen" && state !== "confirmed") await this.#backend.submit(spend.newest, { replace: spend.replacement !== undefined });
+  #named(id: string, terms: Purchase): OrderRecord {
+    const order = this.#book.spends.find((spend) => spend.order.id === id)?.order;
+    if (order && !haveSameTerms(order.terms, terms)) throw notSigned(409, "other-terms", `the order ${JSON.stringify(id)} has another payee, amount or memo`);
+    return order ?? { terms, id, again: false, finished: false, outcome: null };
   }
 
-  async #payAnew(order: Purchase, attempts: Spend[]): Promise<Payment> {
-    const book = this.#book;
-    const fee = feeFor(await this.#backend.fees(), SMALLEST + order.memo.length, this.#maxFee);
-    const [minute, account] = [thisMinute(), await this.#backend.account(this.#key.public)];
-    // A ledger that is catching up may not have come to the block that spent a nonce.
-    const isLive = (spend: Spend) => !(account.watching && spend.isOver(minute));
-    book.spends = book.spends.filter((spend) => isLive(spend) || !spend.finished);
-    const holders = new Map(book.spends.filter(isLive).map((spend) => [spend.payment.nonce, spend]));
-    const earlier: Spend[] = [];
-    let nonce = account.next_nonce;
-    for (let holder; (holder = holders.get(nonce)); nonce++) earlier.push(holder);
-    const doubtful = attempts.find((spend) => spend.payment.nonce !== nonce);
-    if (doubtful) throw new InDoubt(doubtful.payment.id, "is over, and may have been confirmed. Ask the payee, and then call giveUp");
-    // With a chain, which takes nonces in order.
-    if (account.watching !== undefined) await this.#clearTheWay(earlier, account.balance - order.amount - fee);
-    const spend = new Spend(this.#key.sign({ ...order, network: book.network, nonce, fee }));
-    book.spends.push(spend);
+  /** The order that a call without an id most likely means. */
+  async #unnamed(terms: Purchase, again: boolean): Promise<OrderRecord> {
+    const equal = this.#book.newestSpends().filter((spend) => haveSameTerms(spend.payment, terms));
+    const unfinished = [...this.#book.unfinished(), ...equal.filter((spend) => spend.givenUp && !spend.isCancelled)];
+    const left = equal.filter((spend) => unfinished.includes(spend) || this.#listed.has(spend.order.id));
+    left.sort((one, other) => Number(one.order.again) - Number(other.order.again));
+    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished);
+    const meant = [...left, ...cancelled].find(({ order }) => order.again || !again);
+    if (meant) return meant.order;
+    const live = equal.filter((spend) => !again && !spend.givenUp && !spend.isOver(thisMinute()));
+    const last = live.sort((one, other) => Number(one.nonce - other.nonce)).at(-1);
+    if (last && !(await this.#isConfirmed(last.order))) throw new InDoubt(last.payment.id, "is for the same order, and may yet be confirmed");
+    return { terms, id: null, again, finished: false, outcome: null };
+  }
+
+  async #isConfirmed(order: OrderRecord): Promise<boolean> {
+    const payments = this.#book.spendsOf(order).reverse().flatMap((spend) => spend.payments);
+    for (const { id } of payments) if (id === order.outcome || (await this.#backend.state(id)) === "confirmed") return true;
+    return false;
+  }
+
+  async #carryOut(order: OrderRecord): Promise<Payment> {
+    const [ledger, spend] = [await this.#ledger(), this.#book.spendsOf(order).at(-1)];
+    if (spend && ledger.isOpen(spend) && !spend.isCancelled && !spend.givenUp) {
+      await ledger.clearTheWay(spend.nonce);
+      const [payment, state] = await ledger.sendAgain(spend);
+      if (!isSettled(state)) return judge(payment, state);
+    }
+    const paid = spend && (await (await OrderFate.ask(ledger, spend)).payment());
+    return paid ?? (await this.#sign(ledger, order));
+  }
+
+  async #sign(ledger: LedgerView, order: OrderRecord): Promise<Payment> {
+    const [book, { payee, amount, memo }, nonce] = [this.#book, order.terms, await ledger.freeNonce()];
+    const doubtful = book.spendsOf(order).reverse().find((spend) => spend.nonce !== nonce && !spend.givenUp);
+    if (doubtful) throw new InDoubt(doubtful.payment.id, "is over, and a new one would have another nonce. Ask the payee, and then call giveUp");
+    const fee = feeFor(await this.#backend.fees(), SMALLEST + memo.length, this.#maxFee);
+    ledger.checkFunds(nonce, amount + fee);
+    await ledger.clearTheWay(nonce);
+    const payment = this.#key.sign({ network: book.network, payee, amount, memo, nonce, fee });
+    book.prune(ledger.nextNonce, ledger.minute);
+    Object.assign(order, { id: order.id ?? payment.id, finished: false, outcome: null });
+    book.spends.push(new Spend(order, payment));
     await book.save();
-    await this.#backend.submit(spend.payment).catch(async (error: unknown) => {
+    const state = await send(this.#backend, payment, { isNew: true }).catch(async (error: unknown) => {
       if (error instanceof Refused && !error.mayTravel) {
         book.spends.pop();
         await book.save();
       }
       throw error;
     });
-    return spend.payment;
+    return judge(payment, state);
   }
 
-  /** A payment that gateways refuse holds its nonce until it expires. So none is signed that they would. */
-  async #clearTheWay(earlier: Spend[], spare: bigint): Promise<void> {
-    if (earlier.reduce((sum, { newest }) => sum + newest.amount + newest.fee, 0n) > spare) {
-      throw notSigned("unfunded", "the balance does not cover this payment and those before it");
+  /** An error invites a retry, so there is none once the next call would find the order finished. */
+  async #finish(order: OrderRecord): Promise<void> {
+    if (!order.finished) {
+      order.finished = true;
+      await this.#book.save().catch(async (error: unknown) => {
+        if (!(await this.#book.isSaved())) throw error;
+      });
     }
-    for (const spend of earlier) {
-      if (spend.expiry <= thisMinute()) throw notSigned("nonce-held", `payment ${spend.payment.id} has expired, and its nonce is not free yet`);
-      if (!spend.finished) await this.#sendAgain(spend);
-    }
+    this.#listed.delete(order.id);
+  }
+
+  #find(id: string): Spend {
+    const found = this.#book.spends.find((spend) => spend.payments.some((payment) => payment.id === id.trim().toLowerCase()));
+    if (!found) throw new RangeError("the wallet has no such payment");
+    return found;
+  }
+
+  #replaceable(id: string): Spend {
+    const named = this.#find(id);
+    const spend = this.#book.holders().get(named.nonce);
+    if (spend?.order !== named.order || spend.givenUp) throw new TooLate(`payment ${id} was given up, or another order has its nonce`);
+    return spend;
+  }
+
+  async #replace(spend: Spend, terms: Payment, fee?: bigint): Promise<Payment> {
+    const [ledger, saved] = [await this.#ledger(), spend.replacement];
+    const save = (replacement: Payment) => {
+      ledger.checkFunds(spend.nonce, replacement.amount + replacement.fee);
+      [spend.replacement, spend.order.outcome] = [replacement, null];
+      return this.#book.save();
+    };
+    await ledger.clearTheWay(spend.nonce).catch((error: unknown) => {
+      // A cancellation is worth sending behind a gap, which a later order may fill.
+      if (terms === spend.payment || !(error instanceof LarkspurError)) throw error;
+    });
+    return await sendRival(this.#backend, this.#key, spend.payment, terms, { save, saved, fee, maxFee: this.#maxFee }).catch(async (error: unknown) => {
+      if (error instanceof Refused && spend.replacement !== saved && !mayTravel(spend.newest.id, error.code)) {
+        spend.replacement = saved;
+        await this.#book.save();
+      }
+      throw error;
+    });
   }
 }

@@ -1,104 +1,133 @@
-// What a wallet has signed, and the storage that keeps it.
-import { bytesToHex } from "@noble/hashes/utils";
-import { isSigned, LATE_BLOCK_MINUTES, type Payment, readPayment } from "./payment.js";
+// A wallet's orders, as its storage has them.
+//
+// An order that has an id is kept for ever. Format 1 had only `spends`. Later ones lack that member, so that its clients refuse them,
+// and don't erase what they can't read.
+import { haveSameTerms, type OrderRecord, Spend, WITHDRAWN } from "./orders.js";
+import { isSigned, readPayment, thisMinute } from "./payment.js";
+import { durable, inTurn, type WalletStorage } from "./wallet_storage.js";
 
-/** A browser's `localStorage` is one. What `setItem` has saved must outlast a crash. */
-export interface WalletStorage {
-  getItem(name: string): string | null | Promise<string | null>;
-  setItem(name: string, text: string): void | Promise<void>;
-}
+const FORMAT = 2;
 
-export type Purchase = Pick<Payment, "payee" | "amount" | "memo">;
-
-export function orderOf({ payee, amount, memo }: Purchase): string {
-  return `${payee} ${amount} ${bytesToHex(memo)}`;
-}
-
-export function thisMinute(): number {
-  return Math.floor(Date.now() / 60_000);
-}
-
-/** One use of a nonce. */
-export class Spend {
-  constructor(
-    readonly payment: Payment,
-    /** Its bump, or what cancels it. */
-    public replacement?: Payment,
-    /** The caller has been told how it ended. */
-    public finished = false,
-  ) {}
-
-  get newest(): Payment {
-    return this.replacement ?? this.payment;
-  }
-
-  get expiry(): number {
-    return Math.max(this.payment.expiry, this.newest.expiry);
-  }
-
-  /** The newest first. */
-  get payments(): Payment[] {
-    return this.replacement ? [this.replacement, this.payment] : [this.payment];
-  }
-
-  /** Whether no block can confirm it any more. */
-  isOver(minute: number): boolean {
-    return this.expiry + LATE_BLOCK_MINUTES <= minute;
-  }
-}
-
-interface SavedSpend {
+interface OldSpend {
   payment: string;
   replacement: string | null;
-  finished: unknown;
+  finished: boolean;
 }
 
-const turns = new Map<string, Promise<unknown>>();
+interface SavedSpend extends OldSpend {
+  order: string | null;
+  again: boolean;
+  outcome: string | null;
+  given_up: boolean;
+}
+
+type Saved = { spends: OldSpend[] } | { format: unknown; signed: SavedSpend[] };
+
+function fromFormat1(saved: OldSpend[]): SavedSpend[] {
+  const unfinished = saved.filter((each) => !each.finished).map((each) => readPayment(each.payment));
+  return saved.map((each) => {
+    const payment = readPayment(each.payment);
+    const first = unfinished.find((other) => !each.finished && haveSameTerms(other, payment)) ?? payment;
+    return { ...each, order: first.id, again: true, outcome: null, given_up: false };
+  });
+}
+
+function read(saved: Saved): Spend[] {
+  if ("format" in saved && saved.format !== FORMAT) throw new RangeError("a newer client has written it");
+  const orders = new Map<string | null, OrderRecord>();
+  return ("format" in saved ? saved.signed : fromFormat1(saved.spends)).map((each) => {
+    const { order: id, again, finished, outcome, given_up: givenUp } = each;
+    if (([id, again, finished, outcome, givenUp] as unknown[]).includes(undefined)) throw new RangeError("a member is missing");
+    const payment = readPayment(each.payment);
+    const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome };
+    if (id !== null) orders.set(id, order);
+    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp);
+  });
+}
 
 export class Book {
+  /** In the order of their signing. */
   spends: Spend[] = [];
+  readonly #storage: WalletStorage;
   readonly #name: string;
+  #stored: string | null = null;
   #checked = new Set<string>();
 
-  constructor(readonly storage: WalletStorage, readonly payer: string, readonly network: string) {
+  constructor(storage: WalletStorage, readonly payer: string, readonly network: string) {
+    this.#storage = durable(storage);
     this.#name = `larkspur-${network}-${payer}`;
   }
 
-  /** Waits for its turn, among a browser's tabs too, and reads the storage afresh. */
+  /** Waits for its turn, and reads the storage afresh. */
   open<T>(work: () => T | Promise<T>): Promise<T> {
-    const run = async () => {
+    return inTurn(this.#name, async () => {
       await this.#load();
       return await work();
-    };
-    const { locks } = (globalThis as { navigator?: Partial<Navigator> }).navigator ?? {};
-    const result = (turns.get(this.#name) ?? Promise.resolve()).then(async () => (locks ? await locks.request(this.#name, run) : await run()));
-    turns.set(this.#name, result.catch(() => undefined));
-    return result;
+    });
   }
 
-  spendsFor(order: Purchase): Spend[] {
-    return this.spends.filter((spend) => orderOf(spend.payment) === orderOf(order));
+  spendsOf(order: OrderRecord): Spend[] {
+    return this.spends.filter((spend) => spend.order === order);
+  }
+
+  /** That of each order, the oldest order first. */
+  newestSpends(): Spend[] {
+    return [...new Map(this.spends.map((spend) => [spend.order, spend])).values()];
+  }
+
+  /** Each nonce belongs to the spend that was signed last. */
+  holders(): Map<bigint, Spend> {
+    return new Map(this.spends.map((spend) => [spend.nonce, spend]));
+  }
+
+  /** The newest of each order that is neither finished nor cancelled. */
+  unfinished(): Spend[] {
+    const isWithdrawn = ({ isCancelled, newest, order }: Spend) => isCancelled && (order.outcome === newest.id || order.outcome === WITHDRAWN);
+    return this.newestSpends().filter((spend) => !spend.order.finished && !isWithdrawn(spend));
+  }
+
+  /** Forgets the orders that no call can name, and that say nothing of a nonce which still matters. */
+  prune(nextNonce: bigint, minute: number): void {
+    const holders = this.holders();
+    const kept = new Set(this.spends.filter((spend) => holders.get(spend.nonce) !== spend).map((spend) => spend.nonce));
+    kept.add(this.spends.reduce((highest, { nonce }) => (nonce > highest ? nonce : highest), 0n));
+    this.spends = this.spends.filter((spend) => spend.order.id !== null || spend.nonce >= nextNonce || kept.has(spend.nonce) || !spend.isOver(minute));
   }
 
   async save(): Promise<void> {
-    const spends = this.spends.map(({ payment, replacement, finished }) => ({ payment: payment.hex, replacement: replacement?.hex ?? null, finished }));
-    await this.storage.setItem(this.#name, JSON.stringify({ spends }));
+    if ((await this.#storage.getItem(this.#name)) !== this.#stored) {
+      throw new RangeError(`another process has changed ${this.#name} during this call. Only one at a time may use it`);
+    }
+    const text = this.#text();
+    await this.#storage.setItem(this.#name, text);
+    this.#stored = text;
+  }
+
+  /** Whether the next call will read this, even if `save` has failed. */
+  async isSaved(): Promise<boolean> {
+    return (await this.#storage.getItem(this.#name)) === this.#text();
+  }
+
+  #text(): string {
+    const signed = this.spends.map(({ order: { id, again, finished, outcome }, payment, replacement, givenUp }): SavedSpend => {
+      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp };
+    });
+    return JSON.stringify({ format: FORMAT, signed });
   }
 
   /** It stops at whatever it does not understand, since a payment that it overlooked might be made twice. */
   async #load(): Promise<void> {
-    const own = (hex: string) => {
-      const payment = readPayment(hex);
-      if (payment.payer === this.payer && payment.network === this.network && (this.#checked.has(payment.id) || isSigned(payment))) return payment;
-      throw new RangeError("it has a payment of another key or network, or one that was changed");
-    };
-    const text = await this.storage.getItem(this.#name);
+    this.#stored = await this.#storage.getItem(this.#name);
     try {
-      const saved = text === null ? [] : (JSON.parse(text) as { spends: SavedSpend[] }).spends;
-      this.spends = saved.map((each) => new Spend(own(each.payment), each.replacement === null ? undefined : own(each.replacement), each.finished === true));
+      this.spends = this.#stored === null ? [] : read(JSON.parse(this.#stored) as Saved);
+      const current = this.spends.filter((spend) => !spend.order.finished || !spend.isOver(thisMinute())).flatMap((spend) => spend.payments);
+      const areOwn = this.spends.every((spend) => spend.payments.every(({ payer, network }) => payer === this.payer && network === this.network));
+      if (!areOwn || !current.every((payment) => this.#checked.has(payment.id) || isSigned(payment))) {
+        throw new RangeError("it has a payment of another key or network, or one that was changed");
+      }
+      this.#checked = new Set(current.map(({ id }) => id));
     } catch (cause) {
       throw new RangeError(`cannot read ${this.#name}: ${String(cause)}. Without it the wallet could pay twice, so mend it`, { cause });
     }
-    this.#checked = new Set(this.spends.flatMap((spend) => spend.payments.map(({ id }) => id)));
   }
 }

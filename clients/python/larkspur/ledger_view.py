@@ -1,0 +1,102 @@
+"""A wallet's book beside one answer about its account: which nonces are free, and the gate before each signature."""
+
+from .backend import Backend
+from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
+from .orders import Spend
+from .payment import Payment, this_minute
+from .sending import HELD, is_trusted, send
+from .wallet_book import Book
+
+
+class LedgerView:
+    def __init__(self, backend: Backend, book: Book, payer: str):
+        self._backend, self._payer, self._holders = backend, payer, book.holders()
+        self.minute = this_minute()  # before anybody is asked
+        self._account = backend.account(payer)
+        self.next_nonce: int = self._account["next_nonce"]
+        self._pending_nonce: int = max(self.next_nonce, self._account.get("pending_nonce", 0))
+        self.has_chain = "watching" in self._account
+        # A ledger that is catching up may not have come to the block that spent a nonce.
+        self.is_watching = bool(self._account.get("watching"))
+
+    def is_holder(self, spend: Spend) -> bool:
+        return self._holders[spend.nonce] is spend
+
+    def is_spent(self, spend: Spend) -> bool:
+        return spend.nonce < self.next_nonce
+
+    def is_open(self, spend: Spend) -> bool:
+        """Whether the next block could confirm it."""
+        return self.is_holder(spend) and not self.is_spent(spend) and spend.expiry > self.minute
+
+    def is_dead(self, spend: Spend) -> bool:
+        """Whether the chain shows that it expired unpaid."""
+        return self.is_watching and not self.is_spent(spend) and spend.is_over(self.minute)
+
+    def may_give_up(self, spend: Spend) -> bool:
+        """Through gateways, only the wallet's own clock can end a payment."""
+        if self.has_chain and not self.is_spent(spend):
+            return self.is_dead(spend)
+        if is_trusted(self._backend):
+            return self.is_spent(spend) or spend.expiry <= self.minute
+        return spend.is_over(self.minute)
+
+    def check_clock(self, dead: Spend) -> None:
+        for payment in dead.payments:
+            if (state := self._backend.state(payment.id)) in (*HELD, "confirmed"):
+                raise InDoubt(payment.id, f"has expired by this machine's clock, but is {state}. Check the clocks")
+
+    def free_nonce(self) -> int:
+        """The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest."""
+        nonce = self._pending_nonce
+        if self.has_chain and not self.is_watching:
+            return max(nonce, max(self._holders, default=-1) + 1)
+        while nonce in self._holders and not self.is_dead(self._holders[nonce]):
+            nonce += 1
+        for spend in self._holders.values():
+            if spend.nonce <= nonce and self.is_dead(spend):
+                self.check_clock(spend)
+        return nonce
+
+    def check_funds(self, nonce: int, cost: int) -> None:
+        """A payment that gateways refuse holds its nonce until it expires. So none is signed that they would."""
+        costs = {spend.nonce: spend.cost for spend in self._holders.values() if self.is_open(spend)}
+        balance, replaced = self._account["balance"], costs.pop(nonce, 0)
+        spare = min(balance - sum(costs.values()), self._account.get("available", balance) + replaced)
+        if self.has_chain and cost > max(spare, min(replaced, balance)):
+            raise not_affordable(self.is_watching)
+
+    def clear_the_way(self, nonce: int) -> None:
+        """Sees that a payment is out for each unspent nonce below this one. Without them no block could take it."""
+        if not self.has_chain:
+            return
+        unfinished = (each for each, spend in self._holders.items() if not spend.order.finished and self.is_open(spend))
+        # `pending_nonce` may be one gateway's word.
+        for earlier in sorted(each for each in unfinished if each < min(nonce, self._pending_nonce)):
+            self._fill(earlier)
+        for earlier in range(self._pending_nonce, nonce):
+            self._fill(earlier)
+
+    def send_again(self, spend: Spend) -> tuple[Payment, str]:
+        """The newest of its payments that is taken, and its state."""
+        troubles = []
+        for payment in spend.wanted:
+            try:
+                if payment.expiry > self.minute:
+                    return payment, send(self._backend, payment, replace=payment is spend.replacement)
+            except LarkspurError as trouble:
+                troubles.append(trouble)
+        raise troubles[0]
+
+    def _fill(self, nonce: int) -> None:
+        spend = self._holders.get(nonce)
+        if not spend or not self.is_open(spend) or not spend.wanted:
+            if not self.is_watching:
+                raise not_signed(503, "ledger-behind", f"the ledger may be old, and has no payment with nonce {nonce}")
+            raise not_signed(422, "nonce-held", f"the payment with nonce {nonce} has ended, but that is not free yet")
+        try:
+            self.send_again(spend)
+        except Refused as refused:
+            # Somebody else's payment may fill the gap.
+            if refused.code != "conflict" or self._backend.account(self._payer).get("pending_nonce", 0) <= nonce:
+                raise

@@ -1,0 +1,74 @@
+"""What has become of an order that has nothing to send."""
+
+from .backend import Backend
+from .errors import InDoubt, NotPaid, TimedOut
+from .ledger_view import LedgerView
+from .orders import REPLACED, WITHDRAWN, Order, terms_of
+from .payment import Payment
+from .sending import HELD, judge
+from .wallet_book import Book
+
+
+class OrderFate:
+    def __init__(self, backend: Backend, book: Book, ledger: LedgerView, order: Order):
+        """Asks about its payments, and saves what it learns, since nodes soon forget."""
+        self._book, self._ledger, self._order, self._spends = book, ledger, order, book.spends_of(order)
+        self._spend = self._spends[-1]
+        payments = {payment.id: payment for spend in reversed(self._spends) for payment in spend.payments}
+        self._states: dict[str, str] = {}
+        for payment in payments.values():
+            self._states[payment.id] = backend.state(payment.id)
+            if self._states[payment.id] == "confirmed":
+                self._note(payment.id)
+                self.confirmed: Payment | None = payment
+                """It may be the cancellation."""
+                return
+        noted = payments.get(order.outcome or "")
+        is_undone = ledger.is_watching and not ledger.is_spent(self._spend)  # by a reorganisation
+        if self._states[(noted or self._spend.newest).id] == "replaced":
+            self._note(REPLACED)
+        elif noted and (is_undone or not ledger.is_holder(self._spend)):
+            self._note(None)
+        self.confirmed = payments.get(order.outcome or "")
+
+    def payment(self) -> Payment | None:
+        """The one that paid it, or None if it is to be signed again."""
+        spend, ledger, first = self._spend, self._ledger, self._spend.payment.id
+        if self.confirmed and terms_of(self.confirmed) == self._order.terms:
+            return self.confirmed
+        if is_dead := not self.confirmed and ledger.is_dead(spend):
+            ledger.check_clock(spend)
+        if is_dead and spend.is_cancelled:
+            self._note(WITHDRAWN)
+        if spend.is_cancelled and (self.confirmed or spend.given_up or self._order.outcome == WITHDRAWN):
+            raise NotPaid(f"payment {first} was cancelled. To pay after all, make a new order")
+        if is_dead or spend.given_up:
+            return None
+        if self._was_paid_and_forgotten():
+            return spend.newest
+        if ledger.is_spent(spend) and self._states[spend.newest.id] in HELD and not spend.is_over(ledger.minute):
+            raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")
+        if ledger.may_give_up(spend):
+            raise InDoubt(first, "can no longer be made, but may have been. Ask the payee, and then call give_up")
+        if spend.is_cancelled:
+            raise InDoubt(first, "is being cancelled; finish that first")
+        judge(spend.newest, self._states[spend.newest.id])
+        raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
+
+    def _was_paid_and_forgotten(self) -> bool:
+        """It was on its way, its nonce is spent, and the wallet has signed nothing else that could have spent it."""
+        spend = self._spend
+        rivals = (each for each in self._book.spends if each.nonce == spend.nonce)
+        return (
+            self._order.finished
+            and self._order.outcome is None
+            and self._ledger.is_spent(spend)
+            and spend.expiry <= self._ledger.minute
+            and set(self._states.values()) == {"unknown"}
+            and all(each.order is self._order and not each.is_cancelled for each in rivals)
+        )
+
+    def _note(self, outcome: str | None) -> None:
+        if self._order.outcome != outcome:
+            self._order.outcome = outcome
+            self._book.save()

@@ -1,0 +1,48 @@
+"""Sends a payment that may have been sent before, and judges whether it is on its way."""
+
+from contextlib import suppress
+
+from .backend import Backend
+from .errors import InDoubt, LarkspurError, Refused
+from .node import Node
+from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
+
+HELD = "relaying", "seen"
+
+
+def is_trusted(backend: Backend) -> bool:
+    """If not, any answer may be a lie, and whatever was submitted may come out at any time until it expires."""
+    return isinstance(backend, Node)
+
+
+def send(backend: Backend, payment: Payment, *, replace: bool, is_new: bool = False) -> str:
+    """Returns its state afterwards. Gateways are not shown one that is out already."""
+    if not is_new and not is_trusted(backend):
+        with suppress(LarkspurError):
+            if (state := backend.state(payment.id)) in ("seen", "confirmed", "replaced"):
+                return state
+    try:
+        backend.submit(payment, replace=replace)
+    except Refused as refused:
+        if refused.may_travel and refused.code == "conflict":  # it may have spent the nonce itself
+            with suppress(LarkspurError):
+                if (state := backend.state(payment.id)) in ("confirmed", "replaced"):
+                    return state
+        raise
+    try:
+        # A node repeats its 202 whatever has become of the payment.
+        return backend.state(payment.id) if is_trusted(backend) else "seen"
+    except Refused as refused:
+        raise Refused(refused.problem, may_travel=True) from None
+
+
+def judge(payment: Payment, state: str) -> Payment:
+    """Returns a payment that `send` has left in this state, if that is a success. Its nonce must be unspent."""
+    if state == "replaced":
+        raise InDoubt(payment.id, "has lost its nonce to another, but a reorganisation could still confirm it")
+    if state == "expired" or (state != "confirmed" and payment.expiry <= this_minute()):
+        raise InDoubt(
+            payment.id,
+            f"has expired. A ledger that is `watching` can tell {LATE_BLOCK_MINUTES} minutes later whether it was made",
+        )
+    return payment

@@ -1,0 +1,75 @@
+// What has become of an order that has nothing to send.
+import type { State } from "./backend.js";
+import { InDoubt, NotPaid, TimedOut } from "./errors.js";
+import type { LedgerView } from "./ledger_view.js";
+import { haveSameTerms, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
+import type { Payment } from "./payment.js";
+import { isHeld, judge } from "./sending.js";
+
+export class OrderFate {
+  readonly #payments: Payment[];
+  readonly #states = new Map<string, State>();
+
+  /** Asks about the payments of the order whose newest spend this is. It saves what it learns, since nodes soon forget. */
+  static async ask(ledger: LedgerView, spend: Spend): Promise<OrderFate> {
+    const fate = new OrderFate(ledger, spend);
+    await fate.#note(await fate.#outcome());
+    return fate;
+  }
+
+  private constructor(readonly ledger: LedgerView, readonly spend: Spend) {
+    this.#payments = ledger.book.spendsOf(spend.order).reverse().flatMap((each) => each.payments);
+  }
+
+  /** It may be the cancellation. */
+  get confirmed(): Payment | undefined {
+    return this.#payments.find(({ id }) => id === this.spend.order.outcome);
+  }
+
+  /** The one that paid it, or undefined if it is to be signed again. */
+  async payment(): Promise<Payment | undefined> {
+    const { spend, ledger, confirmed } = this;
+    const [first, state] = [spend.payment.id, this.#states.get(spend.newest.id)];
+    if (confirmed && haveSameTerms(confirmed, spend.payment)) return confirmed;
+    const isDead = !confirmed && ledger.isDead(spend);
+    if (isDead) await ledger.checkClock(spend);
+    if (isDead && spend.isCancelled) await this.#note(WITHDRAWN);
+    if (spend.isCancelled && (confirmed || spend.givenUp || spend.order.outcome === WITHDRAWN)) {
+      throw new NotPaid(`payment ${first} was cancelled. To pay after all, make a new order`);
+    }
+    if (isDead || spend.givenUp) return undefined;
+    if (this.#wasPaidAndForgotten()) return spend.newest;
+    if (ledger.isSpent(spend) && isHeld(state) && !spend.isOver(ledger.minute)) {
+      throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);
+    }
+    if (ledger.mayGiveUp(spend)) throw new InDoubt(first, "can no longer be made, but may have been. Ask the payee, and then call giveUp");
+    if (spend.isCancelled) throw new InDoubt(first, "is being cancelled; finish that first");
+    judge(spend.newest, state);
+    throw new InDoubt(first, "may have been confirmed, since its nonce is said to be spent");
+  }
+
+  async #outcome(): Promise<string | null> {
+    const { spend, ledger, confirmed: noted } = this;
+    for (const { id } of this.#payments) {
+      this.#states.set(id, await ledger.backend.state(id));
+      if (this.#states.get(id) === "confirmed") return id;
+    }
+    if (this.#states.get((noted ?? spend.newest).id) === "replaced") return REPLACED;
+    const isUndone = ledger.isWatching && !ledger.isSpent(spend); // by a reorganisation
+    return noted && (isUndone || !ledger.isHolder(spend)) ? null : spend.order.outcome;
+  }
+
+  /** It was on its way, its nonce is spent, and the wallet has signed nothing else that could have spent it. */
+  #wasPaidAndForgotten(): boolean {
+    const { spend, ledger } = this;
+    const isAlone = ledger.book.spends.every((each) => each.nonce !== spend.nonce || (each.order === spend.order && !each.isCancelled));
+    const isForgotten = spend.expiry <= ledger.minute && [...this.#states.values()].every((state) => state === "unknown");
+    return spend.order.finished && spend.order.outcome === null && ledger.isSpent(spend) && isForgotten && isAlone;
+  }
+
+  async #note(outcome: string | null): Promise<void> {
+    if (this.spend.order.outcome === outcome) return;
+    this.spend.order.outcome = outcome;
+    await this.ledger.book.save();
+  }
+}

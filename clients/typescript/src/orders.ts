@@ -1,0 +1,69 @@
+// A wallet's records: its orders, and what it has signed for each.
+import { bytesToHex } from "@noble/hashes/utils";
+import { LATE_BLOCK_MINUTES, type Payment } from "./payment.js";
+
+export type Purchase = Pick<Payment, "payee" | "amount" | "memo">;
+export const [REPLACED, WITHDRAWN] = ["replaced", "withdrawn"];
+
+export function haveSameTerms(one: Purchase, other: Purchase): boolean {
+  return one.payee === other.payee && one.amount === other.amount && bytesToHex(one.memo) === bytesToHex(other.memo);
+}
+
+export interface OrderRecord {
+  readonly terms: Purchase;
+  /** Its caller's, or else its first payment's. Null once it is finished, if nobody can have heard it. */
+  id: string | null;
+  /** A call with `again` made it, so such a call may be its retry. */
+  readonly again: boolean;
+  /** A call has come to the point of returning it. Its caller may have died there. */
+  finished: boolean;
+  /** The id that the chain was last seen to confirm, or REPLACED, or WITHDRAWN if its cancellation expired too. */
+  outcome: string | null;
+}
+
+/** One use of a nonce. */
+export class Spend {
+  constructor(
+    readonly order: OrderRecord,
+    readonly payment: Payment,
+    /** Its bump, or what cancels it. */
+    public replacement?: Payment,
+    public givenUp = false,
+  ) {}
+
+  get nonce(): bigint {
+    return this.payment.nonce;
+  }
+
+  get newest(): Payment {
+    return this.replacement ?? this.payment;
+  }
+
+  /** The newest first. */
+  get payments(): Payment[] {
+    return this.replacement ? [this.replacement, this.payment] : [this.payment];
+  }
+
+  /** Whether a cancellation was signed. */
+  get isCancelled(): boolean {
+    return this.replacement !== undefined && !haveSameTerms(this.replacement, this.payment);
+  }
+
+  /** Those that the wallet may send again. */
+  get wanted(): Payment[] {
+    return this.isCancelled ? [this.newest] : this.givenUp ? [] : this.payments;
+  }
+
+  get expiry(): number {
+    return Math.max(this.payment.expiry, this.newest.expiry);
+  }
+
+  get cost(): bigint {
+    return this.payments.map(({ amount, fee }) => amount + fee).reduce((most, each) => (each > most ? each : most));
+  }
+
+  /** Whether no block can confirm it any more. */
+  isOver(minute: number): boolean {
+    return this.expiry + LATE_BLOCK_MINUTES <= minute;
+  }
+}

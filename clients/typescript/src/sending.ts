@@ -1,0 +1,53 @@
+// Sends a payment that may have been sent before, and judges whether it is on its way.
+import type { Backend, State } from "./backend.js";
+import { InDoubt, LarkspurError, Refused } from "./errors.js";
+import { LarkspurNode } from "./node.js";
+import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
+
+/** If not, any answer may be a lie, and whatever was submitted may come out at any time until it expires. */
+export function isTrusted(backend: Backend): boolean {
+  return backend instanceof LarkspurNode;
+}
+
+export function isHeld(state?: State): boolean {
+  return state === "relaying" || state === "seen";
+}
+
+export function isSettled(state: State): boolean {
+  return state === "confirmed" || state === "replaced";
+}
+
+function stateIfAny(backend: Backend, payment: Payment): Promise<State> {
+  return backend.state(payment.id).catch((error: unknown) => {
+    if (error instanceof LarkspurError) return "unknown";
+    throw error;
+  });
+}
+
+/** Gives its state afterwards. Gateways are not shown one that is out already. */
+export async function send(backend: Backend, payment: Payment, { replace = false, isNew = false }): Promise<State> {
+  const before = isNew || isTrusted(backend) ? "unknown" : await stateIfAny(backend, payment);
+  if (before === "seen" || isSettled(before)) return before;
+  try {
+    await backend.submit(payment, { replace });
+  } catch (error) {
+    const mayHaveSpentItsNonce = error instanceof Refused && error.mayTravel && error.code === "conflict";
+    const state = mayHaveSpentItsNonce ? await stateIfAny(backend, payment) : "unknown";
+    if (isSettled(state)) return state;
+    throw error;
+  }
+  if (!isTrusted(backend)) return "seen";
+  // A node repeats its 202 whatever has become of the payment.
+  return await backend.state(payment.id).catch((error: unknown) => {
+    throw error instanceof Refused ? new Refused(error.problem, true) : error;
+  });
+}
+
+/** Gives a payment that `send` has left in this state, if that is a success. Its nonce must be unspent. */
+export function judge(payment: Payment, state?: State): Payment {
+  if (state === "replaced") throw new InDoubt(payment.id, "has lost its nonce to another, but a reorganisation could still confirm it");
+  if (state === "expired" || (state !== "confirmed" && payment.expiry <= thisMinute())) {
+    throw new InDoubt(payment.id, `has expired. A ledger that is \`watching\` can tell ${LATE_BLOCK_MINUTES} minutes later whether it was made`);
+  }
+  return payment;
+}
