@@ -1,4 +1,4 @@
-"""`old_wallets.py COMMIT BUILD` writes the files of that release's two wallets to tests/data/old-wallets.
+"""`old_wallets.py COMMIT BUILD` writes the files of that release's wallets to tests/data/old-wallets.
 
 Each has paid 1 and then 2, and has then failed to pay 3, since its node's disk hung. The keys hold no money.
 """
@@ -15,6 +15,15 @@ from old_folders import network_of
 
 WALLETS = ROOT / "tests/data/old-wallets"
 PAYEE = "ab" * 32
+# Both clients' `Wallet` write the same book. This one's third payment never leaves.
+CLIENT = f"""
+import sys, larkspur
+node = larkspur.Node(sys.argv[1])
+wallet = larkspur.Wallet(larkspur.Key("07" * 32), node, network="test", file=sys.argv[2])
+wallet.pay("{PAYEE}", 1), wallet.pay("{PAYEE}", 2)
+node.submit = lambda payment: sys.exit()
+wallet.pay("{PAYEE}", 3)
+"""
 
 
 def make(commit, program, scratch):
@@ -42,6 +51,10 @@ def make(commit, program, scratch):
     waiting.kill()
     (WALLETS / f"{commit}.json").write_bytes(example.read_bytes())
     os.unlink(scratch / "disk.hangs")
+    if (scratch / "clients/python/larkspur/wallet.py").exists():
+        book = scratch / "book.json"
+        subprocess.run([sys.executable, "-c", CLIENT, node.api, book], cwd=scratch / "clients/python", check=True)
+        (WALLETS / f"{commit}.book.json").write_bytes(book.read_bytes())
     network.close()
 
 

@@ -6,6 +6,7 @@ import shutil
 import struct
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -47,12 +48,13 @@ def leave_unfinished(payer, node):
     return payer.file.read_text()
 
 
-def test_an_editors_habits_lose_no_payment(payer, lone):
+def test_an_editors_habits_lose_no_payment(payer, network, lone):
     text = leave_unfinished(payer, lone)
     for name, resave in HARMLESS.items():
         payer.file.write_bytes(resave(text))
-        assert payer.pay(lone, 25)["resumed"], name
-        assert payer.pay(lone, 26)["nonce"] == 1, name
+        node = network.public()
+        assert payer.pay(node, 25)["resumed"], name
+        assert payer.pay(node, 26)["nonce"] == 1, name
 
 
 def test_any_other_change_is_named_and_nothing_is_signed_or_quoted(payer, lone):
@@ -74,7 +76,7 @@ def test_a_closed_stream_never_writes_into_the_wallet(payer, lone, closed):
     leave_unfinished(payer, lone)
     result = payer.run(lone, 25, before=redirected(closed))
     assert result.returncode == (0 if closed == "2>&-" else 1)
-    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"used-nonce", "reported"}
+    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"order", "reported"}
 
 
 @pytest.mark.parametrize("confirmed", [False, True])
@@ -91,7 +93,7 @@ def test_a_repeat_with_only_a_higher_fee_pays_twice_only_on_request(payer, netwo
 def test_so_does_one_that_corrects_a_fee_downwards(payer, lone):
     first = payer.pay(lone, 25, "--fee", "50000")["id"]
     assert first in payer.fail(lone, 25, "--fee", "500")
-    assert payer.pay(lone, 25, "--fee", "50000")["nonce"] == 1
+    assert payer.pay(lone, 25, "--fee", "50000", "--again")["nonce"] == 1
 
 
 def run_example(file, node, amount, *more, before=()):
@@ -104,7 +106,7 @@ def payments_in(node):
     return sorted(struct.unpack_from("<Q8xQ", bytes.fromhex(entry["hex"]), 69) for entry in node.pool())
 
 
-@pytest.mark.parametrize("commit, amount", [("3fb37f5", 4), ("185ce3b3", 3)])
+@pytest.mark.parametrize("commit, amount", [("3fb37f5", 4), ("185ce3b3", 3), ("a106f72f", 3)])
 def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(network, tmp_path, commit, amount):
     """The first release kept no payments, only their nonces."""
     file = shutil.copy(WALLETS / f"{commit}.wallet", tmp_path)
@@ -114,9 +116,11 @@ def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(
     command = [BUILD / "larkspur", "wallet", "pay", PAYEE, str(amount), "--json", "--wallet", file, "--api", node.api]
     paid = json.loads(subprocess.check_output(command, env=os.environ | env, timeout=60))
     assert (paid["nonce"], paid["resumed"]) == (amount - 1, amount == 3)
+    before, after = (WALLETS / f"{commit}.wallet").read_text().split(), Path(file).read_text().split()
+    assert after[0] != before[0] and after[1:len(before)] == before[1:]  # each older program demands that word
 
 
-@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3"])
+@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3", "a106f72f"])
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
 def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(network, tmp_path, commit, encoding):
     old, file = json.loads((WALLETS / f"{commit}.json").read_text()), tmp_path / "wallet.json"
@@ -139,6 +143,14 @@ def test_the_example_pays_once_whether_it_is_given_its_file_or_a_link_to_it(pair
     assert run_example(link, home, 5, before=redirected(">/dev/full")).returncode != 0
     assert "making no new one" in run_example(file, home, 5).stderr
     assert payments_in(home) == [(4, 0), (5, 1)] and link.is_symlink()
+
+
+def test_the_example_pays_an_id_once(pair, tmp_path):
+    def status(amount, order):
+        return run_example(tmp_path / "wallet.json", pair[1], amount, "--order", order).returncode
+
+    assert [status(4, "May"), status(4, "June"), status(4, "May"), status(5, "May")] == [0, 0, 0, 1]
+    assert payments_in(pair[1]) == [(4, 0), (4, 1)]
 
 
 def test_the_example_names_what_it_cannot_read_and_leaves_the_file_alone(lone, tmp_path):

@@ -1,0 +1,180 @@
+"""One payer's chain, and a node and gateways that answer for it. They share no code with the product."""
+
+import json
+import struct
+from collections import namedtuple
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import RLock, Thread
+from urllib.parse import parse_qsl, urlsplit
+
+from mock_gateways import refusal
+from payments import tx_id
+
+FUNDS = 10**6
+RECORD_MINUTES = 71  # for which a node remembers a payment after its expiry
+
+Signed = namedtuple("Signed", "id amount fee nonce expiry")
+
+
+class ModelChain:
+    def __init__(self, minute):
+        self.minute, self.lock = minute, RLock()
+        self.confirmed = []  # by nonce
+        self.out = {}  # by id: all that has reached the pools
+        self.posted = {}  # by id: all that the wallet has let out of its hands
+        self.after_post = self.after_request = lambda *_: None
+
+    def waiting(self, nonce):
+        return [each for each in self.out.values() if each.nonce == nonce and each.expiry > self.minute]
+
+    def block(self, choose=lambda rivals: rivals[-1]):
+        with self.lock:
+            while rivals := self.waiting(len(self.confirmed)):
+                self.confirmed.append(choose(rivals))
+
+    def spend_elsewhere(self):
+        """Another copy of the wallet spends the next nonce."""
+        self.confirmed.append(Signed("", 0, 0, len(self.confirmed), self.minute))
+
+    def lose_pool(self):
+        self.out = {each.id: each for each in self.out.values() if each in self.confirmed}
+
+    def can_confirm(self, payment):
+        """Whether the next block could."""
+        nonces = range(len(self.confirmed), payment.nonce + 1)
+        return bool(nonces) and all(map(self.waiting, nonces)) and payment in self.waiting(payment.nonce)
+
+    def times_paid(self, amount):
+        return sum(each.amount == amount for each in self.confirmed)
+
+    def nonces_signed(self, amount):
+        """Some branch of the chain may confirm one payment for each."""
+        return {each.nonce for each in self.posted.values() if each.amount == amount}
+
+
+class _Handler(BaseHTTPRequestHandler):
+    def answer(self):
+        body, url = self.rfile.read(int(self.headers.get("Content-Length", 0))), urlsplit(self.path)
+        with self.server.chain.lock:
+            answer = self.server.answer(url.path.split("/")[2:], dict(parse_qsl(url.query)), body)
+        with suppress(OSError):
+            if answer:
+                text = json.dumps(answer[1], separators=",:").encode()
+                self.send_response(answer[0])
+                self.send_header("Content-Type", "application/" + "problem+" * (answer[0] >= 300) + "json")
+                self.send_header("Retry-After", "0")
+                self.send_header("Content-Length", len(text))
+                self.end_headers()
+                self.wfile.write(text)
+
+    do_GET = do_POST = answer
+
+    def do_OPTIONS(self):
+        self.send_response(204)
+        self.send_header("Access-Control-Allow-Headers", "*")
+        self.end_headers()
+
+    def end_headers(self):
+        self.send_header("Access-Control-Allow-Origin", "*")
+        super().end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+class ModelServer(ThreadingHTTPServer):
+    """A node or a gateway."""
+
+    def __init__(self, chain, is_gateway):
+        super().__init__(("127.0.0.1", 0), _Handler)
+        self.chain, self.is_gateway, self.asked, self.given = chain, is_gateway, [], set()
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.heal()
+        Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
+
+    def heal(self):
+        self.is_down = self.loses_payments = self.loses_answers = self.swallows = False
+        self.busy_for = 0  # requests
+        self.stale_at = None  # the number of confirmed payments that its ledger has
+        self.calls_all = None  # the state that it gives to all that it knows of
+        self.whole_from = 0  # bits of a prefix, below which its lists are cut
+
+    def close(self):
+        self.shutdown()
+        self.server_close()
+
+    def answer(self, path, query, body):
+        self.asked.append(path[0])
+        self.chain.after_request()
+        raw = bytes.fromhex(json.loads(body)["transactions"][0]) if "batch" in path else body
+        payment = raw and Signed(tx_id(raw), *struct.unpack_from("<QQQI", raw, 69))
+        is_new = payment and payment.id not in self.chain.posted
+        if payment:
+            self.chain.posted[payment.id] = payment
+            self.given.add(payment.id)
+        if self.is_down or (payment and self.loses_payments):
+            return None
+        if self.busy_for:
+            self.busy_for -= 1
+            return refusal(429, "rate-limited")
+        if not payment:
+            return getattr(self, f"_get_{path[0]}")(path[-1], query)
+        status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
+        self.chain.after_post(payment, is_new)
+        return None if self.loses_answers else (200, {"results": [document]}) if "batch" in path else (status, document)
+
+    @property
+    def _ledger(self):
+        return self.chain.confirmed[: self.stale_at]
+
+    def _take(self, payment, replace):
+        """Returns the refusal, if any."""
+        if self.swallows or self._state(payment.id):
+            return None
+        rivals, account = self.chain.waiting(payment.nonce), self._get_accounts()[1]
+        if payment.expiry < self.chain.minute + 5:
+            return refusal(422, "bad-expiry")
+        if payment.nonce < len(self._ledger) or len(rivals) > replace:
+            return refusal(409, "conflict")
+        if payment.amount + payment.fee > account["available"] + sum(each.amount + each.fee for each in rivals):
+            return refusal(422, "unfunded")
+        self.chain.out[payment.id] = payment
+
+    def _state(self, payment_id):
+        payment = self.chain.out.get(payment_id)
+        if not payment or payment.expiry + (0 if self.is_gateway else RECORD_MINUTES) <= self.chain.minute:
+            return None
+        if payment.nonce < len(self._ledger):
+            return "confirmed" if payment in self._ledger else "replaced"
+        return "seen" if payment.expiry > self.chain.minute else "expired"
+
+    def _get_fees(self, *_):
+        return 200, {"min_fee": 1, "suggested": 1, "prefix_bits": 0, "network": "test"}
+
+    _get_status = _get_fees
+
+    def _get_accounts(self, *_):
+        next_nonce = pending = len(self._ledger)
+        while self.chain.waiting(pending):
+            pending += 1
+        balance = available = FUNDS - sum(each.amount + each.fee for each in self._ledger)
+        for nonce in {each.nonce for each in self.chain.out.values() if each.nonce >= next_nonce}:
+            available -= max((each.amount + each.fee for each in self.chain.waiting(nonce)), default=0)
+        account = {"balance": balance, "available": available, "next_nonce": next_nonce, "pending_nonce": pending}
+        return 200, account | {"height": next_nonce + 1, "watching": self.stale_at is None}
+
+    def _get_transactions(self, payment_id, _):
+        state = self._state(payment_id)
+        return (200, {"id": payment_id, "state": state, "conflicts": []}) if state else refusal(404, "not-found")
+
+    def _get_payments(self, *_):
+        return 200, {"entries": [], "more": False, "next_after": "end"}
+
+    def _get_ids(self, _, query):
+        bits, prefix = int(query["bits"]), int(query.get("prefix", "").ljust(64, "0"), 16)
+        if bits < self.whole_from:
+            return 200, {"ids": [], "more": True}
+        ids = [each for each in {*self.chain.out, *self.given} if (int(each, 16) ^ prefix) >> (256 - bits) == 0]
+        listed = [{"id": each, "state": self.calls_all or self._state(each)} for each in ids]
+        return 200, {"ids": [each for each in listed if each["state"] not in (None, "unknown")], "more": False}

@@ -1,0 +1,313 @@
+"""The rules of docs/shops-and-wallets/orders.md, which hold for all three wallets at a node and through gateways."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from light_wallets import KINDS, SHOP
+from model_chain import FUNDS, Signed
+from nodes import wait_for
+from old_wallets import WALLETS
+from payments import tx_id
+from test_clients import installed  # noqa: F401
+from wallet_stage import SEED, Stage, payment_to_give_up
+
+
+def only(name, *values):
+    return pytest.mark.parametrize(name, values)
+
+
+@pytest.fixture(params=KINDS)
+def kind(request):
+    return request.param
+
+
+@pytest.fixture(params=[0, 3], ids=["node", "gateways"])
+def gateways(request):
+    return request.param
+
+
+@pytest.fixture
+def stage(kind, gateways, installed, tmp_path):  # noqa: F811
+    with Stage(kind, installed, tmp_path / "stage", gateways) as ready:
+        yield ready
+
+
+def test_an_id_is_paid_once_however_late_it_is_repeated_and_never_with_other_terms(stage):
+    first, second = stage.paid(25, order="Rent, May"), stage.paid(25, order="rent, may")
+    assert first != second and stage.paid(25, order="Rent, May", again=True) == first
+    stage.chain.block()
+    stage.let_minutes_pass(1000)
+    stage.paid(40)
+    assert [stage.paid(25, order=name) for name in ("Rent, May", "rent, may")] == [first, second]
+    assert "another payee, amount or memo" in stage.pay(26, order="Rent, May").said
+    assert len(stage.chain.posted) == 3
+
+
+@only("gateways", 0)
+def test_a_kill_at_any_sync_leaves_an_id_paid_once(stage):
+    for sync in range(1, 7):
+        stage.pay(100 + sync, order=f"bill-{sync}", die_at_sync=sync)
+        stage.chain.block()
+        stage.paid(100 + sync, order=f"bill-{sync}")
+        stage.chain.block()
+        assert stage.chain.times_paid(100 + sync) == 1
+
+
+def test_an_expired_payment_is_no_success_and_is_signed_again_with_its_nonce(stage):
+    first = stage.fail_to_pay(25)
+    stage.let_minutes_pass(22)
+    assert "expired" in stage.pay(25).said
+    stage.let_minutes_pass(5)
+    assert stage.paid(25) != first and stage.chain.nonces_signed(25) == {0}
+
+
+def test_a_finished_id_whose_nonce_went_to_another_order_is_not_called_paid(stage):
+    stage.paid(25, order="rent")
+    stage.let_minutes_pass(27)
+    for amount in 40, 41, 42:
+        stage.paid(amount)
+        stage.chain.block()
+        stage.let_minutes_pass(200)
+    doubtful = payment_to_give_up(stage.pay(25, order="rent").said)
+    assert len({stage.paid(25, order="rent", give_up=doubtful) for _ in range(2)} | {doubtful}) == 2
+
+
+def test_a_bump_leaves_its_order_unfinished(stage):
+    bumped = stage.call("bump", stage.fail_to_pay(25))[0]["id"]
+    stage.chain.block()
+    assert stage.paid(25) == bumped
+
+
+def test_a_bump_that_has_lost_is_no_success_when_it_is_repeated(stage):
+    assert stage.call("bump", first := stage.paid(25))[0]
+    stage.chain.spend_elsewhere()
+    assert not stage.call("bump", first)[0]
+
+
+def test_a_bump_that_cannot_be_afforded_leaves_the_payment_to_be_cancelled(stage):
+    assert not stage.call("bump", first := stage.paid(FUNDS - 200))[0]
+    assert stage.cancel(first).id
+
+
+def test_an_unconfirmed_order_is_repeated_only_with_again(stage):
+    first = stage.paid(25)
+    assert first in stage.pay(25).said and stage.paid(25, again=True) != first
+
+
+def test_again_makes_a_second_order_beside_an_unfinished_one_and_is_safe_to_retry(stage):
+    first = stage.fail_to_pay(25)
+    stage.chain.block()
+    second = stage.fail_to_pay(25, again=True)
+    assert [stage.paid(25, again=True), stage.paid(25)] == [second, first]
+
+
+@only("kind", "python")
+def test_white_space_in_a_payee_makes_no_other_order(stage):
+    assert stage.fail_to_pay(25, payee=SHOP + "\n") == stage.paid(25, payee=SHOP + "\n")
+
+
+@only("kind", "python", "typescript")
+def test_two_programs_that_list_the_same_unfinished_order_pay_it_once(stage):
+    first = stage.fail_to_pay(25)
+    stage.chain.block()
+    assert stage.call("start_twice")[0] == [first, first]
+
+
+@only("kind", "command-line")
+@only("flags", ({"fee": 169}, {}), ({"max_fee": 200}, {"max_fee": 5000}))
+def test_other_fee_flags_make_no_new_order_even_once_the_first_is_confirmed(stage, flags):
+    first = stage.paid(25, **flags[0])
+    stage.chain.block()
+    assert first in stage.pay(25, **flags[1]).said
+
+
+def test_an_order_that_has_lost_its_nonce_cannot_replace_the_one_that_has_it(stage):
+    old = stage.fail_to_pay(25, "loses_payments")
+    stage.let_minutes_pass(27)
+    new = stage.paid(40)
+    assert not stage.call("bump", old)[0] and not stage.cancel(old).id
+    assert set(stage.chain.posted) == {old, new}
+
+
+def test_a_payment_whose_cancellation_was_lost_is_not_given_up(stage):
+    first = stage.fail_to_pay(25)
+    stage.set_all(loses_payments=True)
+    assert not stage.cancel(first).id
+    assert not payment_to_give_up(stage.pay(25).said) and not stage.pay(25, give_up=first).id
+    assert stage.chain.nonces_signed(25) == {0}
+
+
+@only("order", None, "rent")
+def test_a_cancelled_order_stays_cancelled(stage, order):
+    assert stage.cancel(stage.fail_to_pay(25, order=order)).id
+    for minutes in 0, 200:
+        stage.let_minutes_pass(minutes)
+        assert "was cancelled" in stage.pay(25, order=order).said
+    assert stage.paid(25, again=True) and stage.chain.nonces_signed(25) == {0, 1}
+
+
+@only("gateways", 0)
+@only("kind", "command-line", "python")
+def test_other_calls_go_on_while_a_cancellation_waits(stage):
+    def started(process):
+        stage.wait_for_posts(2)
+        stage.paid(40)
+        stage.chain.block()
+
+    assert stage.call("cancel", stage.paid(25), started=started)[0]
+
+
+def test_a_reported_payment_that_was_lost_is_sent_again_before_the_next(stage):
+    stage.paid(25)
+    stage.chain.lose_pool()
+    stage.paid(40)
+    stage.chain.block()
+    assert [each.amount for each in stage.chain.confirmed] == [25, 40]
+
+
+def test_a_stale_ledger_gets_no_spent_nonce_signed(stage):
+    for amount in 25, 26:
+        stage.paid(amount)
+        stage.chain.block()
+        stage.let_minutes_pass(27)
+    stage.set_all(stale_at=0)
+    assert not stage.pay(40).id and not stage.chain.nonces_signed(40)
+
+
+def test_a_nonce_that_somebody_elses_payment_holds_is_passed_over(stage):
+    stage.chain.out["00" * 32] = Signed("00" * 32, 7, 163, 0, stage.chain.minute + 20)
+    assert stage.chain.posted[stage.paid(25)].nonce == 1
+
+
+def test_a_rival_of_an_unfinished_payment_holds_up_no_later_order(stage):
+    stage.fail_to_pay(25, "loses_payments")
+    stage.chain.out["00" * 32] = Signed("00" * 32, 7, 163, 0, stage.chain.minute + 20)
+    assert stage.chain.posted[stage.paid(40)].nonce == 1
+
+
+def test_a_payment_that_is_replaced_at_once_is_no_success(stage):
+    stage.chain.after_post = lambda payment, is_new: is_new and stage.chain.spend_elsewhere()
+    assert not stage.pay(25).id and not stage.pay(25).id and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+@only("kind", "command-line")
+@only("request_number", 1, 4)
+def test_an_editor_may_save_the_file_while_a_command_runs(stage, request_number):
+    def save():
+        if len(stage.servers[0].asked) == request_number:
+            os.replace(shutil.copy(stage.wallet.file, f"{stage.wallet.file}~"), stage.wallet.file)
+
+    stage.chain.after_request = save
+    first = stage.paid(25)
+    assert first in stage.pay(25).said
+
+
+@only("gateways", 0)
+@only("kind", "python", "typescript")
+@only("by_id", False, True)
+def test_an_old_book_keeps_its_unfinished_order_and_is_then_closed_to_old_clients(stage, by_id):
+    shutil.copy(WALLETS / "a106f72f.book.json", stage.wallet.file)
+    left = bytes.fromhex(json.loads(stage.wallet.file.read_text())["spends"][2]["payment"])
+    stage.let_minutes_pass(int.from_bytes(left[93:97], "little") - 19 - stage.chain.minute)
+    assert stage.call("unfinished")[0] == [tx_id(left)]
+    assert stage.paid(3, order=by_id and tx_id(left)) == tx_id(left) and len(stage.chain.out) == 3
+    assert stage.call("unfinished")[0] == [] and "spends" not in json.loads(stage.wallet.file.read_text())
+
+
+@only("gateways", 3)
+class TestEvidence:
+    def test_a_stand_in_that_was_given_the_payment_cannot_alone_call_it_out(self, stage):
+        own, checker, stand_in = stage.servers
+        own.loses_payments, checker.whole_from, stand_in.swallows, stand_in.calls_all = True, 1, True, "seen"
+        assert not stage.pay(25).id
+        own.loses_payments = False
+        assert stage.paid(25) in stage.chain.out
+
+    @only("fault", {"is_down": True}, {"busy_for": 2}, {"busy_for": 99}, {"calls_all": "unknown"})
+    def test_a_checker_cannot_hide_what_two_others_say(self, stage, fault):
+        first = stage.paid(25)
+        stage.chain.block()
+        vars(stage.servers[1]).update(fault)
+        assert stage.call("status", first)[0].get("state") == "confirmed"
+
+    def test_a_list_is_narrowed_until_it_is_whole(self, stage):
+        first = stage.paid(25)
+        stage.set_all(whole_from=12)
+        assert stage.call("status", first)[0].get("state") == "seen"
+
+    def test_one_gateways_word_is_not_enough_when_the_others_are_silent(self, stage):
+        stage.set_all(is_down=True)
+        vars(stage.servers[0]).update(is_down=False, swallows=True, calls_all="seen")
+        assert not stage.pay(25).id
+        assert "too few gateways" in stage.call("status", *stage.chain.posted)[1]
+
+    @only("requests", 5, 99)
+    def test_a_busy_gateway_keeps_its_role(self, stage, requests):
+        stage.paid(25)
+        stage.servers[0].busy_for = requests
+        assert bool(stage.pay(40).id) == (requests == 5) and "accounts" not in stage.servers[2].asked
+
+    def test_the_stand_in_gives_the_account_while_the_own_gateways_ledger_is_stale(self, stage):
+        stage.chain.spend_elsewhere()
+        stage.servers[0].stale_at = 0
+        assert stage.chain.posted[stage.paid(25)].nonce == 1
+
+    @only("kind", "command-line")
+    def test_new_gateways_do_not_change_the_network(self, stage):
+        stage.wallet.file.with_suffix(".gateways").write_text("gone.invalid:80 lark\n")
+        assert "not on the network lark" in stage.pay(25).said
+
+    @only("kind", "command-line")
+    def test_a_seed_that_is_known_by_name_and_by_address_is_one_gateway(self, stage):
+        addresses, file = [server.address for server in stage.servers], stage.wallet.file.with_suffix(".gateways")
+        seed = f"localhost:{stage.servers[0].server_port}"
+        file.write_text("".join(f"{address} test\n" for address in [addresses[0], seed, *addresses[1:]]))
+        assert stage.call("status", seed_node=seed)[0] and file.read_text().split()[::2] == addresses
+
+    @only("kind", "command-line")
+    def test_a_slow_look_up_does_not_use_up_a_gateways_time(self, stage):
+        stage.wallet.addresses, stage.env["SLOW_LOOKUPS"] = [f"localhost:{stage.servers[0].server_port}"], "1"
+        assert stage.call("status", network="test")[0]
+
+
+def test_watchers_return_to_their_own_gateway_once_it_is_back(installed, tmp_path):  # noqa: F811
+    with ExitStack() as stack:
+        stages = [stack.enter_context(Stage(kind, installed, tmp_path / kind, 3)) for kind in KINDS]
+        for each in stages:
+            each.servers[0].is_down = True
+            stack.callback(each.wallet.start("watch").process.kill)
+            wait_for(lambda: "payments" in each.servers[2].asked, "a poll of the stand-in")
+            each.heal()
+        wait_for(lambda: all("payments" in each.servers[0].asked for each in stages), "polls of the own gateways", 90)
+
+
+@only("gateways", 0)
+@only("kind", "python")
+class TestPythonClient:
+    def run(self, stage, source):
+        start = f"import larkspur, os; api, file = {stage.servers[0].address!r}, {str(stage.wallet.file)!r}\n"
+        return subprocess.run([sys.executable, "-c", start + source], env=stage.env, capture_output=True, timeout=60)
+
+    def test_it_pauses_even_at_retry_after_0(self, stage):
+        stage.servers[0].busy_for = 99
+        self.run(stage, "larkspur.Node(api, timeout=0.9).fees()")
+        assert stage.servers[0].asked == ["fees"]
+
+    @only("sync", *range(1, 6))
+    def test_a_disk_error_is_raised_only_if_the_retry_pays_once(self, stage, sync):
+        source = (
+            f"syncs = iter(range(1, 99)); os.fsync = lambda file: next(syncs) == {sync} and os.close(-1)\n"
+            f"key, node = larkspur.Key('{SEED}'), larkspur.Node(api)\n"
+            f"larkspur.Wallet(key, node, network='test', file=file).pay('{SHOP}', 25)"
+        )
+        if self.run(stage, source).returncode:
+            stage.chain.block()
+            stage.paid(25)
+        assert stage.chain.nonces_signed(25) == {0}

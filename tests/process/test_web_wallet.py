@@ -1,0 +1,85 @@
+"""examples/web-wallet pays each order once, in a real browser and before the model chain."""
+
+import json
+
+import pytest
+
+from light_wallets import SHOP
+from nodes import wait_for
+from old_wallets import WALLETS
+from test_clients import installed  # noqa: F401
+from wallet_stage import SEED, Stage
+from web_wallet import WebWallet, site_of
+
+HASTE = "{ const later = setTimeout; setTimeout = (act, ms) => later(act, act.name === 'wake' ? ms / 10 : ms); }"
+
+
+@pytest.fixture
+def stage(installed, tmp_path):  # noqa: F811
+    with Stage("typescript", installed, tmp_path / "stage", gateways=3) as ready:
+        yield ready
+
+
+@pytest.fixture
+def page(stage, installed, nginx, browser):  # noqa: F811
+    before_each_page(browser, HASTE)
+    yield WebWallet(browser, nginx(site_of(installed)), stage.wallet.addresses, SEED)
+    browser.open("about:blank")
+    assert all("net::ERR_" in error for error in browser.errors())
+
+
+def before_each_page(browser, source):
+    browser.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
+
+
+def answer_of(page):
+    page.browser.wait_for(lambda: page.browser.text("#notice") not in ("", "Sending…"))
+    return page.browser.text("#notice")
+
+
+def enter(page, amount):
+    page.browser.wait_for(page.browser.find("#pay button").is_enabled)
+    page.browser.evaluate("document.querySelector('#pay').reset()")
+    page.submit("#pay", payee=SHOP, amount=amount)
+    return answer_of(page)
+
+
+def leave_unfinished_but_confirmed(stage, page, amount):
+    stage.set_all(loses_answers=True)
+    assert "Reload to finish it" in enter(page, amount)
+    stage.heal()
+    stage.chain.block()
+
+
+def test_an_order_outlasts_a_crash_that_loses_the_last_writes_to_local_storage(stage, page, browser):
+    leave_unfinished_but_confirmed(stage, page, 25)
+    browser.evaluate("Object.keys(localStorage).map((name) => name === 'settings' || localStorage.removeItem(name))")
+    browser.driver.refresh()
+    assert answer_of(page).startswith("Sent") and list(page.rows()) == list(stage.chain.posted)
+
+
+def test_tabs_that_load_together_and_the_one_that_failed_pay_each_order_once(stage, page, browser):
+    for amount in 25, 26, 27:
+        leave_unfinished_but_confirmed(stage, page, amount)
+    browser.evaluate("void (window.tabs = [0, 1].map(() => open(location.href)))")
+    rows = "tabs.map((tab) => tab.document.querySelectorAll('#payments li').length)"
+    browser.wait_for(lambda: max(browser.evaluate(rows)) == 3)
+    assert enter(page, 27).startswith("Sent") and len(stage.chain.posted) == 3
+    browser.evaluate("tabs.forEach((tab) => tab.close())")
+
+
+def test_a_page_whose_tabs_cannot_take_turns_pays_nothing(stage, page, browser):
+    before_each_page(browser, "delete Navigator.prototype.locks")  # as over plain HTTP
+    browser.driver.refresh()
+    assert "HTTPS" in enter(page, 25) and not stage.chain.posted
+
+
+def test_the_book_of_an_older_page_is_taken_over_and_closed_to_it(stage, page, browser):
+    book, name = (WALLETS / "a106f72f.book.json").read_text(), f"larkspur-test-{browser.text('#key')}"
+    expiry = int.from_bytes(bytes.fromhex(json.loads(book)["spends"][2]["payment"])[93:97], "little")
+    stage.chain.minute = expiry - 19
+    before_each_page(browser, f"Date.now = () => {stage.chain.minute * 60_000}")
+    browser.evaluate(f"localStorage.setItem('{name}', '{book}')")
+    browser.driver.refresh()
+    wait_for(lambda: len(stage.chain.out) == 3, "the old book's payments")
+    assert answer_of(page).startswith("Sent") and "spends" not in browser.evaluate(f"localStorage['{name}']")

@@ -1,0 +1,199 @@
+"""`wallet_cases.py FIRST LAST [KIND...]` plays those seeds on all three wallets, and prints each case that fails.
+
+A case is a user who pays, retries, bumps and cancels while things go wrong. The model chain judges it:
+
+- No order is signed with two nonces unless it was given up, so no branch can confirm it twice.
+- No nonce has three live spends, or live spends of two orders.
+- Each success was true when it was given.
+- Once the faults end, retries and the wallet's own advice finish each order.
+
+An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms.
+"""
+
+import os
+import random
+import sys
+import tempfile
+import traceback
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from light_wallets import KINDS
+from test_clients import install
+from wallet_stage import Stage, payment_to_give_up
+
+
+@dataclass(eq=False)
+class Order:
+    id: str | None
+    amount: int
+    payment: str | None = None  # that a call has returned
+    give_ups: int = 0
+    may_be_cancelled: bool = False
+
+
+class Case:
+    def __init__(self, stage, seed):
+        self.stage, self.chain, self.random, self.has_ids = stage, stage.chain, random.Random(seed), seed % 2 == 1
+        self.orders, self.log = [], []
+
+    def play(self):
+        calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
+        events = [self.block] * 3 + [self.wait] * 2 + [self.fork, self.chain.lose_pool]
+        for step in range(10):
+            (self.random.choice(calls) if step else self.new_order)(**self.fault())
+            self.stage.heal()
+            self.check_signatures()
+            for event in self.random.sample(events, self.random.choice([0, 0, 1, 2])):
+                event()
+                self.log.append(f"{event.__name__}: minute {self.chain.minute}, next nonce {len(self.chain.confirmed)}")
+        self.finish()
+
+    def fault(self):
+        """Befalls the next call, whose options it returns."""
+        stage, pick, chain = self.stage, self.random.choice, self.chain
+        place, has_gateways = self.random.randrange(len(stage.servers)), len(stage.servers) > 1
+        name = pick(["none"] * 3 + ["answers", "answers", "payments", "kill", "kill", "stale", "rival", "one", "one"])
+        changes = {}
+        if name in ("answers", "payments"):
+            stage.set_all(**{f"loses_{name}": True})
+        elif name == "stale" and all(each.id for each in chain.confirmed):  # no wallet could know of a rival
+            changes = {"stale_at": self.random.randint(0, len(chain.confirmed))}
+            place = 0
+            if pick([False, True]):
+                stage.set_all(**changes)
+        elif name == "rival":
+            nonce = len(chain.confirmed)
+            if all(each.nonce != nonce for each in chain.posted.values()):
+                chain.after_post = lambda payment, is_new: is_new and payment.nonce == nonce and chain.spend_elsewhere()
+        elif name == "one":
+            lies = [{"swallows": True, "calls_all": state} for state in ("seen", "confirmed", "replaced", "unknown")]
+            changes = pick([{"is_down": True}, {"busy_for": pick([2, 50])}] + lies * has_gateways)
+            stage.set_all(whole_from=pick([0, 2]))
+            stage.servers[0].loses_payments = has_gateways and pick([False, True])
+        vars(stage.servers[place]).update(changes)
+        # Without an id, no wallet can tell a retry from a new order once it has saved that the call succeeds.
+        options = {"die_at_sync": self.random.randint(1, 5 if self.has_ids else 2)} if name == "kill" else {}
+        self.log.append(f"fault: {name} {options or ''} {changes and (place, changes) or ''}")
+        return options
+
+    def new_order(self, **options):
+        self.pay(self.add_order(), **options)
+
+    def add_order(self):
+        number = len(self.orders)
+        is_twin = self.has_ids and self.orders and self.random.random() < 0.25
+        amount = self.orders[-1].amount if is_twin else 100 + number
+        self.orders.append(Order(f"Bill {number}" if self.has_ids else None, amount))
+        return self.orders[-1]
+
+    def any_order(self):
+        return self.random.choice([each for each in self.orders if each.id or not each.payment] or [self.add_order()])
+
+    def retry(self, **options):
+        self.pay(self.any_order(), **options if self.has_ids else {})
+
+    def two_at_once(self, **_):
+        first = self.any_order()
+        with ThreadPoolExecutor() as callers:
+            list(callers.map(self.pay, [first, first if first.id and self.random.random() < 0.7 else self.add_order()]))
+
+    def pay(self, order, **options):
+        result = self.stage.pay(order.amount, order=order.id, **options)
+        self.log.append(f"pay {order.amount} {order.id} {options or ''}: {result}")
+        if result.id:
+            self.check_success(result.id, order.amount)
+            assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
+            order.payment = result.id
+        return result
+
+    def any_payment(self):
+        payments = [each for each in self.chain.posted.values() if each.amount > 1]
+        return payments and self.random.choice(payments)
+
+    def bump(self, **options):
+        if payment := self.any_payment():
+            bumped, said = self.stage.call("bump", payment.id, **options)
+            self.log.append(f"bump {payment}: {bumped} {said}")
+            if bumped:
+                self.check_success(bumped["id"], payment.amount)
+
+    def cancel(self, **options):
+        if payment := self.any_payment():
+            for order in self.orders:
+                order.may_be_cancelled |= order.amount == payment.amount
+            winner = self.random.choice([0, -1, -1])
+            result = self.stage.cancel(payment.id, lambda rivals: rivals[winner], **options)
+            self.log.append(f"cancel {payment}: {result}")
+            assert not result.id or self.chain.posted[result.id] in self.chain.confirmed, "it was not cancelled"
+
+    def block(self):
+        self.chain.block(self.random.choice)
+
+    def fork(self):
+        if self.chain.confirmed and self.chain.confirmed[-1].id:
+            self.chain.confirmed.pop()
+
+    def wait(self):
+        self.stage.let_minutes_pass(self.random.choice([3, 17, 22, 22, 27, 27, 120]))
+
+    def check_success(self, payment_id, amount):
+        with self.chain.lock:
+            payment = self.chain.posted[payment_id]
+            is_paid = any((each.nonce, each.amount) == (payment.nonce, amount) for each in self.chain.confirmed)
+            assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
+
+    def check_signatures(self):
+        for amount in {order.amount for order in self.orders}:
+            allowed = sum(1 + order.give_ups for order in self.orders if order.amount == amount)
+            assert len(self.chain.nonces_signed(amount)) <= allowed, f"{amount} can be paid twice"
+        for nonce in {each.nonce for each in self.chain.out.values()}:
+            amounts = [each.amount for each in self.chain.waiting(nonce)]
+            assert len(amounts) <= 2 and len(set(amounts) - {1}) <= 1, f"nonce {nonce} has the spends {amounts}"
+            cancellable = {order.amount for order in self.orders if order.may_be_cancelled}
+            assert 1 not in amounts or set(amounts) <= {1, *cancellable}, "another order was cancelled"
+
+    def owed(self):
+        """As their payee knows them. A payment that was reported may expire, and only an id lets the user ask again."""
+        firm = [order for order in self.orders if not order.may_be_cancelled and (order.id or not order.payment)]
+        amounts = [order.amount for order in firm]
+        return [order for order in firm if self.chain.times_paid(order.amount) < amounts.count(order.amount)]
+
+    def finish(self):
+        self.log.append("the faults end")
+        for _ in range(3):
+            for order in self.owed():
+                doubtful = payment_to_give_up(self.pay(order).said)
+                lost = self.chain.posted.get(doubtful)
+                spent = [(each.nonce, each.amount) for each in self.chain.confirmed]
+                if doubtful and not (lost and (lost.nonce, lost.amount) in spent):
+                    order.give_ups += 1
+                    self.pay(order, give_up=doubtful)
+                self.chain.block()
+            self.check_signatures()
+            self.stage.let_minutes_pass(30)
+        assert not self.owed(), f"never paid: {self.owed()}"
+        amounts = [order.amount for order in self.orders]
+        assert all(self.chain.times_paid(amount) <= amounts.count(amount) for amount in amounts), "paid twice"
+
+
+def failure_of(kind, seed, clients, folder):
+    with Stage(kind, clients, folder / f"{kind}-{seed}", gateways=[0, 3, 0, 3, 6][seed // 2 % 5]) as stage:
+        case = Case(stage, seed)
+        try:
+            case.play()
+        except Exception:
+            return "\n".join([f"{kind}, seed {seed}:", *case.log, traceback.format_exc()])
+
+
+if __name__ == "__main__":
+    cases = [(kind, seed) for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1) for kind in sys.argv[3:] or KINDS]
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as threads:
+        install(Path(name, "clients"))
+        failed = 0
+        for failure in threads.map(lambda each: failure_of(*each, Path(name, "clients"), Path(name)), cases):
+            failed += bool(failure)
+            print(failure or "", end="", flush=True)
+    print(f"{failed} of {len(cases)} cases failed")
+    sys.exit(failed > 0)
