@@ -236,14 +236,16 @@ def test_a_double_spend_of_an_earlier_nonce_ends_the_cover_until_the_chain_settl
     shop.hears(("uncovered", ours))
 
 
-def test_a_reorganisation_unsettles_only_what_the_new_block_does_not_settle_again(chained, wallet):
+def test_a_reorganisation_leaves_unsettled_only_what_the_new_block_does_not_settle_again(chained, wallet):
     shop = following(chained)
     kept, dropped = plant(chained, wallet.pay_many(2, payee=SHOP))
     shop.take(4)
     chained.take_block(2, [kept, dropped], [wallet.account(398, 2)], hash=block_hash("2a"), parent=block_hash("1"))
     shop.hears(("confirmed", kept), ("confirmed", dropped))
     chained.take_block(2, [kept], [wallet.account(699, 1)], hash=block_hash("2b"), parent=block_hash("1"))
-    shop.hears(("unsettled", dropped), ("covered", dropped))
+    told = shop.take(4)
+    for payment, types in (kept, ["unsettled", "confirmed"]), (dropped, ["unsettled", "covered"]):
+        assert [event["type"] for event in told if event["id"] == tx_id(payment)] == types
     chained.take_block(3, [], [wallet.account(0, 2)], hash=block_hash("3b"), parent=block_hash("2b"))
     shop.hears(("replaced", dropped))
     chained.take_block(3, hash=block_hash("3c"), parent=block_hash("2b"))

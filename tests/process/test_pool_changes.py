@@ -167,6 +167,9 @@ def test_a_reader_notices_a_wiped_or_restored_pool_but_not_a_restart(lone, walle
     lone.kill()
     lone.start()
     assert resume(late).body["entries"] == []
+    as_a_browser = {"Accept": "text/event-stream", "Last-Event-ID": f"{late['epoch']}-3"}
+    with stream(lone, f"?epoch={early['epoch']}", as_a_browser) as entries:
+        assert next(entries)["seq"] == 4
 
     lone.stop()
     for file in lone.data.glob(files):
@@ -175,4 +178,5 @@ def test_a_reader_notices_a_wiped_or_restored_pool_but_not_a_restart(lone, walle
         shutil.copy(file, lone.data)
     plant(lone.start(), wallet.pay_many(5))
     assert (resume(late).status, resume(late).body["code"]) == (409, "unknown-cursor")
+    assert lone.request("GET", "/v1/pool?epoch=", headers=as_a_browser).status == 409
     assert resume(early).status == (200 if restored else 409)

@@ -20,7 +20,7 @@ def stream(node, query="", headers=None):
         for line in response:
             if line.startswith(b"id: "):
                 entry = json.loads(response.readline().removeprefix(b"data: "))
-                assert entry["seq"] == int(line[4:])
+                assert line[4:].decode().strip() == "-".join(str(entry[it]) for it in ("epoch", "seq") if it in entry)
                 yield entry
 
     with node.connection() as connection:

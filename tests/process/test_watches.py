@@ -123,13 +123,14 @@ def test_a_height_gives_what_is_open_or_was_settled_above_it_and_whatever_a_fork
     read(lone)
     block(lone, "a3", "a2", late)
     above_two = ("seen", waiting), ("seen", late), ("confirmed", late)
-    hears(lone, "from_height=2&after=0123abcd-3", *above_two, limit=limit)
+    hears(lone, "from_height=2&after=0123abcd-3", "start", *above_two, limit=limit)
     hears(lone, "from_height=99", ("seen", waiting), limit=limit)
     place = hears(lone, "from_height=2", *above_two, limit=limit)
     lone.kill()
     lone.start()
     block(lone, "b3", "a2", late, waiting)
-    place = hears(lone, f"from_height=2&{place}", ("confirmed", waiting), limit=limit)
+    moved = ("unsettled", late), ("confirmed", late)
+    place = hears(lone, f"from_height=2&{place}", *moved, ("confirmed", waiting), limit=limit)
     block(lone, "c2", "a1")
     events, _ = read(lone, place, limit)
     assert [it["type"] for it in events if it["id"] == tx_id(early)] == ["seen", "confirmed", "unsettled"]
@@ -191,10 +192,12 @@ def test_a_late_key_is_a_gap_only_once_a_payment_that_was_confirmed_above_the_he
     expire(lost)
     perhaps_restart(node)
     change(node, add=[THREE], fresh=True)
-    hears(node, "from_height=0", ("seen", found), ("confirmed", found))
+    place = hears(node, "from_height=0", ("seen", found), ("confirmed", found))
     change(node, add=[TWO])
-    hears(node, "from_height=0", "late-key", ("seen", found), ("confirmed", found))
-    hears(node, "from_height=1")
+    hears(node, place, "late-key")
+    hears(node, "from_height=0", "late-key", ("seen", found), ("confirmed", found), "late-key")
+    assert [(it["height"], "seq" in it) for it in read(node, "from_height=1")[0]] == [(1, True)]
+    hears(node, "from_height=4")
 
 
 def test_a_block_that_names_an_expired_payment_is_a_gap_for_a_watch_that_got_a_key_since(

@@ -596,7 +596,8 @@ TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTh
   news();
   life->take({.height = 2, .accounts = {{make({.payer = 9}).sender(), {5, 0}}}});
   life->update();
-  EXPECT_TRUE(life->events.up_to_date(life->events.follow(kShop), cursor, life->events.searches()));
+  EXPECT_EQ(life->events.log().last_seq(life->events.follow(kShop)), cursor.seq);
+  EXPECT_TRUE(life->events.has_logged_all(life->events.searches()));
   life->take({.height = 3, .accounts = {{make({.payer = 9}).sender(), {5, 2}}}});
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
@@ -1440,7 +1441,8 @@ TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
   EXPECT_EQ(life.page(one, kOtherShop).gap, EventPage::Gap::kUnknownCursor);
   EXPECT_EQ(life.page(other).gap, EventPage::Gap::kUnknownCursor);
   EXPECT_EQ(life.page(other, kOtherShop).gap, EventPage::Gap::kNone);
-  EXPECT_TRUE(life.events.up_to_date(life.events.follow(kOtherShop), other, life.events.searches()));
+  EXPECT_EQ(life.events.log().last_seq(life.events.follow(kOtherShop)), other.seq);
+  EXPECT_TRUE(life.events.has_logged_all(life.events.searches()));
 }
 
 TEST(ShopEvents, APaymentIsOpenAgainWhenAWrongClockIsPutRight) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "node/api/event_feed.hpp"
 #include "node/api/transaction_state.hpp"
 #include "node/service/logging.hpp"
 
@@ -102,7 +101,7 @@ const std::vector<Route>& routes() {
        .get = [](Api& api, Request request) { return api.changes.answer(request, api.readers); }},
       {.path = "/v1/events",
        .parameters = {"payee", "after", "limit"},
-       .get = [](Api& api, Request request) { return shop_events(request, api.store, api.readers); }},
+       .get = [](Api& api, Request request) { return shop_events(request, api.event_sources()); }},
       {.path = "/v1/watches/*",
        .post = [](Api& api, Request request) { return api.watches.prepare_end(request); },
        .posted_by = "DELETE"},
@@ -110,7 +109,7 @@ const std::vector<Route>& routes() {
        .post = [](Api& api, Request request) { return api.watches.prepare_change(request); }},
       {.path = "/v1/watches/*/events",
        .parameters = {"after", "from_height", "limit"},
-       .get = [](Api& api, Request request) { return watch_events(request, api.store, api.readers); }},
+       .get = [](Api& api, Request request) { return watch_events(request, api.event_sources()); }},
       {.path = "/v1/status", .get = from_health<&Health::status>},
       {.path = "/v1/peers", .get = from_health<&Health::peers>},
       {.path = "/readyz",

@@ -4,6 +4,7 @@
 
 #include "node/api/batches.hpp"
 #include "node/api/block_intake.hpp"
+#include "node/api/event_feed.hpp"
 #include "node/api/health.hpp"
 #include "node/api/policy_answers.hpp"
 #include "node/api/pool_changes.hpp"
@@ -38,6 +39,7 @@ struct Api {
     answer_prepared(prepare(request), request, std::move(reply));
   }
   HttpServer::Hooks hooks();
+  EventSources event_sources() { return {store, health.relay, health.watch, readers}; }
   // These may run on any one thread. They read only what never changes while the node listens.
   PreparedRequest prepare(const HttpRequest& request);
   BodyAllowance allow_body(const HttpRequest& head) const;

@@ -11,6 +11,7 @@ namespace larkspur {
 namespace {
 
 constexpr ReadersGap kEventsTooOld{"too-old"};
+constexpr Cursor kCursorOfNoStream{.seq = UINT64_MAX};
 
 ReadersGap gap_before(const EventPage& page) {
   return page.gap == EventPage::Gap::kTooOld ? kEventsTooOld : ReadersGap{"unknown-cursor"};
@@ -26,13 +27,14 @@ bool leaves_it_open(const EventWalk::Step& step) {
 
 std::optional<WalkPlace> WalkPlace::parse(std::string_view text) {
   WalkPlace place;
-  const std::array numbers{&place.after.seq, &place.cut, &place.listed_at, &place.open, &place.retold};
   const auto count = static_cast<std::size_t>(std::ranges::count(text, '-'));
+  std::vector numbers{&place.after.seq};
+  if (count > 4) numbers.insert(numbers.end(), {&place.cut, &place.listed_at, &place.open, &place.retold});
+  if (count > numbers.size()) numbers.insert(numbers.end(), {&place.keys.run, &place.keys.number});
   const auto run = from_hex(split_off(text, '-'));
-  if (!run || run->size() != sizeof place.after.run || (count != 1 && count != numbers.size()))
-    return std::nullopt;
+  if (!run || run->size() != sizeof place.after.run || count != numbers.size()) return std::nullopt;
   place.after.run = load<std::uint32_t>(*run, 0);
-  for (std::uint64_t* number : std::span(numbers).first(count)) {
+  for (std::uint64_t* number : numbers) {
     const auto parsed = parse_decimal<std::uint64_t>(split_off(text, '-'));
     if (!parsed) return std::nullopt;
     *number = *parsed;
@@ -41,22 +43,33 @@ std::optional<WalkPlace> WalkPlace::parse(std::string_view text) {
 }
 
 std::string WalkPlace::text() const {
-  const std::string plain = fmt::format("{}-{}", to_hex(store::bytes_of(after.run)), after.seq);
-  return cut == 0 ? plain : fmt::format("{}-{}-{}-{}-{}", plain, cut, listed_at, open, retold);
+  std::string text = fmt::format("{}-{}", to_hex(store::bytes_of(after.run)), after.seq);
+  if (cut != 0) text += fmt::format("-{}-{}-{}-{}", cut, listed_at, open, retold);
+  if (keys.number != 0) text += fmt::format("-{}-{}", keys.run, keys.number);
+  return text;
 }
 
 EventWalk::EventWalk(store::ShopEvents& events, StreamNumber stream, std::optional<WalkPlace> place,
                      std::optional<std::uint64_t> height)
     : events_(events), log_(events.log()), stream_(stream), place_(place.value_or(WalkPlace{})) {
+  if (!log_.keys().has_had(stream, std::exchange(place_.keys, {}))) place_ = {kCursorOfNoStream};
   const auto goes_on = [&] {
-    return place && log_.page(stream, place->after, 0).gap == EventPage::Gap::kNone;
+    return place && log_.page(stream, place_.after, 0).gap == EventPage::Gap::kNone;
   };
   if (height && !goes_on()) {
     seek(*height);
+    if (place && !gap_) gap_.emplace();
     list_open();
   } else if (place_.open < place_.cut && goes_on()) {
     list_open();
   }
+}
+
+WalkPlace EventWalk::place_with_keys() const {
+  WalkPlace place = place_;
+  if (const auto last = log_.keys().last_kept_change(stream_); last.after_seq >= place.after.seq)
+    place.keys = last;
+  return place;
 }
 
 void EventWalk::seek(std::uint64_t height) {

@@ -20,6 +20,7 @@ struct WalkPlace {
   std::uint64_t listed_at = 0;  // the stream's end when the open payments were listed
   std::uint64_t open = 0;       // the last event of the last of those that was shown; at their end, the cut
   std::uint64_t retold = 0;     // the last event that was shown of the next payment
+  store::KeyChange keys;        // the watch's last, if no event up to `after` shows it
 
   static std::optional<WalkPlace> parse(std::string_view text);
   std::string text() const;
@@ -27,7 +28,7 @@ struct WalkPlace {
 
 // One that is made for this reader alone.
 struct ReadersGap {
-  std::string_view reason;
+  std::string_view reason;   // none if nothing is missing, and the walk has only left the reader's cursor
   std::uint64_t height = 0;  // if the reason has one
 };
 
@@ -38,11 +39,15 @@ class EventWalk {
   using Show = std::function<void(const Step&)>;
   enum class Outcome : std::uint8_t { kMore, kWaits, kAtEnd };
 
-  // The height counts only if there is no place, or the stream can't go on from it.
+  // The height counts only if there is no place, or the stream can't go on from it. The first step
+  // then says so.
   EventWalk(store::ShopEvents& events, StreamNumber stream, std::optional<WalkPlace> place,
             std::optional<std::uint64_t> height);
 
+  // Without `keys`, so an event's cursor is the same for ever.
   const WalkPlace& place() const { return place_; }
+  // With them, so that it is good only at a disk that has had every acknowledged change.
+  WalkPlace place_with_keys() const;
   // Shows up to `most` synced steps.
   Outcome advance(std::size_t most, const Show& show);
 

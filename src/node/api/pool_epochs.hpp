@@ -16,6 +16,7 @@ namespace larkspur {
 class PoolEpochs {
  public:
   static constexpr std::size_t kMost = 1024;
+  static constexpr std::size_t kNameLength = 16;  // in hex
 
   // Call it once, before any reader comes. It waits for the disk.
   void begin(const std::filesystem::path& folder, Position end);
@@ -26,7 +27,7 @@ class PoolEpochs {
 
  private:
   struct Epoch {
-    std::array<std::uint8_t, 8> name{};
+    std::array<std::uint8_t, kNameLength / 2> name{};
     Position first = 0;
   };
 

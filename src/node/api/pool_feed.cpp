@@ -10,15 +10,19 @@ namespace {
 struct PoolQuery {
   FeedQuery feed;
   std::uint64_t after = 0;
-  bool wants_epoch = false;
+  std::optional<std::string> epoch;
 };
 
+// With an epoch, a stream's ids are EPOCH-SEQ, since a browser resumes with the same URL and the last id.
 tl::expected<PoolQuery, BadField> parse_query(const HttpRequest& request) {
   const auto feed = FeedQuery::parse(request);
   if (!feed) return tl::make_unexpected(feed.error());
-  const auto after = parse_decimal<std::uint64_t>(feed->after.value_or("0"));
-  if (!after) return wrong_field("after", "and Last-Event-ID must be whole numbers");
-  return PoolQuery{*feed, *after, request.parameter("epoch").has_value()};
+  std::string_view seq = feed->after.value_or("0");
+  std::optional<std::string> epoch(request.parameter("epoch"));
+  if (seq.find('-') == PoolEpochs::kNameLength) epoch = split_off(seq, '-');
+  const auto after = parse_decimal<std::uint64_t>(seq);
+  if (!after) return wrong_field("after", "and Last-Event-ID must be whole numbers, or a stream's ids");
+  return PoolQuery{*feed, *after, std::move(epoch)};
 }
 
 }  // namespace
@@ -57,7 +61,7 @@ class PoolFeed::Reader final : public FeedReader {
 
   std::string next_after() const override { return std::to_string(query_.after); }
   void add_epoch(std::string& out) const {
-    if (query_.wants_epoch) out += fmt::format(R"(,"epoch":"{}")", feed_.epochs_.current());
+    if (query_.epoch) out += fmt::format(R"(,"epoch":"{}")", feed_.epochs_.current());
   }
 
   void end_page(std::string& out) override {
@@ -66,7 +70,7 @@ class PoolFeed::Reader final : public FeedReader {
   }
 
   void add_entry(const PageEntry& entry, std::string& out) {
-    begin_item(std::to_string(entry.seq), out);
+    begin_item(id_prefix_ + std::to_string(entry.seq), out);
     out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), entry.seq, entry.raw.id().hex(),
                        entry.at_ms);
     if (query_.feed.settled || entry.hidden) {
@@ -83,6 +87,7 @@ class PoolFeed::Reader final : public FeedReader {
 
   PoolFeed& feed_;
   PoolQuery query_;  // its `after` moves on
+  std::string id_prefix_ = live() && query_.epoch ? feed_.epochs_.current() + "-" : "";
   std::optional<std::uint64_t> read_again_after_;
   Position end_when_asked_ = feed_.store_.pool().end();
 };
@@ -90,7 +95,7 @@ class PoolFeed::Reader final : public FeedReader {
 HttpResponse PoolFeed::answer(const HttpRequest& request, FeedReaders& readers) {
   const auto query = parse_query(request);
   if (!query) return query.error().response();
-  const std::string_view epoch = request.parameter("epoch").value_or("");
+  const std::string epoch = query->epoch.value_or("");
   if (!epoch.empty() && query->after > 0 && !epochs_.continues(epoch, query->after)) {
     return HttpResponse::problem(409, "unknown-cursor",
                                  "This is not the pool that you were reading. Start again with no `after`, "

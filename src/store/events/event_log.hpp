@@ -154,7 +154,7 @@ class EventLog {
   std::deque<Stream> streams_;
   Stream gaps_;
   Cursor last_gap_;  // when signposts were last put, so that only the first stream reads it
-  FollowedKeys keys_{log_};
+  FollowedKeys keys_{log_, run_};
   std::map<Recipient, StreamNumber> watches_;
   std::vector<StreamNumber> unwritten_;
   std::vector<Place> to_clean_;  // of the oldest file

@@ -118,8 +118,10 @@ StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipie
                                       std::vector<Recipient> removed, bool fresh) {
   const auto known = log_.find_watch(name);
   const StreamNumber watch = known ? *known : begin_stream([&] { return log_.add_watch(name); });
-  log_.keys().remove(watch, std::move(removed));
+  const bool has_removed = log_.keys().remove(watch, std::move(removed));
   added = log_.keys().add(watch, std::move(added));
+  // The first keys reach the disk together with `start`.
+  if (known && (has_removed || !added.empty())) log_.keys().note_change(watch, log_.last_seq(watch));
   for (const Recipient& key : added) search_.want(key);
   if (!added.empty() && !fresh) {
     searching_[watch] = search_.wanted();
@@ -174,9 +176,9 @@ void ShopEvents::tell(Telling& telling, Event event) {
   event.payee = telling.payee;
   event.previous = telling.last;
   const std::uint64_t seq = log_.add(event, options_.wall_ms());
-  if (log_.head(telling.stream).kind == EventLog::StreamHead::Kind::kOfKey) return;
-  telling.last = seq;
-  telling.reached = log_.notes().reached;
+  const bool is_of_key = log_.head(telling.stream).kind == EventLog::StreamHead::Kind::kOfKey;
+  telling.last = !is_of_key || event.hash ? seq : 0;
+  telling.reached = telling.last != 0 ? log_.notes().reached : 0;
 }
 
 void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed) {
@@ -247,6 +249,7 @@ void ShopEvents::changed(Fingerprint id) {
 }
 
 void ShopEvents::rolled_back(std::uint64_t height) {
+  ++rollbacks_;
   late_keys_.clear();
   EventLog::Notes notes = log_.notes();
   if (notes.snapshot <= height || ledger_.mark_at(notes.snapshot) == notes.snapshot_mark) return;
@@ -353,6 +356,7 @@ void ShopEvents::update(const IsCovered& covered) {
   meet_ledger();
   follow_clock();
   report_snapshot();
+  updated_at_height_ = ledger_.height();
   bool more = !search_.idle() && search();
   more |= log_.keys().sweep();
   for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
@@ -438,6 +442,8 @@ bool ShopEvents::search() {
   std::erase_if(searching_, [&](const auto& each) {
     if (each.second > search_.done()) return false;
     log_.note_search(each.first, /*goes_on=*/false, search_.blind_through(), hidden_from_scans_);
+    if (search_.blind_through() > log_.head(each.first).began_at)
+      add({.type = EventType::kLateKey, .stream = each.first, .height = search_.blind_through()});
     return true;
   });
   return more;
@@ -453,6 +459,14 @@ bool ShopEvents::is_safe(const TxId& covered) {
   return false;
 }
 
+// The chain may have come back to that block, or a start may have played the rollback again.
+bool ShopEvents::names_another_block(const Telling& telling, const PaymentRecord& record) const {
+  if (state_of(record, clock_) != PaymentState::kConfirmed) return false;
+  const auto told = log_.at(telling.stream, telling.last);
+  const std::uint64_t height = record.settlement.height;
+  return !told || told->event.height != height || told->event.hash != ledger_.hash_at(height);
+}
+
 void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
   settlements_.review(id);
   const PaymentRecord* known = records_.active(id);
@@ -463,7 +477,9 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
   const std::vector<TxId> rivals = contested ? pool_.conflicting_ids(*contested) : std::vector<TxId>();
   const bool is_covered = position && covered(record.id);
   for (Telling& telling : record.sale->tellings) {
-    if (telling.is_overtaken(record.settlement)) {
+    const bool has_moved =
+        std::exchange(telling.block_dropped, false) && names_another_block(telling, record);
+    if (has_moved || telling.is_overtaken(record.settlement)) {
       telling.told = Told::kOpen;
       tell(telling, {.type = EventType::kUnsettled, .id = record.id});
     }

@@ -7,7 +7,9 @@
 // crash hid is found by the same comparison as any other. If the pool has deleted such an entry meanwhile, as
 // it must on a full disk, then its confirmation is a gap.
 //
-// A sale stays with the streams that have reported it, even if a watch drops its key.
+// A sale stays with the streams that have reported it, even if a watch drops its key. A watch answers
+// for a key only since it has had it. So a late key is a gap, unless the pool still had all that was
+// confirmed.
 //
 // An event is written only after the pool entries that it speaks of, so no power loss makes it untrue. While
 // no payee is followed, this costs one lookup in an empty table for each change, and no file.
@@ -64,12 +66,13 @@ class ShopEvents {
   }
   // Whether every change that it has been told of can be read.
   bool up_to_date() const;
-  // Whether nothing that it has been told of comes after this cursor. Other payees' syncs don't matter, or a
-  // flood of payments to one shop would leave all the others in doubt. Nor do the searches for keys that came
-  // after the reader noted `searches`.
-  bool up_to_date(StreamNumber stream, Cursor after, std::uint64_t searches) const {
-    return idle() && search_.done() >= searches && log_.last_seq(stream) == after.seq;
+  // Whether every change that it has been told of has its event, synced or not. The searches for keys that
+  // came after the reader noted `searches` don't matter.
+  bool has_logged_all(std::uint64_t searches) const {
+    return idle() && search_.done() >= searches && updated_at_height_ == ledger_.height();
   }
+  // How many pieces of rollbacks it has been told of.
+  std::uint64_t rollbacks() const { return rollbacks_; }
   std::uint64_t searches() const { return search_.wanted(); }
 
   // These are as in `PoolListener`.
@@ -123,6 +126,7 @@ class ShopEvents {
   void report_snapshot();
   // If it is not, it is compared again when it next could be.
   bool is_safe(const TxId& covered);
+  bool names_another_block(const Telling& telling, const PaymentRecord& record) const;
   void compare(Fingerprint id, const IsCovered& covered);
 
   const Chain& chain_;
@@ -146,6 +150,8 @@ class ShopEvents {
   std::set<std::uint64_t> long_gaps_;                // the heights that have had one in this run
   Position looked_at_ = 0;        // how many entries the start found from `looked_through` on
   bool saw_every_entry_ = false;  // that was all of them
+  std::uint64_t updated_at_height_ = 0;
+  std::uint64_t rollbacks_ = 0;
   Minute hidden_from_scans_ = 0;
   Minute clock_ = 0;
   Minute final_minute_ = 0;

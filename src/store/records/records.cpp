@@ -48,7 +48,7 @@ bool own_part_is_done(const PaymentRecord& record) {
 }
 bool sale_part_is_done(const PaymentRecord& record) {
   const auto is_told = [&](const Telling& each) {
-    return each.told == Told::kConfirmed && !each.is_overtaken(record.settlement);
+    return each.told == Told::kConfirmed && !each.block_dropped && !each.is_overtaken(record.settlement);
   };
   return !record.sale || (record.is_confirmed() && std::ranges::all_of(record.sale->tellings, is_told));
 }

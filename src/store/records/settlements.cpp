@@ -176,6 +176,9 @@ void Settlements::erase(const PaymentRecord& record) {
   if (erased.sale && left.kind == SettlementKind::kConfirmed) {
     for (Telling& telling : erased.sale->tellings) telling.reached = UINT64_MAX;
   }
+  if (erased.sale && is_dropped) {
+    for (Telling& telling : erased.sale->tellings) telling.block_dropped = telling.told == Told::kConfirmed;
+  }
   settle(erased, left);
 }
 
