@@ -1,7 +1,7 @@
 // A shop's checkout in JavaScript. It ships each order once, however often it or its node restarts.
 // Copy it into a project that has the TypeScript client installed, and run one copy at a time:
 //
-//     LARKSPUR_API=127.0.0.1:7401 node shop.mjs KEY order-17=25 order-18=40
+//     LARKSPUR_API=127.0.0.1:7401 LARKSPUR_TOKEN_FILE=api.token node shop.mjs KEY order-17=25 order-18=40
 //
 // A payment is for the order that its memo names. docs/shops.md explains the events.
 import fs from "node:fs";
@@ -9,11 +9,18 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { LarkspurNode, readPayment } from "larkspur-client";
 
 const [payee, ...orders] = process.argv.slice(2);
-const prices = new Map(orders.map((text) => text.split("=")).map(([order, price]) => [order, BigInt(price)]));
-const node = new LarkspurNode(process.env.LARKSPUR_API, { timeoutMs: Infinity });
+const prices = new Map(orders.map(orderAndPrice));
+const token = process.env.LARKSPUR_TOKEN_FILE && fs.readFileSync(process.env.LARKSPUR_TOKEN_FILE, "utf8");
+const node = new LarkspurNode(process.env.LARKSPUR_API, { token, timeoutMs: Infinity });
 
 // For each payment's id, the books hold its order and its last event.
 const books = fs.existsSync("books.json") ? JSON.parse(fs.readFileSync("books.json", "utf8").trim()) : { payments: {}, shipped: [] };
+
+function orderAndPrice(text) {
+  const parts = /^(.*)=(\d+)$/s.exec(text); // an order's name may have "=" too
+  if (!parts) throw new RangeError(`${text} is not ORDER=PRICE`);
+  return [parts[1], BigInt(parts[2])];
+}
 
 function sync(path) {
   const file = fs.openSync(path);
@@ -40,10 +47,11 @@ async function readEvents() {
       const outOfDate = ["too-old", "unknown-cursor", "ledger-reset"].includes(event.reason);
       if (outOfDate) for (const payment of Object.values(books.payments)) payment.last = "gap";
     }
+    const isFirst = !books.cursor; // without a cursor, nothing would show that the node has lost its disk
     books.cursor = event.cursor;
     if (event.id in books.payments) books.payments[event.id].last = event.type;
     // Anybody can flood a shop with tiny payments. Those need no save, since reading them again does no harm.
-    if (event.id in books.payments || event.type === "gap") save();
+    if (isFirst || event.id in books.payments || event.type === "gap") save();
   }
 }
 

@@ -23,6 +23,7 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("key", type=bytes.fromhex)
 parser.add_argument("orders", nargs="+", metavar="ORDER=PRICE")
 parser.add_argument("--api", default="127.0.0.1:7401")
+parser.add_argument("--token-file", type=Path, help="the node's api.token")
 parser.add_argument("--books", type=Path, default="shop.json", help="where it keeps its cursor and its payments")
 parser.add_argument("--wait", type=float, default=10, help="seconds to listen for a double spend")
 parser.add_argument("--until", choices=["shipped", "confirmed"], default="shipped", help="when to stop")
@@ -111,7 +112,8 @@ except BlockingIOError:
     sys.exit(f"{args.books} is in use by another shop, and both would ship")
 books = json.loads(args.books.read_bytes()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
 payments = books["payments"]  # by id: its order and its last event
-node = Node(args.api, timeout=0, on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
+node = Node(args.api, token=args.token_file and args.token_file.read_text("utf-8"), timeout=0,
+            on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
 events = queue.Queue(1000)
 threading.Thread(target=follow, args=[books["cursor"]], daemon=True).start()
 while not all(map(is_done, prices)):

@@ -426,6 +426,22 @@ def test_the_javascript_shop_ships_each_paid_order_once_through_its_own_crashes(
     assert shipped() == ["away", "last", "waiting"]
 
 
+@pytest.mark.parametrize("order", ["tea", "YWI="])
+def test_the_javascript_shop_saves_a_cursor_before_its_first_sale_of_an_order_of_any_name(installed, lone, tmp_path, order):
+    out = tmp_path / "shipped.txt"
+    with out.open("w") as file:
+        shop = subprocess.Popen(["node", installed / "app/shop.mjs", SHOP.hex(), f"{order}=5"], cwd=tmp_path, stdout=file,
+                                env=os.environ | {"LARKSPUR_API": lone.api})
+    try:
+        wait_for((tmp_path / "books.json").exists, "its cursor")
+        short, paid = plant(lone, [Wallet().pay(SHOP, amount=1, memo=b"YWI"), Wallet().pay(SHOP, amount=5, memo=order.encode())])
+        lone.take_block(1, [short, paid])
+        assert wait_for(out.read_text, "it to ship") == f"{order}: SHIPPED for {tx_id(paid)}\n"
+    finally:
+        shop.kill()
+        shop.wait()
+
+
 def test_a_web_page_from_an_allowed_origin_runs_the_readmes_example(installed, browser):
     noble = {f"@noble/{name}{ending}": f"/node_modules/@noble/{name.replace('/', '/esm/')}.js" for ending in ("", ".js")
              for name in ("curves/ed25519", "hashes/blake2", "hashes/crypto", "hashes/sha2", "hashes/utils")}
