@@ -14,6 +14,7 @@ import threading
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs
@@ -30,15 +31,17 @@ create index if not exists payments_by_last_event on payments (last);
 create table if not exists place as select '' as cursor;
 """
 CHANGES = "covered", "safe", "uncovered", "conflict", "confirmed", "replaced", "expired", "unsettled"
+Row = tuple[str, str, str]  # of the table `payments`
 
 
 class Processor:
-    def __init__(self, apis: Iterable[str], books: Path, say: Callable[[str], object]):
+    def __init__(self, apis: Iterable[str], books: Path, say: Callable[[str], object], tokens: Iterable[str] = ()):
         self.books, self.say = books, say
         books.touch(0o600)  # it has the keys' secrets
         with closing(self.open_books()) as db:
             db.executescript(TABLES)
-        self.watch = Watch("orders", [Node(api, timeout=0) for api in apis], keys=self.open_keys)
+        nodes = [Node(api, token=token, timeout=0) for api, token in zip_longest(apis, tokens)]
+        self.watch = Watch("orders", nodes, keys=self.open_keys)
 
     def open_books(self) -> sqlite3.Connection:
         return sqlite3.connect(self.books, timeout=60)
@@ -53,22 +56,26 @@ class Processor:
         with closing(self.open_books()) as db, db:
             row = name, fresh.public, fresh.seed, price
             db.execute("insert or ignore into orders values (?, ?, ?, ?, null)", row)
-            key: str = db.execute("select key from orders where name = ?", [name]).fetchone()[0]
-        self.watch.add([key], fresh=key == fresh.public)
-        return key
+            key, shipped_for = db.execute("select key, shipped_for from orders where name = ?", [name]).fetchone()
+        if not shipped_for:
+            self.watch.add([key], fresh=key == fresh.public)
+        return str(key)
 
     def run(self) -> None:
         with closing(self.open_books()) as db:
             for page in self.watch.pages(db.execute("select cursor from place").fetchone()[0]):
                 with db:  # the events, the marks and the cursor reach the disk together
+                    if page.starts_over:  # this node may never have had a payment that the last one confirmed
+                        db.execute("update payments set last = 'gap'")
                     for event in page.events:
                         self.take(db, event)
-                    marked = self.mark_paid_orders(db) if page.caught_up else {}
+                    marked = self.mark(db, self.payments(db, "confirmed")) if page.caught_up else {}
                     db.execute("update place set cursor = :new where cursor != :new", {"new": page.cursor})
-                for line in marked.values():  # a real warehouse works from the marks, so a crash here loses nothing
-                    self.say(line)
-                with suppress(LarkspurError):  # the watch tries again later
-                    self.watch.remove(marked)
+                self.ship(marked)
+                still_safe = self.still_safe(self.payments(db, "safe")) if page.caught_up else []
+                with db:  # only now, since orders need the books while a node is slow to answer
+                    marked = self.mark(db, still_safe)
+                self.ship(marked)
 
     def take(self, db: sqlite3.Connection, event: dict[str, Any]) -> None:
         """Any event may come twice, once from each node."""
@@ -85,22 +92,30 @@ class Processor:
             if event["reason"] not in ("missed-payments", "skipped-blocks", "late-key"):
                 db.execute("update payments set last = 'gap'")  # an `unsettled` may be lost
 
-    def mark_paid_orders(self, db: sqlite3.Connection) -> dict[str, str]:
+    def payments(self, db: sqlite3.Connection, last: str) -> list[Row]:
+        return db.execute("select * from payments where last = ?", [last]).fetchall()
+
+    def still_safe(self, payments: list[Row]) -> list[Row]:
+        """`safe` may have been read late, so only a fresh answer counts. If the node fails, the watch finds another."""
+        node = self.watch.node
+        with suppress(LarkspurError):
+            return [row for row in payments if (node.transaction(row[0]) or {}).get("covered_for_ms", 0) >= 10_000]
+        return []
+
+    def mark(self, db: sqlite3.Connection, payments: list[Row]) -> dict[str, str]:
         marked = {}
-        worth_asking = db.execute("select * from payments where last in ('safe', 'confirmed')").fetchall()
-        for payment_id, key, last in worth_asking:
-            if last == "confirmed" or self.is_still_safe(payment_id):
-                db.execute("delete from payments where id = ?", [payment_id])
-                mark = "update orders set shipped_for = ? where key = ? and shipped_for is null returning name"
-                for (name,) in db.execute(mark, [payment_id, key]).fetchall():
-                    marked[key] = f"{name}: SHIPPED for {payment_id}, which is {last}"
+        for payment_id, key, last in payments:
+            db.execute("delete from payments where id = ?", [payment_id])
+            mark = "update orders set shipped_for = ? where key = ? and shipped_for is null returning name"
+            for (name,) in db.execute(mark, [payment_id, key]).fetchall():
+                marked[key] = f"{name}: SHIPPED for {payment_id}, which is {last}"
         return marked
 
-    def is_still_safe(self, payment_id: str) -> bool:
-        """`safe` may have been read late, so only a fresh answer counts."""
-        with suppress(LarkspurError):
-            return bool((self.watch.node.transaction(payment_id) or {}).get("covered_for_ms", 0) >= 10_000)
-        return False
+    def ship(self, marked: dict[str, str]) -> None:
+        for line in marked.values():  # a real warehouse works from the marks, so a crash here loses nothing
+            self.say(line)
+        with suppress(LarkspurError):  # the watch tries again later
+            self.watch.remove(marked)
 
 
 def serve_orders(processor: Processor, host: str, port: int) -> ThreadingHTTPServer:
@@ -125,8 +140,12 @@ def main() -> None:
     parser.add_argument("apis", nargs="+", metavar="HOST:PORT", help="your nodes")
     parser.add_argument("--listen", default="127.0.0.1:8000", help="where it takes orders")
     parser.add_argument("--books", type=Path, default="processor.db")
+    parser.add_argument("--token-file", type=Path, action="append", default=[], help="each node's api.token, in turn")
     args = parser.parse_args()
-    processor = Processor(args.apis, args.books, lambda line: print(line, flush=True))
+    if len(args.token_file) not in (0, len(args.apis)):
+        parser.error("give one --token-file for each node")
+    tokens = [file.read_text("utf-8") for file in args.token_file]
+    processor = Processor(args.apis, args.books, lambda line: print(line, flush=True), tokens)
     host, port = args.listen.rsplit(":", 1)
     threading.Thread(target=serve_orders(processor, host, int(port)).serve_forever, daemon=True).start()
     processor.run()

@@ -64,6 +64,8 @@ Hiding the event from such readers would leave holes in `seq`. So that stream st
 
 They read pages ten times a second, and no stream. A frozen node then shows in 5 s and not 30, a page is one transaction of the caller's database, and each page comes with the status that dates it.
 
+[The page itself now says](bugs/short-page-passed-for-caught-up.md) how its node stood, and [removals wait](bugs/lagging-node-dropped-keys-early.md) for a node to catch up.
+
 ## What the benchmark showed
 
 [The guide](../docs/shops-and-wallets/many-keys.md#what-it-costs) has today's figures.

@@ -76,6 +76,10 @@ class Node:
         self._url, self._token = checked_url(api), checked_token(token)
         self._timeout, self._on_retry = timeout, on_retry
 
+    @property
+    def address(self) -> str:
+        return self._url.netloc + self._url.path.rstrip("/")
+
     def status(self) -> dict:
         return self._get("/v1/status", _deadline(self._timeout))
 

@@ -6,18 +6,18 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
-from .errors import Refused, TimedOut
+from .errors import LarkspurError, Refused, TimedOut
 from .node import Node
+from .watch_copy import Copy
+from .watch_place import Place
 
-MOST_KEYS = 10_000  # in one request
 PAGE_SIZE = 5000
 POLL_SECONDS = 0.1
-SWITCH_SECONDS = 0.5
-LEFT_ALONE = 6  # a node that has failed, for this many times as long as that took; so it holds up few orders
-CATCH_UP_SECONDS = 30  # so long it keeps its keys, to see the sales that it missed, which a fork may take back
-RETURN_SECONDS = 5  # to a node for the sake of a gap, which may come with every block
+CHANGE_SECONDS = 2  # of a node's silence, after which a change that another has taken goes on without it
+READ_SECONDS = 5  # likewise for the reader
+RETURN_SECONDS = 5  # to a node that was left, since the reason for that may come with every block
 
 
 @dataclass(frozen=True)
@@ -26,47 +26,20 @@ class Page:
     cursor: str
     """Save it with the events' effects. It is good at each of the nodes."""
     caught_up: bool
-    """Whether the node had no later event, which might take these back."""
+    """Whether the node had no later event, was watching, and was behind no node that has been read. Ship only then."""
+    starts_over: bool = False
+    """The node or its disk has changed. Ship on no earlier event: all that still holds is told again."""
 
 
-class _Copy:
-    """The watch at one node, and the changes that the node is yet to take."""
-
-    def __init__(self, node: Node, name: str, fresh: set[str]):
-        self.node, self.path = node, f"/v1/watches/{quote(name, safe='')}"
-        self.failed_at = self.left_until = self.read_at = -math.inf
-        self.height = 0  # it can tell nothing new of the blocks up to here
-        self.due: int | None = None  # it must be read up to this block, since another node had a gap
-        self.gaps: set[tuple[Any, Any, Any]] = set()  # its own, for which the others are being read
-        self._fresh = fresh
-        self._owed: dict[str, bool] = {}
-        self._lock = threading.Lock()
-
-    def owe(self, changes: dict[str, bool]) -> None:
-        with self._lock:
-            self._owed |= changes
-
-    def deliver(self) -> None:
-        with self._lock:
-            removes = time.monotonic() > self.failed_at + CATCH_UP_SECONDS
-            keys = [key for key, watched in self._owed.items() if watched or removes]
-            for start in range(0, len(keys), MOST_KEYS):
-                body: dict[str, list[str]] = {"add": [], "remove": []}
-                for key in keys[start:start + MOST_KEYS]:
-                    body["add" if self._owed[key] else "remove"].append(key)
-                self.post({**body, "fresh": self._fresh.issuperset(body["add"])})
-                for key in keys[start:start + MOST_KEYS]:
-                    del self._owed[key]
-
-    def post(self, body: dict[str, Any]) -> None:
-        self.node.request("POST", f"{self.path}/keys", body, timeout=0)
-
-
-def _changes(keys: Iterable[str], watched: bool) -> dict[str, bool]:
-    changes = {bytes.fromhex(key).hex(): watched for key in keys}
-    if any(len(key) != 64 for key in changes):
+def _checked(keys: Iterable[str]) -> list[str]:
+    checked = [bytes.fromhex(key).hex() for key in keys]
+    if any(len(key) != 64 for key in checked):
         raise ValueError("a key must be 64 hex digits")
-    return changes
+    return checked
+
+
+def _may_pass(failure: Exception) -> bool:
+    return isinstance(failure, TimedOut) or getattr(failure, "code", None) == "not-found"
 
 
 class Watch:
@@ -75,150 +48,164 @@ class Watch:
 
         After a change of nodes, the last `depth` blocks are read again. Choose more than your chain ever drops.
         """
+        self._changed = threading.Condition()
         self._fresh: set[str] = set()  # until their `add` returns
-        self._copies = [_Copy(node, name, self._fresh) for node in nodes]
+        self._copies = [Copy(node, name, self._fresh, self._changed) for node in nodes]
         self._keys, self._depth = keys, depth
         self._current = self._copies[0]
-        self._heights_from: _Copy | None = None
+        self._place = self._place_at("")
+        self._runs: dict[Copy, str] = {}  # in which each node was given all keys
+        self._read_at: dict[Copy, float] = {}
+        self._late_adds = 0  # of keys that somebody may have paid before any node had them
 
     @property
     def node(self) -> Node:
         """The one that is being read. Ask it whether a payment is still safe."""
         return self._current.node
 
+    @property
+    def failures(self) -> dict[str, Exception]:
+        """The nodes that the watch is doing without, by their addresses."""
+        return {copy.node.address: why for copy in self._copies if (why := copy.failure)}
+
     def add(self, keys: Iterable[str], *, fresh: bool = False) -> None:
-        """Returns once each node that is up has them on disk. Call it before a customer gets the key.
+        """Returns once each node that is well has them on disk. Call it before a customer gets the key.
 
         `fresh` promises that you have done so. They then cause no `late-key` gap at those nodes.
         """
-        changes = _changes(keys, True)
-        self._fresh.update(changes if fresh else ())
-        try:
-            self._change(changes)
-        finally:
-            self._fresh.difference_update(changes)
+        changes = dict.fromkeys(_checked(keys), True)
+        if not changes:
+            return
+        with self._changed:
+            self._fresh.update(changes if fresh else ())
+            self._late_adds += not fresh
+            try:
+                for copy in self._copies:
+                    copy.owe(changes)
+                self._wait_for_change()
+            finally:
+                self._fresh.difference_update(changes)
 
     def remove(self, keys: Iterable[str]) -> None:
         """Their later payments are not reported. Those that have been `seen` still are."""
-        self._change(_changes(keys, False))
+        removed = _checked(keys)
+        if not removed:
+            return
+        with self._changed:
+            for copy in self._copies:
+                if copy is self._current:
+                    copy.owe(dict.fromkeys(removed, False))
+                else:
+                    copy.remove_at(removed, self._place.tip)
+            self._wait_for_change()
 
     def delete(self) -> None:
         """Ends the watch at every node. Stop reading first."""
+        failures = []
         for copy in self._copies:
+            copy.forget()
             try:
                 copy.node.request("DELETE", copy.path)
-            except Refused as refused:
-                if refused.code != "not-found":
-                    raise
+            except (Refused, TimedOut) as why:
+                if why.code != "not-found":
+                    failures.append(why)
+        if failures:
+            raise failures[0]
 
     def pages(self, after: str = "") -> Iterator[Page]:
-        """All events, for ever. It changes nodes if one fails or has a gap, and some events then come again."""
-        # Every node can go on from `height`. None has been read for the blocks up to `began`.
-        cursor, height, began, due, *_ = f"{after}///".split("/")
+        """All events, for ever. It changes nodes if one fails, lags or has a gap, and some events then come again."""
+        place = self._place = self._place_at(after)
+        self._runs.clear()
         for copy in self._copies:
-            copy.height, copy.due = int(height or 0), int(due) if due else None
-        self._try_each(self._well(), lambda copy: copy.post({}))  # so that it begins early everywhere
-        has_keys = has_place = False
+            copy.owe({})  # so that it begins early everywhere
+            if copy.node.address == place.source:
+                self._current = copy
+        last, late_adds_read = self._current, -1
         while True:
-            try:
-                if not has_keys:
-                    has_place = False
-                    self._give_keys()
-                status, page = self._read(cursor, not has_place)
-            except (Refused, TimedOut) as why:
-                if isinstance(why, Refused) and why.code != "not-found":
-                    raise
-                has_keys = why.code == "events-pending"
-                if not has_keys:
-                    self._current = self._copies[self._copies.index(self._current) - 1]
-                    time.sleep(SWITCH_SECONDS)
+            copy, late_adds = self._current, self._late_adds
+            page = self._read()
+            if page is None:
+                self._choose_node(is_current=False)
+                time.sleep(POLL_SECONDS)
                 continue
-            events = page["events"]
-            reason = events[0].get("reason") if events else None
-            has_keys = has_place = reason != "unknown-cursor"  # or its disk has changed between two pages
-            if not has_keys:
-                continue
-            cursor, caught_up = page["next_after"], len(events) < PAGE_SIZE
-            began = began or str(status["chain"]["height"])
-            if reason in ("late-watch", "late-key") and events[0]["height"] <= int(began):
-                del events[0]
-            self._note_gaps(events, status["chain"]["height"])
-            if caught_up and status["watching"] and not status["missed_payments"]:
-                self._note_read_to(status["chain"]["height"])
-            lowest = min(copy.height for copy in self._copies)
-            last_due = max((copy.due for copy in self._copies if copy.due is not None), default="")
-            yield Page(events, f"{cursor}/{lowest}/{began}/{last_due}", caught_up)
-            if self._change_to_watching(self._better_copies(status["watching"], caught_up)):
-                has_keys = False
-            elif caught_up:
+            if copy is not last:
+                self._runs.pop(last, None)
+            last, self._read_at[copy] = copy, time.monotonic()
+            progress = place.nodes[self._copies.index(copy)]
+            events, caught_up = place.take(progress, page, keys_were_fresh=late_adds_read == self._late_adds)
+            late_adds_read = late_adds if caught_up else late_adds_read
+            yield Page(events, str(place), caught_up, page["starts_over"])
+            if len(page["events"]) < PAGE_SIZE:
+                self._choose_node(caught_up)
                 time.sleep(POLL_SECONDS)
 
-    def _note_gaps(self, events: list[dict[str, Any]], tip: int) -> None:
-        """The other nodes may know what this one missed."""
-        gaps = {(it.get("height", tip), it["reason"], it.get("seq")) for it in events if it["type"] == "gap"}
-        for height, *_ in gaps - self._current.gaps:
-            for copy in set(self._copies) - {self._current}:
-                copy.due = max(copy.due or 0, height)
-                if self._heights_from is self._current:  # its status may have been ahead of this gap
-                    copy.height = min(copy.height, max(0, height - 1))
-        self._current.gaps |= gaps
-        self._current.read_at = time.monotonic()
+    def _place_at(self, text: str) -> Place:
+        return Place(text, [copy.node.address for copy in self._copies], self._depth)
 
-    def _note_read_to(self, tip: int) -> None:
-        if tip >= (self._current.due or 0):
-            self._current.due = None
-        self._heights_from = self._current
-        served = [copy for copy in self._copies if copy.due is None]
-        for copy in served:
-            copy.height = max(0, tip - self._depth)
-            if served == self._copies:
-                copy.gaps.clear()
+    def _read(self) -> dict[str, Any] | None:
+        """A page counts only if its node has had all keys since it last started, perhaps from a backup."""
+        copy, starts_over = self._current, not self._place.cursor
+        height = self._place.nodes[self._copies.index(copy)].height
+        while self._has_taken_keys(copy):
+            query: dict[str, object] = {"from_height": height} if starts_over else {"after": self._place.cursor}
+            page = self._ask(copy, query | {"limit": PAGE_SIZE if copy in self._runs else 1})
+            if page is None:
+                break
+            if page["events"] and page["events"][0].get("reason") == "unknown-cursor":
+                starts_over = True
+            elif page["run"] == self._runs.get(copy):
+                return page | {"starts_over": starts_over}
+            if page["run"] != self._runs.get(copy):
+                copy.owe(dict.fromkeys(_checked(self._keys()), True))
+                self._runs[copy] = page["run"]
+        return None
 
-    def _better_copies(self, watching: bool, caught_up: bool) -> list[_Copy]:
-        others = [copy for copy in self._well() if copy is not self._current]
-        if not watching:
-            return others
-        if not caught_up or self._current.due is not None:
-            return []
-        rested = time.monotonic() - RETURN_SECONDS
-        return [copy for copy in others if copy.due is not None and copy.read_at < rested]
+    def _ask(self, copy: Copy, query: dict[str, object]) -> dict[str, Any] | None:
+        try:
+            page: dict[str, Any] = copy.node.request("GET", f"{copy.path}/events?{urlencode(query)}", timeout=0)
+            if "caught_up" in page:
+                return page
+            copy.fail(LarkspurError(f"the node at {copy.node.address} is older than this client; upgrade it"))
+        except (Refused, TimedOut) as why:
+            if why.code != "events-pending":
+                copy.fail(why)
+        return None
 
-    def _give_keys(self) -> None:
-        self._current.post({})
-        self._current.owe(_changes(self._keys(), True))
+    def _has_taken_keys(self, copy: Copy) -> bool:
+        with self._changed:
+            asked = copy.asked
+            while copy.done < asked and not copy.failure:
+                if copy.silence() > READ_SECONDS and sum(not each.failure for each in self._copies) > 1:
+                    copy.fail(TimedOut(f"the node at {copy.node.address} is silent"))
+                self._changed.wait(POLL_SECONDS)
+            return not copy.failure
 
-    def _read(self, cursor: str, is_first: bool) -> tuple[dict[str, Any], dict[str, Any]]:
-        """The status comes first, so the page is at least as new."""
-        self._current.deliver()
-        status = self.node.request("GET", "/v1/status", timeout=0)
-        height = {"from_height": self._current.height} if is_first else {}
-        query = urlencode({"after": cursor, "limit": PAGE_SIZE} | height)
-        return status, self.node.request("GET", f"{self._current.path}/events?{query}", timeout=0)
+    def _choose_node(self, is_current: bool) -> None:
+        """It goes by what the nodes have said already, and waits for none."""
+        self._raise_if_all_refuse()
+        progress = dict(zip(self._copies, self._place.nodes))
+        others = [copy for copy in self._copies if copy is not self._current and not copy.failure]
+        rested = [copy for copy in others if self._read_at.get(copy, -math.inf) < time.monotonic() - RETURN_SECONDS]
+        if is_current:
+            rested = [copy for copy in rested if progress[copy].due is not None and progress[self._current].due is None]
+        better = [copy for copy in rested if self._place.may_be_current(progress[copy], copy.recent_status())]
+        if choices := better or (others if self._current.failure else []):
+            self._current = min(choices, key=lambda copy: self._read_at.get(copy, -math.inf))
+            self._read_at[self._current] = time.monotonic()
 
-    def _try_each(self, copies: list[_Copy], attempt: Callable[[_Copy], object]) -> list[_Copy]:
-        """Returns those for which it did not fail, or give False."""
-        passed = []
-        for copy in copies:
-            began = time.monotonic()
-            try:
-                if attempt(copy) is not False:
-                    passed.append(copy)
-            except TimedOut:
-                copy.failed_at = time.monotonic()
-                copy.left_until = began + max(SWITCH_SECONDS, LEFT_ALONE * (copy.failed_at - began))
-        return passed
+    def _wait_for_change(self) -> None:
+        began = [(copy, copy.asked, copy.failed_rounds) for copy in self._copies]
+        while True:
+            lacking = [copy for copy, asked, _ in began if copy.done < asked]
+            if len(lacking) < len(began):
+                if all(copy.failure or copy.silence() > CHANGE_SECONDS for copy in lacking):
+                    return
+            elif all(copy.failed_rounds > failed for copy, _, failed in began):
+                self._raise_if_all_refuse()
+                raise TimedOut("no node has taken the keys yet")
+            self._changed.wait(POLL_SECONDS)
 
-    def _well(self) -> list[_Copy]:
-        return [copy for copy in self._copies if time.monotonic() > copy.left_until]
-
-    def _change_to_watching(self, others: list[_Copy]) -> bool:
-        watching = self._try_each(others, lambda copy: copy.node.request("GET", "/v1/status", timeout=0)["watching"])
-        if watching:
-            self._current = watching[0]
-        return bool(watching)
-
-    def _change(self, changes: dict[str, bool]) -> None:
-        for copy in self._copies:
-            copy.owe(changes)
-        if not self._try_each(self._well(), _Copy.deliver) and not self._try_each(self._copies, _Copy.deliver):
-            raise TimedOut("no node has taken the keys yet")
+    def _raise_if_all_refuse(self) -> None:
+        refusals = [why for copy in self._copies if (why := copy.failure) and not _may_pass(why)]
+        if len(refusals) == len(self._copies):
+            raise refusals[0]

@@ -55,6 +55,10 @@ export class LarkspurNode implements Backend {
     this.#http = new Transport(api, options);
   }
 
+  get address(): string {
+    return this.#http.address;
+  }
+
   async status(): Promise<Status> {
     return JSON.parse(await this.#get("/v1/status"));
   }

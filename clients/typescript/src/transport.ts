@@ -94,6 +94,10 @@ export class Transport {
     this.#options = options;
   }
 
+  get address(): string {
+    return this.#url.host + this.#url.pathname.replace(/\/$/, "");
+  }
+
   /** It grows with the `bytes` to send, or one try on a dead connection would use it up. */
   usualPatience(bytes = 0): Patience {
     return patience((this.#options.timeoutMs ?? 30_000) + uploadMs(bytes));

@@ -1,26 +1,26 @@
 // Many keys' payments as one stream, from whichever of your nodes is well.
-import type { ShopEvent, Status } from "./answers.js";
-import { Refused, TimedOut } from "./errors.js";
+import { LarkspurError, Refused, TimedOut } from "./errors.js";
 import type { LarkspurNode, Resuming } from "./node.js";
 import { sleep } from "./transport.js";
+import { Changes, Copy } from "./watch_copy.js";
+import { type NodePage, Place, type Progress, type WatchEvent } from "./watch_place.js";
 
-const MOST_KEYS = 10_000; // in one request
+export type { WatchEvent };
+
 const PAGE_SIZE = 5000;
 const POLL_MS = 100;
-const SWITCH_MS = 500;
-const LEFT_ALONE = 6; // a node that has failed, for this many times as long as that took; so it holds up few orders
-const CATCH_UP_MS = 30_000; // so long it keeps its keys, to see the sales that it missed, which a fork may take back
-const RETURN_MS = 5000; // to a node for the sake of a gap, which may come with every block
-
-/** Each event about a payment has its `payee`. */
-export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: string });
+const CHANGE_MS = 2000; // of a node's silence, after which a change that another has taken goes on without it
+const READ_MS = 5000; // likewise for the reader
+const RETURN_MS = 5000; // to a node that was left, since the reason for that may come with every block
 
 export interface Page {
   events: WatchEvent[];
   /** Save it with the events' effects. It is good at each of the nodes. */
   cursor: string;
-  /** Whether the node had no later event, which might take these back. */
+  /** Whether the node had no later event, was watching, and was behind no node that has been read. Ship only then. */
   caughtUp: boolean;
+  /** The node or its disk has changed. Ship on no earlier event: all that still holds is told again. */
+  startsOver: boolean;
 }
 
 export interface WatchOptions {
@@ -30,48 +30,6 @@ export interface WatchOptions {
   depth?: number;
 }
 
-/** The watch at one node, and the changes that the node is yet to take. */
-class Copy {
-  readonly path: string;
-  readonly owed = new Map<string, boolean>();
-  readonly gaps = new Set<string>(); // its own, for which the others are being read
-  failedAt = -Infinity;
-  leftUntil = -Infinity;
-  readAt = -Infinity;
-  height = 0; // it can tell nothing new of the blocks up to here
-  due: number | undefined; // it must be read up to this block, since another node had a gap
-  #turn: Promise<unknown> = Promise.resolve();
-
-  constructor(readonly node: LarkspurNode, name: string, readonly fresh: ReadonlySet<string>) {
-    this.path = `/v1/watches/${encodeURIComponent(name)}`;
-  }
-
-  /** Calls take turns, so that a removal never overtakes an addition. */
-  deliver(): Promise<void> {
-    const done = this.#turn.then(async () => {
-      const removes = performance.now() > this.failedAt + CATCH_UP_MS;
-      const changes = [...this.owed].filter(([, watched]) => watched || removes);
-      for (let start = 0; start < changes.length; start += MOST_KEYS) {
-        const some = changes.slice(start, start + MOST_KEYS);
-        const keys = (wanted: boolean) => some.filter(([, watched]) => watched === wanted).map(([key]) => key);
-        const add = keys(true);
-        await this.post({ add, remove: keys(false), fresh: add.every((key) => this.fresh.has(key)) });
-        for (const [key, watched] of some) if (this.owed.get(key) === watched) this.owed.delete(key);
-      }
-    });
-    this.#turn = done.catch(() => undefined);
-    return done;
-  }
-
-  async post(body: object): Promise<void> {
-    await this.node.request("POST", `${this.path}/keys`, body, 0);
-  }
-
-  get<T>(target: string): Promise<T> {
-    return this.node.request<T>("GET", target, undefined, 0);
-  }
-}
-
 function checkedKeys(keys: Iterable<string>): string[] {
   return Array.from(keys, (key) => {
     if (!/^[0-9a-f]{64}$/i.test(key)) throw new RangeError("a key must be 64 hex digits");
@@ -79,32 +37,27 @@ function checkedKeys(keys: Iterable<string>): string[] {
   });
 }
 
-/** Gives those for which it did not fail, or give false. */
-async function tryEach(copies: Copy[], attempt: (copy: Copy) => Promise<unknown>): Promise<Copy[]> {
-  const began = performance.now();
-  const passes = (copy: Copy) =>
-    attempt(copy).catch((error: unknown) => {
-      if (!(error instanceof TimedOut)) throw error;
-      copy.failedAt = performance.now();
-      copy.leftUntil = began + Math.max(SWITCH_MS, LEFT_ALONE * (copy.failedAt - began));
-      return false;
-    });
-  const results = await Promise.all(copies.map(passes));
-  return copies.filter((_, index) => results[index] !== false);
+function isNotFound(error: unknown): boolean {
+  return error instanceof Refused && error.code === "not-found";
 }
 
 export class Watch {
+  readonly #changed = new Changes();
+  readonly #fresh = new Set<string>(); // until their `add` returns
   readonly #copies: Copy[];
   readonly #options: WatchOptions;
-  readonly #fresh = new Set<string>(); // until their `add` returns
+  readonly #runs = new Map<Copy, string>(); // in which each node was given all keys
+  readonly #readAt = new Map<Copy, number>();
   #current: Copy;
-  #heightsFrom: Copy | undefined;
+  #place: Place;
+  #lateAdds = 0; // of keys that somebody may have paid before any node had them
 
   constructor(name: string, nodes: readonly LarkspurNode[], options: WatchOptions) {
-    this.#copies = nodes.map((node) => new Copy(node, name, this.#fresh));
+    this.#copies = nodes.map((node) => new Copy(node, name, this.#fresh, this.#changed));
     this.#options = options;
     if (!this.#copies[0]) throw new RangeError("a watch needs a node");
     this.#current = this.#copies[0];
+    this.#place = this.#placeAt("");
   }
 
   /** The one that is being read. Ask it whether a payment is still safe. */
@@ -112,15 +65,23 @@ export class Watch {
     return this.#current.node;
   }
 
+  /** The nodes that the watch is doing without, by their addresses. */
+  get failures(): Map<string, Error> {
+    return new Map(this.#copies.flatMap((copy) => (copy.failure ? [[copy.node.address, copy.failure]] : [])));
+  }
+
   /**
-   * Returns once each node that is up has them on disk. Call it before a customer gets the key.
+   * Returns once each node that is well has them on disk. Call it before a customer gets the key.
    * `fresh` promises that you have done so. They then cause no `late-key` gap at those nodes.
    */
   async add(keys: Iterable<string>, { fresh = false } = {}): Promise<void> {
     const added = checkedKeys(keys);
+    if (added.length === 0) return;
     if (fresh) for (const key of added) this.#fresh.add(key);
+    else this.#lateAdds += 1;
     try {
-      await this.#change(added, true);
+      for (const copy of this.#copies) copy.owe(added, true);
+      await this.#waitForChange();
     } finally {
       for (const key of added) this.#fresh.delete(key);
     }
@@ -128,121 +89,131 @@ export class Watch {
 
   /** Their later payments are not reported. Those that have been `seen` still are. */
   async remove(keys: Iterable<string>): Promise<void> {
-    await this.#change(checkedKeys(keys), false);
+    const removed = checkedKeys(keys);
+    if (removed.length === 0) return;
+    for (const copy of this.#copies) {
+      if (copy === this.#current) copy.owe(removed, false);
+      else copy.removeAt(removed, this.#place.tip);
+    }
+    await this.#waitForChange();
   }
 
   /** Ends the watch at every node. Stop reading first. */
   async delete(): Promise<void> {
+    const failures: unknown[] = [];
     for (const copy of this.#copies) {
-      await copy.node.request("DELETE", copy.path).catch((error: unknown) => {
-        if (!(error instanceof Refused && error.code === "not-found")) throw error;
-      });
+      await copy.forget();
+      await copy.node.request("DELETE", copy.path).catch((why: unknown) => isNotFound(why) || failures.push(why));
     }
+    if (failures.length > 0) throw failures[0];
   }
 
-  /** All events, for ever. It changes nodes if one fails or has a gap, and some events then come again. */
+  /** All events, for ever. It changes nodes if one fails, lags or has a gap, and some events then come again. */
   async *pages({ after = "", signal }: Resuming = {}): AsyncGenerator<Page> {
-    // Every node can go on from `height`. None has been read for the blocks up to `began`.
-    const [, height = "0", , due] = after.split("/");
-    let [cursor = "", , began = ""] = after.split("/");
-    for (const copy of this.#copies) [copy.height, copy.due] = [Number(height), due ? Number(due) : undefined];
-    await tryEach(this.#well(), (copy) => copy.post({})); // so that it begins early everywhere
-    for (let hasKeys = false, hasPlace = false; ; ) {
-      signal?.throwIfAborted();
-      let status: Status, events: WatchEvent[], next: string;
-      try {
-        hasPlace &&= hasKeys;
-        if (!hasKeys) await this.#giveKeys();
-        ({ status, events, next_after: next } = await this.#read(cursor, !hasPlace));
-      } catch (why) {
-        if (!(why instanceof TimedOut || (why instanceof Refused && why.code === "not-found"))) throw why;
-        hasKeys = why.code === "events-pending";
-        if (hasKeys) continue;
-        this.#current = this.#copies.at(this.#copies.indexOf(this.#current) - 1) ?? this.#current;
-        await sleep(SWITCH_MS, signal);
+    const place = (this.#place = this.#placeAt(after));
+    this.#runs.clear();
+    for (const copy of this.#copies) {
+      copy.owe([], true); // so that it begins early everywhere
+      if (copy.node.address === place.source) this.#current = copy;
+    }
+    for (let last = this.#current, lateAddsRead = -1; ; ) {
+      const [copy, lateAdds] = [this.#current, this.#lateAdds];
+      const page = await this.#read(signal);
+      if (!page) {
+        this.#chooseNode(false);
+        await sleep(POLL_MS, signal);
         continue;
       }
-      const gap = events[0]?.type === "gap" ? events[0] : { reason: "", height: 0 };
-      hasKeys = hasPlace = gap.reason !== "unknown-cursor"; // or its disk has changed between two pages
-      if (!hasKeys) continue;
-      cursor = next;
-      const caughtUp = events.length < PAGE_SIZE;
-      began ||= String(status.chain.height);
-      if (["late-watch", "late-key"].includes(gap.reason) && Number(gap.height) <= Number(began)) events.shift();
-      this.#noteGaps(events, status.chain.height);
-      if (caughtUp && status.watching && !status.missed_payments) this.#noteReadTo(status.chain.height);
-      const lowest = Math.min(...this.#copies.map((copy) => copy.height));
-      const dues = this.#copies.flatMap((copy) => copy.due ?? []);
-      yield { events, cursor: [cursor, lowest, began, dues.length > 0 ? Math.max(...dues) : ""].join("/"), caughtUp };
-      if (await this.#changeToWatching(this.#betterCopies(Boolean(status.watching), caughtUp))) hasKeys = false;
-      else if (caughtUp) await sleep(POLL_MS, signal);
+      if (copy !== last) this.#runs.delete(last);
+      this.#readAt.set((last = copy), performance.now());
+      const { events, caughtUp } = place.take(this.#progress(copy), page, lateAddsRead === this.#lateAdds);
+      if (caughtUp) lateAddsRead = lateAdds;
+      yield { events, cursor: String(place), caughtUp, startsOver: page.startsOver };
+      if (page.events.length === PAGE_SIZE) continue;
+      this.#chooseNode(caughtUp);
+      await sleep(POLL_MS, signal);
     }
   }
 
-  /** The other nodes may know what this one missed. */
-  #noteGaps(events: WatchEvent[], tip: number): void {
-    for (const event of events) {
-      if (event.type !== "gap") continue;
-      const height = event.height ?? tip;
-      const name = [height, event.reason, event.seq].join();
-      if (this.#current.gaps.has(name)) continue;
-      this.#current.gaps.add(name);
-      for (const copy of this.#copies.filter((each) => each !== this.#current)) {
-        copy.due = Math.max(copy.due ?? 0, height);
-        // Its status may have been ahead of this gap.
-        if (this.#heightsFrom === this.#current) copy.height = Math.min(copy.height, Math.max(0, height - 1));
+  #placeAt(text: string): Place {
+    return new Place(text, this.#copies.map((copy) => copy.node.address), this.#options.depth ?? 20);
+  }
+
+  #progress(copy: Copy): Progress {
+    return this.#place.nodes[this.#copies.indexOf(copy)]!;
+  }
+
+  /** A page counts only if its node has had all keys since it last started, perhaps from a backup. */
+  async #read(signal?: AbortSignal): Promise<(NodePage & { startsOver: boolean }) | undefined> {
+    const copy = this.#current;
+    for (let startsOver = !this.#place.cursor; await this.#hasTakenKeys(copy, signal); ) {
+      const from = startsOver ? `from_height=${this.#progress(copy).height}` : `after=${encodeURIComponent(this.#place.cursor)}`;
+      const page = await this.#ask(copy, `${from}&limit=${this.#runs.has(copy) ? PAGE_SIZE : 1}`);
+      if (!page) break;
+      const [first] = page.events;
+      if (first?.type === "gap" && first.reason === "unknown-cursor") startsOver = true;
+      else if (page.run === this.#runs.get(copy)) return { ...page, startsOver };
+      if (page.run === this.#runs.get(copy)) continue;
+      copy.owe(checkedKeys(await this.#options.keys()), true);
+      this.#runs.set(copy, page.run);
+    }
+    return undefined;
+  }
+
+  async #ask(copy: Copy, query: string): Promise<NodePage | undefined> {
+    try {
+      const page = await copy.node.request<NodePage>("GET", `${copy.path}/events?${query}`, undefined, 0);
+      if ("caught_up" in page) return page;
+      copy.fail(new LarkspurError(`the node at ${copy.node.address} is older than this client; upgrade it`));
+    } catch (why) {
+      if (!(why instanceof Refused || why instanceof TimedOut)) throw why;
+      if (why.code !== "events-pending") copy.fail(why);
+    }
+    return undefined;
+  }
+
+  async #hasTakenKeys(copy: Copy, signal?: AbortSignal): Promise<boolean> {
+    for (const asked = copy.asked; ; await this.#changed.wait(POLL_MS)) {
+      signal?.throwIfAborted();
+      if (copy.done >= asked || copy.failure) return !copy.failure;
+      if (copy.silence() > READ_MS && this.#othersThatAreWell().length > 0) {
+        copy.fail(new TimedOut(`the node at ${copy.node.address} is silent`));
       }
     }
-    this.#current.readAt = performance.now();
   }
 
-  #noteReadTo(tip: number): void {
-    if (tip >= (this.#current.due ?? 0)) this.#current.due = undefined;
-    this.#heightsFrom = this.#current;
-    const served = this.#copies.filter((copy) => copy.due === undefined);
-    for (const copy of served) {
-      copy.height = Math.max(0, tip - (this.#options.depth ?? 20));
-      if (served.length === this.#copies.length) copy.gaps.clear();
+  #othersThatAreWell(): Copy[] {
+    return this.#copies.filter((copy) => copy !== this.#current && !copy.failure);
+  }
+
+  /** It goes by what the nodes have said already, and waits for none. */
+  #chooseNode(isCurrent: boolean): void {
+    this.#throwIfAllRefuse();
+    const readAt = (copy: Copy) => this.#readAt.get(copy) ?? -RETURN_MS;
+    const isDue = (copy: Copy) => this.#progress(copy).due !== undefined;
+    const others = this.#othersThatAreWell().sort((one, another) => readAt(one) - readAt(another));
+    const [better] = others
+      .filter((copy) => readAt(copy) < performance.now() - RETURN_MS && (!isCurrent || (isDue(copy) && !isDue(this.#current))))
+      .filter((copy) => this.#place.mayBeCurrent(this.#progress(copy), copy.recentStatus()));
+    const choice = better ?? (this.#current.failure && others[0]);
+    if (choice) this.#readAt.set((this.#current = choice), performance.now());
+  }
+
+  async #waitForChange(): Promise<void> {
+    const began = this.#copies.map((copy) => ({ copy, asked: copy.asked, failed: copy.failedRounds }));
+    for (; ; await this.#changed.wait(POLL_MS)) {
+      const lacking = began.filter(({ copy, asked }) => copy.done < asked);
+      if (lacking.length < began.length) {
+        if (lacking.every(({ copy }) => copy.failure || copy.silence() > CHANGE_MS)) return;
+      } else if (began.every(({ copy, failed }) => copy.failedRounds > failed)) {
+        this.#throwIfAllRefuse();
+        throw new TimedOut("no node has taken the keys yet");
+      }
     }
   }
 
-  #betterCopies(watching: boolean, caughtUp: boolean): Copy[] {
-    const others = this.#well().filter((copy) => copy !== this.#current);
-    if (!watching) return others;
-    if (!caughtUp || this.#current.due !== undefined) return [];
-    return others.filter((copy) => copy.due !== undefined && copy.readAt < performance.now() - RETURN_MS);
-  }
-
-  async #giveKeys(): Promise<void> {
-    await this.#current.post({});
-    for (const key of checkedKeys(await this.#options.keys())) this.#current.owed.set(key, true);
-  }
-
-  /** The status comes first, so the page is at least as new. */
-  async #read(after: string, isFirst: boolean): Promise<{ status: Status; events: WatchEvent[]; next_after: string }> {
-    const copy = this.#current;
-    await copy.deliver();
-    const status = await copy.get<Status>("/v1/status");
-    const query = new URLSearchParams({ after, limit: String(PAGE_SIZE) });
-    if (isFirst) query.set("from_height", String(copy.height));
-    return { status, ...(await copy.get<{ events: WatchEvent[]; next_after: string }>(`${copy.path}/events?${query}`)) };
-  }
-
-  #well(): Copy[] {
-    return this.#copies.filter((copy) => performance.now() > copy.leftUntil);
-  }
-
-  async #changeToWatching(others: Copy[]): Promise<boolean> {
-    const [watching] = await tryEach(others, async (copy) => (await copy.get<Status>("/v1/status")).watching);
-    this.#current = watching ?? this.#current;
-    return watching !== undefined;
-  }
-
-  async #change(keys: string[], watched: boolean): Promise<void> {
-    for (const key of keys) for (const copy of this.#copies) copy.owed.set(key, watched);
-    for (const copies of [this.#well(), this.#copies]) {
-      if ((await tryEach(copies, (copy) => copy.deliver())).length > 0) return;
-    }
-    throw new TimedOut("no node has taken the keys yet");
+  #throwIfAllRefuse(): void {
+    const refuses = ({ failure }: Copy) => failure && !(failure instanceof TimedOut) && !isNotFound(failure);
+    if (this.#copies.every(refuses)) throw this.#copies[0]!.failure;
   }
 }

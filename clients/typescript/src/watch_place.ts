@@ -1,0 +1,93 @@
+// How far a watch has been read, in terms that hold at each of its nodes. It makes no request.
+import type { ShopEvent, Status } from "./answers.js";
+
+/** Each event about a payment has its `payee`. */
+export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: string });
+
+/** As a node gives it. */
+export type NodePage = { events: WatchEvent[]; next_after: string; run: string; height: number } & (Standing | { caught_up: false });
+type Standing = { caught_up: true; watching: boolean; complete_through: number; hash?: string };
+
+export interface Progress {
+  readonly address: string; // of the node
+  height: number; // it can tell nothing new of the blocks up to here
+  due: number | undefined; // it must be read up to this block, since another node had a gap
+  readonly gaps: Set<string>; // its own, for which the others are being read
+}
+
+export class Place {
+  cursor: string; // at the node that gave the last page
+  readonly nodes: Progress[];
+  // The last page that was caught up: its node, and that node's newest block. A fork may have dropped a higher.
+  source: string;
+  tip: number;
+  #hash: string;
+  #highest: number;
+  #began: string; // no node has been read for the blocks up to here
+
+  /** Older releases wrote only the first parts of the text. */
+  constructor(text: string, addresses: readonly string[], readonly depth: number) {
+    const [cursor = "", height, began = "", due, highest, tip, hash = "", ...source] = text.split("/");
+    this.nodes = addresses.map((address) => ({ address, height: Number(height || 0), due: due ? Number(due) : undefined, gaps: new Set() }));
+    this.cursor = cursor;
+    this.source = source.join("/");
+    this.tip = Number(tip || height || 0);
+    this.#hash = hash;
+    this.#highest = Number(highest || this.tip - 1);
+    this.#began = began;
+  }
+
+  toString(): string {
+    const lowest = Math.min(...this.nodes.map((node) => node.height));
+    const dues = this.nodes.flatMap((node) => node.due ?? []);
+    const due = dues.length > 0 ? Math.max(...dues) : "";
+    return [this.cursor, lowest, this.#began, due, this.#highest, this.tip, this.#hash, this.source].join("/");
+  }
+
+  /** Whether it is worth reading. Only a page can show that it is current. */
+  mayBeCurrent(node: Progress, status: Status | undefined): boolean {
+    return status?.watching === true && (node.address === this.source || status.chain.height >= this.tip);
+  }
+
+  /** Moves past a node's page. Gives the events that are news, and whether the reader has caught up. */
+  take(node: Progress, page: NodePage, keysWereFresh: boolean): { events: WatchEvent[]; caughtUp: boolean } {
+    this.cursor = page.next_after;
+    const began = Number((this.#began ||= String(page.height)));
+    // A key that reached only this node late was at the node from which its height came.
+    const known = new Map([["late-watch", began], ["late-key", Math.max(began, keysWereFresh ? node.height : 0)]]);
+    const events = page.events.filter((event) => event.type !== "gap" || (event.height ?? 0) > (known.get(event.reason) ?? -1));
+    this.#noteGaps(node, events, page.height);
+    const caughtUp = page.caught_up && this.#isCurrent(node, page);
+    if (caughtUp) this.#noteRead(node, page);
+    return { events, caughtUp };
+  }
+
+  /** A node is `watching` for a while after its blocks have stopped, and may then lack a fork that was read. */
+  #isCurrent(node: Progress, page: NodePage & Standing): boolean {
+    const hasSameTip = page.height === this.tip && (page.hash ?? "") === this.#hash;
+    return page.watching && (node.address === this.source || hasSameTip || page.height > this.#highest);
+  }
+
+  /** The other nodes may know what this one missed. */
+  #noteGaps(node: Progress, events: WatchEvent[], tip: number): void {
+    for (const event of events) {
+      if (event.type !== "gap") continue;
+      const height = event.height ?? tip;
+      const name = [height, event.reason, event.seq].join();
+      if (node.gaps.has(name)) continue;
+      node.gaps.add(name);
+      for (const other of this.nodes) if (other !== node) other.due = Math.max(other.due ?? 0, height);
+    }
+  }
+
+  #noteRead(node: Progress, page: NodePage & Standing): void {
+    [this.source, this.tip, this.#hash] = [node.address, page.height, page.hash ?? ""];
+    this.#highest = Math.max(this.tip, Math.min(this.#highest, this.tip + this.depth));
+    if (page.complete_through >= (node.due ?? 0)) node.due = undefined;
+    const served = this.nodes.filter((each) => each.due === undefined);
+    for (const each of served) {
+      each.height = Math.max(0, Math.min(Math.max(each.height, page.complete_through), this.tip - this.depth));
+      if (served.length === this.nodes.length) each.gaps.clear();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+"""The example processor, and its twin on the TypeScript client, under the faults of failover.py.
+
+FAILOVER_SEEDS=1..200 plays other seeds. To try another commit, give its tree as FAILOVER_TREE, with LARKSPUR_BUILD.
+"""
+
+import os
+import runpy
+import shutil
+import sqlite3
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from embedding import made_once, run
+from failover import Episode, Failover
+from nodes import ROOT, wait_for
+from test_clients import DRIVERS, NPM_QUIETLY
+
+TREE = Path(os.environ.get("FAILOVER_TREE", ROOT))
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("FAILOVER_SEEDS", "1..2").split(".."))
+SAFE_SALE = "seen", "covered", "safe"
+
+
+def build_typescript(folder):
+    shutil.copytree(TREE / "clients/typescript", folder, ignore=shutil.ignore_patterns("node_modules", "dist"))
+    run("npm", "ci", "--ignore-scripts", *NPM_QUIETLY, cwd=folder)
+    run(folder / "node_modules/.bin/tsc", cwd=folder)
+    shutil.copy(DRIVERS / "processor.mjs", folder)
+
+
+@pytest.fixture(params=["python", "typescript"])
+def failover(request, network, tmp_path_factory):
+    command = [sys.executable, "-B", TREE / "examples/processor.py"]
+    if request.param == "typescript":
+        command = ["node", made_once(tmp_path_factory, "failover", build_typescript) / "processor.mjs"]
+    with Failover(network, command) as made:
+        yield made.begin()
+
+
+def episodes(**named):
+    return pytest.mark.parametrize("episode", named.values(), ids=named)
+
+
+@episodes(
+    its_undoing_waits_for_the_disk=Episode(reader="paused", at_fork="hung"),
+    the_spare_lacks_the_fork=Episode(victim=1, reader="stopped", at_fork="stale"),
+    the_spare_is_not_watching=Episode(victim=1, reader="stopped", at_fork="stale", at_return="killed"),
+    the_spare_never_had_it=Episode(reader="stopped", spare_misses_fork=True, backlog=True, at_return="closes"),
+)
+def test_nothing_ships_on_a_confirmation_that_a_fork_has_undone(failover, episode):
+    failover.play(episode)
+
+
+@episodes(
+    its_key_came_late=Episode(at_order="closed", reader="stopped", expired=True, at_return="alone"),
+    its_key_was_lost=Episode(reader="paused", folder="restored", expired=True, at_return="alone"),
+    its_events_wait_for_the_disk=Episode(at_fork="hung", buried=True),
+    it_has_another_token=Episode(at_order="refusing", reader="stopped", at_return="refusing"),
+)
+def test_a_sale_that_one_node_cannot_tell_of_ships_from_the_other(failover, episode):
+    failover.play(episode)
+
+
+def test_orders_do_not_queue_behind_a_frozen_spare(failover):
+    failover.sites[1].suffer("frozen")
+    with ThreadPoolExecutor(20) as tills:  # at one timeout each, the last would wait for over a minute
+        assert len(set(tills.map(failover.processor.order, range(20)))) == 20
+
+
+def test_a_spare_that_lags_keeps_a_shipped_orders_key_until_it_has_seen_the_sale(failover):
+    (first, spare), wallet = failover.sites, failover.funded_wallet()
+    key = failover.processor.order("tea")
+    flags, spare.gets_blocks = spare.node.flags, False
+    with spare.gate.holding():  # so that no request fails
+        spare.node.stop()
+        spare.node.flags = flags[2:]  # with no peer
+        spare.node.restart()
+    failover.confirm(wallet, *failover.spread([failover.sign(wallet, key)]))
+    wait_for(lambda: failover.processor.times_said("tea: SHIPPED"), "the order to ship")
+    failover.wait_read(first)
+    spare.node.stop()
+    spare.node.flags = flags
+    spare.heal()
+    wait_for(lambda: spare.node.get("/v1/watches/orders/events")["events"][-1]["type"] == "confirmed", "the sale")
+
+
+def test_the_processor_asks_a_failed_node_once_and_outside_its_transaction(tmp_path):
+    example = runpy.run_path(TREE / "examples/processor.py")
+    processor, asked = example["Processor"](["127.0.0.1:1"], tmp_path / "books", print), []
+
+    def transaction(payment_id):
+        with closing(sqlite3.connect(tmp_path / "books", timeout=0)) as db:
+            db.execute("begin immediate")
+        asked.append(payment_id)
+        raise example["LarkspurError"]()
+
+    page = SimpleNamespace(events=[], cursor="next", caught_up=True, starts_over=False)
+    processor.watch = Mock(pages=lambda _: [page], node=Mock(transaction=transaction))
+    for name in "tea", "cake":
+        page.events += [{"type": it, "id": name, "payee": processor.order(name, 1), "amount": "1"} for it in SAFE_SALE]
+    processor.run()
+    assert len(asked) == 1
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+def test_under_random_faults_each_paid_order_ships_once_and_no_other(failover, seed):
+    for episode in Episode.drawn(seed, 2):
+        failover.play(episode)
