@@ -17,4 +17,4 @@ The reader leaves a node that does not catch up, by statuses that the senders ha
 
 **Cost.** A thread for each node in Python, while it has work. A spare that takes over 2 s for a request gets some keys late.
 
-**Test.** `test_orders_do_not_queue_behind_a_frozen_spare`, `test_the_processor_asks_a_failed_node_once_and_outside_its_transaction`, and the episodes `its_events_wait_for_the_disk` and `it_has_another_token`, all in tests/process/test_failover.py.
+**Test.** `test_a_large_change_does_not_wait_out_its_long_timeout_at_a_frozen_spare`. Also `test_orders_do_not_queue_behind_a_frozen_spare`, `test_the_processor_asks_a_failed_node_once_and_outside_its_transaction`, and the episodes `its_events_wait_for_the_disk` and `it_has_another_token`, all in tests/process/test_failover.py.

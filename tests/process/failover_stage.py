@@ -119,7 +119,7 @@ class Site:
         self.wait_current()
 
     def wait_current(self):
-        wait_for(lambda: self.given == self.chain.blocks and self.node.status()["watching"], "a node to watch", PATIENCE)
+        wait_for(lambda: self.given == self.chain.blocks and self.node.status()["watching"], "it to watch", PATIENCE)
 
     def wait_synced(self):
         after = ""

@@ -95,3 +95,10 @@ def test_a_sale_in_one_nodes_gap_is_read_from_the_other_once_that_is_back(read_w
         reader = read_watch(**given, after=places[-1]["place"])
     two.restart().wait_watching(5)
     wait_for(lambda: reader.having("hex"), "the sale")
+
+
+def test_a_large_change_does_not_wait_out_its_long_timeout_at_a_frozen_spare(read_watch, network):
+    one, two = network.public(), network.public()
+    two.pause()
+    reader = read_watch(apis=[one.api, two.api], keys=[f"{number:064}" for number in range(10_000)], later="", last="")
+    wait_for(lambda: reader.having("place"), "a page")
