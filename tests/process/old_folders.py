@@ -1,11 +1,12 @@
 """Data folders of earlier releases: how one is made, and what its own program answers from it.
 
-`old_folders.py COMMIT` builds that release and writes its three folders to tests/data/old-folders. In each, a shop's
+`old_folders.py COMMIT` builds that release and writes its folders to tests/data/old-folders. In each, a shop's
 node lives through forks, snapshots and a restart, and is killed under load.
 
   direct    sends its own payments by stems
   proxied   sends them through a proxy
-  rotated   is built to keep 48 KiB of events, so that a small folder has checkpoints and has lost old events
+  rotated   is built to keep 48 KiB of events, so that a small folder has checkpoints and has lost old events;
+            only formats 1 and 2 have checkpoints
 """
 
 import contextlib
@@ -55,6 +56,10 @@ def events_of(node, key, after=""):
     return events
 
 
+def format_of(folder):
+    return int((folder / "format").read_text().split()[3].rstrip(","))
+
+
 def name_of(text):
     return hashlib.sha256(text.encode()).hexdigest()
 
@@ -75,6 +80,7 @@ class Story:
         self.payers = [Wallet() for _ in range(max(40, scale))]
         self.unused, self.tip = iter(self.payers), None
         self.roles, self.blocks = {}, {}
+        self.takes_since = format_of(self.shop.data) >= 3
 
     def pay(self, role, count=1, node=None, payer=None, **fields):
         """By new payers, to each shop in turn, and through the hub unless the role says that they are own."""
@@ -103,7 +109,7 @@ class Story:
             "parent": name_of(parent) if parent else "0" * 64,
             "confirmed": list(map(tx_id, confirmed)),
             "accounts": accounts,
-            **more,
+            **{name: value for name, value in more.items() if name != "since" or self.takes_since},
         }
         self.blocks[name] = {"height": height, "hash": name_of(name)}
         self.repeat_block()
@@ -135,7 +141,7 @@ class Story:
         self.stranger.stop()
 
     def tell(self):
-        self.block("first", 100, accounts=[payer.account(BALANCE) for payer in self.payers], snapshot=True)
+        self.block("first", 100, accounts=[payer.account(BALANCE) for payer in self.payers], snapshot=True, since=0)
         self.contest()
         self.pay("expired", 3, minutes=6), self.pay("own expired", 3, minutes=6)
         self.block("early", 101, self.pay("confirmed, then past its expiry", 3, minutes=6), "first")
@@ -162,7 +168,7 @@ class Story:
         )
         listed = self.pay("confirmed by a snapshot", 3) + moved + paid + rivals
         self.pay("left out of a snapshot", payer=(payer := next(self.unused)))
-        self.block("snapshot", 110, listed, "branch again", [payer.account(BALANCE // 2, 1)], snapshot=True)
+        self.block("snapshot", 110, listed, "branch again", [payer.account(BALANCE // 2, 1)], snapshot=True, since=110)
         self.block("unheard of", 111, self.pay("never sent", node=False), "snapshot")
         wait_for(lambda: events_of(self.shop, SHOPS[3].hex())[-1].get("height") == 111, "the gap", 120)
         last = self.pay("confirmed last", 3) + self.pay("own confirmed last", 3) + self.double_spend("replaced last")
@@ -253,6 +259,8 @@ def make_all(commit):
         )
         make(build(), FOLDERS / f"{commit}-direct")
         make(build(), FOLDERS / f"{commit}-proxied", proxied=True)
+        if format_of(FOLDERS / f"{commit}-direct/data") >= 3:
+            return
         header = Path(source, "src/store/events/event_log.hpp")
         header.write_text(header.read_text().replace("std::size_t{128} << 20", "std::size_t{48} << 10"))
         make(build(), FOLDERS / f"{commit}-rotated")

@@ -104,5 +104,20 @@ TEST(Migrations, AUsedFolderThatHasLostItsFormatIsRefused) {
               ThrowsMessage<Damage>(HasSubstr("format is damaged: it is missing")));
 }
 
+TEST(Migrations, OneThatAnEarlierVersionLeftHalfDoneCountsOnlyIfTheFormatSaysSo) {
+  for (const int format : {2, 3}) {
+    FragileFolder folder;
+    fill(folder, {{"format", line_of(format)},
+                  {"changed", "old"},
+                  {".staged.changed", "new"},
+                  {"removed", ""},
+                  {".obsolete.removed", ""}});
+    migrate(larkspur_chain(), folder, {});
+    FolderContents expected{{"format", line_of(kDataFormat)}, {"changed", format == 3 ? "new" : "old"}};
+    if (format == 2) expected["removed"] = "";
+    EXPECT_EQ(contents_of(folder), expected);
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::store

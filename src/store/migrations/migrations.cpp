@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/disk/own_files.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/migrations/old_ledger.hpp"
 #include "store/migrations/staged_folder.hpp"
@@ -25,8 +26,8 @@ std::string format_line(int format, std::string_view network) {
 }
 
 // Over an older line, one byte changes in place. So it needs no room, and can't be torn.
-void write_format(File& file, std::string_view network) {
-  const std::string line = format_line(kDataFormat, network);
+void write_format(File& file, std::string_view network, int format = kDataFormat) {
+  const std::string line = format_line(format, network);
   file.write(0, Bytes(line.begin(), line.end()));
   file.sync();
 }
@@ -62,8 +63,7 @@ std::string advice_on_space(Folder& folder) {
   constexpr std::size_t kMiB = std::size_t{1} << 20;
   std::size_t enough = 0;
   for (const std::string& name : folder.list()) {
-    if (const auto file = is_record_file(folder, name) ? folder.open(name) : nullptr)
-      enough += 2 * file->size();
+    if (const auto file = is_data_file(name) ? folder.open(name) : nullptr) enough += 2 * file->size();
   }
   enough += kMiB;
   const std::size_t available = folder.space().available;
@@ -72,9 +72,17 @@ std::string advice_on_space(Folder& folder) {
                      available / kMiB);
 }
 
+// A crash may have interrupted a migration, by this version or an earlier one. It counts if `format` says so.
+void settle_interrupted(Folder& folder, File& file, std::string_view network, int on_disk) {
+  for (int format = StagedFolder::kFirstFormat; format <= kDataFormat; ++format) {
+    StagedFolder staged(folder, format);
+    if (!staged.has_changes()) continue;
+    write_format(file, network, on_disk);  // since it may be in the page cache only
+    format == on_disk ? staged.apply() : staged.discard();
+  }
+}
+
 void stage(const Migration& migration, StagedFolder& staged, std::span<const MigrationStep> steps) {
-  staged.discard();
-  const std::string advice = advice_on_space(staged);
   try {
     for (const MigrationStep& step : steps) {
       if (migration.from < step.format) step.run(migration);
@@ -83,7 +91,7 @@ void stage(const Migration& migration, StagedFolder& staged, std::span<const Mig
   } catch (const DiskError& error) {
     staged.discard();
     throw DiskError(fmt::format("cannot upgrade the folder from format {} to {}: {}. Nothing was changed{}",
-                                migration.from, kDataFormat, error.what(), advice));
+                                migration.from, kDataFormat, error.what(), advice_on_space(staged)));
   }
 }
 
@@ -101,11 +109,13 @@ MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const Migrat
   const std::string_view network(name.data(), name.size());
   MigrationLoss loss;
   if (const auto file = folder.open(kFormatFile)) {
-    StagedFolder staged(folder);
     const int from = read_format(*file, network);
-    if (from < kDataFormat) stage({chain, staged, from, loss}, staged, steps);
-    if (from < kDataFormat || staged.has_changes()) {
-      write_format(*file, network);  // again after a crash, since it may be in the page cache only
+    settle_interrupted(folder, *file, network, from);
+    remove_dead_drafts(folder);
+    if (from < kDataFormat) {
+      StagedFolder staged(folder, kDataFormat);
+      stage({chain, staged, from, loss}, staged, steps);
+      write_format(*file, network);
       staged.apply();
     }
   } else {

@@ -20,7 +20,7 @@
 
 namespace larkspur::store {
 
-inline constexpr int kDataFormat = 3;
+inline constexpr int kDataFormat = 4;
 
 // What damage to the old files has cost, as a sentence for the operator.
 using MigrationLoss = std::optional<std::string>;
@@ -42,7 +42,8 @@ struct MigrationStep {
 bool is_record_file(Folder& folder, const std::string& name);
 
 // Call before anything else reads the folder. It gives a new folder its `format`, and refuses one of another
-// network or of a later version. Whatever names the folder holds are durable on return.
+// network or of a later version. It removes dead drafts before it needs any room. Whatever names the folder
+// holds are durable on return.
 MigrationLoss migrate(const Chain& chain, Folder& folder);
 // The same, with other steps than the project's own.
 MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps);

@@ -1,15 +1,23 @@
 #include "store/migrations/staged_folder.hpp"
 
+#include <fmt/format.h>
+
 #include <set>
 
 namespace larkspur::store {
 namespace {
 
-const char* const kStaged = ".staged.";
-const char* const kObsolete = ".obsolete.";
 constexpr std::size_t kBytesCopiedAtOnce = std::size_t{1} << 20;
 
+std::string staging_prefix(std::string_view word, int format) {
+  return format == StagedFolder::kFirstFormat ? fmt::format(".{}.", word)
+                                              : fmt::format(".{}-{}.", word, format);
+}
+
 }  // namespace
+
+StagedFolder::StagedFolder(Folder& real, int format)
+    : real_(real), staged_(staging_prefix("staged", format)), obsolete_(staging_prefix("obsolete", format)) {}
 
 class StagedFolder::OldFile final : public File {
  public:
@@ -43,23 +51,23 @@ std::vector<std::string> StagedFolder::marked(std::string_view prefix) {
   return names;
 }
 
-bool StagedFolder::has_changes() { return !marked(kStaged).empty() || !marked(kObsolete).empty(); }
+bool StagedFolder::has_changes() { return !marked(staged_).empty() || !marked(obsolete_).empty(); }
 
 void StagedFolder::prepare() {
-  for (const std::string& name : marked(kStaged)) staged_copy(name)->sync();
+  for (const std::string& name : marked(staged_)) staged_copy(name)->sync();
   real_.sync();
 }
 
 // No name is both staged and obsolete, so a second pass undoes nothing of the first.
 void StagedFolder::apply() {
-  for (const std::string& name : marked(kStaged)) real_.rename(kStaged + name, name);
-  for (const std::string& name : marked(kObsolete)) real_.remove(name);
+  for (const std::string& name : marked(staged_)) real_.rename(staged_ + name, name);
+  for (const std::string& name : marked(obsolete_)) real_.remove(name);
   real_.sync();
   discard();
 }
 
 void StagedFolder::discard() {
-  for (const char* prefix : {kStaged, kObsolete}) {
+  for (const std::string& prefix : {staged_, obsolete_}) {
     for (const std::string& name : marked(prefix)) real_.remove(prefix + name);
   }
   real_.sync();
@@ -69,30 +77,30 @@ std::vector<std::string> StagedFolder::list() {
   const std::lock_guard lock(mutex_);
   std::set<std::string> names;
   for (const std::string& name : real_.list()) {
-    if (!name.starts_with(kStaged) && !name.starts_with(kObsolete)) names.insert(name);
+    if (!name.starts_with(staged_) && !name.starts_with(obsolete_)) names.insert(name);
   }
-  for (const std::string& name : marked(kStaged)) names.insert(name);
-  for (const std::string& name : marked(kObsolete)) names.erase(name);
+  for (const std::string& name : marked(staged_)) names.insert(name);
+  for (const std::string& name : marked(obsolete_)) names.erase(name);
   return {names.begin(), names.end()};
 }
 
 std::unique_ptr<File> StagedFolder::open(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  if (auto staged = real_.open(kStaged + name)) return staged;
+  if (auto staged = real_.open(staged_ + name)) return staged;
   auto old = real_.open(name);
-  if (!old || real_.open(kObsolete + name)) return nullptr;
+  if (!old || real_.open(obsolete_ + name)) return nullptr;
   return std::make_unique<OldFile>(*this, name, std::move(old));
 }
 
 std::unique_ptr<File> StagedFolder::create(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  real_.remove(kObsolete + name);
-  return real_.create(kStaged + name);
+  real_.remove(obsolete_ + name);
+  return real_.create(staged_ + name);
 }
 
 std::unique_ptr<File> StagedFolder::staged_copy(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  if (auto staged = real_.open(kStaged + name)) return staged;
+  if (auto staged = real_.open(staged_ + name)) return staged;
   const auto old = open(name);
   if (!old) throw Damage(name, "it has vanished");
   auto copy = create(name);
@@ -104,15 +112,15 @@ std::unique_ptr<File> StagedFolder::staged_copy(const std::string& name) {
 void StagedFolder::rename(const std::string& from, const std::string& to) {
   const std::lock_guard lock(mutex_);
   staged_copy(from);
-  real_.remove(kObsolete + to);
-  real_.rename(kStaged + from, kStaged + to);
+  real_.remove(obsolete_ + to);
+  real_.rename(staged_ + from, staged_ + to);
   remove(from);
 }
 
 void StagedFolder::remove(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  real_.remove(kStaged + name);
-  if (real_.open(name)) real_.create(kObsolete + name);
+  real_.remove(staged_ + name);
+  if (real_.open(name)) real_.create(obsolete_ + name);
 }
 
 }  // namespace larkspur::store

@@ -1,8 +1,11 @@
 // A view of a data folder, in which changes are held back until they can all take effect together.
 //
-// It reads like the folder with those changes made. On disk, a new or changed file is `.staged.NAME`, and a
-// removal is an empty file `.obsolete.NAME`. An old file is copied when it is first written to. A handle that
-// was opened before that still reads the old one.
+// It reads like the folder with those changes made. On disk, a new or changed file is `.staged-F.NAME`, and a
+// removal is an empty file `.obsolete-F.NAME`. An old file is copied when it is first written to. A handle
+// that was opened before that still reads the old one.
+//
+// F is the format that the changes lead to, so that any later version can tell whether they count. Format 3
+// had no `-F`.
 #pragma once
 
 #include <mutex>
@@ -13,7 +16,9 @@ namespace larkspur::store {
 
 class StagedFolder final : public Folder {
  public:
-  explicit StagedFolder(Folder& real) : real_(real) {}
+  static constexpr int kFirstFormat = 3;  // that was staged
+
+  StagedFolder(Folder& real, int format);
 
   // Whether any change is held back.
   bool has_changes();
@@ -39,6 +44,8 @@ class StagedFolder final : public Folder {
   std::unique_ptr<File> staged_copy(const std::string& name);
 
   Folder& real_;
+  std::string staged_;  // these two are prefixes
+  std::string obsolete_;
   std::recursive_mutex mutex_;
 };
 

@@ -1,0 +1,36 @@
+#include "store/disk/own_files.hpp"
+
+#include "store/disk/numbered_name.hpp"
+
+namespace larkspur::store {
+namespace {
+
+bool is_in_any(std::initializer_list<NumberedName> all, std::string_view name) {
+  return !name.ends_with(RecordFile::kDraftSuffix) &&
+         std::ranges::any_of(all, [&](const NumberedName& each) { return each.number_in(name).has_value(); });
+}
+
+// Nothing in the draft of one of these counts until it has taken its name.
+bool is_of_pool_or_ledger(std::string_view name) {
+  return name == "pool-manifest" || name == "pool-spare-manifest" || name == "ledger-accounts" ||
+         is_in_any({{"pool-segment-", 20}, {"pool-index-", 20}, {"ledger-blocks-", 20}, {"ledger-part-", 20}},
+                   name);
+}
+
+}  // namespace
+
+bool is_data_file(std::string_view name) {
+  const bool is_old = name == "outbox" || is_in_any({{"events-"}, {"acknowledged-", 15}}, name);
+  return is_old || is_of_pool_or_ledger(name) ||
+         is_in_any({{"outbox-", 10}, {"outbox-copy-", 10}, {"events-", 10}}, name);
+}
+
+void remove_dead_drafts(Folder& folder) {
+  for (const std::string& name : folder.list()) {
+    if (name.ends_with(RecordFile::kDraftSuffix) &&
+        is_of_pool_or_ledger(name.substr(0, name.size() - RecordFile::kDraftSuffix.size())))
+      folder.remove(name);
+  }
+}
+
+}  // namespace larkspur::store
