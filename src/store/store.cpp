@@ -4,6 +4,7 @@
 
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
+#include "store/events/unsaved_gaps.hpp"
 #include "store/ledger/durable_ledger.hpp"
 #include "store/ledger/missed_queue.hpp"
 #include "store/migrations/migrations.hpp"
@@ -71,7 +72,9 @@ struct Store::Parts final : store::PoolListener {
         ledger(*folder, pool, alarm, options.wake,
                {.most_strays = options.most_strays,
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
-                .lowest_unread = [this] { return std::min(missed.lowest_needed(), records.notes().fork); }}) {
+                .lowest_unread = [this] {
+                  return std::min({missed.lowest_needed(), gaps.lowest(), records.notes().fork});
+                }}) {
     if (options.pool_is_shown) pool.drop_own_too();
     settlements.start();
     events.start();
@@ -86,6 +89,10 @@ struct Store::Parts final : store::PoolListener {
   void record_changed(Fingerprint id) {
     events.changed(id);
     if (outbox) outbox->look_again(id);
+  }
+  void report_gap(std::uint64_t height, const TxId& id) {
+    if (events.follows_any()) gaps.add(height);
+    events.missed(height, id);
   }
   void keep_recovered(const MissedPayment& payment) {
     if (events.follows_any()) missed.push(payment);
@@ -111,7 +118,7 @@ struct Store::Parts final : store::PoolListener {
   bool may_have_missed(Fingerprint id, Minute expiry) const override {
     return events.may_have_missed(id, expiry);
   }
-  void missed_by_shops(const MissedPayment& payment) override { events.missed(payment.height, payment.id); }
+  void missed_by_shops(const MissedPayment& payment) override { report_gap(payment.height, payment.id); }
   void confirmed_after_drop(const Transaction& transaction) override {
     events.confirmed_after_drop(transaction);
   }
@@ -130,6 +137,7 @@ struct Store::Parts final : store::PoolListener {
   store::Settlements settlements;
   store::DurablePool pool;
   store::MissedQueue missed;
+  store::UnsavedGaps gaps;
   store::DurableLedger ledger;
   Position reported_synced = pool.synced();
 };
@@ -200,14 +208,11 @@ void Store::prefetch_own(const Header& header) const {
 
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;
-  parts_->missed.gap_reported();
   gap.may_be_held_until ? parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until})
-                        : parts_->events.missed(gap.height, gap.id);
+                        : parts_->report_gap(gap.height, gap.id);
 }
 
-void Store::keep_blocks_from(std::uint64_t height) {
-  parts_->missed.relay_seeks_from(height, parts_->events.up_to_date());
-}
+void Store::keep_blocks_from(std::uint64_t height) { parts_->missed.relay_seeks_from(height); }
 
 bool Store::keeps_missed() const { return !parts_->missed.empty(); }
 
@@ -217,7 +222,7 @@ std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
   if (!taken.empty()) wake();
   std::erase_if(taken, [&](const MissedPayment& each) {
     if (parts_->pool.find(each.id) || parts_->ledger.came_late(each.id.fingerprint())) return true;
-    if (each.expired_by <= now) parts_->events.missed(each.height, each.id);
+    if (each.expired_by <= now) parts_->report_gap(each.height, each.id);
     return each.expired_by <= now;
   });
   return taken;
@@ -275,7 +280,9 @@ StoreNews Store::poll(bool reviewing) {
 store::ShopEvents& Store::events() { return parts_->events; }
 
 void Store::update_events(const std::function<bool(const TxId&)>& covered) {
-  if (!parts_->ledger.busy()) parts_->events.update(covered);
+  if (parts_->ledger.busy()) return;
+  parts_->events.update(covered);
+  parts_->gaps.logged_in(parts_->events.log());
 }
 
 store::DetachedBodies Store::detach(std::span<const Position> positions) const {

@@ -97,6 +97,15 @@ TEST_F(BusyChain, ABlockIsKeptForAPaymentThatCameAfterItHoweverOldItSeems) {
   }
 }
 
+TEST_F(BusyChain, ABlockThatIsDatedAYearAheadGoesLikeAnyOther) {
+  ledger->save({.height = 1, .time = std::chrono::sys_seconds(std::chrono::years(1))});
+  ASSERT_TRUE(eventually([&] { return ledger->take_piece().has_value(); }));
+  run_for(DurableLedger::kKeptMinutes, 10'000);
+  EXPECT_EQ(ledger->oldest_kept(), 1U);
+  run_for(40, 10'000);
+  EXPECT_LT(generations(), 150U);
+}
+
 TEST_F(BusyChain, AReplayOfOldBlocksTakesABoundedDisk) {
   fill(options.most_generations + 20);
   EXPECT_EQ(generations(), options.most_generations);

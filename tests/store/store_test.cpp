@@ -384,6 +384,22 @@ TEST_F(CrowdedStore, KeepsABlockOfAnyAgeWhileTheRelaySeeksItsPayments) {
   }
 }
 
+TEST_F(CrowdedStore, KeepsABlockUntilItsGapIsOnDiskAndNoLongerThoughTheShopIsNeverIdle) {
+  const TxId missed = make({2}).id();
+  take({1, {missed}});
+  store->keep_blocks_from(1);
+  store->report_gap({1, missed});
+  for (const bool is_on_disk : {false, true}) {
+    if (is_on_disk) events();
+    store->events().follow(PublicKey{static_cast<std::uint8_t>(is_on_disk ? 7 : 8)});
+    store->keep_blocks_from(UINT64_MAX);
+    store->pool().expire(minute += 2 * DurableLedger::kKeptMinutes);
+    for (std::size_t block = 0; block <= DurableLedger::kLeastDepth; ++block)
+      take({store->ledger().height() + 1});
+    EXPECT_NE(fs::exists(options.folder / "ledger-blocks-00000000000000000000"), is_on_disk);
+  }
+}
+
 TEST_F(CrowdedStore, ForgetsNoMissedPaymentInARestartAndTakesOneThatComesAsConfirmedByItsBlock) {
   const auto sale = [](std::uint64_t serial) { return make({.serial = serial, .expiry = 160}); };
   for (std::uint64_t height = 1; height <= 5; ++height, minute += 5)
@@ -506,8 +522,26 @@ TEST_F(StoreOnDisk, AnotherNetworksFolderIsRefused) {
 
 TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 4, network lark\n";
+  std::ofstream(options.folder / "format") << "larkspur data, format 5, network lark\n";
   EXPECT_THAT(refusal(), HasSubstr("from another version"));
+}
+
+TEST_F(StoreOnDisk, AnUpgradeOpensNothingThatIsNotTheStores) {
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  std::ofstream(options.folder / "format") << "larkspur data, format 3, network lark\n";
+  for (const char* name : {"lost+found", "events-2026.old", "pool-backup"})
+    fs::create_directory(options.folder / name);
+  fs::create_symlink("loop", options.folder / "loop");
+  EXPECT_TRUE(Store::open(*chain, options).has_value());
+}
+
+TEST_F(StoreOnDisk, AStartRemovesTheDraftsOfRewritesAndNoOtherFile) {
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  for (const char* name : {"ledger-accounts.new", "notes.new"})
+    std::ofstream(options.folder / name) << "half";
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  EXPECT_FALSE(fs::exists(options.folder / "ledger-accounts.new"));
+  EXPECT_TRUE(fs::exists(options.folder / "notes.new"));
 }
 
 TEST_F(StoreOnDisk, AnEmptyFolderThatTheOperatorMadeIsClosedToOthers) {

@@ -256,8 +256,8 @@ bool DurableLedger::is_old(std::size_t index, Minute minute) const {
   if (generation.written_at <= pool_.minute()) return generation.written_at + kKeptMinutes < minute;
   Minute age = 0;
   for (std::size_t later = index + 2; later < generations_.size(); ++later) {
-    if (generations_[later].opened_at >= generations_[later - 1].opened_at + kGenerationMinutes)
-      age += kGenerationMinutes;
+    const Minute before = generations_[later - 1].opened_at;
+    age += std::clamp(generations_[later].opened_at, before, before + kGenerationMinutes) - before;
   }
   return age > kKeptMinutes;
 }

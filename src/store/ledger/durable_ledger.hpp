@@ -19,7 +19,8 @@
 //
 // A block is dated by the clock or by its own `time`, whichever is later, so a slow clock does not age it.
 // A record may be dated ahead of the clock, and either may be wrong. The age of its generation is then
-// counted in the later ones that the clock has filled. No single leap can make it seem old.
+// the time that the later ones have lasted, up to `kGenerationMinutes` each. So no single leap can make it
+// seem old.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop

@@ -45,11 +45,6 @@ std::vector<MissedPayment> MissedQueue::take(DurableLedger& ledger, Minute expir
   return taken;
 }
 
-void MissedQueue::relay_seeks_from(std::uint64_t height, bool gaps_are_synced) {
-  has_new_gaps_ &= !gaps_are_synced;
-  lowest_sought_ = has_new_gaps_ ? std::min(lowest_sought_, height) : height;
-}
-
 void MissedQueue::forget_above(std::uint64_t height) {
   for (Heights* heights : {&waiting_, &being_read_})
     heights->erase(heights->upper_bound(height), heights->end());

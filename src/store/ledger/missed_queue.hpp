@@ -22,9 +22,8 @@ class MissedQueue {
   // The chain has dropped the blocks above this height.
   void forget_above(std::uint64_t height);
   bool empty() const { return waiting_.empty() && !is_reading_ && read_.empty(); }
-  // As `Relay::lowest_sought`. The blocks of its gaps are needed too, until those are on disk.
-  void relay_seeks_from(std::uint64_t height, bool gaps_are_synced);
-  void gap_reported() { has_new_gaps_ = true; }
+  // As `Relay::lowest_sought`.
+  void relay_seeks_from(std::uint64_t height) { lowest_sought_ = height; }
   // The ledger must keep the blocks from this height on.
   std::uint64_t lowest_needed() const { return std::min(lowest_unread(), lowest_sought_); }
 
@@ -35,7 +34,6 @@ class MissedQueue {
   void begin_reading(DurableLedger& ledger, Minute expired_by);
 
   std::uint64_t lowest_sought_ = UINT64_MAX;
-  bool has_new_gaps_ = false;
   Heights waiting_;
   bool is_reading_ = false;
   Heights being_read_;
