@@ -406,7 +406,7 @@ TEST_F(OneSale, ARollbackThatACrashHidIsReportedHoweverFarAheadTheNewBranchIs) {
 TEST_F(OneSale, ItStaysConfirmedWhenTheLedgerForgetsTheLowerBlockThatAReorganisationMovedItTo) {
   confirm_in(3);
   life->take({2, {sale.id()}}, 1);
-  EXPECT_THAT(news(), IsEmpty());
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kConfirmed));
   run_to(200);
   sync_pool();
   for (std::uint64_t height = 3; height <= 103; ++height) life->take({height});
