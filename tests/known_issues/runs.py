@@ -1,8 +1,10 @@
-"""Runs what shows a bug that is still open. Each such test is expected to fail, and only by a broken promise."""
+"""Runs what shows a bug that is still open. Each such test is expected to fail, and only by the violations that it names."""
 
 import os
+import re
 import subprocess
 import sys
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -10,31 +12,41 @@ import pytest
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 LAB = Path(os.environ.get("LARKSPUR_BUILD", ROOT / "build")).resolve() / "larkspur-lab"
+JUDGED = r"BROKEN: \d+ (\w+)"
 
 
-class PromiseBroken(Exception):
-    pass
+@cache
+def broken(*kinds):
+    """An exception for exactly these kinds of violation, so that a run which is pinned as late can't lose unseen."""
+    if list(kinds) != sorted(set(kinds)):
+        return broken(*sorted(set(kinds)))
+    return type("Broken: " + ", ".join(kinds), (Exception,), {})
 
 
-# Strict, so that whoever fixes the bug also takes it off docs/known-issues.md.
-always_fails = pytest.mark.xfail(raises=PromiseBroken, strict=True, reason="a known issue")
-# It depends on the timing of real processes.
-usually_fails = pytest.mark.xfail(raises=PromiseBroken, reason="a known issue")
+def fails_by(*kinds):
+    """Strict, so that whoever fixes the bug also takes it off docs/known-issues.md."""
+    return pytest.mark.xfail(raises=broken(*kinds), strict=True, reason="a known issue: " + ", ".join(kinds))
 
 
-def run(command, marker):
+def usually_fails(*kinds):
+    """It depends on the timing of real processes."""
+    return pytest.mark.xfail(raises=broken(*kinds), reason="a known issue: " + ", ".join(kinds))
+
+
+def run(command, violation):
+    """`violation` is a pattern for each line that reports one, with a group for its kind."""
     result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=1800, check=False)
-    if result.returncode == 1 and marker in result.stdout:
-        raise PromiseBroken(result.stdout[result.stdout.index(marker):])
+    if result.returncode == 1 and (first := re.search(violation, result.stdout)):
+        raise broken(*re.findall(violation, result.stdout))(result.stdout[first.start():])
     assert result.returncode == 0, result.stdout + result.stderr
 
 
 def swarm(flags):
-    run([LAB, "swarm", "--threads", "1", *flags.split()], "BROKEN")
+    run([LAB, "swarm", "--threads", "1", *flags.split()], JUDGED)
 
 
 def simulate(scenario, *flags):
-    run([LAB, "sim", HERE / "scenarios" / f"{scenario}.toml", "--threads", "2", *flags], "BROKEN")
+    run([LAB, "sim", HERE / "scenarios" / f"{scenario}.toml", "--threads", "2", *flags], JUDGED)
 
 
 def soak(plan, seed, violation):
@@ -43,8 +55,9 @@ def soak(plan, seed, violation):
     result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=3600, check=False)
     assert result.returncode in (0, 1) and f" {plan} {seed}: " in result.stdout, result.stdout + result.stderr
     if f"VIOLATION {violation}:" in result.stdout:
-        raise PromiseBroken(result.stdout)
+        raise broken(violation)(result.stdout)
 
 
 def script(name, *arguments):
-    run([sys.executable, "-B", HERE / "scripts" / f"{name}.py", *arguments], "BUG")
+    """Each script looks for one thing, whose kind is BUG."""
+    run([sys.executable, "-B", HERE / "scripts" / f"{name}.py", *arguments], "(BUG)")

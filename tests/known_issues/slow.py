@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from runs import LAB, ROOT, PromiseBroken, always_fails, run, script, simulate, soak, swarm, usually_fails
+from runs import LAB, ROOT, broken, fails_by, run, script, simulate, soak, swarm, usually_fails
 
 
 # Cured by quiet links. journal/results.md has other seeds.
@@ -18,22 +18,22 @@ def test_spies_name_under_a_fifth_through_eight_short_partitions():
     simulate("short-partitions", "--seed", "713", "--set", "load.rate=160")
 
 
-@always_fails
+@fails_by("private")
 def test_spies_name_under_a_fifth_through_eight_longer_partitions():
     simulate("short-partitions", "--seed", "713", "--set", "load.rate=160", *(f"--set=fault.{cut}.seconds=8" for cut in range(8)))
 
 
-@always_fails
+@fails_by("late")
 def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_time():
     simulate("wiped-sender")
 
 
-@pytest.mark.parametrize("seed", [17, 208, pytest.param(303, marks=always_fails)])
+@pytest.mark.parametrize("seed", [17, 208, pytest.param(303, marks=fails_by("late"))])
 def test_nodes_that_return_in_a_spike_on_long_links_get_what_is_due_in_time(seed):
     simulate("far-return-in-a-spike", "--seed", str(seed))
 
 
-@always_fails
+@fails_by("late")
 @pytest.mark.parametrize("scenario", ["far-heal-in-an-overload", "far-return-in-an-overload", "faults-on-nearly-full-lines"])
 def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog(scenario):
     simulate(scenario)
@@ -44,7 +44,7 @@ def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
     simulate("overload-of-public-uploads")
 
 
-@always_fails
+@fails_by("late")
 def test_an_overload_by_quiet_wallets_makes_no_payment_late():
     simulate("overload-by-quiet-wallets")
 
@@ -59,27 +59,27 @@ def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
     script("proxied_sender_blocked_at_seeds")
 
 
-@always_fails
+@fails_by("late")
 def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
     simulate("crash-among-slow-links")
 
 
-@usually_fails
+@usually_fails("BUG")
 def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
-    run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")
+    run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "(BUG)")
 
 
-@usually_fails
+@usually_fails("R4 late")
 def test_a_home_sender_whose_line_is_too_thin_for_a_spike_gets_its_own_payments_out_in_time():
     soak("thin_peak", 14001, "R4 late")
 
 
-@usually_fails
+@usually_fails("R4 late")
 def test_a_slow_clocks_short_lived_payments_are_in_time_where_they_are_valid():
     soak("clocks", 14014, "R4 late")
 
 
-@usually_fails
+@usually_fails("S8 missed-sale")
 def test_a_shop_that_was_away_for_minutes_sees_its_sales_in_time():
     soak("absence", 15013, "S8 missed-sale")
 
@@ -92,12 +92,12 @@ def test_a_public_node_whose_upload_turns_very_thin_keeps_its_deadlines():
     script("line_turns_very_thin")
 
 
-@usually_fails
+@usually_fails("BUG")
 def test_a_home_node_whose_only_peer_moves_away_gets_payments_in_time():
     script("only_peer_moves_away")
 
 
-@usually_fails
+@usually_fails("BUG")
 def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
 
@@ -106,7 +106,7 @@ def test_payments_that_follow_a_spell_of_heavy_loss_are_in_time():
     script("spell_of_loss")
 
 
-@usually_fails
+@usually_fails("BUG")
 def test_a_short_pause_of_a_far_home_nodes_only_peer_makes_no_payment_late():
     script("far_peer_pauses")
 
@@ -115,7 +115,7 @@ def test_a_node_that_is_short_of_cpu_gets_payments_and_passes_them_on_in_time():
     script("starved_peer")
 
 
-@usually_fails
+@usually_fails("BUG")
 def test_a_senders_own_backlog_holds_up_no_fresh_payment_on_a_fast_line():
     script("own_backlog")
 
@@ -125,7 +125,7 @@ def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 
 
-@pytest.mark.parametrize("case", ["thin", pytest.param("far", marks=usually_fails)])
+@pytest.mark.parametrize("case", ["thin", pytest.param("far", marks=usually_fails("BUG"))])
 def test_one_honest_peer_is_enough_after_an_echo_on_any_line(case):
     script("echo_on_a_poor_line", case)
 
@@ -138,7 +138,7 @@ def test_seven_greedy_peers_make_no_payment_late_on_a_thin_upload():
     script("hostile_peers_on_a_thin_line", "seven")
 
 
-@usually_fails
+@usually_fails("late")
 def test_a_home_node_whose_far_peers_lack_bbr_takes_the_peak_on_a_line_that_loses_packets():
     flags = "--congestion reno --nearest 100 --farthest 140 --homes 1 --seconds 30 --drain 30".split()
     bench = [sys.executable, "-B", "bench/lossy_links.py", LAB.with_name("larkspur"), *flags]
@@ -146,7 +146,7 @@ def test_a_home_node_whose_far_peers_lack_bbr_takes_the_peak_on_a_line_that_lose
     output = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=600, check=False).stdout
     slowest = float(output.split()[-2])
     if slowest > 10:
-        raise PromiseBroken(output)
+        raise broken("late")(output)
 
 
 def test_a_node_that_resumes_in_a_spike_drops_no_honest_peer():

@@ -32,18 +32,34 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
 
-def test_rivals_in_two_full_pools_do_not_stay_covered():
-    for seed in (50, 34, 31, 20):
-        simulate("full-pools-apart", "--seed", str(seed))
+@pytest.mark.parametrize("seed", [50, 34, 31, 20])
+def test_rivals_in_two_full_pools_do_not_stay_covered(seed):
+    simulate("full-pools-apart", "--seed", str(seed))
 
 
 # Seed 47 is late, and is among the expected failures.
-@pytest.mark.parametrize("first", range(1, 61, 10))
-def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links(first):
-    for seed in sorted(set(range(first, first + 10)) - {47}):
-        simulate("most-nodes-fail", "--seed", str(seed))
+@pytest.mark.parametrize("seed", [*range(1, 47), *range(48, 61)])
+def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links(seed):
+    simulate("most-nodes-fail", "--seed", str(seed))
 
 
 @pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221])
 def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
+
+
+# Other seeds still show each of these bugs.
+@pytest.mark.parametrize("flags", ["--shops --seed 12102793", "--shops --seed 212 --set network.pool_mb=0.1",
+                                   "--uploads --lines --seed 1036"])
+def test_a_swarm_that_came_to_keep_every_promise_still_does(flags):
+    swarm(flags)
+
+
+@pytest.mark.parametrize("scenario", ["burst-after-a-heal", "liars-around-a-peer"])
+def test_a_scenario_that_came_to_keep_every_promise_on_its_own_seed_still_does(scenario):
+    simulate(scenario)
+
+
+@pytest.mark.parametrize("seed", [1, 3])
+def test_on_other_seeds_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
+    simulate("return-beside-a-backlog", "--seed", str(seed))

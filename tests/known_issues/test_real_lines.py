@@ -1,9 +1,8 @@
 """Open bugs that only simulated TCP shows. journal/simulated-tcp.md"""
 
-from runs import always_fails, swarm
-
-pytestmark = always_fails
+from runs import fails_by, swarm
 
 
+@fails_by("late")
 def test_a_node_acknowledges_no_more_than_its_thin_upload_sends_in_time():
     swarm("--uploads --lines --seed 1021")

@@ -2,75 +2,90 @@
 
 import pytest
 
-from runs import always_fails, simulate, swarm
-
-pytestmark = always_fails
+from runs import fails_by, simulate, swarm
 
 
 @pytest.mark.parametrize("seed", [707743, 708652, 800066, 9210135, 11100237, 12100860, 12109711])
+@fails_by("late")
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
+@fails_by("late")
 def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
     swarm("--shops --seed 14109502")
 
 
-def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog():
-    for seed in range(1, 5):
-        simulate("return-beside-a-backlog", "--seed", str(seed))
+@pytest.mark.parametrize("seed", [2, 4])
+@fails_by("late")
+def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
+    simulate("return-beside-a-backlog", "--seed", str(seed))
 
 
+@fails_by("late")
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
     simulate("burst-after-a-heal", "--seed", "20")
 
 
 @pytest.mark.parametrize("seed", [47, 1238, 1342])
+@fails_by("late")
 def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
 
 
+@fails_by("late", "lost")
 def test_every_payment_arrives_though_pools_fill_on_both_sides_of_a_partition():
     simulate("full-pools-apart", "--seed", "23")
 
 
+@fails_by("late", "refused_needlessly")
 def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
     simulate("own-backlog")
 
 
+@fails_by("late")
 def test_a_wiped_node_is_in_time_in_a_network_of_four_public_nodes_and_one_seed():
     simulate("only-seed-gone")
 
 
+@fails_by("late")
 def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth():
     swarm("--shops --seed 31100585")
 
 
+@fails_by("late")
 def test_honest_sales_are_counted_among_such_liars_at_the_edges_too():
     simulate("liars-around-a-peer", "--seed", "14")
 
 
+@fails_by("late")
 def test_senders_that_use_tor_acknowledge_no_more_than_small_pools_can_take():
     swarm("--shops --edges --seed 13000765")
 
 
+@fails_by("late")
 def test_a_payment_through_tor_is_in_time_though_two_honest_recipients_of_nineteen_are_left():
     swarm("--seed 702880 --set network.send_proxy=0.3")
 
 
-@pytest.mark.parametrize("seed", [116, 299])
+@pytest.mark.parametrize("seed", [pytest.param(116, marks=fails_by("refused_needlessly")),
+                                  pytest.param(299, marks=fails_by("late", "lost"))])
 def test_pools_that_a_few_seconds_of_payments_fill_break_no_promise(seed):
     swarm(f"--shops --seed {seed} --set network.pool_mb=0.1")
 
 
+@fails_by("late")
 def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered():
     swarm("--seed 12205577")
 
 
+@fails_by("refused_needlessly")
 def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
     simulate("../../../scenarios/lines/too-thin")
 
 
-@pytest.mark.parametrize("seed", [63000796, 63005397, 63005972, 63010533, 63013028])
+@pytest.mark.parametrize("seed", [
+    *(pytest.param(seed, marks=fails_by("late")) for seed in (63000796, 63005972, 63013028)),
+    *(pytest.param(seed, marks=fails_by("refused_needlessly")) for seed in (63005397, 63010533))])
 def test_a_small_network_keeps_its_promises_though_faults_of_half_its_nodes_overlap(seed):
     swarm(f"--seed {seed}")

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -55,15 +56,23 @@ TEST(DiscoveredNetwork, FormsWhenNearlyEverySlotIsNeeded) {
   EXPECT_EQ(result.violations.total(), 0);
 }
 
+Result while_most_public_nodes_are_off(const char* setting) {
+  Result result =
+      run(discovered({kEightPeers, setting, "network.public=40", "network.home=160", "network.max_inbound=80",
+                      "load.seconds=20", "load.rate=3", "fault.kind=power-loss", "fault.at=2",
+                      "fault.among=public", "fault.share=0.8", "fault.seconds=35", "drain=12"}));
+  EXPECT_EQ(result.violations.total(), 0);
+  return result;
+}
+
 TEST(DiscoveredNetwork, LeavesNobodyOutWhenMostPublicNodesLosePowerAndSlotsAreScarce) {
-  for (const char* wait : {"protocol.first_hop_wait=0", "protocol.design=default"}) {
-    Result result =
-        run(discovered({kEightPeers, wait, "network.public=40", "network.home=160", "network.max_inbound=80",
-                        "load.seconds=20", "load.rate=3", "fault.kind=power-loss", "fault.at=2",
-                        "fault.among=public", "fault.share=0.8", "fault.seconds=35", "drain=12"}));
-    EXPECT_EQ(result.violations.total(), 0);
-    EXPECT_GT(result.acknowledged + result.refused["first-hop-away"], 40);
-  }
+  EXPECT_GT(while_most_public_nodes_are_off("protocol.first_hop_wait=0").acknowledged, 40);
+}
+
+TEST(KnownIssue, FewWalletsAreRefusedWhenMostPublicNodesLosePower) {
+  Result result = while_most_public_nodes_are_off("protocol.design=default");
+  EXPECT_GT(result.acknowledged + result.refused["first-hop-away"], 40);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.acknowledged, 40), "acknowledged");
 }
 
 TEST(DiscoveredNetwork, GivesPoisonersNoMoreLinksThanTheirShareOfThePublicNodes) {
