@@ -50,7 +50,9 @@ DurableLedger::~DurableLedger() {
 
 Placement DurableLedger::place(const Block& block) const {
   const Placement placement = recent_.place(block, height_);
-  const bool too_large = placement.kind == Placement::Kind::kNew && !parts_.fits(block);
+  const bool is_kept = placement.kind == Placement::Kind::kNew ||
+                       (placement.kind == Placement::Kind::kRepeat && block.partial);
+  const bool too_large = is_kept && !parts_.fits(block);
   return too_large ? Placement{Placement::Kind::kTooLarge} : placement;
 }
 

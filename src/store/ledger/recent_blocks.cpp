@@ -3,12 +3,22 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <utility>
 
 namespace larkspur::store {
 namespace {
 
 using Kind = Placement::Kind;
+
+bool builds_on_nothing(const Block& block) {
+  return block.hash && block.since && block.parent == BlockHash{};
+}
+
+// Of a block above the ledger's newest, whose parent is missing or unknown. `tip` is null if there is none.
+bool may_follow(const Block& block, std::uint64_t height, const BlockHeader* tip) {
+  if (height == 0) return !block.parent || block.parent == BlockHash{} || block.height == 1;
+  if (tip == nullptr || !tip->hash) return true;
+  return !block.parent && !(block.since && tip->parent);
+}
 
 bool is_same(const Block& block, const BlockHeader& known) {
   if (block.hash && known.hash) return block.hash == known.hash;
@@ -54,16 +64,10 @@ std::optional<std::uint64_t> RecentBlocks::height_of(const BlockHash& hash) cons
   return std::nullopt;
 }
 
-bool RecentBlocks::knows_every_hash(std::uint64_t height) const {
-  return std::cmp_equal(
-      std::ranges::count_if(blocks_, [](const Entry& entry) { return entry.header.hash.has_value(); }),
-      height);
-}
-
 // Whether the block drops all that the ledger has had. That may begin with a snapshot.
 bool RecentBlocks::starts_over(const Block& block) const {
   if (!block.hash || blocks_.empty() || blocks_.front().header.previous_height != 0) return false;
-  if (block.since && block.parent == BlockHash{}) return true;
+  if (builds_on_nothing(block)) return true;
   // Block 1 needs no known parent, since there is only one that it can have.
   const BlockHeader& first = blocks_.front().header;
   return block.height == 1 && first.hash && !(first.height == 1 && block.parent && first.parent);
@@ -73,7 +77,11 @@ Placement RecentBlocks::place(const Block& block, std::uint64_t height) const {
   if (block.height > kMaxHeight) return {Kind::kWrongHeight};
   const bool snapshot = block.since.has_value();
   const BlockHeader* rival = at(block.height);
-  if (rival != nullptr && is_same(block, *rival)) return {Kind::kRepeat};
+  if (rival != nullptr && is_same(block, *rival)) {
+    if (!builds_on_nothing(block) || rival->parent == block.parent) return {Kind::kRepeat};
+    return starts_over(block) ? Placement{Kind::kNew, 0, block.height < height}
+                              : Placement{Kind::kUnknownParent};
+  }
 
   if (const auto parent = block.parent ? height_of(*block.parent) : std::nullopt) {
     if (block.height <= *parent) return {Kind::kWrongHeight};
@@ -84,13 +92,8 @@ Placement RecentBlocks::place(const Block& block, std::uint64_t height) const {
 
   if (starts_over(block)) return {Kind::kNew, 0};
 
-  const BlockHeader* tip = at(height);
-  const bool follows = block.height == height + 1;
-  if (block.height > height && (follows || snapshot)) {
-    const bool may_be_fork =
-        block.parent && tip != nullptr && tip->hash && (follows || !knows_every_hash(height));
-    return {may_be_fork ? Kind::kUnknownParent : Kind::kNew, height};
-  }
+  if (block.height > height && (block.height == height + 1 || snapshot))
+    return {may_follow(block, height, at(height)) ? Kind::kNew : Kind::kUnknownParent, height};
   if (block.parent || (block.height == 1 && block.hash && rival == nullptr)) return {Kind::kUnknownParent};
   if (block.height > height) return {Kind::kGap};
   return {rival != nullptr ? Kind::kDiffers : Kind::kRepeat};

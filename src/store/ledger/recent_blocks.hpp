@@ -4,10 +4,11 @@
 // Dropped blocks are forgotten. So when the chain returns to a branch, it posts those blocks again, and they
 // count as new.
 //
-// A snapshot's parent names the block that it builds on. An unknown one may be a fork among blocks that were
-// skipped or forgotten, so it is refused. Only a ledger that has every block's hash can rule that out, and
-// takes it for one of those that the snapshot skips. A parent of zeros says that the snapshot builds on
-// nothing.
+// A snapshot lists only the accounts that changed since its parent. So it is taken only on that very block.
+// An unknown parent may be a fork, or a block that the ledger lost with its disk. Once the chain has named
+// the newest block's parent, it can reorganise, and a snapshot that names none can't be placed either.
+// A parent of zeros says that the snapshot builds on nothing. That replaces the whole ledger, even one that
+// has this block.
 #pragma once
 
 #include <algorithm>
@@ -52,6 +53,7 @@ struct Placement {
 
   Kind kind = Kind::kNew;
   std::uint64_t after = 0;  // the height that a new block follows; any blocks above that must be dropped
+  bool is_older = false;    // it starts over below the newest block of its own branch, so newer ones exist
 };
 
 class RecentBlocks {
@@ -75,7 +77,6 @@ class RecentBlocks {
 
  private:
   std::optional<std::uint64_t> height_of(const BlockHash& hash) const;
-  bool knows_every_hash(std::uint64_t height) const;
   bool starts_over(const Block& block) const;
 
   std::deque<Entry> blocks_;  // the oldest first
