@@ -8,7 +8,7 @@ int main(int argc, char** argv) {
   const stellar::StellarChain standalone({'x', 'l', 'm', 's'}, "Standalone Network ; February 2017");
 
   larkspur::NodeProgram program;
-  program.networks = {{"testnet"}, {"standalone"}};
+  program.networks = {{.name = "testnet", .for_tests = true}, {.name = "standalone", .for_tests = true}};
   program.set_up = [&](std::string_view network, const larkspur::NodeProgram::OptionValues& /*options*/) {
     return larkspur::NodeProgram::Setup{.chain = network == "testnet" ? &testnet : &standalone};
   };

@@ -23,9 +23,9 @@ struct NodeProgram {
   // A value of `--network`.
   struct Network {
     std::string name;
-    // Lets a whole network run on one machine: a send proxy's user then believes private addresses. That gain
-    // was not measured. Off, since it weakens a real node. Turn it on only for a test network. No journal
-    // entry covers it; docs/operators/node.md has what Larkspur's test network allows.
+    // Lets a whole network run on one machine: a send proxy's user then believes private addresses, local
+    // callers of the API need no token, and blocks need no `time`. That gain was not measured. Off, since it
+    // weakens a real node. Turn it on only for a test network. journal/bugs/api-open-on-loopback.md
     bool for_tests = false;  // it allows `--dial-as-inbound`
   };
   // A flag of the chain's own, which is also a key of the configuration file.
@@ -95,6 +95,11 @@ struct NodeProgram {
       explain;
   // Served at /openapi.json, unless it is empty.
   std::string openapi;
+
+  // Lets blocks leave out `time` though the node checks accounts, for a chain whose times are too loose to
+  // use. That gain was not measured. Off, since one wrong clock can then lose payments and mislead shops.
+  // Turn it on only if blocks often reach nodes over 30 s from their time. journal/bugs/undated-blocks.md
+  bool blocks_lack_time = false;
 
   // For a chain with one network and no flags of its own. The chain must outlive `run_node`.
   static NodeProgram of(const Chain& chain);

@@ -11,5 +11,5 @@ scrape_configs:
   - job_name: larkspur  # the alerts and the dashboard rely on this name
     static_configs:
       - targets: ["127.0.0.1:7401"]
-    # For an API off loopback, a copy of the node's api.token:
-    # authorization: {credentials_file: /etc/prometheus/larkspur.token}
+    # A copy of the node's api.token, beside this file.
+    authorization: {credentials_file: larkspur.token}

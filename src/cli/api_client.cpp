@@ -149,6 +149,8 @@ class ApiClient::Exchange {
                      .message = fmt::format("{}: {}", code, fields->at("detail").get_string().c_str()),
                      .code = code};
     if (client_.is_gateway_) refusal.message = quoted_from(address_, refusal.message);
+    if (!client_.is_gateway_ && status == 401)
+      refusal.message += " Give --data, or --token-file with a copy of it.";
     if (status == 402 && !client_.is_gateway_)
       refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
     return tl::unexpected(std::move(refusal));

@@ -116,7 +116,7 @@ class CommandLine {
         ->type_name("HOST:PORT")
         ->envname("LARKSPUR_API");
     command.add_option("--data", context_.node.data, "Or find the node by its folder")->type_name("DIR");
-    command.add_option("--token-file", context_.node.token_file, "For an API off loopback")
+    command.add_option("--token-file", context_.node.token_file, "A copy of the node's api.token")
         ->type_name("FILE");
     return command;
   }

@@ -1,5 +1,7 @@
 #include "link/listener.hpp"
 
+#include <poll.h>
+
 #include "link/name_lookups.hpp"
 
 namespace larkspur {
@@ -37,6 +39,11 @@ tl::expected<std::unique_ptr<Listener>, std::string> Listener::open(boost::asio:
   }
   listener->retry_.ring_by(Time{});
   return listener;
+}
+
+bool Listener::has_waiting() const {
+  pollfd socket{.fd = acceptor_->native_handle(), .events = POLLIN, .revents = 0};
+  return ::poll(&socket, 1, 0) != 0;
 }
 
 void Listener::resume() {

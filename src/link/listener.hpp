@@ -16,6 +16,8 @@ class Listener {
 
   // With the port that the system chose, if it was asked for port 0.
   const Address& address() const { return address_; }
+  // Whether a connection waits in the kernel.
+  bool has_waiting() const;
   // While it is paused, connections wait in the kernel.
   void pause() { paused_ = true; }
   void resume();

@@ -54,7 +54,7 @@ class Node {
         relay_(read_clocks(), config.settings, store.pool(), *config.chain, fresh_seed(), store.recovered(),
                store.ledger()),
         send_proxy_(config.send_proxy
-                        ? std::make_unique<SendProxy>(io, program, config, relay_, store, descriptors_.visits,
+                        ? std::make_unique<SendProxy>(io, config, relay_, store, descriptors_.visits,
                                                       [this] { carry_out_actions(); })
                         : nullptr),
         keeper_(relay_, send_proxy_.get()),
@@ -68,11 +68,13 @@ class Node {
         links_(io, discovery_, link_options()),
         submissions_(io, program, keeper_, store, watch_.ledger_age(), workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
-        blocks_(io, program, store, watch_,
-                [this](std::optional<std::chrono::sys_seconds> time, bool fresh) {
-                  relay_.hear_time(read_clocks(), time, fresh);
-                  relay_changed();
-                }),
+        blocks_(
+            io, program, store, watch_,
+            [this](std::optional<std::chrono::sys_seconds> time, bool fresh) {
+              relay_.hear_time(read_clocks(), time, fresh);
+              relay_changed();
+            },
+            config.settings.chain_ledger && !config.for_tests && !program.blocks_lack_time),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
         api_{program,
              keeper_,
@@ -126,7 +128,7 @@ class Node {
     if (!api) return tl::unexpected(api.error());
     const auto token = load_or_make_token(config_.data / kApiTokenFile);
     if (!token) return tl::unexpected(token.error());
-    api_.token = {kApiTokenFile, *token, api->is_loopback()};
+    api_.token = {kApiTokenFile, *token, api->is_loopback() && config_.for_tests};
     if (!api->is_loopback()) {
       spdlog::warn("the API is off loopback: it demands the token in {}, and needs TLS or a tunnel in front",
                    (config_.data / kApiTokenFile).string());

@@ -6,7 +6,7 @@ import re
 import shutil
 import subprocess
 
-from nodes import BUILD, Node
+from nodes import BUILD, GuardedNode
 
 # The examples and the public headers must compile without a warning.
 STRICT_COMPILER = {"CXXFLAGS": "-Wall -Wextra -Werror -Wno-missing-field-initializers"}
@@ -51,6 +51,6 @@ def code_blocks(document, language):
     return re.findall(rf"^```{language}\n(.*?)^```", document.read_text(), re.M | re.S)
 
 
-def node_of(*command, base=Node):
+def node_of(*command, base=GuardedNode):
     """A kind of node, for `Network`, that this command starts."""
     return type("EmbeddedNode", (base,), {"program": command})

@@ -134,6 +134,9 @@ class Node:
         with self.connection() as connection:
             return exchange(connection, method, target, body, headers)
 
+    def api_header(self):
+        return {"Authorization": "Bearer " + (self.data / "api.token").read_text().strip()}
+
     def get(self, target):
         answer = self.request("GET", target)
         for _ in range(10):  # a busy disk may take more than the node's 2 s, and then a shop asks again
@@ -203,6 +206,15 @@ class Node:
     def wait_holds(self, transactions):
         wanted = ids(transactions)
         wait_for(lambda: wanted <= self.pool_ids(), f"{self.data.name} to hold {len(wanted)} payments")
+
+
+class GuardedNode(Node):
+    """One whose network is not for tests, so that every request must bear a token."""
+
+    program = (BUILD / "larkspur", "node")
+
+    def request(self, method, target, body=None, headers=None):
+        return super().request(method, target, body, self.api_header() | (headers or {}))
 
 
 class Network:

@@ -57,17 +57,18 @@ NodeProgram full_program() {
   static std::uint64_t greeting_size = 0;
   const auto set_up = [](std::string_view network, const NodeProgram::OptionValues& options) {
     if (options.contains("long_greeting")) greeting_size = options.at("long_greeting").size();
-    return NodeProgram::Setup{network == "red" ? &kRed : &kBlue};
+    return NodeProgram::Setup{network == "red" ? &kRed : &kBlue, std::getenv("NOTE_ACCOUNTS") != nullptr};
   };
   return {.command = "notes",
-          .networks = {{"red"}, {"blue"}},
+          .networks = {{"red"}, {.name = "blue", .for_tests = true}},
           .options = {{.key = "long_greeting", .help = "Any words"}},
           .set_up = set_up,
           .account_fields = {{"sequence", "stamps"}},
           .gauges = {{"greeting_size", "Its letters.", [](const Policy&) { return greeting_size; }}},
           .explain = [](const Refusal&, ByteView, const Policy&,
                         NodeProgram::Answer& answer) { answer.numbers["tries"] = 3; },
-          .openapi = R"({"title": "notes"})"};
+          .openapi = R"({"title": "notes"})",
+          .blocks_lack_time = std::getenv("NOTE_LOOSE_TIMES") != nullptr};
 }
 
 }  // namespace

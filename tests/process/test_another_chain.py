@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from nodes import BUILD, Node, wait_for
+from nodes import BUILD, GuardedNode, Node, wait_for
 
 PROGRAM = BUILD / "tests/note_node"
 FULL = {"NOTE_PROGRAM": "1"}
@@ -34,7 +34,7 @@ def forged(sent):
     return sent[:-32] + bytes(32)
 
 
-class NoteNode(Node):
+class NoteNode(GuardedNode):
     def start(self):
         address_file = self.data / "api.address"
         address_file.unlink(missing_ok=True)
@@ -124,6 +124,16 @@ def test_a_block_settles_rivals_and_a_reorganisation_reverses_that(start):
         block = {"height": 2, "hash": name * 32, "parent": "01" * 32, "confirmed": [id_of(rivals[winner])]}
         assert hub.post_block(block).status == 204
         assert [hub.state(sent) for sent in rivals] == states
+
+
+@pytest.mark.parametrize("flags, env, status", [((), None, 401), ((), FULL, 401), (("--network", "blue"), FULL, 200)])
+def test_a_local_caller_needs_the_token_unless_the_program_says_that_the_network_is_for_tests(start, flags, env, status):
+    assert Node.request(start(*flags, env=env), "GET", "/v1/status").status == status
+
+
+@pytest.mark.parametrize("flags, env, status", [((), {}, 400), (("--network", "blue"), {}, 204), ((), {"NOTE_LOOSE_TIMES": "1"}, 204)])
+def test_a_chain_that_checks_accounts_must_date_its_blocks_unless_its_program_says_otherwise(start, flags, env, status):
+    assert start(*flags, env=FULL | {"NOTE_ACCOUNTS": "1"} | env).post_block({"height": 1}).status == status
 
 
 def test_the_simplest_chain_shows_nothing_that_is_larkspurs_own(start):

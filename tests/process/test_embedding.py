@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from contextlib import closing
 from unittest.mock import ANY
 
@@ -59,7 +60,7 @@ def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, 
         assert (refusal.status, refusal.body["code"]) == (422, "over-quota")
 
         for node in hub, home:
-            node.take_block(1, accounts=[author])
+            node.take_block(1, accounts=[author], time=int(time.time()))
         assert home.get(f"/v1/accounts/{author['key']}") == author | {"height": 1, "watching": ANY}
         assert home.submit(note[:-1] + bytes([note[-1] ^ 1])).body["code"] == "bad-signature"
         hub.wait_holds(home.accept([note]))
@@ -67,12 +68,12 @@ def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, 
         # A later note shows that the hub has had the time to pass on the first.
         later = subprocess.check_output([sys.executable, project / "sign.py", "bob", "later"])
         other = author | {"key": later[:32].hex()}
-        hub.take_block(2, accounts=[other])
-        uninformed.take_block(1, accounts=[other])
+        hub.take_block(2, accounts=[other], time=int(time.time()))
+        uninformed.take_block(1, accounts=[other], time=int(time.time()))
         uninformed.wait_holds(hub.accept([later]))
         assert uninformed.pool_ids() == {tx_id(later)}
-        uninformed.take_block(2, accounts=[author])
+        uninformed.take_block(2, accounts=[author], time=int(time.time()))
         uninformed.wait_holds([note])
 
-        hub.take_block(3, confirmed=[note])
+        hub.take_block(3, confirmed=[note], time=int(time.time()))
         wait_for(lambda: hub.state(note) == "confirmed", "the note to be confirmed")

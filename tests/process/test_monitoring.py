@@ -46,6 +46,7 @@ def scrape(tmp_path):
         config = (MONITORING / "prometheus.yml").read_text().replace("15s", "200ms")
         config = config.replace("127.0.0.1:7401", node.api).replace("alerts.yml", str(MONITORING / "alerts.yml"))
         (tmp_path / "prometheus.yml").write_text(config)
+        shutil.copy(node.data / "api.token", tmp_path / "larkspur.token")
         address = f"127.0.0.1:{claim_port()}"
         flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
         running.append(subprocess.Popen([tool("prometheus"), "--log.level=warn", *flags], cwd=tmp_path))
@@ -118,8 +119,10 @@ def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):
     assert of_the_protocol() == before
 
 
-def test_promtool_accepts_the_configuration_and_each_alert_fires_when_it_should():
-    promtool("check", "config", MONITORING / "prometheus.yml")
+def test_promtool_accepts_the_configuration_and_each_alert_fires_when_it_should(tmp_path):
+    installed = shutil.copytree(MONITORING, tmp_path / "prometheus")
+    (installed / "larkspur.token").touch()
+    promtool("check", "config", installed / "prometheus.yml")
     promtool("check", "rules", "--lint-fatal", MONITORING / "alerts.yml")
     promtool("test", "rules", ALERT_TESTS)
     cases = [case for test in yaml.safe_load(ALERT_TESTS.read_text())["tests"] for case in test["alert_rule_test"]]

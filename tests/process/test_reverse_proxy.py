@@ -28,10 +28,6 @@ def ask(address, method, target, body=None, headers=None):
         return exchange(connection, method, target, body, headers)
 
 
-def bearing(node):
-    return {"Authorization": "Bearer " + (node.data / "api.token").read_text().strip()}
-
-
 def payee_of(payment):
     return payment[37:69].hex()
 
@@ -41,7 +37,8 @@ def test_a_shop_hears_of_a_sale_at_once(pair, wallet, nginx, settings):
     hub, home = pair
     sale = wallet.pay()
     with closing(http.client.HTTPConnection(nginx(passing_to(hub, settings)), timeout=30)) as connection:
-        connection.request("GET", f"/v1/events?payee={payee_of(sale)}", headers={"Accept": "text/event-stream"})
+        headers = {"Accept": "text/event-stream"} | hub.api_header()
+        connection.request("GET", f"/v1/events?payee={payee_of(sale)}", headers=headers)
         stream = connection.getresponse()
         home.accept([sale])
         events = (json.loads(line[6:]) for line in stream if line.startswith(b"data: "))
@@ -64,10 +61,10 @@ def test_the_documented_settings_demand_the_token_and_carry_the_largest_batch_an
         assert ask(front, "GET", "/v1/status", headers={"Host": host}).status == 401
     payments = wallet.pay_many(1000)
     batch = json.dumps({"transactions": [payment.hex() for payment in payments]}).ljust(2_000_000)
-    results = ask(front, "POST", "/v1/transactions/batch", batch, bearing(home)).body["results"]
+    results = ask(front, "POST", "/v1/transactions/batch", batch, home.api_header()).body["results"]
     assert results == [{"id": tx_id(payment)} for payment in payments]
     home.wait_holds(payments)
-    assert len(ask(front, "GET", "/v1/pool", headers=bearing(home)).body["entries"]) == 1000
+    assert len(ask(front, "GET", "/v1/pool", headers=home.api_header()).body["entries"]) == 1000
     assert WARNING not in home.log.read_text()
 
 
@@ -78,28 +75,32 @@ def test_the_documented_settings_demand_the_token_and_carry_the_largest_batch_an
         {"X-Forwarded-For": "127.0.0.1, 203.0.113.5"},
         {"X-Real-IP": "2001:db8::1"},
         {"Forwarded": "for=203.0.113.5;proto=https"},
+        {"X-Forwarded-For": "127.0.0.1"},
+        {"X-Forwarded-Proto": "https"},
+        {"X-Forwarded-Host": "node.example.org"},
         {"Via": "1.1 caddy"},
     ],
 )
-def test_a_request_that_was_forwarded_under_another_name_needs_the_token(lone, wallet, headers):
-    payment, headers = wallet.pay(), headers | {"Host": "node.example.org"}
-    assert lone.request("POST", "/v1/transactions", payment, OCTETS | headers).status == 401
+def test_even_on_a_test_network_a_request_that_was_forwarded_needs_the_token(lone, wallet, headers):
+    payment = wallet.pay()
+    for host in lone.api, "localhost", "", "node.example.org":
+        headers = headers | {"Host": host}
+        assert lone.request("POST", "/v1/transactions", payment, OCTETS | headers).status == 401
     assert lone.state(payment) is None
-    assert lone.request("POST", "/v1/transactions", payment, OCTETS | headers | bearing(lone)).status == 202
+    assert lone.request("POST", "/v1/transactions", payment, OCTETS | headers | lone.api_header()).status == 202
 
 
-def test_a_proxy_that_checks_its_own_users_needs_no_token(lone, wallet, nginx, tmp_path):
+def test_a_proxy_that_checks_its_own_users_can_bear_the_token_for_them(lone, wallet, nginx, tmp_path):
     (tmp_path / "users").write_text("shop:{PLAIN}secret\n")
     checks = f"auth_basic node; auth_basic_user_file {tmp_path / 'users'};"
-    front = nginx(passing_to(lone, checks + "proxy_http_version 1.1; proxy_set_header X-Forwarded-For 203.0.113.5;"))
+    checks += "proxy_http_version 1.1; proxy_set_header X-Forwarded-For 203.0.113.5;"
+    front = nginx(passing_to(lone, checks + f"proxy_set_header Authorization '{lone.api_header()['Authorization']}';"))
     assert ask(front, "GET", "/v1/status").status == 401
     login = {"Authorization": "Basic " + b64encode(b"shop:secret").decode()}
     assert ask(front, "POST", "/v1/transactions", wallet.pay(), OCTETS | login).status == 202
-    lone.stop()
-    assert lone.log.read_text().count(WARNING) == 1
 
 
-def test_a_proxy_that_does_not_say_so_is_warned_of_once(lone, nginx):
+def test_on_a_test_network_a_proxy_that_does_not_say_so_is_warned_of_once(lone, nginx):
     front = nginx(passing_to(lone))
     for _ in range(3):
         assert ask(front, "GET", "/v1/status").status == 200

@@ -148,12 +148,14 @@ PreparedRequest route(Api& api, const HttpRequest& request) {
   };
 }
 
+bool is_probe(const HttpRequest& request) { return request.path == "/livez" || request.path == "/readyz"; }
+
 void warn_of_proxy(const Token& token) {
   log_event(
       spdlog::level::warn, "api-maybe-proxied", {},
       fmt::format("a request came as proxies pass them on, with no token. Unless the proxy checks its users, "
                   "anybody who reaches it can see which payments are this node's own. Make it send "
-                  "a Host that is not loopback, and the node will demand {}",
+                  "a Forwarded header, and the node will demand {}",
                   token.file));
 }
 
@@ -161,7 +163,9 @@ void warn_of_proxy(const Token& token) {
 
 std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
   if (request.path == kBlocks) return check_access(request, chain_token);
-  return check_access(request, token, health.config.allowed_origins);
+  auto refused = check_access(request, token, health.config.allowed_origins);
+  if (refused && refused->status == 401 && is_probe(request)) refused.reset();
+  return refused;
 }
 
 BodyAllowance Api::allow_body(const HttpRequest& head) const {
@@ -181,8 +185,8 @@ std::string Api::headers_for(const HttpRequest& head) const {
 PreparedRequest Api::prepare(const HttpRequest& request) {
   if (request.method == "OPTIONS" && !headers_for(request).empty()) return tl::unexpected(preflight_answer());
   if (auto refused = refusal(request)) return tl::unexpected(std::move(*refused));
-  // A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
-  if ((request.forwarded || request.is_http_1_0) && token && request.path != kBlocks &&
+  // Only on a test network. A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
+  if (request.is_http_1_0 && token && request.path != kBlocks && !is_probe(request) &&
       !bears(request, *token) && !std::exchange(suspects_proxy, true)) {
     return [&demanded = *token, routed = std::make_shared<PreparedRequest>(route(*this, request))](
                const HttpRequest& same, HttpReply reply) {
@@ -193,9 +197,16 @@ PreparedRequest Api::prepare(const HttpRequest& request) {
   return route(*this, request);
 }
 
+std::function<void()> Api::after_unhandled(const HttpRequest& head) const {
+  if (head.path != kBlocks || head.method != "POST" || refusal(head)) return {};
+  return [&intake = blocks] { intake.post_missed(); };
+}
+
 HttpServer::Hooks Api::hooks() {
-  return {std::bind_front(&Api::prepare, this), std::bind_front(&Api::allow_body, this),
-          std::bind_front(&Api::headers_for, this)};
+  return {.prepare = std::bind_front(&Api::prepare, this),
+          .gate = std::bind_front(&Api::allow_body, this),
+          .headers = std::bind_front(&Api::headers_for, this),
+          .unhandled = std::bind_front(&Api::after_unhandled, this)};
 }
 
 }  // namespace larkspur

@@ -28,7 +28,7 @@ struct Api {
   BodyLists lists;
   Health health;
   Token chain_token;
-  std::optional<Token> token;  // for every request but a block
+  std::optional<Token> token;  // for every request but a block or a probe
   FeedReaders readers{DescriptorShares::kMostReaders};
   Watches watches{store};
   std::function<std::string()> more_metrics = [] { return ""; };
@@ -42,6 +42,7 @@ struct Api {
   PreparedRequest prepare(const HttpRequest& request);
   BodyAllowance allow_body(const HttpRequest& head) const;
   std::string headers_for(const HttpRequest& head) const;
+  std::function<void()> after_unhandled(const HttpRequest& head) const;
   // Of a caller who may not make this request.
   std::optional<HttpResponse> refusal(const HttpRequest& request) const;
 };

@@ -34,11 +34,12 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
       return out_of_step(store, "height-gap",
                          fmt::format("Send block {} next, or a snapshot.", store.ledger().height() + 1));
     case kUnknownParent:
-      return out_of_step(store, "unknown-parent",
-                         "The parent is none of its recent blocks, so send the parent first. A snapshot's "
-                         "parent must be a block that this node was given. If the chain has "
-                         "branched further back than the node remembers, stop the node, remove the ledger-* "
-                         "files from its data folder, start it, and send a snapshot.");
+      return out_of_step(
+          store, "unknown-parent",
+          "The parent is none of its recent blocks, so send the parent first. A snapshot's "
+          "parent must be a block that this node has, or zeros if it lists every account. If the chain has "
+          "branched further back than the node remembers, stop the node, remove the ledger-* "
+          "files from its data folder, start it, and send a snapshot.");
     case kWrongHeight:
       return HttpResponse::problem(400, "bad-request", "`height` must be one more than the parent's.");
     case kDiffers:
@@ -65,10 +66,17 @@ PreparedRequest BlockIntake::prepare(const HttpRequest& request) {
   };
 }
 
+void BlockIntake::post_missed() {
+  watch_.ledger_behind();
+  for (Post& earlier : posts_) earlier.is_outdated = true;
+}
+
 void BlockIntake::enqueue(Post post) {
   if (disk_failed_) return post.reply(no_disk());
-  if (posts_.size() == kMostWaiting || waiting_bytes_ + post.body.size() > kMostWaitingBytes)
+  if (posts_.size() == kMostWaiting || waiting_bytes_ + post.body.size() > kMostWaitingBytes) {
+    post_missed();
     return post.reply(HttpResponse::problem(503, "queue-full", "Too many blocks are waiting for the disk."));
+  }
   last_came_at_ = post.came_at;
   waiting_bytes_ += post.body.size();
   posts_.push_back(std::move(post));
@@ -98,30 +106,30 @@ void BlockIntake::parse() {
 void BlockIntake::parse_failed(const std::exception& error) {
   log_exception("a block", error);
   if (disk_failed_) return;
-  watch_.ledger_behind();
   finish(HttpResponse::problem(503, "queue-full", "The node failed to read this block. Send it again."));
 }
 
 void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (disk_failed_) return;
   if (!posted) return finish(posted.error().response());
+  if (needs_time_ && !posted->block.time && !posted->block.partial)
+    return finish(HttpResponse::bad_field(
+        "time", "must say when consensus made the block, in seconds since the epoch"));
   const store::Placement placement = store_.place_block(posted->block);
   const std::uint64_t height = store_.ledger().height();
   auto answer = immediate_answer(placement, store_);
-  if (!answer && posted->block.partial) {
-    watch_.ledger_behind();
+  if (posted->block.partial && (!answer || answer->status == 204)) {
+    if (!answer || posted->catching_up) watch_.ledger_behind();
     saving_ = Saving{};
     return store_.save_part(std::move(posted->block));
   }
   if (!answer && placement.after != height && posts_.front().may_be_stale) {
-    watch_.ledger_behind();
     return finish(
         HttpResponse::problem(503, "queue-full", "Another block overtook this one. Send it again."));
   }
-  const bool behind = posted->catching_up || (answer && (answer->status == 409 || answer->status == 413));
+  const bool behind = posted->catching_up || placement.is_older;
   if (behind) watch_.ledger_behind();
-  posts_.front().is_newest = !behind && !posted->block.partial &&
-                             (!answer || (answer->status == 204 && posted->block.height == height));
+  posts_.front().is_newest = !behind && (!answer || posted->block.height == height);
   if (!answer || answer->status == 204) {
     auto time = posted->block.time;
     if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - posts_.front().came_at);
@@ -158,7 +166,9 @@ void BlockIntake::between_blocks(std::function<void()> read) {
 
 void BlockIntake::finish(HttpResponse response) {
   const HttpReply reply = std::move(posts_.front().reply);
-  if (posts_.front().is_newest) {
+  if (response.status != 204) {
+    watch_.ledger_behind();
+  } else if (posts_.front().is_newest && !posts_.front().is_outdated) {
     watch_.block_taken(read_clocks(), posts_.front().came_at);
   }
   watch_.block_waiting_since(kNever);

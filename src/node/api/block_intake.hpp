@@ -5,10 +5,12 @@
 // too. If the block's parent is not the ledger's newest, the blocks after that parent are dropped first. A
 // crash between the two steps leaves the ledger at the parent, and the chain's retry finishes the work.
 //
-// A part of a snapshot that is not the last is only put on disk. It drops no block.
+// A part of a snapshot that is not the last is only put on disk. It drops no block. It is kept even if the
+// ledger has that block, since the chain may leave the block and return to it before the last part.
 //
 // store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused. Each post also
-// tells the `Watch` whether the ledger is level with the chain.
+// tells the `Watch` whether the ledger is level with the chain. One that is not taken, for whatever reason,
+// shows that it may not be.
 //
 // A small post can overtake a large one that was sent before it, as after a pause. If the large one's client
 // has hung up, the chain may have dropped that block since. So it may not drop blocks, and is told
@@ -46,11 +48,18 @@ class BlockIntake {
 
   BlockIntake(
       boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch,
-      HearTime hear_time = [](auto, bool) {})
-      : io_(io), program_(program), store_(store), watch_(watch), hear_time_(std::move(hear_time)) {}
+      HearTime hear_time = [](auto, bool) {}, bool needs_time = false)
+      : io_(io),
+        program_(program),
+        store_(store),
+        watch_(watch),
+        hear_time_(std::move(hear_time)),
+        needs_time_(needs_time) {}
 
   // For `Api::prepare`. The caller has borne the chain's token.
   PreparedRequest prepare(const HttpRequest& request);
+  // The chain's software began a post, which was refused or broke off before it could have its turn.
+  void post_missed();
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();
@@ -67,6 +76,7 @@ class BlockIntake {
     HttpReply reply;
     Time came_at;
     bool may_be_stale = false;  // it was overtaken, and its client has closed its side
+    bool is_outdated = false;   // a later post was missed
     bool is_newest = false;     // of the chain, as far as its software knows
   };
   struct Saving {
@@ -86,6 +96,7 @@ class BlockIntake {
   Store& store_;
   Watch& watch_;
   HearTime hear_time_;
+  bool needs_time_;
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;
   Time last_came_at_ = kLongAgo;

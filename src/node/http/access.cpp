@@ -37,7 +37,7 @@ std::optional<HttpResponse> check_access(const HttpRequest& request, const std::
                                  "A web page may use this API only if --allow-origin names its origin.");
   }
   if (token && bears(request, *token)) return std::nullopt;
-  if (token && (!token->waived_locally || (request.forwarded && !names_loopback(request.host)))) {
+  if (token && (!token->waived_locally || request.forwarded)) {
     auto refusal = HttpResponse::problem(401, "unauthorized",
                                          fmt::format("Send the node's {} as a bearer token.", token->file));
     refusal.headers = "WWW-Authenticate: Bearer\r\n";

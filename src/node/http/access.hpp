@@ -1,11 +1,13 @@
-// Who may use the API. It can tell which payments are this node's own, so by default only programs on this
-// machine may, and no web page in the operator's browser.
+// Who may use the API. It can tell which payments are this node's own, so only programs that can read its
+// token may, and no web page in the operator's browser.
 //
 // - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused, unless
 //   the operator has allowed their origin. Those pages get the CORS headers that let them read the answers.
 //   A page that a proxy serves beside the API sends no Origin with a GET, and is known by its Referer.
-// - Every request must bear the token, unless the API is on loopback. A proxy there that names loopback as
-//   the Host vouches for its users. One that names any other leaves them to the token.
+// - Every request must bear the token, on loopback too, since a bare proxy or a tunnel looks just like a
+// local
+//   caller. Only a test network waives it there, for requests that no proxy has marked.
+// - /livez and /readyz need no token, since they tell nothing of any payment.
 // - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding). And a browser leaves a
 //   plain GET unmarked unless it knows the address for loopback. So without the token the Host must be
 //   `localhost`, an address in 127.0.0.0/8, or [::1].

@@ -30,7 +30,7 @@ struct HttpRequest {
   std::string_view content_type;
   std::string accept;
   std::string_view last_event_id;
-  bool forwarded = false;  // a proxy says that it passed this on, and not just for a caller on loopback
+  bool forwarded = false;  // a proxy says that it passed this on
   bool is_http_1_0 = false;
   std::string_view forwarded_for;  // the last X-Forwarded-For
   // Only a server that is open to anybody sets these three.
@@ -38,7 +38,7 @@ struct HttpRequest {
   bool trusted = false;  // it came from a trusted proxy
   bool crowded =
       false;  // the caller, or all callers, hold so many connections that it must not be kept waiting
-  Time awaited_since = kNever;  // when its connection was accepted, or had its last answer
+  Time awaited_since = kNever;  // its client can have begun to send it no sooner
   // Whether the client has closed its side. It may have given up, or it may still wait for the answer. Only
   // the thread that has the socket may ask.
   std::function<bool()> client_has_closed = [] { return false; };

@@ -86,6 +86,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     list_ = &server_.strangers_;
     place_ = list_->insert(list_->end(), shared_from_this());
     await_request();
+    awaited_since_ = server_.none_waited_at_;
   }
 
   void close() {
@@ -93,6 +94,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.close(ignored);
     response_ = {};
+    note_unhandled();
     abandon_exchange();
     count_against(std::nullopt);
     refund();
@@ -296,7 +298,13 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     request_ = std::move(*head);
     chunks_allowed_ = !request_.is_http_1_0;
     if (server_.hooks_.headers) headers_ = server_.hooks_.headers(request_);
+    if (server_.hooks_.unhandled) if_unhandled_ = server_.hooks_.unhandled(request_);
     return limit_body(request_);
+  }
+
+  void note_unhandled() {
+    if (if_unhandled_)
+      server_.to_answerer_.send([call = std::exchange(if_unhandled_, {})](const auto&) { call(); });
   }
 
   std::optional<HttpResponse> limit_body(const HttpRequest& head) {
@@ -332,11 +340,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     request.body = message.body();
     request.movable_body = &message.body();
     request.awaited_since = awaited_since_;
-    request.client_has_closed = [this] { return client_has_closed(); };
+    request.client_has_closed = [this] {
+      order_matters_ = true;
+      return client_has_closed();
+    };
     if (server_.hooks_.open) know_caller(request, *server_.hooks_.open);
     PreparedRequest prepared = server_.hooks_.prepare(request);
     if (!prepared) return respond(std::move(prepared.error()));
     exchange->handler = std::move(*prepared);
+    if_unhandled_ = nullptr;
     request.client_has_closed = nullptr;
     exchange->answered = [this](HttpExchange::Outcome outcome) {
       shared_from_this()->guarded(&Connection::take_outcome, outcome);
@@ -369,6 +381,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void respond(HttpResponse response) {
+    note_unhandled();
+    if (std::exchange(order_matters_, false)) server_.look_at_listener();
     request_ = {};
     parser_.reset();
     if (std::exchange(large_, false)) input_.shrink_to_fit();
@@ -446,6 +460,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpRequest request_;  // its head, until the body has come
   std::string headers_;
+  std::function<void()> if_unhandled_;
   Answerer::Exchange exchange_;  // until the answerer has given all of the answer
   bool in_pieces_ = false;       // it has given a head, and not yet the last piece
   HttpResponse response_;
@@ -455,7 +470,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::size_t charged_ = 0;
   bool owed_ = false;  // the handler has had its request, and the answer has yet to be written
   bool stranger_ = true;
-  bool preflight_ = false;  // which needs no token
+  bool preflight_ = false;      // which needs no token
+  bool order_matters_ = false;  // its handler asks whether it was given up, and so may have been overtaken
   bool keep_alive_ = false;
   bool chunks_allowed_ = false;
   bool head_only_ = false;
@@ -507,9 +523,15 @@ void HttpServer::accept(Tcp::socket socket) {
     ConnectionPtr(list.front())->close();
   }
   std::make_shared<Connection>(*this, std::move(socket))->start();
+  look_at_listener();
   // Or the next would push this one out before its request is read.
   if (count() >= max_connections_) listener_->end_turn();
   sweep_alarm_.ring_by(monotonic_time() + kSweepEvery);
+}
+
+void HttpServer::look_at_listener() {
+  const Time now = monotonic_time();
+  if (listener_ && !listener_->has_waiting()) none_waited_at_ = now;
 }
 
 void HttpServer::pace_listener() {

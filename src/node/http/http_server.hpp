@@ -56,6 +56,9 @@ class HttpServer {
     // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
     std::function<std::string(const HttpRequest& head)> headers;
     std::optional<OpenToAnybody> open{};
+    // What the node's loop must do, if anything, should this request be refused or break off before its
+    // handler has it. That is on its way to the loop before any answer leaves.
+    std::function<std::function<void()>(const HttpRequest& head)> unhandled{};
   };
 
   // Every call comes from the thread of `io`. `sockets` must not run before `listen` has returned.
@@ -93,6 +96,7 @@ class HttpServer {
   std::size_t count() const { return strangers_.size() + waiting_.size() + answering_.size(); }
   bool make_room(const Budget& budget, std::size_t bytes);
   void accept(Tcp::socket socket);
+  void look_at_listener();
   void pace_listener();
   void sweep();
 
@@ -105,6 +109,7 @@ class HttpServer {
   std::size_t max_connections_;
   Hooks hooks_;
   std::unique_ptr<Listener> listener_;
+  Time none_waited_at_ = kLongAgo;  // a connection that has yet to be accepted was made after this
   // Every open connection is in one of these.
   Connections strangers_;  // these two wait for their clients, the longest first
   Connections waiting_;

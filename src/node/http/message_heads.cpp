@@ -21,7 +21,8 @@ constexpr std::array<std::pair<std::string_view, std::string_view HttpRequest::*
     {"Content-Type", &HttpRequest::content_type},
     {"Last-Event-ID", &HttpRequest::last_event_id},
 }};
-constexpr std::array<std::string_view, 4> kProxyHeaders{"Forwarded", "Via", "X-Forwarded-For", "X-Real-IP"};
+constexpr std::array<std::string_view, 6> kProxyHeaders{
+    "Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP"};
 
 std::optional<std::string> percent_decoded(std::string_view text) {
   std::string plain(split_off(text, '%', false));
@@ -79,8 +80,7 @@ tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::requ
     }
     if (is_it("Accept")) request.accept.append(request.accept.empty() ? "" : ",").append(value);
     if (is_it("X-Forwarded-For")) request.forwarded_for = value;
-    if (std::ranges::any_of(kProxyHeaders, is_it))
-      request.forwarded |= !Address{std::string(value)}.is_loopback();
+    request.forwarded |= std::ranges::any_of(kProxyHeaders, is_it);
     if (is_it("Transfer-Encoding") && !iequals(value, "chunked"))
       return refuse("Transfer-Encoding", "may only be `chunked`");
     if (is_it("Content-Encoding") && !iequals(value, "identity"))

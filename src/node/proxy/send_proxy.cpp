@@ -16,24 +16,19 @@ const std::vector<Address>& seeds_of(const NodeConfig& config) {
   return config.seeds.empty() ? config.connect : config.seeds;
 }
 
-bool is_for_tests(const NodeProgram& program, const NodeConfig& config) {
-  return std::ranges::find(program.networks, config.network, &NodeProgram::Network::name)->for_tests;
-}
-
 }  // namespace
 
-SendProxy::SendProxy(boost::asio::io_context& io, const NodeProgram& program, const NodeConfig& config,
-                     const Relay& relay, Store& store, std::size_t most_visits, std::function<void()> acted)
+SendProxy::SendProxy(boost::asio::io_context& io, const NodeConfig& config, const Relay& relay, Store& store,
+                     std::size_t most_visits, std::function<void()> acted)
     : io_(io),
       proxy_(config.send_proxy.value()),
       acted_(std::move(acted)),
-      payments_(read_clocks(),
-                {.seeds = seeds_of(config).size(),
-                 .local_addresses = is_for_tests(program, config),
-                 .most_visits = most_visits},
-                relay, store.pool(), store.chain(), fresh_seed(),
-                {store.proxied_outbox(),
-                 CacheFile::read(config.data / kRecipientsFile, kLargestRecipientsFile).value_or(Bytes())}),
+      payments_(
+          read_clocks(),
+          {.seeds = seeds_of(config).size(), .local_addresses = config.for_tests, .most_visits = most_visits},
+          relay, store.pool(), store.chain(), fresh_seed(),
+          {store.proxied_outbox(),
+           CacheFile::read(config.data / kRecipientsFile, kLargestRecipientsFile).value_or(Bytes())}),
       visits_(io, store.chain(), proxy_, seeds_of(config),
               [this](VisitId id, const VisitResult& result) {
                 payments_.visit_ended(read_clocks(), id, result);

@@ -17,8 +17,8 @@ class SendProxy {
  public:
   // It waits for a first test of the proxy, so that the first wallet gets a true answer. `acted` is called
   // when `payments` may have actions of its own accord. The references must outlive it.
-  SendProxy(boost::asio::io_context& io, const NodeProgram& program, const NodeConfig& config,
-            const Relay& relay, Store& store, std::size_t most_visits, std::function<void()> acted);
+  SendProxy(boost::asio::io_context& io, const NodeConfig& config, const Relay& relay, Store& store,
+            std::size_t most_visits, std::function<void()> acted);
 
   ProxiedPayments& payments() { return payments_; }
   // Call after giving `payments` any input.

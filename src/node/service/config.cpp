@@ -268,12 +268,11 @@ tl::expected<toml::table, std::string> parse(const std::filesystem::path& file) 
 }
 
 Outcome check_dial_as_inbound(const NodeProgram& program, const NodeConfig& config) {
-  if (config.dial_as_inbound.empty()) return {};
+  if (config.dial_as_inbound.empty() || config.for_tests) return {};
   std::vector<std::string> allowed;
   for (const NodeProgram::Network& network : program.networks) {
     if (network.for_tests) allowed.push_back(network.name);
   }
-  if (std::ranges::count(allowed, config.network) > 0) return {};
   if (allowed.empty()) return tl::make_unexpected("--dial-as-inbound is only for test networks");
   return tl::unexpected(
       fmt::format("--dial-as-inbound is only for --network {}", fmt::join(allowed, " or ")));
@@ -345,6 +344,8 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
     }
   }
   if (config.data.empty()) return tl::make_unexpected("--data is required");
+  config.for_tests =
+      std::ranges::find(program.networks, config.network, &NodeProgram::Network::name)->for_tests;
   if (auto allowed = check_dial_as_inbound(program, config); !allowed) return tl::unexpected(allowed.error());
   if (auto usable = check_onions(config); !usable) return tl::unexpected(usable.error());
   if (config.public_api && !config.listen) return tl::make_unexpected("--public-api needs --listen");

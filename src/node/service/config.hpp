@@ -16,6 +16,7 @@ inline const Address kUsualApi{"127.0.0.1", 7401};
 struct NodeConfig {
   std::string network;
   const Chain* chain = nullptr;  // of that network
+  bool for_tests = false;        // the program says so of that network
   std::filesystem::path data;
   std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
   // Lets web pages from these origins use the API. Off, since they can then do all that a wallet can, and

@@ -51,7 +51,9 @@ std::string Answer::code() const {
 
 std::optional<std::string> TestedNode::run(Disk& disk, Network& network,
                                            const std::function<void(TestedNode&)>& live) {
-  const auto outcome = serve_without_sockets(larkspur_node(), config(), [&](const NodeDoors& doors) {
+  NodeProgram program = larkspur_node();
+  program.blocks_lack_time = true;  // as they do in some stories
+  const auto outcome = serve_without_sockets(program, config(), [&](const NodeDoors& doors) {
     TestedNode node(doors, disk, network);
     live(node);
   });

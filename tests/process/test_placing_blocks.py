@@ -1,0 +1,154 @@
+"""A node takes only the blocks that it can place, keeps what it has taken, and is behind after any other post."""
+
+import json
+import shutil
+import socket
+from contextlib import closing
+
+import pytest
+
+from nodes import connect, wait_for
+from payments import Wallet, tx_id
+
+CHAIN = ["--ledger", "chain", "--block-timeout", 600]
+
+
+def named(name, parent=None):
+    return {"hash": name * 32} | ({"parent": parent * 32} if parent else {})
+
+
+def balance(node, wallet):
+    return node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"]
+
+
+def head_of_post(node, length, more=""):
+    return (f"POST /v1/chain/blocks HTTP/1.1\r\nHost: localhost\r\nContent-Length: {length}\r\n{more}"
+            f"Authorization: {node.chain_header()['Authorization']}\r\n\r\n").encode()
+
+
+def sent(node, block):
+    body = json.dumps(block).encode()
+    (link := connect(node.api)).sendall(head_of_post(node, len(body)) + body)
+    return link
+
+
+@pytest.mark.parametrize("crash", [False, True])
+def test_a_part_of_a_block_that_the_node_has_is_kept_for_when_the_chain_returns_to_it(network, wallet, crash):
+    shop = Wallet()
+    hub = network.public(flags=CHAIN)
+    node = network.home(hub, flags=CHAIN)
+    for each in hub, node:
+        each.take_block(1, accounts=[wallet.account(10_000)], **named("01"))
+    node.wait_holds(sale := hub.accept([wallet.pay()]))
+    node.take_block(2, sale, [wallet.account(9000, 1), shop.account(25)], **named("2a", "01"))
+    head = {"snapshot": True, "since": 1} | named("2a", "01")
+    node.take_block(2, sale, [shop.account(25)], more=True, **head)
+    if crash:
+        node.kill()
+        node.start()
+    node.take_block(2, **named("2b", "01"))
+    node.take_block(2, accounts=[wallet.account(9000, 1)], **head)
+    assert (node.state(sale[0]), balance(node, shop)) == ("confirmed", 25)
+
+
+@pytest.mark.parametrize("height", [0, 1], ids=["wiped", "restored"])
+def test_a_snapshot_on_a_block_that_the_node_lost_with_its_disk_is_refused(network, wallet, tmp_path, height):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, **named("01"))
+    node.stop()
+    shutil.copytree(node.data, tmp_path / "copy")
+    node.start().take_block(2, accounts=[wallet.account(500)], **named("02", "01"))
+    node.stop()
+    shutil.rmtree(node.data)
+    if height:
+        shutil.copytree(tmp_path / "copy", node.data)
+    node.start()
+    for more in True, False:
+        answer = node.post_block({"height": 5, "snapshot": True, "since": 2, "more": more} | named("05", "02"))
+        assert (answer.status, answer.body["code"], answer.body["height"]) == (409, "unknown-parent", height)
+    node.take_block(5, accounts=[wallet.account(500)], snapshot=True, since=0, **named("05", "00"))
+    assert balance(node, wallet) == 500
+
+
+def test_a_chain_that_names_parents_must_name_a_snapshots_too(lone):
+    lone.take_block(1, **named("01"))
+    lone.take_block(3, snapshot=True, since=1, **named("03"))
+    lone.take_block(4, **named("4a", "03"))
+    answer = lone.post_block({"height": 9, "snapshot": True, "since": 3} | named("9b"))
+    assert (answer.status, answer.body["code"], answer.body["hash"]) == (409, "unknown-parent", "4a" * 32)
+
+
+@pytest.mark.parametrize("height", [2, 3])
+def test_a_snapshot_that_builds_on_nothing_mends_the_ledger_though_the_node_has_its_block(network, wallet, height):
+    node = network.home(network.public(flags=CHAIN), flags=CHAIN)
+    node.take_block(1, **named("01"))
+    node.take_block(2, **named("02", "01"))
+    node.wait_watching(3, **named("03", "02"))
+    snapshot = {"accounts": [wallet.account(500)], "snapshot": True, "since": 0} | named(f"0{height}", "00")
+    node.take_block(height, **snapshot)
+    assert (balance(node, wallet), node.status()["watching"]) == (500, height == 3)
+    node.take_block(height + 1, accounts=[wallet.account(400)], **named(f"0{height + 1}", f"0{height}"))
+    node.take_block(height, **snapshot)
+    assert balance(node, wallet) == 400, "a repeat changes nothing"
+
+
+def refused_at_its_head(length, more=""):
+    def post(node):
+        with closing(connect(node.api)) as link:
+            link.sendall(head_of_post(node, length, more))
+            assert link.recv(10) == b"HTTP/1.1 4"
+    return post
+
+
+def broken_off(node):
+    with closing(connect(node.api)) as link:
+        link.sendall(head_of_post(node, 100) + b"{")
+
+
+@pytest.mark.parametrize("fail", [
+    lambda node: node.post_block({"height": 2, "tiem": 5}),
+    lambda node: node.post_block({"height": 5, "snapshot": True}),
+    lambda node: node.post_block({"height": 3}),
+    lambda node: node.request("POST", "/v1/chain/blocks", "{", node.chain_header()),
+    lambda node: node.request("POST", "/v1/chain/blocks?height=2", "{}", node.chain_header()),
+    refused_at_its_head(1 << 30),
+    broken_off,
+], ids=["member", "since", "gap", "json", "query", "too-large", "broken-off"])
+def test_a_post_that_is_not_taken_leaves_the_node_behind_until_one_is(network, fail):
+    _, node = network.watching_pair()
+    fail(node)
+    wait_for(lambda: not node.status()["watching"], "the node to stop watching", 5)
+    assert node.submit(Wallet().pay()).body["code"] == "ledger-behind"
+    assert node.wait_watching(2).submit(Wallet().pay()).body["code"] == "unfunded"
+
+
+def test_a_strangers_post_leaves_the_ledger_current(network):
+    _, node = network.watching_pair()
+    for headers in {}, node.api_header():
+        assert node.request("POST", "/v1/chain/blocks", "{", headers).status == 401
+    assert node.submit(Wallet().pay()).body["code"] == "unfunded"
+
+
+def test_a_post_that_was_given_up_in_the_listen_queue_drops_no_later_block(lone, wallet):
+    sale = wallet.pay()
+    with lone.connection() as kept:
+        kept.request("POST", "/v1/chain/blocks", json.dumps({"height": 1} | named("01")), lone.chain_header())
+        kept.getresponse().read()
+        lone.pause()
+        for _ in range(600):
+            connect(lone.api).close()
+        abandoned = sent(lone, {"height": 2, "confirmed": [tx_id(sale)]} | named("2a", "01"))
+        abandoned.shutdown(socket.SHUT_WR)
+        kept.request("POST", "/v1/chain/blocks", json.dumps({"height": 2} | named("2b", "01")), lone.chain_header())
+        lone.resume()
+        assert kept.getresponse().status == 204
+    with closing(abandoned):
+        assert abandoned.recv(12).startswith(b"HTTP/1.1")
+    assert lone.post_block({"height": 9}).body["hash"] == "2b" * 32
+
+
+def test_a_poster_that_closes_its_side_after_each_post_can_drop_blocks(lone):
+    for block in {"height": 1} | named("01"), *({"height": 2} | named(name, "01") for name in ("2a", "2b", "2c")):
+        with closing(sent(lone, block)) as link:
+            link.shutdown(socket.SHUT_WR)
+            assert link.recv(12) == b"HTTP/1.1 204"
