@@ -132,7 +132,10 @@ class Node:
 
     def request(self, method, target, body=None, headers=None):
         with self.connection() as connection:
-            return exchange(connection, method, target, body, headers)
+            return exchange(connection, method, target, body, self.usual_headers() | (headers or {}))
+
+    def usual_headers(self):
+        return {}
 
     def api_header(self):
         return {"Authorization": "Bearer " + (self.data / "api.token").read_text().strip()}
@@ -150,11 +153,12 @@ class Node:
 
     def accept(self, transactions):
         """Submits them over several connections, and demands that each is acknowledged."""
+        headers = self.usual_headers() | OCTETS
 
         def submit_share(share):
             with self.connection() as connection:
                 for transaction in share:
-                    answer = exchange(connection, "POST", "/v1/transactions", transaction, OCTETS)
+                    answer = exchange(connection, "POST", "/v1/transactions", transaction, headers)
                     assert (answer.status, answer.body) == (202, {"id": tx_id(transaction)})
 
         with ThreadPoolExecutor(16) as threads:
@@ -213,8 +217,8 @@ class GuardedNode(Node):
 
     program = (BUILD / "larkspur", "node")
 
-    def request(self, method, target, body=None, headers=None):
-        return super().request(method, target, body, self.api_header() | (headers or {}))
+    def usual_headers(self):
+        return self.api_header()
 
 
 class Network:

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from nodes import BUILD, GuardedNode, Node, wait_for
+from nodes import BUILD, GuardedNode, exchange, wait_for
 
 PROGRAM = BUILD / "tests/note_node"
 FULL = {"NOTE_PROGRAM": "1"}
@@ -128,7 +128,8 @@ def test_a_block_settles_rivals_and_a_reorganisation_reverses_that(start):
 
 @pytest.mark.parametrize("flags, env, status", [((), None, 401), ((), FULL, 401), (("--network", "blue"), FULL, 200)])
 def test_a_local_caller_needs_the_token_unless_the_program_says_that_the_network_is_for_tests(start, flags, env, status):
-    assert Node.request(start(*flags, env=env), "GET", "/v1/status").status == status
+    with start(*flags, env=env).connection() as connection:
+        assert exchange(connection, "GET", "/v1/status").status == status
 
 
 @pytest.mark.parametrize("flags, env, status", [((), {}, 400), (("--network", "blue"), {}, 204), ((), {"NOTE_LOOSE_TIMES": "1"}, 204)])

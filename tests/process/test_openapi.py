@@ -68,9 +68,9 @@ def pay_and_settle(witness, network):
     block = {"height": 1, "confirmed": [], "accounts": [payer.account(10**6)]}
     validate(block, resolved(DOCUMENT["components"]["schemas"]["Block"]))
     assert witness.ask(node, "POST", PAY, payer.pay(nonce=1)).body["code"] == "ledger-behind"
+    witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(257 << 20)})
     for posted in {"height": 9}, {"height": "one"}, block:
         witness.post_block(node, posted)
-    witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(257 << 20)})
     witness.ask(node, "POST", BLOCKS, "{}")
 
     won, lost = plant(node, [payer.pay(nonce=0), payer.pay(nonce=0, amount=2)])

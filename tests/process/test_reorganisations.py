@@ -141,7 +141,8 @@ def test_a_kill_during_a_reorganisation_leaves_one_branch_or_the_parent(lone, wa
 def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no_payment(network, wallet):
     node = network.public(flags=CHAIN)
     # The node starts from a snapshot, so it can't go back to any block before that.
-    take(node, block("a500", "a499", accounts=[wallet.account(PLENTY)], snapshot=True, since=400))
+    whole = {"accounts": [wallet.account(PLENTY)], "snapshot": True, "since": 400, "parent": "00" * 32}
+    take(node, block("a500", "a499") | whole)
     [pooled] = plant(node, [wallet.pay()])
     own = node.accept(wallet.pay_many(2))
     take(node, block("a501", "a500", [pooled, own[0]], [wallet.account(5, 3)]))
@@ -151,9 +152,9 @@ def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no
     node.stop()
     for file in node.data.glob("ledger-*"):
         file.unlink()
-    take(node.start(), block("b502", "b501", accounts=[wallet.account(PLENTY)], snapshot=True, since=400))
+    take(node.start(), block("b502", "b501") | whole)
     peer = network.home(node, flags=CHAIN)
-    take(peer, block("b502", "b501", accounts=[wallet.account(PLENTY)], snapshot=True, since=400))
+    take(peer, block("b502", "b501") | whole)
     for each in peer, node:
         each.wait_holds([pooled, *own])
     assert (node.pool()[0]["seq"], node.pool()[0]["id"]) == (1, tx_id(pooled))

@@ -61,7 +61,7 @@ def test_a_dropped_snapshot_leaves_an_expired_sale_confirmed_by_the_block_below_
         node.start()
     else:
         let_pass(clock, 1, 8)
-    node.take_block(12, sales, hash=hash_of(12), parent=hash_of(11), snapshot=True, since=0)
+    node.take_block(12, sales, hash=hash_of(12), parent=hash_of(2), snapshot=True, since=0)
 
     def block(height):  # of the new branch, which differs in block 12 alone
         return {"height": height, "hash": hash_of("12b" if height == 12 else height), "parent": hash_of(height - 1)}
