@@ -169,7 +169,9 @@ def lose_the_proxy(witness, network):
 def intrude(witness, network):
     node = network.home(api="0.0.0.0:0")
     for method, path in OPERATIONS:
-        assert witness.ask(node, method, path).status == 401
+        is_probe = path in ("/livez", "/readyz")
+        assert (witness.ask(node, method, path).status == 401) != is_probe
+        assert (OPERATIONS[method, path].get("security") == []) == is_probe
         assert witness.ask(node, method, path, headers={"Origin": "https://example.org"}).status == 403
 
 
