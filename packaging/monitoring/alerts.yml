@@ -56,7 +56,9 @@ groups:
         annotations: {summary: "{{ $labels.instance }} has had no block for 15 minutes."}
 
       - alert: LarkspurRefusingWallets
-        expr: increase(larkspur_submissions_total{answer=~"queue-full|pool-full|disk-failed"}[2m]) > 0
+        expr: >-
+          increase(larkspur_submissions_total{answer=~"queue-full|pool-full|disk-failed"}[2m]) > 0
+          or increase(larkspur_gateway_submissions_total{answer=~"queue-full|pool-full|disk-failed"}[2m]) > 0
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} keeps refusing wallets with {{ $labels.answer }}."}

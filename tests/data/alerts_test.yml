@@ -123,12 +123,15 @@ tests:
       - {series: 'larkspur_submissions_total{instance="a", answer="pool-full"}', values: 0+1x6}
       - {series: 'larkspur_submissions_total{instance="b", answer="queue-full"}', values: 0 0 0 0 0 900 900}
       - {series: 'larkspur_submissions_total{instance="b", answer="bad-signature"}', values: 0+9x6}
+      - {series: 'larkspur_gateway_submissions_total{instance="c", answer="queue-full"}', values: 0+1x6}
     alert_rule_test:
       - alertname: LarkspurRefusingWallets
         eval_time: 6m
         exp_alerts:
           - exp_labels: {instance: a, answer: pool-full, severity: critical}
             exp_annotations: {summary: a keeps refusing wallets with pool-full.}
+          - exp_labels: {instance: c, answer: queue-full, severity: critical}
+            exp_annotations: {summary: c keeps refusing wallets with queue-full.}
 
   - name: the pool alerts before wallets are refused, and the disk by what the pool may still need
     interval: 1m

@@ -35,6 +35,12 @@ TEST(Config, WithOnlyAFolderIsAHomeNodeOnTheMainNetwork) {
   EXPECT_EQ(config.max_inbound, 120U);
 }
 
+TEST(Config, APeerThatIsNamedAgainCountsOnce) {
+  const NodeConfig config =
+      configure("connect = ['192.0.2.1:7400', '192.0.2.1:7400', '192.0.2.1:7400']").value();
+  EXPECT_EQ(config, configure("connect = ['192.0.2.1:7400']").value());
+}
+
 TEST(Config, TheLedgerIsTheChainsOnTheMainNetworkUnlessItIsSaidToBeOpen) {
   EXPECT_TRUE(configure("")->settings.chain_ledger);
   EXPECT_FALSE(configure("network = 'test'")->settings.chain_ledger);

@@ -11,7 +11,7 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 import yaml
 
-from nodes import ROOT, tool, wait_for
+from nodes import ROOT, preloading, tool, wait_for
 from ports import claim_port
 from raw_peer import RawPeer, stem
 
@@ -98,6 +98,15 @@ def test_the_metrics_count_what_happened(pair, wallet):
     assert 0 < found["larkspur_acknowledgement_seconds_sum"] < 500
     assert found["larkspur_disk_available_bytes"] == pytest.approx(shutil.disk_usage(home.data).free, rel=0.2)
     assert found["process_resident_memory_bytes"] > home.private_mib() * 2**20
+
+
+def test_a_wait_for_the_disk_that_ends_in_a_refusal_is_counted_as_slow(network, wallet, tmp_path):
+    node = network.home(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk")))
+    (tmp_path / "disk.hangs").touch()
+    answer = node.submit(wallet.pay())
+    (tmp_path / "disk.hangs").unlink()
+    assert answer.body["code"] == "queue-full"
+    assert samples(node)["larkspur_acknowledgement_seconds_sum"] > 0.25
 
 
 def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):

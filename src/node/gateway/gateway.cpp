@@ -157,7 +157,7 @@ std::string Gateway::metrics(const Gateway* gateway) {
           "result",
           {{"served", on ? gateway->served_.load() : 0}, {"limited", on ? gateway->limited_.load() : 0}});
   out.add("gateway_submissions_total", "Payments that were sent to the gateway, by answer.", "answer",
-          on ? gateway->submissions_.answers() : Exposition::Series{{"accepted", 0}});
+          on ? gateway->submissions_.answers() : Exposition::Series{{"accepted", 0}, {"queue-full", 0}});
   return out.text();
 }
 

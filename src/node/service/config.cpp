@@ -41,7 +41,9 @@ Outcome set_peer(std::optional<Address>& address, Text text) {
 
 Outcome add_peer(std::vector<Address>& peers, Text text) {
   std::optional<Address> peer;
-  return set_peer(peer, text).map([&] { peers.push_back(*peer); });
+  return set_peer(peer, text).map([&] {
+    if (std::ranges::count(peers, *peer) == 0) peers.push_back(*peer);
+  });
 }
 
 Outcome set_proxy(std::optional<Tcp::endpoint>& proxy, Text text) {
