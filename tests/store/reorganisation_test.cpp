@@ -251,7 +251,10 @@ TEST_F(Branches, EvenTheFirstBlockCanBeDroppedAndTheChainMayReturnToADroppedBran
 
 TEST_F(Branches, ASnapshotIsRefusedIfItMayBranchOffInsideAnEarlierOne) {
   grow(3);
-  ASSERT_EQ(post(snapshot(block(10))), Kind::kNew) << "it has every block, so this parent is newer";
+  Block skipping = snapshot(block(10));
+  EXPECT_EQ(kind(skipping), Kind::kUnknownParent) << "it lacks the accounts of blocks 4 to 9";
+  skipping.parent = hash_of(3);
+  ASSERT_EQ(post(skipping), Kind::kNew);
   Block fork = block(20, 1);
   for (const std::uint64_t shared : {4, 9}) {
     fork.parent = hash_of(shared);
@@ -295,6 +298,7 @@ TEST_F(Branches, NoBlockIsTakenFromABranchThatIsTooDeep) {
 TEST_F(Branches, TheSnapshotThatANodeBeganWithIsDroppedByBlockOneOrByASnapshotOfEverything) {
   Block first = block(10);
   first.accounts.push_back({PublicKey{1}, {5, 0}});
+  first.parent.reset();
   ASSERT_EQ(post(snapshot(first)), Kind::kNew);
   restart();
   EXPECT_EQ(kind(block(10, 1)), Kind::kUnknownParent) << "the accounts before block 10 are not known";

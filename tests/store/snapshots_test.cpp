@@ -122,14 +122,15 @@ TEST_F(Snapshots, AConfirmedRivalGivesTheVerdictThatAnIncompleteOneDoesNot) {
 
 TEST_F(Snapshots, ALaterOneMayListThePaymentAfterAll) {
   ASSERT_TRUE(post(snapshot(/*since=*/40)));
-  ASSERT_TRUE(post({.height = 60, .confirmed = {sale.id()}, .since = 0}));
+  ASSERT_TRUE(post({.height = 60, .confirmed = {sale.id()}, .parent = BlockHash{50}, .since = 0}));
   EXPECT_EQ(fate(sale), Fate::kConfirmed);
 }
 
 TEST_F(Snapshots, AVerdictThatRestsOnALaterOneGoesWithIt) {
   hold(rival);
   ASSERT_TRUE(post(snapshot(/*since=*/40)));
-  ASSERT_TRUE(post({.height = 60, .confirmed = {rival.id()}, .hash = BlockHash{60}, .since = 0}));
+  ASSERT_TRUE(post(
+      {.height = 60, .confirmed = {rival.id()}, .hash = BlockHash{60}, .parent = BlockHash{50}, .since = 0}));
   ASSERT_EQ(fate(sale), Fate::kReplaced);
   ASSERT_TRUE(post({.height = 51, .hash = BlockHash{51}, .parent = BlockHash{50}}));
   EXPECT_EQ(fate(sale), Fate::kDeferred);
