@@ -31,6 +31,26 @@ tl::expected<void, std::string> sync(const std::filesystem::path& path) {
 
 std::filesystem::path draft_of(const std::filesystem::path& file) { return file.string() + ".new"; }
 
+tl::expected<void, std::string> outcome_of_writing(const std::filesystem::path& file, std::error_code error) {
+  if (!error) return {};
+  return tl::unexpected(fmt::format("cannot write {}: {}", file.string(), error.message()));
+}
+
+tl::expected<void, std::string> write_draft(const std::filesystem::path& file, std::string_view line) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  std::ofstream out(draft_of(file));
+  if (out) fs::permissions(draft_of(file), fs::perms::owner_read | fs::perms::owner_write, error);
+  if (!error && !(out << line << '\n' << std::flush)) error.assign(errno, std::generic_category());
+  return outcome_of_writing(file, error);
+}
+
+tl::expected<void, std::string> name_draft(const std::filesystem::path& file) {
+  std::error_code error;
+  std::filesystem::rename(draft_of(file), file, error);
+  return outcome_of_writing(file, error);
+}
+
 }  // namespace
 
 class LineHold {
@@ -53,15 +73,7 @@ class LineHold {
 };
 
 tl::expected<void, std::string> write_line(const std::filesystem::path& file, std::string_view line) {
-  namespace fs = std::filesystem;
-  const fs::path draft = draft_of(file);
-  std::error_code error;
-  std::ofstream out(draft);
-  if (out) fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write, error);
-  if (!error && !(out << line << '\n' << std::flush)) error.assign(errno, std::generic_category());
-  if (!error) fs::rename(draft, file, error);
-  if (!error) return {};
-  return tl::unexpected(fmt::format("cannot write {}: {}", file.string(), error.message()));
+  return write_draft(file, line).and_then([&] { return name_draft(file); });
 }
 
 std::optional<std::string> read_line(const std::filesystem::path& file) {
@@ -93,7 +105,8 @@ tl::expected<std::string, std::string> read_token(const std::filesystem::path& f
 }
 
 tl::expected<std::string, std::string> load_or_make_token(const std::filesystem::path& file) {
-  if (read_line(file)) {  // a power cut may have left it empty
+  // Under an earlier version, a power cut may have left it empty or full of zeros.
+  if (read_line(file).value_or("").find_first_not_of('\0') != std::string::npos) {
     auto token = read_token(file);
     if (!token || token->size() >= kShortestToken) return token;
     return tl::unexpected(fmt::format("{} is too short to be safe; delete it for a new one", file.string()));
@@ -101,8 +114,9 @@ tl::expected<std::string, std::string> load_or_make_token(const std::filesystem:
   std::array<std::uint8_t, 32> secret{};
   randombytes_buf(secret.data(), secret.size());
   const std::string token = to_hex(secret);
-  return write_line(file, token)
-      .and_then([&] { return sync(file); })
+  return write_draft(file, token)
+      .and_then([&] { return sync(draft_of(file)); })
+      .and_then([&] { return name_draft(file); })
       .and_then([&] { return sync(file.parent_path()); })
       .map([&] { return std::string(token); });
 }

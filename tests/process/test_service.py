@@ -80,6 +80,10 @@ def test_a_node_goes_on_through_any_number_of_hangups(lone, wallet):
     lone.accept([wallet.pay()])
 
 
+def test_the_unit_lets_an_upgrade_take_its_time():
+    assert "TimeoutStartSec=infinity" in (ROOT / "packaging/larkspur.service").read_text().splitlines()
+
+
 def analyze(*arguments):
     return subprocess.run(["systemd-analyze", *arguments], capture_output=True, text=True, check=False)
 
