@@ -42,5 +42,5 @@ The same held for six copies whose starts were killed 36 times in all, mostly wi
 ## What is left
 
 - Memory grows with the tracked payments, though not with their bodies or the other files. [to_records.hpp](../src/store/migrations/to_records.hpp) has the amounts.
-- Format 1 kept one gap for all keys. To keep its cursors, each key gets a copy. With hundreds of keys and many gaps, that can take more than twice the folder's size. The upgrade then stops, and changes nothing.
+- Format 1 kept one gap for all keys. To keep its cursors, each key at first got a copy, which [took too much room](bugs/upgrade-needed-too-much-room.md).
 - Format 1 did not note a sale's sender. If its `seen` and its pool entry are both gone, a block can still confirm it, but none can replace it.

@@ -16,6 +16,7 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/line_log.hpp"
 #include "node/service/link_log.hpp"
+#include "node/service/stop_deadline.hpp"
 #include "node/service/systemd.hpp"
 #include "program/roomy_heap.hpp"
 #include "program/version.hpp"
@@ -38,6 +39,7 @@ constexpr std::size_t kCoverageChangesAtOnce = 16'384;
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(20);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
+constexpr std::array kStopSignals{SIGTERM, SIGINT};
 
 std::size_t hops_to_draw(const NodeConfig& config) {
   return config.discovers() && config.quiet_hops.empty() ? Discovery::hops_among(config.outbound) : 0;
@@ -92,7 +94,8 @@ class Node {
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_, store.pool()),
         line_log_(io, relay_),
-        events_alarm_(io, [this] { store_.wake(); }),
+        events_alarm_(
+            io, [this] { store_.wake(); }, system_monotonic_time),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.public_api)
       gateway_ = std::make_unique<Gateway>(io, api_, relay_, workers_, descriptors_.gateway_connections,
@@ -172,6 +175,7 @@ class Node {
       store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     api_.watches.store_changed();
+    if (news.loss) log_event(spdlog::level::err, "outbox-damaged", {}, *news.loss);
     if (!news.failure) return (news.taken && news.taken->partial) || (news.undone && news.undone->partial);
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
@@ -368,10 +372,11 @@ auto open_store(const Chain& chain, const StoreOptions& options) {
 std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
                                   const NodeDriver& drive = {}) {
   set_up_process();
+  StopDeadline deadline;
 
   // The store's threads and the workers post to it, but only this one waits on its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
-  asio::signal_set signals(io, SIGTERM, SIGINT);
+  asio::signal_set signals(io);
   asio::signal_set hangups(io, SIGHUP);
   shrug_off(hangups);
 
@@ -408,6 +413,13 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   const auto store = open_store(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
   if (const auto loss = (*store)->loss()) log_event(spdlog::level::err, "outbox-damaged", {}, *loss);
+  if (const auto tail = (*store)->torn_tail()) {
+    spdlog::warn(
+        "{}. That is harmless after a power cut or a full disk. If the disk has damaged them, wallets must "
+        "send "
+        "again any payment that the node no longer knows",
+        *tail);
+  }
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
   if (!chain_token) return tl::unexpected(chain_token.error());
@@ -416,6 +428,11 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   running = &node;
   const std::shared_ptr<void> until_it_goes(nullptr, [&](void*) { running = nullptr; });
   if (drive) return drive(node.doors()), node.outcome();
+  for (const int number : kStopSignals) signals.add(number);
+  const std::shared_ptr<void> until_the_loop_ends(nullptr, [&](void*) {
+    signals.clear();  // nobody would hear of one now, so it ends the process
+    deadline.start();
+  });
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
   bool stopping = false;
@@ -424,13 +441,13 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
     log_event(spdlog::level::info, "stopping", {}, "stopping");
     notify_systemd("STOPPING=1");
     signals.clear();  // a second one ends the process at once, should the disk hang
+    deadline.start();
     node.stop();
   });
   try {
     io.run();
   } catch (const std::exception& error) {
     if (stopping || !node.outcome()) throw;
-    signals.clear();  // nobody would hear of one now, so it ends the process
     log_exception("this run, and starts again from its disk", error);
     return std::nullopt;
   }
@@ -442,6 +459,8 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
 Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   while (true) {
     const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
+    // A start may take long, or hang with the disk. It can be given up at any point.
+    for (const int number : kStopSignals) std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
     if (auto outcome = serve_once(program, config)) return std::move(*outcome);
     std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);

@@ -54,7 +54,9 @@ struct Store::Parts final : store::PoolListener {
         folder(std::move(opened)),
         alarm(options.wake),
         records(chain, *folder, alarm,
-                {options.wake, options.monotonic, options.kept_event_bytes / store::EventLog::kFilesKept}),
+                {options.wake, options.monotonic,
+                 std::min(options.kept_event_bytes / store::EventLog::kFilesKept,
+                          store::RecordsOptions{}.shop_file_bytes)}),
         events(chain, records, settlements, pool, ledger,
                {options.wake, options.wall_ms, options.kept_event_bytes, options.monotonic}),
         settlements(
@@ -140,6 +142,7 @@ struct Store::Parts final : store::PoolListener {
   store::UnsavedGaps gaps;
   store::DurableLedger ledger;
   Position reported_synced = pool.synced();
+  std::optional<std::string> reported_loss = records.own_log().loss();
 };
 
 tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain,
@@ -177,6 +180,7 @@ Store::Store(const Chain& chain, std::unique_ptr<store::Folder> folder, const St
 Store::~Store() = default;
 
 std::optional<std::string> Store::loss() const { return parts_->records.own_log().loss(); }
+std::optional<std::string> Store::torn_tail() const { return parts_->records.own_log().torn_tail(); }
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
@@ -231,7 +235,15 @@ std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
 void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_routes(std::move(routes)); }
 
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
-store::Placement Store::place_block(const Block& block) const { return parts_->ledger.place(block); }
+store::Placement Store::place_block(const Block& block) {
+  using enum store::Placement::Kind;
+  const store::Placement placement = parts_->ledger.place(block);
+  if (placement.kind != kNew && (placement.kind != kRepeat || !block.partial)) return placement;
+  const std::size_t bytes = parts_->ledger.bytes_to_save(block, placement.after);
+  if (parts_->folder->space().has_room_for(bytes)) return placement;
+  parts_->ledger.make_room();
+  return {kNoRoom};
+}
 std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
 void Store::reorganise(std::uint64_t height, Block block) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
@@ -271,6 +283,7 @@ StoreNews Store::poll(bool reviewing) {
   news.returned_for_guests = std::move(kept.returned_for_guests);
   news.given_up = std::move(kept.given_up);
   news.failure = parts.alarm.take();
+  if (parts.reported_loss != parts.records.own_log().loss()) news.loss = parts.reported_loss = loss();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
   // After a piece, to look at what the relay sets aside for it.
   if (sweeping || judging || news.taken || news.undone) wake();

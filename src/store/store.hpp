@@ -51,8 +51,8 @@ struct StoreOptions {
   std::size_t most_expired = SIZE_MAX;
   // Confirmed ids that the pool lacks, and that the ledger keeps in memory.
   std::size_t most_strays = std::size_t{1} << 21;
-  // Of the shops' events: event_log.hpp.
-  std::size_t kept_event_bytes = std::size_t{256} << 20;
+  // Of the log of the shops' events. Half as many bytes of events are never deleted: event_log.hpp.
+  std::size_t kept_event_bytes = std::size_t{512} << 20;
   // Of one of the pool's files. Only tests want them smaller.
   std::size_t segment_bytes = store::PoolLogOptions::kMostSegmentBytes;
   // Memory forgets most of the confirmed entries, but for those in this many of the newest files. Set it only
@@ -76,6 +76,7 @@ struct StoreNews {
   std::vector<TxId> saved_for_guests{};  // for `Relay::guest_synced`
   std::vector<Transaction> returned_for_guests{};  // for `Relay::restore_for_guest`
   std::vector<TxId> given_up{};                    // for `Relay::give_up`
+  std::optional<std::string> loss{};               // as `Store::loss`, if it has been found since
 };
 
 class Store {
@@ -91,6 +92,8 @@ class Store {
 
   // What the outbox could not recover, as a sentence for the operator.
   std::optional<std::string> loss() const;
+  // As `KeyedLog::torn_tail`, of the outbox.
+  std::optional<std::string> torn_tail() const;
   const Chain& chain() const;
   Pool& pool();
   const Ledger& ledger() const;
@@ -129,7 +132,8 @@ class Store {
 
   // Whether the ledger has yet to take the whole of a block. If so, don't call the next five.
   bool ledger_busy() const;
-  store::Placement place_block(const Block& block) const;
+  // If the disk has no room for it, the ledger deletes what it can for the next try.
+  store::Placement place_block(const Block& block);
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
   // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last.

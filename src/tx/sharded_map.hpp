@@ -47,9 +47,7 @@ class ShardedMap {
   void erase(const Key& key) { size_ -= shards_[index_of(key)].erase(key); }
   // Frees the memory too.
   void clear() { *this = ShardedMap(hasher_); }
-  void shrink_to_fit() {
-    for (Shard& shard : shards_) shard.rehash(0);
-  }
+  void shrink_shard(std::size_t index) { shards_[index].rehash(0); }
 
  private:
   // A shard itself goes by the hash's lowest byte and its highest bits.

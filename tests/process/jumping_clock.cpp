@@ -1,5 +1,6 @@
 // Loaded into an unchanged node with LD_PRELOAD. Its wall clock reads the Unix seconds in the file
-// $JUMPING_CLOCK, and its other clocks are left alone.
+// $JUMPING_CLOCK, and its other clocks are left alone. With $SLEPT_AN_HOUR, the machine seems to have done
+// so.
 //
 // libfaketime 0.9.10 won't do: it shifts absolute times on a monotonic timerfd too, which stops Asio's
 // timers.
@@ -11,7 +12,11 @@
 #include <fstream>
 
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  if (clock != CLOCK_REALTIME) return static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+  if (clock != CLOCK_REALTIME) {
+    const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
+    if (clock == CLOCK_BOOTTIME && std::getenv("SLEPT_AN_HOUR") != nullptr) time->tv_sec += 3600;
+    return status;
+  }
   *time = {};
   std::ifstream(std::getenv("JUMPING_CLOCK")) >> time->tv_sec;
   return 0;

@@ -3,14 +3,15 @@
 import fcntl
 import os
 import resource
+import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from nodes import larkspur, preloading, wait_for
+from nodes import Node, larkspur, preloading, wait_for
 from payments import ids
-from raw_peer import plant
+from raw_peer import RawPeer, plant
 
 FIRST_SEGMENT = "pool-segment-" + 20 * "0"
 FIRST_OUTBOX, ITS_COPY = "outbox-0000000001", "outbox-copy-0000000001"
@@ -277,6 +278,89 @@ def test_a_record_damaged_under_a_running_node_reaches_no_reader_and_no_peer(net
     assert home.pool_ids() < ids(payments)
     assert home.peers(), "it would have hung up on a bad body"
     stop_failed(lone)
+
+
+@pytest.mark.parametrize("signalled", [False, True])
+def test_a_node_whose_disk_has_failed_ends_though_another_sync_hangs(network, wallet, tmp_path, signalled):
+    node = network.public(env=troubled(tmp_path, "outbox"))
+    (tmp_path / "disk.hangs").write_text("pool")
+    peer = RawPeer(node)
+    with peer.socket:
+        peer.fluff([wallet.pay()])
+        wait_for((tmp_path / "disk.waits").exists, "the pool's sync to hang")
+    (tmp_path / "disk.fails").touch()
+    assert_refuses(node, wallet.pay())
+    wait_for(lambda: not (node.data / "api.address").exists(), "it to stop serving", 60)
+    if signalled:
+        node.process.terminate()
+    assert node.process.wait(60) == (-signal.SIGTERM if signalled else 1)
+    node.wait_exit()
+
+
+def test_a_start_that_waits_for_the_disk_heeds_sigterm(tmp_path):
+    (tmp_path / "disk.hangs").touch()
+    command = [*Node.program, "--data", tmp_path / "data", "--api", "127.0.0.1:0"]
+    with subprocess.Popen(command, env=os.environ | troubled(tmp_path, "pool")) as process:
+        try:
+            wait_for((tmp_path / "disk.waits").exists, "the start to hang")
+            process.terminate()
+            assert process.wait(30) == 0
+        finally:
+            process.kill()
+
+
+def test_a_token_gets_its_name_only_once_it_is_synced(tmp_path):
+    (tmp_path / "disk.hangs").touch()
+    command = [*Node.program, "--data", tmp_path / "data", "--api", "127.0.0.1:0"]
+    with subprocess.Popen(command, env=os.environ | troubled(tmp_path, "chain.token")) as process:
+        try:
+            wait_for((tmp_path / "disk.waits").exists, "its sync")
+            assert not (tmp_path / "data/chain.token").exists()
+        finally:
+            process.kill()
+
+
+def test_a_token_that_a_power_cut_left_full_of_zeros_is_made_anew(lone):
+    lone.stop()
+    (token := lone.data / "chain.token").write_bytes(bytes(65))
+    lone.start()
+    assert len(bytes.fromhex(token.read_text())) == 32
+
+
+@pytest.mark.parametrize("name", [FIRST_OUTBOX, ITS_COPY, "pool-manifest", "pool-spare-manifest", FIRST_SEGMENT])
+def test_a_bad_sector_in_the_outbox_or_the_pool_stops_no_start_and_no_payment(network, wallet, tmp_path, name):
+    hub = network.public()
+    hub.stop()
+    home = network.home(hub, env=troubled(tmp_path, name))
+    own = home.accept(wallet.pay_many(5))
+    home.stop()
+    os.utime(home.data / name, (0, 0))
+    (tmp_path / "disk.unreadable").touch()
+    hub.start(), home.start()
+    hub.wait_holds(own)
+
+
+def test_damage_to_both_copies_of_a_payment_under_a_running_node_is_logged(lone, wallet):
+    own = lone.accept(wallet.pay_many(10))
+    lone.stop(), lone.start()
+    for name in FIRST_OUTBOX, ITS_COPY:
+        cut_short(lone.data / name)
+    for payment in own:
+        lone.state(payment)
+    lone.accept([wallet.pay()])
+    wait_logged(lone, f"{FIRST_OUTBOX} is damaged")
+
+
+def test_damage_to_both_copies_of_the_last_payments_before_a_power_cut_is_logged(lone, wallet):
+    paths = [lone.data / FIRST_OUTBOX, lone.data / ITS_COPY]
+    lone.accept([wallet.pay()])
+    marks = [path.read_bytes()[:32] for path in paths]
+    (last,) = lone.accept([wallet.pay()])
+    lone.kill()
+    for path, older in zip(paths, marks, strict=True):
+        path.write_bytes(older + path.read_bytes()[32:].replace(last, bytes(len(last))))
+    assert lone.start().state(last) is None
+    assert f"{FIRST_OUTBOX} ends in" in lone.log.read_text()
 
 
 def test_a_log_that_takes_no_more_holds_up_no_wallet_and_loses_no_line(lone, wallet):

@@ -131,6 +131,13 @@ def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(
     wait_for(lambda: {each for kind, each in old.news(node) if kind == "unsettled"} == set(undone), "the shop to hear")
 
 
+def test_an_incomplete_snapshot_on_a_fork_from_before_the_upgrade_is_a_gap(old):
+    node, key = old.start(), SHOPS[0].hex()
+    cursor = events_of(node, key)[-1]["cursor"]
+    assert node.post_block(old.block("another", 112, "snapshot", snapshot=True, since=112)).status == 204
+    wait_for(lambda: "skipped-blocks" in [event.get("reason") for event in events_of(node, key, cursor)], "the gap")
+
+
 def test_a_new_block_settles_old_sales_and_the_shop_hears_of_each_once(old):
     node, sales = old.start(), old.ids("open", "own seen")
     last = [old.said["lookups"][each] for each in sales]

@@ -1,6 +1,8 @@
 // Loaded into an unchanged node with LD_PRELOAD. Its syncs hang while the file $TROUBLED_DISK.hangs exists,
 // and fail while $TROUBLED_DISK.fails does. While $TROUBLED_DISK.full does, writes get half-way and find no
-// space. If $TROUBLED_FILES is set, only files whose names start with it are troubled.
+// space. While $TROUBLED_DISK.unreadable does, reads of a file's first sector fail, if it is older
+// than that cue. If $TROUBLED_FILES is set, or the cue holds a word, only files whose names start with it are
+// troubled.
 //
 // A sync that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
 #include <fcntl.h>
@@ -10,6 +12,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 namespace {
@@ -17,9 +20,16 @@ namespace {
 bool asked_to(const char* suffix, int descriptor) {
   const char* stem = std::getenv("TROUBLED_DISK");
   if (stem == nullptr || access((std::string(stem) + suffix).c_str(), F_OK) != 0) return false;
-  const char* files = std::getenv("TROUBLED_FILES");
+  std::string word;
+  const char* files =
+      std::ifstream(std::string(stem) + suffix) >> word ? word.c_str() : std::getenv("TROUBLED_FILES");
   const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
   return files == nullptr || path.filename().string().starts_with(files);
+}
+
+bool is_older_than(const char* suffix, int descriptor) {
+  return std::filesystem::last_write_time("/proc/self/fd/" + std::to_string(descriptor)) <
+         std::filesystem::last_write_time(std::string(std::getenv("TROUBLED_DISK")) + suffix);
 }
 
 void hang(int descriptor) {
@@ -39,6 +49,13 @@ int sync_with_trouble(long call, int descriptor) {
 
 extern "C" int fsync(int descriptor) { return sync_with_trouble(SYS_fsync, descriptor); }
 extern "C" int fdatasync(int descriptor) { return sync_with_trouble(SYS_fdatasync, descriptor); }
+
+extern "C" ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
+  if (offset >= 512 || !asked_to(".unreadable", descriptor) || !is_older_than(".unreadable", descriptor))
+    return syscall(SYS_pread64, descriptor, bytes, count, offset);
+  errno = EIO;
+  return -1;
+}
 
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   if (!asked_to(".full", descriptor)) return syscall(SYS_pwrite64, descriptor, bytes, count, offset);

@@ -39,6 +39,27 @@ TEST(MissedAfterARestart, AreThoseThatNeverReachedThePoolEvenIfTheRestHaveExpire
   EXPECT_THAT(RunningPool(folder).ledger.take_missed(), ElementsAre(missed(1, 3), missed(2, 4)));
 }
 
+TEST(MissedAfterARestart, AreNotThoseThatCameLateWhileADroppedBlockWasTheTipOrWasBeingDropped) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder);
+    node.take({1, {payment(1).id(), payment(2).id(), payment(3).id()}});
+    node.take({2, {payment(4).id()}});
+    fetch_late(node, payment(1));
+    fetch_late(node, payment(4));
+    node.ledger.reorganise(1, {2});
+    fetch_late(node, payment(2));
+    ASSERT_TRUE(
+        eventually([&] { return node.ledger.take_undone(), node.ledger.take_piece(), !node.ledger.busy(); }));
+  }
+  {
+    RunningPool node(folder);
+    EXPECT_EQ(node.pool.history(payment(4).id()).fate, Fate::kOpen);
+    node.pool.expire(30);
+  }
+  EXPECT_THAT(RunningPool(folder).ledger.take_missed(), ElementsAre(missed(1, 3)));
+}
+
 TEST(MissedAfterARestart, WhereverThePowerFailsEachConfirmedPaymentIsInThePoolOrMissed) {
   constexpr int kCrashPoints = 80;
   for (int point = 0; point < kCrashPoints; ++point) {

@@ -11,6 +11,7 @@
 #include "store/ledger/ledger_files.hpp"
 #include "store/migrations/migrations.hpp"
 #include "tests/store/folder_contents.hpp"
+#include "tests/store/samples.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -180,6 +181,65 @@ TEST_P(OldFolder, DamagedEventsStopItWithARemedyThatWorks) {
   }
   upgrade(folder);
   EXPECT_FALSE(Upgraded(folder).all_records().empty());
+}
+
+// Of format 1, written byte by byte.
+class LargeOldFolder : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kRun = 77;
+
+  LargeOldFolder() { fill(folder, {{"format", "larkspur data, format 1, network test\n"}}); }
+
+  void write_gaps(std::uint8_t keys, std::uint64_t gaps) {
+    RecordFile file = RecordFile::draft(folder, "events-0");
+    std::vector<std::array<std::uint8_t, 48>> streams(keys);
+    for (std::uint8_t key = 0; key < keys; ++key) streams[key][0] = key;
+    file.add(Bytes{0}, bytes_in(streams));
+    for (std::uint64_t height = 1; height <= gaps; ++height) {
+      const std::uint64_t run_and_type = kRun | static_cast<std::uint64_t>(EventType::kGap) << 48;
+      file.add(Bytes{2}, bytes_of(std::array<std::uint64_t, 12>{0, 0, 0, 0, 1, run_and_type, height, 1}));
+    }
+    file.sync();
+  }
+  void upgrade_with_twice_its_size() {
+    folder.set_capacity(3 * folder.total_size());
+    upgrade(folder);
+  }
+
+  FragileFolder folder;
+};
+
+TEST_F(LargeOldFolder, IsUpgradedWithTwiceItsSizeFreeThoughNoPaymentHasGotOut) {
+  RecordFile file = RecordFile::draft(folder, "outbox");
+  for (std::uint64_t serial = 0; serial < 3000; ++serial)
+    file.add(Bytes{0}, make({.serial = serial, .memo_size = 0}).raw().bytes());
+  file.sync();
+  upgrade_with_twice_its_size();
+  EXPECT_EQ(Upgraded(folder)
+                .records.select([](const PaymentRecord& each) { return each.own.value().in_outbox; })
+                .size(),
+            3000U);
+}
+
+TEST_F(LargeOldFolder, IsUpgradedWithTwiceItsSizeFreeThoughManyKeysHadManyGaps) {
+  write_gaps(100, 1000);
+  upgrade_with_twice_its_size();
+  folder.set_capacity(SIZE_MAX);
+  Upgraded upgraded(folder);
+  for (const std::uint64_t last : {1000, 1001}) {
+    const EventPage page = upgraded.log.page(9, {kRun, 500}, SIZE_MAX);
+    ASSERT_EQ(page.gap, EventPage::Gap::kNone);
+    EXPECT_EQ(page.events.front().cursor, (Cursor{kRun, 501}));
+    EXPECT_EQ(page.events.back().cursor.seq, last);
+    upgraded.log.add({.type = EventType::kExpired, .stream = 9}, 0);
+    upgraded.records.shop_log().flush();
+  }
+}
+
+TEST_F(LargeOldFolder, AnyEventThatABlockCausedShowsThatThereWasALedger) {
+  write_gaps(1, 1);
+  upgrade(folder);
+  EXPECT_EQ(Upgraded(folder).log.notes().had_ledger, 1U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OldFolder,

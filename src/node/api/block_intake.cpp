@@ -45,6 +45,10 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
       return out_of_step(store, "block-differs",
                          "It has a different block at that height. To replace that one, send `hash` and "
                          "`parent` with every block.");
+    case kNoRoom:
+      return HttpResponse::problem(
+          503, "queue-full",
+          "The node's disk has no room for this block. Free some space, and send it again.");
     case kTooLarge:
       return HttpResponse::problem(
           413, "too-large",

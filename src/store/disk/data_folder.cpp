@@ -13,9 +13,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::string failure_to(std::string_view verb, const fs::path& path, int error) {
+  return fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(error));
+}
+
 [[noreturn]] void fail(std::string_view verb, const fs::path& path, int error = errno) {
-  throw DiskError(
-      fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(error)));
+  throw DiskError(failure_to(verb, path, error));
 }
 
 class PosixFile final : public File {
@@ -41,6 +44,7 @@ class PosixFile final : public File {
       const ssize_t step =
           ::pread(descriptor_, &bytes[done], count - done, static_cast<off_t>(offset + done));
       if (step == 0) break;
+      if (step < 0 && errno == EIO) throw Unreadable(failure_to("read", path_, EIO));
       if (step < 0 && errno != EINTR) fail("read", path_);
       if (step > 0) done += static_cast<std::size_t>(step);
     }

@@ -22,6 +22,15 @@ class DiskError : public std::runtime_error {
 class Damage : public DiskError {
  public:
   Damage(const std::string& file, const std::string& what) : DiskError(file + " is damaged: " + what) {}
+
+ protected:
+  explicit Damage(const std::string& message) : DiskError(message) {}
+};
+
+// The disk can't read some of what was asked for, as with a bad sector.
+class Unreadable : public Damage {
+ public:
+  explicit Unreadable(const std::string& message) : Damage(message) {}
 };
 
 class File {
@@ -46,6 +55,12 @@ struct Space {
   bool is_short() const { return available < 2 * reserve(); }
   // Something else than the pool has taken most of that, so a start may fail for want of room.
   bool is_all_but_full() const { return available < reserve() / 4; }
+  // Whether this much can be written, and still leave room for the small writes that can't wait.
+  bool has_room_for(std::size_t bytes) const { return available >= bytes + reserve() / 32; }
+  // Whether a file of this size can be written beside the one that it replaces. The others grow meanwhile.
+  bool has_room_for_copy(std::size_t bytes) const {
+    return available >= bytes + std::min(bytes, reserve() / 2);
+  }
 };
 
 // Safe to use from several threads.

@@ -54,10 +54,8 @@ void KeyedLog::recover(std::uint32_t number) {
   if (!is_mirrored() && end_.file != 0 && number != end_.file + 1)
     throw Damage(name, "the file before it is missing");
   const auto file = files_[number].has_copy ? nullptr : folder_.open(name);
-  const auto index =
-      file ? RecordFile::try_read(*file, name, RecordFile::synced_length(*file, name)) : std::nullopt;
+  const auto index = file ? try_read(*file, name, std::nullopt) : std::nullopt;
   if (!index || !take_index(number, *index)) {
-    files_[number].scanned = true;
     is_mirrored() ? scan_mirrored(number) : scan_plain(number);
     take_index(number, close(number));
   }
@@ -92,26 +90,41 @@ void KeyedLog::scan_plain(std::uint32_t number) {
 
 void KeyedLog::scan_mirrored(std::uint32_t number) {
   LogFile& summed = files_[number];
+  std::size_t readable_to = RecordFile::kHeaderSize;
+  std::size_t longest = 0;
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
     const std::string name = series.of(number);
     const auto file = folder_.open(name);
-    const Bytes contents = file ? file->read(0, file->size()) : Bytes();
+    const Bytes contents = file ? read_what_remains(*file) : Bytes();
+    longest = std::max(longest, contents.size());
+    std::vector<std::pair<std::size_t, std::size_t>> intact;  // runs of records
     const RecordFile::Survey found = RecordFile::salvage(
         name, contents, sizeof(ItemHead) + options_.largest_value,
         [&](std::size_t offset, ByteView item) {
+          if (intact.empty() || intact.back().second != offset) intact.emplace_back(offset, offset);
+          intact.back().second += RecordFile::kRecordOverhead + item.size();
+          readable_to = std::max(readable_to, intact.back().second);
           summed.needs_copy |= is_item(item) && note(number, offset, item) && &series != &names_.front();
         },
         [] {}, [](ByteView) { return false; });
     summed.needs_copy |= found.damaged;
     // A crash may come between the making of the two.
+    summed.is_known_damaged |= found.damaged && file;
     if (found.damaged && file)
       loss_ =
           fmt::format("{} is damaged: {} bytes are unreadable. {}", name, found.lost_bytes, options_.advice);
     if (found.synced >= contents.size()) continue;
-    // After a crash or a failed sync, the tail may be in the page cache only.
-    file->write(found.synced, ByteView(contents).subspan(found.synced));
+    // After a crash or a failed sync, the tail may be in the page cache only. What can't be read now is left
+    // alone, since it may be readable later.
+    for (const auto& [from, to] : intact) {
+      const std::size_t start = std::max(from, found.synced);
+      if (start < to) file->write(start, ByteView(contents).subspan(start, to - start));
+    }
     file->sync();
   }
+  if (readable_to < longest && !summed.is_known_damaged)
+    torn_tail_ =
+        fmt::format("{} ends in {} unreadable bytes", names_.front().of(number), longest - readable_to);
 }
 
 bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
@@ -197,6 +210,16 @@ std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) 
   return std::nullopt;
 }
 
+std::optional<Bytes> KeyedLog::try_read(File& file, const std::string& name,
+                                        std::optional<std::size_t> offset) const {
+  try {
+    return RecordFile::try_read(file, name, offset ? *offset : RecordFile::synced_length(file, name));
+  } catch (const Unreadable&) {
+    if (!is_mirrored()) throw;
+    return std::nullopt;
+  }
+}
+
 std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   if (!is_synced(place)) {
     const auto sealed =
@@ -210,14 +233,14 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
     if (readers_.size() >= kMostLogReaders && !readers_.contains(name)) readers_.clear();
     std::unique_ptr<File>& file = readers_[name];
     if (!file) file = folder_.open(name);
-    auto item = file ? RecordFile::try_read(*file, name, place.offset) : std::nullopt;
+    auto item = file ? try_read(*file, name, place.offset) : std::nullopt;
     if (item && is_item(*item)) return item;
   }
   const std::string damage =
       fmt::format("{} is damaged: the synced record at byte {} is cut short or altered. {}",
                   names_.front().of(place.file), place.offset, options_.advice);
   if (!is_mirrored()) throw DiskError(damage);
-  if (!summed.scanned) loss_ = damage;
+  if (!std::exchange(summed.is_known_damaged, true)) loss_ = damage;
   return std::nullopt;
 }
 
@@ -255,6 +278,12 @@ void KeyedLog::remove_copy(std::uint32_t file) {
   readers_.clear();
   if (std::exchange(files_.at(file).has_copy, false))
     afterwards([&folder = folder_, name = names_.back().of(file)] { folder.remove(name); });
+}
+
+bool KeyedLog::has_room() const {
+  std::size_t waiting = batch_.items.size() + open_index_.size() * (sizeof(Entry) + sizeof(Pin));
+  for (const auto& batch : unsynced_) waiting += is_synced_up_to(batch->end) ? 0 : batch->items.size();
+  return folder_.space().has_room_for(waiting * names_.size());
 }
 
 bool KeyedLog::seal() {

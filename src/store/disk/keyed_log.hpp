@@ -81,7 +81,7 @@ class KeyedLog {
     std::vector<Entry> index;  // sorted; empty while the file is open
     bool has_copy = false;
     bool needs_copy = false;  // which has what the file itself lacks
-    bool scanned = false;     // by the start, so any damage to it is known
+    mutable bool is_known_damaged = false;
   };
 
   // Recovers what the folder holds. On return that is all synced.
@@ -91,6 +91,9 @@ class KeyedLog {
   std::vector<Item> take_pinned(ItemKind kind);
   // What a mirrored log has found unreadable, as a sentence for the operator.
   const std::optional<std::string>& loss() const { return loss_; }
+  // Likewise, if a file and its copy end in bytes that no mark vouches for, and that neither can read. That
+  // is what a power cut leaves of a write that nobody was told of, but it may be damage too.
+  const std::optional<std::string>& torn_tail() const { return torn_tail_; }
 
   // The value is the two parts joined.
   Place put(ItemHead head, ByteView value, ByteView more = {});
@@ -119,6 +122,8 @@ class KeyedLog {
   void write(bool urgent);
   // Seals and writes, and waits for the disk. Only for a start. It throws if the disk fails.
   void flush();
+  // Whether the disk has room for more than what is waiting for it.
+  bool has_room() const;
   bool has_failed() const { return alarm_.raised(); }
   Place end() const { return end_; }
   bool is_synced(Place place) const { return place < std::max(writer_.synced(), recovered_end_); }
@@ -154,6 +159,8 @@ class KeyedLog {
   // Returns whether it is news.
   bool note(std::uint32_t number, std::size_t offset, ByteView item);
   Bytes close(std::uint32_t number);
+  // Nothing unless an intact record is there. Without an offset it is the index, which lies at the mark.
+  std::optional<Bytes> try_read(File& file, const std::string& name, std::optional<std::size_t> offset) const;
   std::optional<Bytes> read_bytes(Place place) const;
 
   Folder& folder_;
@@ -163,6 +170,7 @@ class KeyedLog {
   std::map<std::uint32_t, LogFile> files_;
   boost::unordered_flat_map<Key, Place, FreshHasher> pinned_;  // at the start
   mutable std::optional<std::string> loss_;
+  std::optional<std::string> torn_tail_;
   std::optional<std::uint32_t> open_;
   std::optional<std::uint32_t> next_file_ = 0;
   FlatTable<Key, Latest, FreshHasher> open_index_;

@@ -85,6 +85,23 @@ Damage bad_record(const std::string& name, std::size_t offset) {
 
 }  // namespace
 
+Bytes read_what_remains(File& file) try { return file.read(0, file.size()); } catch (const Unreadable&) {
+  constexpr std::size_t kPage = 4096;
+  const auto page_at = [&](std::size_t offset) {
+    try {
+      return file.read(offset, kPage);
+    } catch (const Unreadable&) {
+      return Bytes(kPage);
+    }
+  };
+  const std::size_t size = file.size();
+  Bytes contents;
+  for (std::size_t at = 0; at < size; at += kPage)
+    std::ranges::copy(page_at(at), std::back_inserter(contents));
+  contents.resize(size);
+  return contents;
+}
+
 RecordFile::RecordFile(Folder& folder, const std::string& name, std::unique_ptr<File> file)
     : folder_(&folder), name_(name), stamp_(stamp_of(name)), file_(std::move(file)) {}
 
@@ -177,7 +194,7 @@ std::size_t RecordFile::synced_length(File& file, const std::string& name) {
 // Bytes inside a payload can pass for a record, but can't lead on to the end of the file.
 RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& name) {
   const auto file = folder.open(name);
-  Bytes contents = file ? file->read(0, file->size()) : Bytes();
+  Bytes contents = file ? read_what_remains(*file) : Bytes();
   if (contents.size() < kHeaderSize) return {};
   const ByteView bytes = contents;
   const std::uint64_t stamp = stamp_of(name);
@@ -277,6 +294,19 @@ void RecordFile::sync_at_once() {
   is_draft_ = name_is_synced_ = false;
   sync();
   take_name();
+}
+
+// One mark is on disk, intact, whenever the other is written.
+void RecordFile::cut_at(std::size_t offset) {
+  if (std::exchange(newer_mark_in_doubt_, false)) write_mark(older_mark_ ^ 1, synced_);
+  file_->sync();
+  for (const std::size_t which : {older_mark_, older_mark_ ^ 1}) {
+    write_mark(which, offset);
+    file_->sync();
+  }
+  file_->truncate(offset);
+  file_->sync();
+  written_ = synced_ = offset;
 }
 
 void RecordFile::sync_file() {

@@ -1,4 +1,4 @@
-// An append-only file of checksummed records, which can tell a torn tail from damage.
+// A file of appended, checksummed records, which can tell a torn tail from damage.
 //
 //   file:    mark, mark, record...
 //   mark:    checksum (8), synced length (8)
@@ -25,6 +25,9 @@ ByteView bytes_of(const T& value) {
 ByteView bytes_in(const auto& array) {
   return {reinterpret_cast<const std::uint8_t*>(array.data()), std::span(array).size_bytes()};
 }
+
+// The whole file, with zeros in place of each page that is `Unreadable`.
+Bytes read_what_remains(File& file);
 
 class RecordFile {
  public:
@@ -84,6 +87,8 @@ class RecordFile {
   void sync_at_once();
   // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
   void sync_mark();
+  // Removes the records from this offset on. It needs no room, and a crash may leave any first part of them.
+  void cut_at(std::size_t offset);
   std::size_t size() const { return written_ + unwritten_.size(); }
 
  private:

@@ -6,7 +6,7 @@ namespace larkspur::store {
 namespace {
 
 constexpr std::size_t kItemsCleanedAtOnce = 512;
-// Well above what a stream's, an open sale's or a key's item takes, so that cleaning always makes room.
+// Well above what a stream's, a usual open sale's or a key's item takes, so that those are seldom copied.
 constexpr std::size_t kBytesPerPinnedItem = 384;
 constexpr std::size_t kBytesPerKey = 160;
 // A file counts as at least this part of `kept_bytes`, or each restart would add one for good.
@@ -195,6 +195,10 @@ void EventLog::put(StreamNumber number, const LoggedEvent& logged) {
   stream.bytes += size_on_disk(value);
 }
 
+std::uint32_t EventLog::run_of_gap(std::uint64_t gap, std::uint64_t run, StreamNumber stream) const {
+  return static_cast<std::uint32_t>(run) - (gap <= gaps_.gaps ? stream : 0);
+}
+
 void EventLog::put_signposts(StreamNumber number) {
   if (last_gap_.seq != gaps_.last) {
     const auto item = log_.get(ItemKind::kEvent, {kEveryStream, gaps_.last});
@@ -203,7 +207,7 @@ void EventLog::put_signposts(StreamNumber number) {
   Stream& stream = streams_[number];
   const std::uint64_t last = last_seq(number);
   for (std::uint64_t seq = stream.last + 1; seq <= last; seq += seq & -seq) {
-    const Signpost post{stream.gaps + seq - stream.last, last, last_gap_.run};
+    const Signpost post{stream.gaps + seq - stream.last, last, run_of_gap(gaps_.last, last_gap_.run, number)};
     put(number,
         {.cursor = {.seq = seq}, .event = {.type = EventType::kGap, .id = std::bit_cast<TxId>(post)}});
   }
@@ -248,14 +252,14 @@ bool EventLog::is_too_large(const Horizon& horizon) const {
                                    kept_bytes_ / kMostSmallFiles);
     if (horizon.keeps(file.expiry, file.height)) allowed += kBytesPerConfirmedSale * file.lasting;
   }
+  for (const auto& [number, bytes] : carried_) allowed += 2 * bytes;
   return taken > allowed;
 }
 
-// Each round can only raise it, so stopping early is safe.
+// Each round raises it, and leaves fewer streams wanting.
 std::size_t EventLog::fair_share() const {
-  constexpr int kMostRounds = 8;
   std::size_t share = 0;
-  for (int round = 0; round < kMostRounds; ++round) {
+  while (true) {
     std::size_t left = kept_bytes_ / 2;
     std::size_t wanting = 0;
     const auto count = [&](const Stream& stream) {
@@ -292,6 +296,14 @@ void EventLog::carry_or_drop_event(const Item& item) {
   touch(number);
 }
 
+void EventLog::carry_sale(const Item& item, const PaymentRecord& record) {
+  if (const auto last = log_.get(ItemKind::kSale, item.id, item.expiry); last && last->place != item.place)
+    return;
+  records_.carry(record);
+  if (size_on_disk(item.value) > kBytesPerPinnedItem * 2 / 3)
+    carried_[log_.end().file] += size_on_disk(item.value);
+}
+
 void EventLog::carry_or_drop(const Item& item, const Horizon& horizon) {
   if (item.kind == ItemKind::kStream) {
     touch(static_cast<StreamNumber>(item.id.low));
@@ -303,7 +315,7 @@ void EventLog::carry_or_drop(const Item& item, const Horizon& horizon) {
     const bool matters =
         records_.active(item.id) != nullptr || (!item.pinned && horizon.keeps(item.expiry, item.height));
     const auto record = matters ? records_.find(item.id, item.expiry) : std::nullopt;
-    if (record && record->sale) return records_.carry(*record);
+    if (record && record->sale) return carry_sale(item, *record);
     if (!item.pinned) notes_.forgotten_through = std::max(notes_.forgotten_through, item.expiry);
   }
 }
@@ -316,10 +328,12 @@ bool EventLog::clean(const Horizon& horizon) {
     to_clean_ = log_.places_in(oldest);
     share_ = fair_share();
   }
+  if (!log_.has_room()) return false;
   for (std::size_t done = 0; done < kItemsCleanedAtOnce && !to_clean_.empty(); ++done, to_clean_.pop_back()) {
     if (const auto item = log_.read(to_clean_.back())) carry_or_drop(*item, horizon);
   }
   if (!to_clean_.empty()) return true;
+  carried_.erase(oldest);
   log_.remove(oldest);
   notes_unwritten_ = true;
   return true;
@@ -346,11 +360,14 @@ tl::expected<Item, Cursor> EventLog::item_at(StreamNumber number, std::uint64_t 
   const std::uint64_t gap = post.gap + seq - posted_at;
   if (gap <= gaps_.dropped) {
     const std::uint64_t through = seq + gaps_.dropped - gap;
-    return tl::unexpected(through <= post.last ? shown(number, gaps_.dropped_run, through)
-                                               : shown(number, post.last_run, post.last));
+    return tl::unexpected(through <= post.last
+                              ? shown(number, run_of_gap(gaps_.dropped, gaps_.dropped_run, number), through)
+                              : shown(number, post.last_run, post.last));
   }
   auto item = log_.get(ItemKind::kEvent, {kEveryStream, gap});
   if (!item) return tl::unexpected(Cursor{});
+  const std::uint32_t run = run_of_gap(gap, item->as<EventHead>().run, number);
+  std::memcpy(&item->value[offsetof(EventHead, run)], &run, sizeof run);
   return std::move(*item);
 }
 

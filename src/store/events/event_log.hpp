@@ -10,7 +10,9 @@
 // their `seq`s down leads to one.
 //
 // The log may take `kept_bytes`, and more for each key and each sale that it must still remember. Beyond that
-// its oldest file is *cleaned*: what still matters is copied to the newest, and the file goes.
+// its oldest file is *cleaned*: what still matters is copied to the newest, and the file goes. A sale
+// that is in many streams has a large record. Once that has been copied it counts twice, so cleaning ends.
+// Cleaning pauses while the disk has no room for more.
 //
 // Half of `kept_bytes` is shared out evenly among the streams, and what one does not need goes to the others.
 // A stream's newest events, up to its share, still matter. So a flood to one key costs another none of those.
@@ -65,7 +67,7 @@ class EventLog {
 
     Recipient key{};            // or the hash of a watch's name
     std::uint64_t last = 0;     // the `seq` of the last event that it has written
-    std::uint64_t gaps = 0;     // the last of the gaps that came before that event
+    std::uint64_t gaps = 0;     // the last of the gaps that came before that event; see `run_of_gap`
     std::uint64_t dropped = 0;  // the `seq` of the last that has been deleted
     std::uint64_t dropped_run = 0;
     std::uint64_t bytes = 0;  // of all its events ever
@@ -100,6 +102,8 @@ class EventLog {
   void end_watch(StreamNumber watch);
   // Returns its `seq`. Only a migration names a `run`. It is the cursor's, less the stream's number.
   std::uint64_t add(const Event& event, std::int64_t at_ms, std::optional<std::uint32_t> run = std::nullopt);
+  // Only for a migration: every stream shows the gaps so far with the very `run` that they were added with.
+  void share_runs_of_gaps() { touch(kEveryStream).gaps = gaps_.last; }
   // The ledger has this height. That alone makes no batch.
   void reach(std::uint64_t height) { notes_.reached = std::max(notes_.reached, height); }
   // They are put when the batch is sealed, or `at_once`. A change of `looked_through` alone makes no batch.
@@ -137,9 +141,13 @@ class EventLog {
   Stream& touch(StreamNumber number);
   void put_head(StreamNumber number);
   void put(StreamNumber number, const LoggedEvent& logged);
+  // As an event of this stream would have it. The gaps' own head has, in `gaps`, the last whose run is
+  // shared.
+  std::uint32_t run_of_gap(std::uint64_t gap, std::uint64_t run, StreamNumber stream) const;
   void put_signposts(StreamNumber number);
   tl::expected<Item, Cursor> item_at(StreamNumber number, std::uint64_t seq) const;
   void carry_or_drop_event(const Item& item);
+  void carry_sale(const Item& item, const PaymentRecord& record);
   bool is_too_large(const Horizon& horizon) const;
   std::size_t fair_share() const;
   void carry_or_drop(const Item& item, const Horizon& horizon);
@@ -159,6 +167,8 @@ class EventLog {
   std::vector<StreamNumber> unwritten_;
   std::vector<Place> to_clean_;  // of the oldest file
   std::size_t share_ = 0;
+  std::map<std::uint32_t, std::size_t>
+      carried_;  // by file: the bytes of the large records that were copied to it
 };
 
 }  // namespace larkspur::store

@@ -249,7 +249,8 @@ void ShopEvents::changed(Fingerprint id) {
 void ShopEvents::rolled_back(std::uint64_t height) {
   late_keys_.clear();
   EventLog::Notes notes = log_.notes();
-  if (notes.snapshot <= height || ledger_.mark_at(notes.snapshot) == notes.snapshot_mark) return;
+  const bool stands = notes.snapshot_mark != 0 && ledger_.mark_at(notes.snapshot) == notes.snapshot_mark;
+  if (notes.snapshot <= height || stands) return;
   notes.snapshot = height;
   notes.snapshot_mark = ledger_.mark_at(height);
   log_.set_notes(notes, /*at_once=*/true);  // so the note of the fork outlasts the old ones

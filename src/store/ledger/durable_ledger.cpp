@@ -37,7 +37,8 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
     if (unreported_.erase(missed.id.fingerprint()) > 0) pool_.note_missed(missed);
   }
   std::erase_if(missed_, [&](const MissedPayment& missed) { return came_late(missed.id.fingerprint()); });
-  pool_.keep_confirmations(strays_.forget_beyond(options_.most_strays));
+  strays_.forget_beyond(options_.most_strays);
+  while (sweep_strays()) continue;
   pool_.restored_all(*this);
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) { strays_.add(id.fingerprint(), height); });
@@ -70,20 +71,21 @@ std::optional<std::uint64_t> DurableLedger::oldest_kept() const {
 }
 
 void DurableLedger::add_generation(Minute now) {
-  pool_.keep_confirmations(strays_.forget_beyond(options_.most_strays));
+  strays_.forget_beyond(options_.most_strays);
   generations_.push_back({.opened_at = now});
 }
 
-void DurableLedger::count_in_last_generation(const BlockRecord& record) {
+void DurableLedger::count_in_last_generation(const BlockRecord& record, std::size_t accounts) {
   Generation& last = generations_.back();
   last.last_height = record.height;
-  last.size += record.confirmed.size() + record.earlier.size() + record.later.size();
+  last.size += record.confirmed.size() + accounts + record.later.size();
   last.opened_at = std::min(last.opened_at, record.written_at);
   last.written_at = std::max(last.written_at, record.written_at);
   for (const Confirmation& one : record.confirmed)
     last.kept_through = std::max(last.kept_through, one.expiry);
   for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);
-  if (record.header) recent_.add({*record.header, head_.first_generation + generations_.size() - 1});
+  if (record.header)
+    recent_.add({*record.header, head_.first_generation + generations_.size() - 1, accounts});
 }
 
 // Whole blocks, since that is how they are read back.
@@ -98,7 +100,8 @@ void DurableLedger::crowd_out_below(std::uint64_t height) {
 
 void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
   while (head_.first_generation + generations_.size() <= generation) add_generation(record.written_at);
-  count_in_last_generation(record);
+  while (sweep_strays()) continue;
+  count_in_last_generation(record, record.earlier.size());
   if (record.is_incomplete()) incomplete_.add(record.height);
   for (std::size_t index = 0; index < record.reached.size(); ++index)
     incomplete_.add_account(record.earlier[index], record.reached[index]);
@@ -213,7 +216,8 @@ void DurableLedger::record(const FateRecord& settled) {
   if (latecomer) came_late_.insert(settled.id, true);
   // During a rollback, a dropped block may still be the cause. If not, a restart finds the fate again.
   if (settled.fate == Fate::kReplaced) pool_.note_replaced(settled.id, undoing_ ? 0 : head_.height);
-  if ((latecomer || settled.fate == Fate::kReplaced) && !undoing_) write({.later = {settled}}, nullptr);
+  const bool its_block_stays = !undoing_ || (height != 0 && height <= head_.height);
+  if ((latecomer || settled.fate == Fate::kReplaced) && its_block_stays) write({.later = {settled}}, nullptr);
 }
 
 // Only a block opens a new generation, so all that belongs to one height is in one file.
@@ -231,8 +235,7 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
     const auto dated = std::chrono::floor<std::chrono::minutes>(block->time->time_since_epoch());
     record.written_at = std::max(now, static_cast<Minute>(dated.count()));
   }
-  count_in_last_generation(record);
-  if (block != nullptr) generations_.back().size += block->accounts.size();
+  count_in_last_generation(record, block != nullptr ? block->accounts.size() : 0);
   writer_.enqueue({.head = head_, .record = std::move(record), .block = block});
 }
 
@@ -283,7 +286,7 @@ void DurableLedger::drop_old_generations() {
   while (can_drop_generation(0) && !is_base_of_snapshot()) {
     const std::uint64_t last_height = generations_.front().last_height;
     if (options_.lowest_unread() <= last_height) break;
-    pool_.keep_confirmations(strays_.forget_through(last_height));
+    strays_.forget_through(last_height);
     incomplete_.forget_through(last_height);
     generations_.pop_front();
     lost_.erase(head_.first_generation);
@@ -296,8 +299,34 @@ void DurableLedger::forget_old_strays() {
   std::uint64_t height = 0;
   for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
     height = generations_[index].last_height;
-  if (std::exchange(strays_forgotten_through_, height) < height)
-    pool_.keep_confirmations(strays_.forget_through(height));
+  if (std::exchange(strays_forgotten_through_, height) < height) strays_.forget_through(height);
+}
+
+bool DurableLedger::sweep_strays() {
+  pool_.keep_confirmations(strays_.sweep());
+  return strays_.sweeping();
+}
+
+std::size_t DurableLedger::bytes_to_save(const Block& block, std::uint64_t after) const {
+  constexpr std::size_t kAccount = sizeof(AccountUpdate);
+  if (block.partial) return block.confirmed.size() * sizeof(TxId) + block.accounts.size() * kAccount;
+  const auto [ids, accounts] = parts_.size_with(block);
+  const bool is_complete = block.since.value_or(block.height - 1) <= after;
+  const std::size_t bytes =
+      ids * sizeof(Confirmation) + accounts * (2 * kAccount + (is_complete ? 0 : sizeof(PolicyData)));
+  // A rollback writes the dropped blocks' accounts, and then frees as much.
+  std::size_t undone = 0;
+  for (const RecentBlocks::Entry& each : recent_.all() | std::views::reverse) {
+    if (each.header.height <= after) break;
+    undone += each.accounts * kAccount;
+  }
+  return std::max(bytes, undone);
+}
+
+void DurableLedger::make_room() {
+  const LedgerHead before = head_;
+  drop_old_generations();
+  if (head_ != before) enqueue([this, head = head_] { files_.commit(head, {}, nullptr); });
 }
 
 void DurableLedger::save_part(Block part) {
@@ -351,6 +380,7 @@ void DurableLedger::prepare_record() {
 
 std::optional<Block> DurableLedger::take_piece() {
   if (record_) prepare_record();
+  if (sweep_strays()) wake_();
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
   if (!block.complete) incomplete_.add(block.height);
@@ -376,6 +406,8 @@ std::optional<Block> DurableLedger::take_piece() {
   if (piece.partial) {
     wake_();
   } else {
+    // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
+    if (!block.complete) keep_block_for(block.height, pool_.latest_expiry());
     height_ = block.height;
     incoming_.reset();
   }

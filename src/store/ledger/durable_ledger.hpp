@@ -119,6 +119,8 @@ class DurableLedger final : public Ledger {
   // `reorganise`.
   bool busy() const { return incoming_ || after_rollback_; }
   Placement place(const Block& block) const;
+  // About how much room on the disk this block or part needs, if it follows that height.
+  std::size_t bytes_to_save(const Block& block, std::uint64_t after) const;
   std::optional<BlockHash> tip() const { return hash_at(head_.height); }
   // Of the block at this height, if it is recent and had one.
   std::optional<BlockHash> hash_at(std::uint64_t height) const;
@@ -132,12 +134,14 @@ class DurableLedger final : public Ledger {
 
   // A shop follows a key, so no snapshot is history any more: it may list a sale.
   void stop_being_new() { new_until_ = 0; }
+  // Deletes the old blocks, which otherwise waits for a new one. Not while it is `busy`.
+  void make_room();
   // Keeps a part of a snapshot that is not the last. Nothing of it shows yet.
   void save_part(Block part);
   // Its height is above the ledger's. A snapshot is joined with its earlier parts.
   void save(Block block);
   // Takes a step towards writing the block. Once it is synced, takes its next piece and returns that, for
-  // `Relay::settle`.
+  // `Relay::settle`. It also takes a step in forgetting what is old.
   std::optional<Block> take_piece();
   // Drops the blocks above `height`, and then saves this one. `place` gave the height, which is below the
   // ledger's.
@@ -164,7 +168,7 @@ class DurableLedger final : public Ledger {
 
   std::size_t generation_of(std::uint64_t height) const;
   void add_generation(Minute now);
-  void count_in_last_generation(const BlockRecord& record);
+  void count_in_last_generation(const BlockRecord& record, std::size_t accounts);
   void crowd_out_below(std::uint64_t height);
   void recover(std::uint64_t generation, const BlockRecord& record);
   // The block at this height matters to a pool entry until that has expired.
@@ -182,6 +186,8 @@ class DurableLedger final : public Ledger {
   bool can_drop_generation(std::size_t index) const;
   void drop_old_generations();
   void forget_old_strays();
+  // Returns whether there is more to do.
+  bool sweep_strays();
   void forget_latecomers();
 
   DurablePool& pool_;

@@ -40,7 +40,7 @@ void LedgerFiles::recover_blocks(const Visitor& visit) {
     bool any_void = false;
     for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
       open_generation_ = generation;
-      blocks_file_ = read_generation(generation, [&](const BlockRecord& record) {
+      blocks_file_ = read_generation(generation, [&](const BlockRecord& record, std::size_t) {
         any_void |= record.height > head_.height;
         if (record.height <= head_.height) visit(generation, record);
       });
@@ -66,36 +66,35 @@ void LedgerFiles::recover_accounts(Accounts& accounts) {
   }
 }
 
-RecordFile LedgerFiles::read_generation(std::uint64_t generation,
-                                        const std::function<void(const BlockRecord&)>& visit) {
+RecordFile LedgerFiles::read_generation(std::uint64_t generation, const RecordVisitor& visit) {
   const std::string name = blocks_file(generation);
-  auto file = RecordFile::recover(folder_, name, [&](std::size_t, ByteView bytes) {
+  auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView bytes) {
     BlockRecord record;
     const auto rest = decode_fields(bytes, record);
     if (!rest || !rest->empty() || !record.is_sound())
       throw Damage(name, "it has a record that is not a block's");
-    visit(record);
+    visit(record, offset);
   });
   if (!file) throw Damage(name, "it is missing");
   return std::move(*file);
 }
 
-// Only the last generation can hold any. It is replaced all at once, or not at all.
+// They can only be at the end of the last generation.
 void LedgerFiles::cut_void_records() {
   open_generation_ = head_.end_generation - 1;
-  RecordFile kept = RecordFile::draft(folder_, blocks_file(open_generation_));
-  read_generation(open_generation_, [&](const BlockRecord& record) {
-    if (record.height <= head_.height) kept.add(record.encode(), {});
+  std::optional<std::size_t> first_void;
+  RecordFile file = read_generation(open_generation_, [&](const BlockRecord& record, std::size_t offset) {
+    if (record.height > head_.height && !first_void) first_void = offset;
   });
-  kept.sync();
-  blocks_file_ = std::move(kept);
+  if (first_void) file.cut_at(*first_void);
+  blocks_file_ = std::move(file);
 }
 
 void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprint> ids) {
-  if (folder_.space().is_short()) return;
+  if (!folder_.space().has_room_for_copy(folder_.open(blocks_file(generation))->size())) return;
   const Fingerprints lost(ids.begin(), ids.end());
   RecordFile file = RecordFile::draft(folder_, blocks_file(generation));
-  read_generation(generation, [&](BlockRecord record) {
+  read_generation(generation, [&](BlockRecord record, std::size_t) {
     for (Confirmation& one : record.confirmed) {
       if (lost.contains(one.id.fingerprint())) one.expiry = FateRecord::kUnknownExpiry;
     }
@@ -111,7 +110,7 @@ void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprin
 
 void LedgerFiles::read_missed(MissedOnDisk& missed) {
   const Fingerprints lost(missed.lost.begin(), missed.lost.end());
-  read_generation(missed.generation, [&](const BlockRecord& record) {
+  read_generation(missed.generation, [&](const BlockRecord& record, std::size_t) {
     if (!std::ranges::binary_search(missed.heights, record.height)) return;
     for (const Confirmation& one : record.confirmed) {
       if (one.expiry == FateRecord::kUnknownExpiry || lost.contains(one.id.fingerprint()))
@@ -136,11 +135,22 @@ void LedgerFiles::add(std::uint64_t generation, const BlockRecord& record) {
   blocks_file_->sync();
 }
 
+// Dead records must not take the room that it needs to be rid of them. But it is worth an eighth at least.
+bool LedgerFiles::should_rewrite_accounts(std::size_t accounts, std::size_t changes) const {
+  const std::size_t live = accounts * sizeof(AccountUpdate);
+  const std::size_t size = accounts_file_.value().size();
+  if (size <= kDeadAllowance + live + live / 8) return false;
+  const std::size_t copy = live + changes * sizeof(AccountUpdate);
+  const Space space = folder_.space();
+  return space.has_room_for_copy(copy) &&
+         (size > kDeadAllowance + 2 * live || !space.has_room_for_copy(2 * copy));
+}
+
 void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> changes,
                          const Accounts* earlier) {
   start_accounts_file();
   RecordFile& file = accounts_file_.value();
-  if (earlier != nullptr && file.size() > kDeadAllowance + 2 * earlier->size() * sizeof(AccountUpdate)) {
+  if (earlier != nullptr && should_rewrite_accounts(earlier->size(), changes.size())) {
     file = RecordFile::draft(folder_, kAccountsFile);
     std::vector<AccountUpdate> batch;
     earlier->for_each([&](const Sender& key, const PolicyData& account) {
@@ -160,8 +170,9 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
   DroppedBlocks dropped{.rollback = {.height = head.height}};
   boost::unordered_flat_set<Sender, FreshHasher> restored;  // by the oldest block that lists it
   Fingerprints unheld;
+  BlockRecord latecomers{.height = head.height};
   for (auto generation = head.end_generation - 1; generation != head_.end_generation; ++generation) {
-    read_generation(generation, [&](const BlockRecord& record) {
+    read_generation(generation, [&](const BlockRecord& record, std::size_t) {
       if (record.height <= head.height) return;
       for (const Confirmation& one : record.confirmed) {
         dropped.rollback.unconfirmed.push_back(one.id);
@@ -175,6 +186,8 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
           dropped.rollback.replaced.push_back(one.id);
         } else if (!record.header) {
           unheld.erase(one.id);
+          latecomers.later.push_back(one);
+          latecomers.written_at = std::max(latecomers.written_at, record.written_at);
         }
       }
       for (const AccountUpdate& update : record.earlier) {
@@ -185,6 +198,11 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
   commit(head, dropped.rollback.accounts, &earlier);
   cut_void_records();
   if (!unheld.empty()) leave_out_repeats(dropped, unheld);
+  Fingerprints standing;
+  for (const FateRecord& one : latecomers.later) standing.insert(one.id);
+  for (const Fingerprint id : dropped.settled) standing.erase(id);
+  std::erase_if(latecomers.later, [&](const FateRecord& one) { return !standing.contains(one.id); });
+  if (!latecomers.later.empty()) add(open_generation_, latecomers);
   return dropped;
 }
 
@@ -192,7 +210,7 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
 void LedgerFiles::leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& suspects) {
   auto& repeats = dropped.repeats;
   for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
-    read_generation(generation, [&](const BlockRecord& record) {
+    read_generation(generation, [&](const BlockRecord& record, std::size_t) {
       for (const Confirmation& one : record.confirmed) {
         if (suspects.contains(one.id.fingerprint())) repeats.emplace(one.id.fingerprint(), record.height);
       }

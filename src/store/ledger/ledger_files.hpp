@@ -1,13 +1,15 @@
 // The ledger on disk.
 //
 //   ledger-accounts   a record for each block or rollback: the head, and the accounts that changed. It is
-//                     rewritten when it has grown to 1 MiB more than twice its contents.
+//                     rewritten when it has grown to 1 MiB more than twice its contents. It is
+//                     rewritten sooner if the room for that is running out, and never without that room.
 //   ledger-blocks-N   one generation of `BlockRecord`s. Only the last is appended to, and old ones are
 //                     deleted whole.
 //
 // Writing the head is the one step that changes the ledger. Records above the head's height are void, and are
-// cut out before anything else is written. A block's record is synced before its head, and a rollback's head
-// before the cut. So after a crash at any point, the accounts and the fates belong to the same block.
+// cut off the end of their file before anything else is written. A block's record is synced before its head,
+// and a rollback's head before the cut. So after a crash at any point, the accounts and the fates belong to
+// the same block.
 //
 // The head names the generations, so one that is missing is damage. No file exists before the first block.
 #pragma once
@@ -63,7 +65,7 @@ class LedgerFiles {
   void recover_blocks(const Visitor& visit);
 
   // This generation says that the pool has these confirmed payments, and a crash has taken them. It is
-  // rewritten as if they had never come, unless the disk is short. Call it before any other change.
+  // rewritten as if they had never come, if the disk has the room. Call it before any other change.
   void note_lost(std::uint64_t generation, std::span<const Fingerprint> ids);
 
   const LedgerHead& head() const { return head_; }
@@ -77,16 +79,18 @@ class LedgerFiles {
   void commit(const LedgerHead& head, std::span<const AccountUpdate> changes, const Accounts* earlier);
   // Drops the blocks above this head, none of which lies before its last generation. If a snapshot among them
   // names a payment that the pool never got, it reads every generation, to see whether a block that stays
-  // names it too.
+  // names it too. The notes of payments that came late for a block that stays are written again.
   DroppedBlocks roll_back(const LedgerHead& head, const Accounts& earlier);
 
  private:
   using Fingerprints = boost::unordered_flat_set<Fingerprint, FreshHasher>;
+  using RecordVisitor = std::function<void(const BlockRecord&, std::size_t offset)>;
 
   void recover_accounts(Accounts& accounts);
-  RecordFile read_generation(std::uint64_t generation, const std::function<void(const BlockRecord&)>& visit);
+  RecordFile read_generation(std::uint64_t generation, const RecordVisitor& visit);
   void leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& suspects);
   void cut_void_records();
+  bool should_rewrite_accounts(std::size_t accounts, std::size_t changes) const;
   void start_accounts_file();
   void remove_other_generations();
 

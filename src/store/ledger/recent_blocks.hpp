@@ -48,6 +48,7 @@ struct Placement {
     kWrongHeight,    // for its parent, or above `kMaxHeight`
     kDiffers,        // from the block at its height, and it does not say where the chain branched
     kTooLarge,       // with the earlier parts of its snapshot
+    kNoRoom,         // on the disk, for now
   };
 
   Kind kind = Kind::kNew;
@@ -62,6 +63,7 @@ class RecentBlocks {
   struct Entry {
     BlockHeader header;
     std::uint64_t generation = 0;  // the file that can undo it
+    std::size_t accounts = 0;      // that it lists
   };
 
   // `height` is the ledger's. A snapshot may skip heights, and each of its parts is placed like the whole.

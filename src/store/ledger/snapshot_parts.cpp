@@ -56,11 +56,18 @@ SnapshotParts::Labels SnapshotParts::siblings_of(const Block& part) const {
   return siblings;
 }
 
+std::pair<std::size_t, std::size_t> SnapshotParts::size_with(const Block& part) const {
+  std::pair size(part.confirmed.size(), part.accounts.size());
+  for (const auto& [number, label] : siblings_of(part))
+    size = {size.first + label.ids, size.second + label.accounts};
+  return size;
+}
+
 bool SnapshotParts::fits(const Block& part) const {
+  const auto [ids, accounts] = size_with(part);
   const Labels siblings = siblings_of(part);
-  std::size_t items = part.confirmed.size() + part.accounts.size();
-  for (const Label& label : siblings | std::views::values) items += label.ids + label.accounts;
-  return items <= kMostItems || std::ranges::count(siblings | std::views::values, Label::of(part)) > 0;
+  return ids + accounts <= kMostItems ||
+         std::ranges::count(siblings | std::views::values, Label::of(part)) > 0;
 }
 
 SnapshotParts::Work SnapshotParts::keep(Block part) {

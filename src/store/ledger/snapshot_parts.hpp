@@ -32,6 +32,8 @@ class SnapshotParts {
 
   // Whether this part leaves its snapshot within `kMostItems`.
   bool fits(const Block& part) const;
+  // How many ids and accounts it has, with its earlier parts.
+  std::pair<std::size_t, std::size_t> size_with(const Block& part) const;
   // These three return nothing if there is nothing to do.
   Work keep(Block part);
   // Puts the earlier parts' ids and accounts in front of its own. Leave it alone until the work is done.

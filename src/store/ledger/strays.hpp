@@ -1,8 +1,11 @@
 // The confirmed ids that the pool does not have as settled, each with the height of its block.
 //
 // Every transaction from anybody is looked up here, so there is one table, however many blocks are kept. An
-// id takes 30 to 60 bytes. Forgetting is a pass over the table.
+// id takes 30 to 60 bytes. Forgetting is a pass over the table. A snapshot may have put tens of millions
+// there, so old ids go in steps, and count until they have gone.
 #pragma once
+
+#include <map>
 
 #include "store/ledger/ledger_files.hpp"
 
@@ -10,27 +13,33 @@ namespace larkspur::store {
 
 class Strays {
  public:
+  // A step looks at about this many ids, or at a 256th of them if that is more.
+  static constexpr std::size_t kSweptAtOnce = 65'536;
+
   std::size_t size() const { return heights_.size(); }
   // 0 if it is no stray.
   std::uint64_t height_of(Fingerprint id) const;
 
   // The first height stands.
-  void add(Fingerprint id, std::uint64_t height) { heights_.insert(id, height); }
+  void add(Fingerprint id, std::uint64_t height);
   // Returns its height, or 0.
   std::uint64_t erase(Fingerprint id);
-  // These return what they forgot: all up to this height,
-  std::vector<Fingerprint> forget_through(std::uint64_t height) { return forget_between(0, height); }
-  // all above it,
-  std::vector<Fingerprint> forget_above(std::uint64_t height) {
-    return forget_between(height + 1, kMaxHeight);
-  }
+  // Returns what it forgot.
+  std::vector<Fingerprint> forget_above(std::uint64_t height);
+
+  // These have `sweep` forget all up to this height,
+  void forget_through(std::uint64_t height);
   // or the oldest blocks' ids until this many are left.
-  std::vector<Fingerprint> forget_beyond(std::size_t most);
+  void forget_beyond(std::size_t most);
+  bool sweeping() const { return swept_through_ != 0; }
+  // Takes a step, and returns what it forgot.
+  std::vector<Fingerprint> sweep();
 
  private:
-  std::vector<Fingerprint> forget_between(std::uint64_t lowest, std::uint64_t highest);
-
   ShardedMap<Fingerprint, std::uint64_t, FreshHasher> heights_;
+  std::map<std::uint64_t, std::size_t> counts_;  // by height
+  std::uint64_t swept_through_ = 0;              // a height
+  std::size_t next_shard_ = 0;
 };
 
 }  // namespace larkspur::store

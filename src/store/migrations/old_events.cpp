@@ -159,7 +159,7 @@ void OldEvents::start_streams(ByteView streams, const std::map<Place, Carried>& 
       if (take_old<OldEventRecord>(rest) != OldEventRecord::kEvent) throw senseless_event();
       LoggedEvent logged = read_old_event(migration_.chain, rest);
       logged.event.stream = payee;  // even a gap was carried for one key alone
-      copy(std::move(logged));
+      copy(logged);
     }
   }
 }
@@ -195,16 +195,13 @@ std::uint32_t OldEvents::new_run(std::uint32_t run, StreamNumber payee) const {
   return migration_.from == 1 ? run - payee : run;
 }
 
-void OldEvents::copy(LoggedEvent logged) {
-  Event& event = logged.event;
-  const auto add = [&] {
-    log_->add(event, logged.at_ms, new_run(logged.cursor.run, event.stream));
-    added_(event);
-  };
-  if (event.stream != kEveryStream && event.stream >= log_->stream_count()) throw senseless_event();
-  if (event.stream != kEveryStream || migration_.from != 1) return add();
-  for (event.stream = 0; event.stream < log_->stream_count(); ++event.stream)
-    add();  // since their runs differ
+void OldEvents::copy(const LoggedEvent& logged) {
+  const Event& event = logged.event;
+  const bool is_for_all = event.stream == kEveryStream;
+  if (!is_for_all && event.stream >= log_->stream_count()) throw senseless_event();
+  log_->add(event, logged.at_ms, is_for_all ? logged.cursor.run : new_run(logged.cursor.run, event.stream));
+  if (is_for_all && migration_.from == 1) log_->share_runs_of_gaps();
+  added_(event);
 }
 
 void OldEvents::note(const LoggedEvent& logged) {

@@ -73,7 +73,7 @@ class OldEvents {
   void start_streams(ByteView streams, const std::map<Place, Carried>& carried);
   void check_streams(ByteView streams);
   void restore_sales(ByteView record);
-  void copy(LoggedEvent logged);
+  void copy(const LoggedEvent& logged);
   void note(const LoggedEvent& logged);
   std::uint32_t new_run(std::uint32_t run, StreamNumber payee) const;
 

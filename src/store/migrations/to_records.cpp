@@ -37,6 +37,9 @@ class ToRecords {
  private:
   // So that the start does not report the same gap again.
   void after_event(const Event& event) {
+    using enum EventType;
+    had_ledger_ |=
+        event.type == kCovered || event.type == kConfirmed || event.type == kReplaced || event.type == kGap;
     for (const TxId& id : event.type == EventType::kGap ? event.others : std::vector<TxId>()) {
       if (!records_.shop_log().get(ItemKind::kMissed, id.fingerprint()))
         records_.shop_log().put({.id = id.fingerprint(), .kind = ItemKind::kMissed, .pinned = false},
@@ -67,16 +70,15 @@ class ToRecords {
 
   void write_sales() {
     if (log_.stream_count() == 0) return;
-    bool any_settled = false;
     for (const auto& [id, sale] : old_events_.sales()) {
       const PaymentRecord record = record_of(
           {.id = sale.id, .sender = sale.sender, .conflict_key = sale.conflict_key, .expiry = sale.expiry});
-      any_settled |= record.settlement.kind >= Settlement::Kind::kReplaced && record.settlement.height != 0;
+      had_ledger_ |= record.settlement.kind >= Settlement::Kind::kReplaced && record.settlement.height != 0;
       records_.update(record);
       if (batch_is_full()) flush_events();
     }
     const OldEventNotes old = old_events_.notes().value_or(
-        OldEventNotes{.skip = verdicts_.height(), .had_ledger = any_settled ? 1U : 0U});
+        OldEventNotes{.skip = verdicts_.height(), .had_ledger = had_ledger_ ? 1U : 0U});
     const auto logged_before = old.logged_before != 0 ? static_cast<Minute>(old.logged_before)
                                                       : old_pool_horizon(migration_.folder) + 1;
     // The start looks at the whole pool. What had expired from it by then is no news.
@@ -92,22 +94,27 @@ class ToRecords {
 
   void write_own() {
     KeyedLog& log = records_.own_log();
+    records_.set_notes({.routes = old_own_.routes(), .spared = old_own_.spared()});
+    std::size_t room = migration_.folder.space().available;
     const auto write = [&](const OldOwnPayments::Payment& payment, bool in_outbox) {
       PaymentRecord record = record_of(payment.body.header());
       record.own = {.proxied = payment.proxied, .in_outbox = in_outbox, .witnessed = !in_outbox};
       records_.update(record, Transaction::checked_earlier(payment.body));
-    };
-    old_own_.visit_retired([&](const OldOwnPayments::Payment& payment) {
-      write(payment, /*in_outbox=*/false);
-      if (!batch_is_full()) return;
-      // Only what is in the outbox is kept twice, and the disk may be short.
+      const bool is_tight = log.end().offset > room / 4;
+      if (!batch_is_full() && !is_tight) return;
+      // Only what is in the outbox is kept twice, and only if the disk has the room.
+      if (is_tight) log.begin_file();
+      records_.set_notes(records_.notes());
       for (const auto& [number, file] : log.files()) {
-        if (file.has_copy && number != log.open_file()) log.remove_copy(number);
+        if ((is_tight || !in_outbox) && number != log.open_file()) log.remove_copy(number);
       }
       log.flush();
-    });
+      room = migration_.folder.space().available;
+    };
+    old_own_.visit_retired(
+        [&](const OldOwnPayments::Payment& payment) { write(payment, /*in_outbox=*/false); });
     for (const auto& [id, payment] : old_own_.outbox()) write(payment, /*in_outbox=*/true);
-    records_.set_notes({.routes = old_own_.routes(), .spared = old_own_.spared()});
+    records_.set_notes(records_.notes());  // the newest file has them
     log.flush();
   }
 
@@ -126,6 +133,7 @@ class ToRecords {
   PaymentRecords records_;
   EventLog log_;
   std::size_t written_ = 0;
+  bool had_ledger_ = false;  // format 1 has no note of that, but only a block can have caused some events
 };
 
 }  // namespace

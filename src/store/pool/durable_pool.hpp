@@ -205,6 +205,8 @@ class DurablePool final : public Pool {
   Minute lapsed_through() const {
     return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
   }
+  // No entry expires later, hidden or not.
+  Minute latest_expiry() const { return log_.latest_expiry(); }
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
   // That of the last `expire`: the one to forget things by.

@@ -208,6 +208,12 @@ void PoolLog::note_expiry(const Segment& segment, Minute expiry) {
   latest = std::max(latest, expiry);
 }
 
+Minute PoolLog::latest_expiry() const {
+  Minute latest = 0;
+  for (const auto& [first, expiry] : latest_expiry_) latest = std::max(latest, expiry);
+  return latest;
+}
+
 void PoolLog::remember(ClockMemory memory) {
   const ClockMemory before = std::exchange(manifest_.clock, memory);
   clock_changed_ = before != memory && (before.dated || memory.dated || !latest_expiry_.empty());
@@ -262,6 +268,8 @@ std::optional<Position> PoolLog::among_most_expired(std::size_t allowed) const {
 std::optional<Segment> PoolLog::rewritable(Position position) {
   if (rewrite_ || alarm_.raised()) return std::nullopt;
   const Segment segment = segment_of(position);
+  const SegmentUse& use = use_[segment.first];
+  if (!writer_->space().has_room_for_copy(use.dead_by(~Minute{0}) - use.dead)) return std::nullopt;
   if (segment.first == manifest_.segments.back().first) {
     start_segment();
     writer_->enqueue(manifest_);

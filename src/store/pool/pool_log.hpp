@@ -50,6 +50,8 @@ class PoolLog {
     const auto latest = latest_expiry_.find(segment.first);
     return latest != latest_expiry_.end() && counts_as_rival(latest->second, minute);
   }
+  // No entry expires later.
+  Minute latest_expiry() const;
   bool rewriting() const { return rewrite_ != nullptr; }
   Position synced() const { return writer_->synced(); }
   Minute expired_through() const { return manifest_.expired_through; }
@@ -100,7 +102,7 @@ class PoolLog {
   std::vector<DroppedIdNotes> take_dropped_ids() { return std::exchange(dropped_ids_, {}); }
 
   // The segment with this position, if it can be rewritten now. If not, asking makes it so, and `wake`
-  // follows.
+  // follows, unless the disk has no room for the copy.
   std::optional<Segment> rewritable(Position position);
   // From now on `dropped` includes these. Call it for all that a `rewrite` is to leave out.
   void note_dropped(const Segment& segment, const DroppedSpends& spends);
