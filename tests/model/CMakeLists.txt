@@ -12,6 +12,14 @@ add_dependencies(unit_tests store-model)
 
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfAWatch COMMAND store-model --seeds 100000000..100000600)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerOnAShortDiskAndTheFolderLevelsOff COMMAND store-model --seeds 200000000..200000060)
+
+# Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
+# other seeds with `--kind` before you call it gone.
+macro(known_issue name seed kind)
+  add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
+  set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
+endmacro()
 
 # Each of these seeds once showed a wrong answer.
 macro(cured name seed)
@@ -58,3 +66,5 @@ cured(AnOwnPaymentThatOutlivesItsRecordIsNotSeen 5636675)
 cured(ADroppedBlockHidesNoGapForAForgottenSale 107062596)
 cured(AForkOfASnapshotDoesNotReplaceWhatAForgottenOneSpent 7160801)
 cured(ALeapGivesUpNoRecordThatThePoolStillShows 107146680)
+cured(ASnapshotIsKeptForAnEntryThatWasSetAsideBeforeIt 7201070)
+cured(AWatchsFirstPageMayHaveAGapForItsLateKey 107195385)

@@ -2,6 +2,8 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "tests/model/checks/crowd.hpp"
+
 namespace larkspur::model {
 
 void ChainSoftware::post_blocks(TestedNode& node) {
@@ -67,9 +69,18 @@ void ChainSoftware::send(TestedNode& node) {
   if (wild) model_.transcript.note("    its time is {}", time_text(time));
   if (counts) model_.dates.block_said(time);
 
-  for (const auto& request : chain_.requests(post, model_.payments, post.since ? parts_ : 1,
-                                             with_time_ ? std::optional(time) : std::nullopt)) {
-    const Answer answer = post_part(node, request);
+  auto requests = chain_.requests(post, model_.payments, post.since ? parts_ : 1,
+                                  with_time_ ? std::optional(time) : std::nullopt);
+  if (with_crowd_) Crowd::join(post, requests);
+  for (const auto& request : requests) {
+    // Excuse: a block that would leave under 2 MiB gets 503 (operating.md). None here takes 6 MiB.
+    const bool may_not_fit = disk_.read().space().available < std::size_t{8} << 20;
+    Answer answer = post_part(node, request);
+    if (answer.status == 503 && may_not_fit) {
+      model_.transcript.note("    it does not fit, so the operator makes room");
+      disk_.release();
+      answer = post_part(node, request);
+    }
     if (answer.status == 204) continue;
     model_.transcript.wrong("block: " + answer.code(), boost::json::serialize(answer.body));
     throw Diverged{};

@@ -3,13 +3,20 @@
 #pragma once
 
 #include "tests/model/checks/shop.hpp"
+#include "tests/model/script.hpp"
 
 namespace larkspur::model {
 
 class ChainSoftware {
  public:
-  ChainSoftware(Model& model, std::span<Shop> shops, const ReferenceChain& chain, bool with_time)
-      : model_(model), shops_(shops), chain_(chain), with_time_(with_time) {}
+  ChainSoftware(Model& model, std::span<Shop> shops, const ReferenceChain& chain, Disk& disk,
+                const Script& script)
+      : model_(model),
+        shops_(shops),
+        chain_(chain),
+        disk_(disk),
+        with_time_(script.blocks_have_time),
+        with_crowd_(script.tries_the_disk) {}
 
   // Posts the blocks that the node lacks, or else repeats the newest.
   void post_blocks(TestedNode& node);
@@ -27,7 +34,9 @@ class ChainSoftware {
   Model& model_;
   std::span<Shop> shops_;
   const ReferenceChain& chain_;
+  Disk& disk_;
   bool with_time_;
+  bool with_crowd_;
   std::optional<Post> unanswered_;
   std::size_t parts_ = 1;
   bool is_new_ = false;

@@ -8,7 +8,7 @@ namespace {
 class Player {
  public:
   Player(const Script& script, Transcript& transcript)
-      : transcript_(transcript), stage_(transcript, script), left_(script.steps) {}
+      : transcript_(transcript), stage_(transcript, script, disk_), left_(script.steps) {}
 
   void play() {
     while (true) {
@@ -20,7 +20,7 @@ class Player {
       if (!stop && !disk_.dead()) return;
       if (!stop) stop = {chance(3) == 0 ? Stop::How::kKilled : Stop::How::kPowerCut};
       if (disk_.dead() && stop->how == Stop::How::kOrderly) stop->how = Stop::How::kKilled;
-      stage_.stopped(*stop, disk_);
+      stage_.stopped(*stop);
       // A step that stops the node has its death during the next start.
       if (const std::size_t operations = std::exchange(dies_at_start_, 0)) disk_.die_after(operations);
     }

@@ -44,7 +44,9 @@ Script script_of(std::uint64_t seed) {
   const std::uint64_t deaths_in_100 = std::array{0, 5, 25}[random() % 3];
   const std::uint64_t checks_in_100 = std::array{100, 75, 30}[random() % 3];
 
-  Script script{.blocks_have_time = random() % 2 == 0, .has_watches = seed >= kFirstSeedWithWatches};
+  Script script{.blocks_have_time = random() % 2 == 0,
+                .has_watches = seed >= kFirstSeedWithWatches,
+                .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk};
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
   if (random() % 4 != 0) script.steps.push_back({Act::kFollow, random()});
   for (std::size_t left = kFewestSteps + random() % (kMostSteps - kFewestSteps); left > 0; --left) {
@@ -52,10 +54,12 @@ Script script_of(std::uint64_t seed) {
     script.steps.push_back({changes_watch ? Act::kChangeWatch : static_cast<Act>(acts(random)), random(),
                             random() % 100 < deaths_in_100 ? 1 + random() % 16 : 0,
                             random() % 100 < checks_in_100});
+    if (script.tries_the_disk && random() % 8 == 0) script.steps.back().act = Act::kSqueeze;
   }
   script.steps.push_back({Act::kSetClockRight, random()});
   script.steps.push_back({Act::kCatchUp, random()});
   script.steps.push_back({Act::kAudit, random()});
+  if (script.tries_the_disk) script.steps.push_back({Act::kDayOfBlocks, random()});
   return script;
 }
 
@@ -79,7 +83,8 @@ Script shrink(Script script, const std::string& kind) {
       simpler = script;
       if (!std::exchange(simpler.steps[index].checked, true)) shrunk |= adopt(simpler);
     }
-    if (script.blocks_have_time) shrunk |= adopt({false, script.steps, script.has_watches});
+    if (script.blocks_have_time)
+      shrunk |= adopt({false, script.steps, script.has_watches, script.tries_the_disk});
   }
   return script;
 }

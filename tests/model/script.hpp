@@ -32,6 +32,8 @@ enum class Act : std::uint8_t {
   kChangePeers,
   kAudit,        // half a minute with honest peers, after which nothing may be owed
   kChangeWatch,  // it has no weight, and is put between the others
+  kSqueeze,      // likewise: something else takes most of the disk, while the chain posts
+  kDayOfBlocks,  // after which every old file must have gone
 };
 inline constexpr std::size_t kActs = static_cast<std::size_t>(Act::kAudit) + 1;
 
@@ -46,10 +48,14 @@ struct Script {
   bool blocks_have_time = false;
   std::vector<Step> steps;
   bool has_watches = false;
+  bool tries_the_disk = false;
 };
 
 // From here on, shop 0 reads a watch, and a processor has another. Tests name many of the seeds below.
 inline constexpr std::uint64_t kFirstSeedWithWatches = 100'000'000;
+// From here on, the chain also has a crowd of accounts, the disk is short at times, and a run ends with a day
+// of blocks.
+inline constexpr std::uint64_t kFirstSeedThatTriesTheDisk = 200'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);

@@ -1,11 +1,14 @@
 #include "tests/model/stage.hpp"
 
+#include "tests/model/checks/crowd.hpp"
+
 namespace larkspur::model {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr std::uint64_t kRich = 100'000, kSmall = 1000, kLarge = 60'000;
+constexpr std::size_t kBytesOfEmptyFile = 32;
 
 std::string numbers_of(const PaymentSet& payments) {
   std::string text;
@@ -17,8 +20,11 @@ std::string numbers_of(const PaymentSet& payments) {
 
 }  // namespace
 
-Stage::Stage(Transcript& transcript, const Script& script)
-    : model_{transcript}, software_(model_, shops_, chain_, script.blocks_have_time) {
+Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
+    : disk_(disk),
+      has_crowd_(script.tries_the_disk),
+      model_{transcript},
+      software_(model_, shops_, chain_, disk_, script) {
   model_.payments.reserve(kMostPayments);
   if (!script.has_watches) return;
   shops_[0].use_a_watch();
@@ -28,6 +34,7 @@ Stage::Stage(Transcript& transcript, const Script& script)
 void Stage::started(TestedNode& node) {
   model_.node_started();
   software_.retry(node);
+  end_squeeze(node);
 }
 
 std::optional<Stop> Stage::perform(TestedNode& node, const Step& step) {
@@ -60,6 +67,10 @@ std::optional<Stop> Stage::perform(TestedNode& node, const Step& step) {
   } else if (step.act == kChangeWatch && processor_) {
     pool_reader_.check(node);
     processor_->act(node, dice_);
+  } else if (step.act == kSqueeze) {
+    squeeze(node);
+  } else if (step.act == kDayOfBlocks) {
+    pass_a_day(node);
   } else {
     audit(node);
   }
@@ -74,25 +85,26 @@ void Stage::check(TestedNode& node) {
       payment && model_.of(*payment).seq == 0)
     model_.transcript.wrong("pool: it does not take a good payment");
   wallet_.check(node);
+  if (has_crowd_) Crowd::check(node, model_);
   for (Shop& shop : shops_) {
     if (shop.has_asked()) shop.check(node);
   }
   if (processor_) processor_->check(node, dice_);
 }
 
-void Stage::stopped(const Stop& stop, Disk& disk) {
+void Stage::stopped(const Stop& stop) {
   model_.transcript.note(
       "{}, and is down for {} min",
       std::array{"the node is stopped", "the node is killed", "the power fails"}[static_cast<int>(stop.how)],
       stop.lasts / 1min);
-  disk.revive(stop.how == Stop::How::kPowerCut);
+  disk_.revive(stop.how == Stop::How::kPowerCut);
   if (stop.how != Stop::How::kOrderly) model_.crashed_at = true_date();
   must_be_pooled_ = nullptr;
   model_.observe();
   model_.peers.break_links(true);
   if (stop.resets_ledger) {
     model_.transcript.note("its ledger is reset");
-    disk.remove_files("ledger-");
+    disk_.remove_files("ledger-");
     for (Shop& shop : shops_) shop.ledger_reset();
     model_.reset_ledger();
   }
@@ -234,6 +246,51 @@ void Stage::set_clock(Duration ahead) {
   model_.dates.set_wall_clock(ahead);
   model_.trusts_its_clock &= leap < 2min;
   model_.observe();
+}
+
+// If the node dies meanwhile, it starts on that disk.
+void Stage::squeeze(TestedNode& node) {
+  const auto kib = one_of<std::size_t>({300, 2200, 2700, 3000, 20'000, 50'000});
+  model_.transcript.note("the disk has {} KiB free", kib);
+  disk_.squeeze(kib << 10);
+  is_squeezed_ = true;
+  // Excuse: a clock's probation ends early on a short disk (operating.md).
+  model_.trusts_its_clock = true;
+  model_.observe();
+  advance_chain(node, one_of({Act::kBlock, Act::kBlock, Act::kFork, Act::kSnapshot}));
+  end_squeeze(node);
+}
+
+void Stage::end_squeeze(TestedNode& node) {
+  if (!std::exchange(is_squeezed_, false)) return;
+  model_.transcript.note("the disk has room again");
+  disk_.release();
+  node.run_for(3s);
+}
+
+// The clock may have been a day ahead. Only the events and the outbox's notes are kept for good.
+void Stage::pass_a_day(TestedNode& node) {
+  set_clock(0s);
+  audit(node);
+  const std::vector<std::string> before = disk_.read().list();
+  model_.transcript.note("30 hours pass, with a block each quarter of an hour");
+  for (int left = 120; left > 0; --left) {
+    skip_time(15min);
+    model_.peers.break_links(false);
+    model_.observe();
+    chain_.extend(model_.payments, {});
+    software_.post_blocks(node);
+    node.run_for(left % 30 == 10 ? 35s : 1100ms);
+  }
+  for (const std::string_view series :
+       {"ledger-blocks-", "ledger-part-", "ledger-accounts.", "pool-segment-", "outbox-0", "outbox-copy-"}) {
+    const auto left = std::ranges::count_if(before, [&](const std::string& name) {
+      const auto file = name.starts_with(series) ? disk_.read().open(name) : nullptr;
+      return file && file->size() > kBytesOfEmptyFile;
+    });
+    if (left > (series.starts_with("outbox") ? 1 : 0))
+      model_.transcript.wrong(fmt::format("disk: an old {}* file stays", series));
+  }
 }
 
 void Stage::audit(TestedNode& node) {

@@ -22,14 +22,14 @@ struct Stop {
 
 class Stage {
  public:
-  Stage(Transcript& transcript, const Script& script);
+  Stage(Transcript& transcript, const Script& script, Disk& disk);
 
   Network& network() { return model_.peers; }
   // These three throw `Died` if the node does.
   void started(TestedNode& node);
   std::optional<Stop> perform(TestedNode& node, const Step& step);
   void check(TestedNode& node);
-  void stopped(const Stop& stop, Disk& disk);
+  void stopped(const Stop& stop);
 
  private:
   template <typename Value>
@@ -48,7 +48,12 @@ class Stage {
   Duration wrong_time();
   void set_clock(Duration ahead);
   void audit(TestedNode& node);
+  void squeeze(TestedNode& node);
+  void end_squeeze(TestedNode& node);
+  void pass_a_day(TestedNode& node);
 
+  Disk& disk_;
+  bool has_crowd_;
   Model model_;
   PoolReader pool_reader_{model_};
   Wallet wallet_{model_};
@@ -57,6 +62,7 @@ class Stage {
   ReferenceChain chain_;
   ChainSoftware software_;
   std::mt19937_64 dice_;
+  bool is_squeezed_ = false;
   const SignedPayment* must_be_pooled_ = nullptr;  // by this step
 };
 

@@ -24,11 +24,11 @@ void Shop::check(TestedNode& node) {
   if (!events) return wrong("a page is refused");
   model_.observe();
   if (known + events->size() < events_.size()) wrong("an event is lost");
+  if (!followed_at_) key_came_by_ = std::max(model_.dates.latest(), model_.closed_through);
   for (std::size_t index = known; const json::value& event : *events) {
     if (index >= events_.size()) take(events_.emplace_back(event).as_object());
     if (events_[index++] != event) wrong("an event has changed");
   }
-  if (!followed_at_) key_came_by_ = std::max(model_.dates.latest(), model_.closed_through);
   if (!followed_at_) followed_at_ = true_date();
   read_at_ = true_date();
 

@@ -36,7 +36,7 @@ class MortalFolder final : public store::Folder {
   }
   void rename(const std::string& from, const std::string& to) override { disk->change().rename(from, to); }
   void remove(const std::string& name) override { disk->change().remove(name); }
-  store::Space space() override { return {}; }
+  store::Space space() override { return {.available = disk->read().space().available}; }
   void sync() override { disk->sync().sync(); }
 };
 

@@ -20,6 +20,9 @@ class Disk {
   void revive(bool power_failed);
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
+  // Something else takes all but this much of the disk, or gives it back.
+  void squeeze(std::size_t room) { folder_.set_capacity(folder_.total_size() + room); }
+  void release() { folder_.set_capacity(SIZE_MAX); }
 
   store::FragileFolder& read() { return folder_; }
   // These two throw if the node is dead.
