@@ -25,7 +25,7 @@ struct Crowd {
     crowded.drop_above(kLastHeight);
     for (const std::size_t member : {std::size_t{1}, kSize - 1, kSize}) {
       const boost::json::value balance = node.get("/v1/accounts/" + key(member)).body.at("balance");
-      if (balance.as_string() != std::to_string(crowded.tip().height))
+      if (balance != crowded.tip().height)
         model.transcript.wrong("account: one of the crowd has a wrong balance");
     }
   }
