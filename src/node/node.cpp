@@ -363,9 +363,37 @@ void set_up_process() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
-auto open_store(const Chain& chain, const StoreOptions& options) {
+// `options` has the folder and the callbacks.
+auto open_store(const NodeConfig& config, StoreOptions options) {
+  if (config.listen) {
+    options.recent_bytes = kRecentBytesWhenPublic;
+    options.fresh_bytes = config.settings.pool_bytes / kPoolBytesPerFreshByte;
+  }
+  options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
+  options.pool_is_shown = config.settings.takes_guests;
+  options.most_expired = config.settings.pool_bytes;
+  if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
+  options.pool_repaired = [](std::string_view damage) {
+    log_event(
+        spdlog::level::err, "pool-repaired", {},
+        fmt::format("{}. The pool keeps what can be read. If it has lost entries, it takes no more until "
+                    "they have expired, so that none is shown twice. Suspect the disk",
+                    damage));
+  };
+  options.lost_in_upgrade = [](std::string_view loss) {
+    log_event(spdlog::level::err, "outbox-damaged", {}, loss);
+  };
   const RoomyHeap heap;
-  return Store::open(chain, options);
+  auto store = Store::open(*config.chain, options);
+  if (!store) return store;
+  if (const auto loss = (*store)->loss()) log_event(spdlog::level::err, "outbox-damaged", {}, *loss);
+  if (const auto tail = (*store)->torn_tail()) {
+    spdlog::warn(
+        "{}. That is harmless after a power cut or a full disk. If the disk has damaged them, wallets must "
+        "send again any payment that the node no longer knows",
+        *tail);
+  }
+  return store;
 }
 
 // Nothing if an exception has ended it, and it should start again.
@@ -392,34 +420,8 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
                          });
                        }};
   options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
-  if (config.listen) {
-    options.recent_bytes = kRecentBytesWhenPublic;
-    options.fresh_bytes = config.settings.pool_bytes / kPoolBytesPerFreshByte;
-  }
-  options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
-  options.pool_is_shown = config.settings.takes_guests;
-  options.most_expired = config.settings.pool_bytes;
-  if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
-  options.pool_repaired = [](std::string_view damage) {
-    log_event(
-        spdlog::level::err, "pool-repaired", {},
-        fmt::format("{}. The pool keeps what can be read. If it has lost entries, it takes no more until "
-                    "they have expired, so that none is shown twice. Suspect the disk",
-                    damage));
-  };
-  options.lost_in_upgrade = [](std::string_view loss) {
-    log_event(spdlog::level::err, "outbox-damaged", {}, loss);
-  };
-  const auto store = open_store(*config.chain, options);
+  const auto store = open_store(config, std::move(options));
   if (!store) return tl::unexpected(store.error());
-  if (const auto loss = (*store)->loss()) log_event(spdlog::level::err, "outbox-damaged", {}, *loss);
-  if (const auto tail = (*store)->torn_tail()) {
-    spdlog::warn(
-        "{}. That is harmless after a power cut or a full disk. If the disk has damaged them, wallets must "
-        "send "
-        "again any payment that the node no longer knows",
-        *tail);
-  }
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
   if (!chain_token) return tl::unexpected(chain_token.error());

@@ -138,11 +138,12 @@ TEST(LargeSnapshot, ItsIdsAreForgottenAFewAtATime) {
   Block snapshot{1};
   for (std::uint64_t each = 0; each < 300'000; ++each) snapshot.confirmed.push_back(TxId::of(bytes_of(each)));
   std::size_t most_at_once = 0;
+  std::size_t before = 0;
   const auto poll_all = [&] {
     for (node.woken = true; node.woken.exchange(false);) {
-      const std::size_t before = node.ledger.strays();
       node.poll();
       most_at_once = std::max(most_at_once, before - std::min(before, node.ledger.strays()));
+      before = node.ledger.strays();
     }
     return !node.ledger.busy();
   };

@@ -528,7 +528,7 @@ TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
 
 TEST_F(StoreOnDisk, AnUpgradeOpensNothingThatIsNotTheStores) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 3, network lark\n";
+  std::ofstream(options.folder / "format") << "larkspur data, format 2, network lark\n";
   for (const char* name : {"lost+found", "events-2026.old", "pool-backup"})
     fs::create_directory(options.folder / name);
   fs::create_symlink("loop", options.folder / "loop");
