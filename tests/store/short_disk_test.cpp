@@ -93,6 +93,25 @@ TEST(ShortDisk, AFileThatIsCutKeepsItsFirstRecordsWhereverThePowerFails) {
   }
 }
 
+TEST(ShortDisk, NoDroppedBlockReturnsAfterAKillDuringTheCutAndALaterPowerCut) {
+  const TxId dropped = make({1}).id();
+  for (std::size_t point = 0; point < 20; ++point) {
+    std::mt19937_64 random(point);
+    FragileFolder folder;
+    {
+      RunningPool node(folder);
+      ASSERT_TRUE(node.take({1}) && node.take({2, {dropped}}));
+      folder.fail_after(point);
+      node.take({2}, 1);
+    }
+    folder.repair();
+    ASSERT_TRUE(
+        RunningPool(folder, 2000, SIZE_MAX, SIZE_MAX, DurableLedger::kGenerationMinutes).take({2}, 1));
+    folder.lose_power(random);
+    EXPECT_FALSE(RunningPool(folder).ledger.confirmed(dropped)) << point;
+  }
+}
+
 TEST(Cleaning, EndsThoughEachOpenSaleIsInManyWatches) {
   FragileFolder folder;
   BusyShop node(folder, 200'000);

@@ -304,9 +304,13 @@ void RecordFile::cut_at(std::size_t offset) {
     write_mark(which, offset);
     file_->sync();
   }
-  file_->truncate(offset);
-  file_->sync();
   written_ = synced_ = offset;
+  sync_end();
+}
+
+void RecordFile::sync_end() {
+  file_->truncate(written_);
+  file_->sync();
 }
 
 void RecordFile::sync_file() {

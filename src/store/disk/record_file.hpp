@@ -89,6 +89,8 @@ class RecordFile {
   void sync_mark();
   // Removes the records from this offset on. It needs no room, and a crash may leave any first part of them.
   void cut_at(std::size_t offset);
+  // Finishes a cut that a killed process may have left in the page cache only.
+  void sync_end();
   std::size_t size() const { return written_ + unwritten_.size(); }
 
  private:

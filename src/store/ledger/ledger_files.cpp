@@ -46,6 +46,7 @@ void LedgerFiles::recover_blocks(const Visitor& visit) {
       });
     }
     if (any_void) cut_void_records();
+    if (blocks_file_) blocks_file_->sync_end();
     remove_other_generations();
   });
 }

@@ -21,7 +21,10 @@ class Disk {
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
   // Something else takes all but this much of the disk, or gives it back.
-  void squeeze(std::size_t room) { folder_.set_capacity(folder_.total_size() + room); }
+  void squeeze(std::size_t room) {
+    folder_.sync();  // it can't take the room of a file that a power cut would bring back
+    folder_.set_capacity(folder_.total_size() + room);
+  }
   void release() { folder_.set_capacity(SIZE_MAX); }
 
   store::FragileFolder& read() { return folder_; }
