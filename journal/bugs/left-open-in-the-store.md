@@ -30,3 +30,11 @@ The argument leaves one thing open. The pool closes all minutes up to the latest
 **A clock that falls behind has the node send its lately expired payments again.** A first hop that saw them before then knows whose they were. [The archive](wrong-clock-took-own-payments.md) brought this fault.
 A clock that was right and is now behind shows the same times as one that was ahead and is now right. In the second case the payments must be sent, and a loss is worse than a leak.
 Only the peers' clocks could tell the two apart, and no message carries those. That cure was not built.
+
+**A pool that has lost entries stays closed until they have expired, and for good if both manifests are lost.** Three cures were weighed. A new epoch would let it open at once, but a reader that gives no `epoch` would then
+be shown an id twice, and refusing such readers breaks them. The wall clock could bound the closing, but a slow one would open the pool too soon. So would running time, if the lost entries came under a fast clock.
+Each trades a stall for a wrong answer, so none was built.
+
+**An upgrade keeps a `confirmed` that `3fb37f5` gave by missing a fork.** That release took a snapshot with an unknown parent on top of its blocks. So a snapshot that went on from them, and one of another branch,
+leave the same bytes, and two hours later not even those. The upgrade could withdraw every earlier `confirmed` only by resetting the ledger of each node that ever took a snapshot. Such a node refuses all payers until its chain posts another.
+An operator who knows of such a fork can [reset the ledger](../../docs/chains/blocks.md#reorganisations).

@@ -125,6 +125,16 @@ def test_a_node_that_the_kernel_lets_write_no_more_stops_by_itself_and_loses_not
         node.wait_holds(acknowledged)
 
 
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
+def test_a_damaged_format_is_mended_from_its_spare(lone, wallet, damage):
+    own = lone.accept(wallet.pay_many(3))
+    for name in "format", "format-spare", "format":
+        lone.stop()
+        damage(lone.data / name)
+        lone.start()
+    assert {lone.state(payment) for payment in own} == {"relaying"}
+
+
 @DAMAGES
 @pytest.mark.parametrize("name", ["format"])
 def test_a_node_will_not_start_on_a_damaged_file_and_harms_nothing_further(lone, wallet, damage, name):
@@ -135,7 +145,7 @@ def test_a_node_will_not_start_on_a_damaged_file_and_harms_nothing_further(lone,
 
     path = lone.data / name
     original = path.read_bytes()
-    damage(path)
+    damage(path), damage(lone.data / "format-spare")
     assert f"{name} is damaged" in start_in_vain(lone)
 
     path.write_bytes(original)

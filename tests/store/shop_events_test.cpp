@@ -1697,5 +1697,27 @@ TEST(ShopEvents, TakeBackCoveredWhenThePoolHasLostTheSale) {
   EXPECT_THAT(life.news(cursor), ElementsAre(kUncovered));
 }
 
+TEST(ShopEvents, ASaleThatAFastClockHadForgottenIsUnsettledAndNotSeenAgainWhenThePoolIsRefilled) {
+  FragileFolder folder;
+  const Transaction sale = make({.serial = 1, .expiry = 30, .payee = 1});
+  Cursor cursor;
+  {
+    Life life(folder);
+    life.pool.append(sale, false);
+    EXPECT_THAT(life.news(cursor), ElementsAre(kStart, kSeen));
+    life.pool.expire(life.minute = 30);
+    EXPECT_THAT(life.news(cursor), ElementsAre(kExpired));
+    life.pool.expire(life.minute = 240);
+    ASSERT_TRUE(
+        eventually([&] { return life.catch_up() && life.events.log().notes().forgotten_through == 30; }));
+  }
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("pool-")) folder.remove(name);
+  }
+  Life life(folder);
+  life.pool.append(sale, false);
+  EXPECT_THAT(life.news(cursor), ElementsAre(kUnsettled));
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -181,6 +181,13 @@ void ShopEvents::tell(Telling& telling, Event event) {
   telling.reached = telling.last != 0 ? log_.notes().reached : 0;
 }
 
+// A fast clock may have had it forgotten while it was live. The log still has what its streams were told.
+PaymentRecord::Sale ShopEvents::forgotten_sale(const Header& payment) const {
+  if (payment.expiry > log_.notes().forgotten_through) return {};
+  const auto item = records_.shop_log().get(ItemKind::kSale, payment.id.fingerprint(), payment.expiry);
+  return item ? records_.decode(*item).value().sale.value() : PaymentRecord::Sale{};
+}
+
 void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed) {
   const auto payee = payee_of(raw);
   if (!payee) return;
@@ -189,9 +196,9 @@ void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_b
   const auto known = may_be_known ? records_.find(raw.id().fingerprint(), raw.header().expiry) : std::nullopt;
   PaymentRecord record = known.value_or(PaymentRecord::of(raw.header()));
   if (!known) record.settlement.kind = if_new;
-  if (!record.sale) record.sale = PaymentRecord::Sale{};
+  const std::size_t told_before = record.sale ? record.sale->tellings.size() : 0;
+  if (!record.sale) record.sale = forgotten_sale(raw.header());
   std::vector<Telling>& tellings = record.sale->tellings;
-  const std::size_t told_before = tellings.size();
   log_.keys().visit_streams(*payee, [&](StreamNumber stream) {
     if (std::ranges::count(tellings, stream, &Telling::stream) > 0) return;
     tellings.push_back({.stream = stream, .payee = *payee});

@@ -109,6 +109,7 @@ class ShopEvents {
   StreamNumber begin_stream(const std::function<StreamNumber()>& add_to_log);
   // If it is followed.
   std::optional<Recipient> payee_of(const RawTx& raw) const;
+  PaymentRecord::Sale forgotten_sale(const Header& payment) const;
   void note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_be_confirmed = true);
   void note_late_sale(const RawTx& raw);
   void note_unfindable();

@@ -12,6 +12,7 @@ namespace larkspur::store {
 namespace {
 
 const char* const kFormatFile = "format";
+const char* const kSpareFormatFile = "format-spare";
 
 // In the order in which they run.
 std::vector<MigrationStep> all_steps() {
@@ -49,13 +50,32 @@ int read_format(File& file, std::string_view network) {
                               kFormatFile, kDataFormat));
 }
 
+void replace_format(Folder& folder, const std::string& name, std::string_view network, int format) {
+  write_format(*folder.create("format.new"), network, format);
+  folder.rename("format.new", name);
+}
+
+// Nothing unless the file is sound, and of this network. It may be of a later version.
+std::optional<int> sound_format_in(Folder& folder, const std::string& name, std::string_view network) {
+  constexpr int kBeyondAnyFormat = 100;
+  try {
+    const auto file = folder.open(name);
+    const Bytes contents = file ? file->read(0, format_line(kBeyondAnyFormat, network).size()) : Bytes();
+    for (int format = 1; format < kBeyondAnyFormat; ++format) {
+      if (std::string(contents.begin(), contents.end()) == format_line(format, network)) return format;
+    }
+    return std::nullopt;
+  } catch (const Unreadable&) {
+    return std::nullopt;
+  }
+}
+
 void start_folder(Folder& folder, std::string_view network) {
   // Every version has this file. To guess its format might pass over payments in silence.
   if (folder.open("pool-manifest")) {
     throw Damage(kFormatFile, "it is missing. Copy it from another folder of the version that last ran here");
   }
-  write_format(*folder.create("format.new"), network);
-  folder.rename("format.new", kFormatFile);
+  replace_format(folder, kFormatFile, network, kDataFormat);
 }
 
 // Today's files are at most about twice as large.
@@ -102,7 +122,23 @@ bool is_record_file(Folder& folder, const std::string& name) {
   return file && RecordFile::synced_length(*file, name) != 0;
 }
 
-MigrationLoss migrate(const Chain& chain, Folder& folder) { return migrate(chain, folder, all_steps()); }
+MigrationLoss migrate(const Chain& chain, Folder& folder) {
+  const NetworkName name = chain.traits().network;
+  const std::string_view network(name.data(), name.size());
+  const auto spare = sound_format_in(folder, kSpareFormatFile, network);
+  if (spare && !sound_format_in(folder, kFormatFile, network))
+    replace_format(folder, kFormatFile, network, *spare);
+  if (spare && *spare < kDataFormat) {
+    folder.sync();
+    folder.remove(kSpareFormatFile);  // the upgrade syncs that, before the spare would be wrong
+  }
+  MigrationLoss loss = migrate(chain, folder, all_steps());
+  if (spare != kDataFormat && !folder.space().is_short()) {
+    replace_format(folder, kSpareFormatFile, network, kDataFormat);
+    folder.sync();
+  }
+  return loss;
+}
 
 MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps) {
   const NetworkName name = chain.traits().network;

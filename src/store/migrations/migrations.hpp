@@ -1,6 +1,7 @@
 // Brings a data folder to today's format. Nothing outside this folder knows of an older one.
 //
 // The file `format` names the layout's version and the network, so that neither is ever mixed with another.
+// `format-spare` is a copy, which takes its place if it is lost or damaged.
 //
 // A migration happens whole or not at all. Its steps work on a `StagedFolder`, which leaves the old files as
 // they are. Then one byte of `format` changes, and only after that do the new files replace the old. So until
@@ -45,7 +46,7 @@ bool is_record_file(Folder& folder, const std::string& name);
 // network or of a later version. It removes dead drafts before it needs any room. Whatever names the folder
 // holds are durable on return.
 MigrationLoss migrate(const Chain& chain, Folder& folder);
-// The same, with other steps than the project's own.
+// The same, with other steps than the project's own, and with no spare.
 MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps);
 
 }  // namespace larkspur::store
