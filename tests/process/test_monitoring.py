@@ -11,7 +11,7 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 import yaml
 
-from nodes import ROOT, tool, wait_for
+from nodes import ROOT, preloading, tool, wait_for
 from ports import claim_port
 from raw_peer import RawPeer, stem
 
@@ -46,6 +46,7 @@ def scrape(tmp_path):
         config = (MONITORING / "prometheus.yml").read_text().replace("15s", "200ms")
         config = config.replace("127.0.0.1:7401", node.api).replace("alerts.yml", str(MONITORING / "alerts.yml"))
         (tmp_path / "prometheus.yml").write_text(config)
+        shutil.copy(node.data / "api.token", tmp_path / "larkspur.token")
         address = f"127.0.0.1:{claim_port()}"
         flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
         running.append(subprocess.Popen([tool("prometheus"), "--log.level=warn", *flags], cwd=tmp_path))
@@ -99,6 +100,15 @@ def test_the_metrics_count_what_happened(pair, wallet):
     assert found["process_resident_memory_bytes"] > home.private_mib() * 2**20
 
 
+def test_a_wait_for_the_disk_that_ends_in_a_refusal_is_counted_as_slow(network, wallet, tmp_path):
+    node = network.home(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk")))
+    (tmp_path / "disk.hangs").touch()
+    answer = node.submit(wallet.pay())
+    (tmp_path / "disk.hangs").unlink()
+    assert answer.body["code"] == "queue-full"
+    assert samples(node)["larkspur_acknowledgement_seconds_sum"] > 0.25
+
+
 def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):
     config = tmp_path / "hold.toml"
     config.write_text('[protocol]\nrelay_embargo = 600\ndead_after = 600\n')
@@ -118,8 +128,10 @@ def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):
     assert of_the_protocol() == before
 
 
-def test_promtool_accepts_the_configuration_and_each_alert_fires_when_it_should():
-    promtool("check", "config", MONITORING / "prometheus.yml")
+def test_promtool_accepts_the_configuration_and_each_alert_fires_when_it_should(tmp_path):
+    installed = shutil.copytree(MONITORING, tmp_path / "prometheus")
+    (installed / "larkspur.token").touch()
+    promtool("check", "config", installed / "prometheus.yml")
     promtool("check", "rules", "--lint-fatal", MONITORING / "alerts.yml")
     promtool("test", "rules", ALERT_TESTS)
     cases = [case for test in yaml.safe_load(ALERT_TESTS.read_text())["tests"] for case in test["alert_rule_test"]]
