@@ -20,6 +20,7 @@ STREAM_SECONDS = 30  # a quiet stream has a comment every 10 s
 RETRY_SECONDS = 1
 POLL_SECONDS = 0.2
 LATE_BLOCK_SECONDS = 65  # a node's clock may be a minute fast, and a block may take 5 s to reach it
+LONGEST_LIFE_SECONDS = 70 * 60  # no node takes a payment that expires later than this
 LARGEST_BATCH = 1000
 LARGEST_LOOKUP = 10_000
 TERMS = "payer", "payee", "amount", "fee", "nonce", "expiry", "hex"
@@ -195,11 +196,12 @@ class Node:
         Raises Forgotten if it is too old for the node to tell.
         """
         deadline, terms, all_fetched, watched_since = _deadline(timeout), {}, False, math.inf
+        expired_by = time.monotonic() + LONGEST_LIFE_SECONDS
         while True:
             payment = self._transaction(payment_id, deadline) or {}  # one that is on its way is unknown
             state = payment.get("state")
             status = self._get("/v1/status", deadline) if state == "expired" else None
-            if state == "replaced" or (status and status["chain"]["ledger"] != "chain"):
+            if state == "replaced":
                 raise NotPaid(f"payment {payment_id} is {state}")
             # `confirmed` can follow `expired`, until the node has every block from before the expiry.
             watched_since = min(watched_since, time.monotonic()) if status and status["watching"] else math.inf
@@ -217,8 +219,8 @@ class Node:
                 # 0 also means that it is not covered at all.
                 if state == "confirmed" or payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
                     return terms | payment
-                if not payment and time.time() >= terms["expiry"] * 60:
-                    raise Forgotten(f"the node has forgotten payment {payment_id}; go by its events")
+            if not payment and (time.time() >= terms["expiry"] * 60 if terms else time.monotonic() >= expired_by):
+                raise Forgotten(f"the node has forgotten payment {payment_id}; go by its events")
             if time.monotonic() > deadline:
                 raise TimedOut(f"payment {payment_id} is not safe to ship yet")
             time.sleep(POLL_SECONDS)

@@ -8,6 +8,7 @@ import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } fro
 
 const POLL_MS = 200;
 const LATE_BLOCK_MS = 65_000; // a node's clock may be a minute fast, and a block may take 5 s to reach it
+const LONGEST_LIFE_MS = 70 * 60_000; // no node takes a payment that expires later than this
 const LARGEST_BATCH = 1000;
 const LARGEST_LOOKUP = 10_000;
 
@@ -184,12 +185,11 @@ export class LarkspurNode implements Backend {
     const longEnough = Math.max(1, expected.coveredForMs ?? 10_000); // 0 also means that it is not covered at all
     let terms: Terms | undefined;
     let watchedSince = Infinity;
+    const expiredBy = performance.now() + LONGEST_LIFE_MS;
     for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
       const payment = await this.#transaction(id, until); // one that is on its way is unknown
       const status = payment?.state === "expired" ? JSON.parse(await this.#get("/v1/status", until)) : undefined;
-      if (payment?.state === "replaced" || (status && status.chain.ledger !== "chain")) {
-        throw new NotPaid(`payment ${id} is ${payment?.state}`);
-      }
+      if (payment?.state === "replaced") throw new NotPaid(`payment ${id} is replaced`);
       // `confirmed` can follow `expired`, until the node has every block from before the expiry.
       watchedSince = status?.watching ? Math.min(watchedSince, performance.now()) : Infinity;
       if (performance.now() >= watchedSince + LATE_BLOCK_MS) throw await this.#endOfExpired(id, terms ?? termsOf(payment), until);
@@ -204,8 +204,9 @@ export class LarkspurNode implements Backend {
           throw new NotPaid(`payment ${id} pays ${terms.amount} to ${terms.payee}`);
         }
         if (payment && (payment.state === "confirmed" || (payment.covered_for_ms ?? 0) >= longEnough)) return { ...terms, ...payment };
-        if (!payment && Date.now() >= terms.expiry * 60_000) throw new Forgotten(`the node has forgotten payment ${id}; go by its events`);
       }
+      const hasExpired = terms ? Date.now() >= terms.expiry * 60_000 : performance.now() >= expiredBy;
+      if (!payment && hasExpired) throw new Forgotten(`the node has forgotten payment ${id}; go by its events`);
       if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet`);
     }
   }
