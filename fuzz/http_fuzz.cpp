@@ -89,7 +89,7 @@ struct Node {
           blocks,
           PoolFeed(*store, relay),
           changes,
-          PolicyAnswers({io, larkspur_node(), settings, relay.policy(), keeper, *store, blocks, watch}),
+          PolicyAnswers({io, larkspur_node(), settings, relay, keeper, *store, blocks, watch}),
           BodyLists(io, *store, [this] { server.resume_bodies(); }),
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, discovery},

@@ -183,7 +183,7 @@ class Policy {
   // The open entries of the sender that a peer's doubt names, in order of conflict key.
   virtual std::vector<KeyedEntry> entries_of(const wire::SenderTag& /*sender*/) const { return {}; }
 
-  // Only a node's HTTP API uses the next three. It calls the first until that returns true, before it asks
+  // Only a node's HTTP API uses the next four. It calls the first until that returns true, before it asks
   // the others or writes a `NodeProgram::Page`. So a policy may make its index then, a few milliseconds at a
   // time.
   virtual bool survey() { return true; }
@@ -194,6 +194,10 @@ class Policy {
   // Open entries of at most so many bytes that one block could confirm in this order, the best-paying first.
   // Nothing if the policy can't tell.
   virtual std::optional<std::vector<Position>> best(std::size_t /*bytes*/) const { return std::nullopt; }
+  // The same, for a policy that minds expiries. `latest` is the later of the node's time and the chain's.
+  virtual std::optional<std::vector<Position>> best_at(std::size_t bytes, Now /*latest*/) const {
+    return best(bytes);
+  }
 
  protected:
   Now now() const { return now_; }

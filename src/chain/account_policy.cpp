@@ -28,6 +28,7 @@ void AccountPolicy::reload() {
   payers_.clear();
   market_ = FeeMarket(settings().chain_ledger);
   queue_.clear();
+  unsorted_.clear();
   previews_.clear();
   next_place_.reset();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
@@ -215,11 +216,23 @@ std::optional<Refusal> AccountPolicy::judge_terms(const Terms& terms, const InFl
 
 std::uint64_t AccountPolicy::min_fee() const { return least_fee(settings(), pool().bytes()); }
 
+void AccountPolicy::sort_for_survey() {
+  sorts_again_at_ = now().time;
+  for (const PublicKey& key : unsorted_) {
+    const Payer& payer = *find(key);
+    sorts_again_at_ +=
+        kRestPerSortedSpend * (std::ssize(payer.pending.spends().entries()) + std::ssize(payer.others));
+    review_later(key);
+  }
+  surveying_ = true;
+}
+
 bool AccountPolicy::survey() {
   if (!started_) {
     start();
     surveying_ = true;
   }
+  if (!surveying_ && !unsorted_.empty() && now().time >= sorts_again_at_) sort_for_survey();
   if (surveying_) work();
   surveying_ &= has_work();
   return !surveying_ && loaded_;
@@ -249,9 +262,10 @@ PolicyData AccountPolicy::pending_account(const PublicKey& key, const Unsettled&
   return pending;
 }
 
-std::optional<std::vector<Position>> AccountPolicy::best(std::size_t bytes) const {
-  const Minute soon = now().minute + (now().rest_of_minute() <= tuning::kPromisedSpread ? 1 : 0);
-  return market_.best(payers_, bytes, std::max(soon, expired_through_), !has_work());
+std::optional<std::vector<Position>> AccountPolicy::best_at(std::size_t bytes, Now latest) const {
+  const Minute soon = latest.minute + (latest.rest_of_minute() <= tuning::kPromisedSpread ? 1 : 0);
+  const bool reviewed = !has_work() && soon <= now().minute + 1;
+  return market_.best(payers_, bytes, std::max(soon, expired_through_), reviewed);
 }
 
 std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) const {
@@ -423,6 +437,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
     payer.add_aside(terms, position);
   } else if (!settings().chain_ledger && payer.pending.spends().entries().size() >= kMostSortedOnArrival) {
     payer.add_other(terms, position);
+    unsorted_.insert(terms.payer);
   } else {
     payer.add_pending(terms, position, now().minute);
     market_.added(payer, terms);
@@ -468,6 +483,7 @@ AccountPolicy::Spends AccountPolicy::in_review_order(const Payer& payer) const {
 
 void AccountPolicy::review(const PublicKey& key) {
   previews_.erase(key);
+  unsorted_.erase(key);
   Payer& payer = *payers_.find(key);
   const Spends all = in_review_order(payer);
   for (const SpendsByNonce::Entry& each : all) pool().prefetch(each.handle);

@@ -94,7 +94,10 @@ class AccountPolicy final : public Policy {
   // aside does not count.
   PolicyData pending_account(const PublicKey& key, const Unsettled& counted) const override;
   // Without those in their last ten seconds, which may expire before the block is made.
-  std::optional<std::vector<Position>> best(std::size_t bytes) const override;
+  std::optional<std::vector<Position>> best_at(std::size_t bytes, Now latest) const override;
+  std::optional<std::vector<Position>> best(std::size_t bytes) const override {
+    return best_at(bytes, now());
+  }
 
   Verdict judge(const Header& header) const override;
   void prefetch(const Header& header) const override;
@@ -121,8 +124,10 @@ class AccountPolicy final : public Policy {
   using Payer = PayerTable::Payer;
 
   // An open ledger sets a payer no limit, and a spend that comes out of order moves all the higher ones. So
-  // past this many, new ones wait for a review to sort them.
+  // past this many, new ones wait for a review to sort them. A survey brings one, and then rests for each
+  // spend, so that questions can't make that take more than a small part of the thread.
   static constexpr std::size_t kMostSortedOnArrival = 10'000;
+  static constexpr Duration kRestPerSortedSpend = std::chrono::microseconds(5);
 
   // What is left of a pass over the pool's log.
   struct Pass {
@@ -185,11 +190,14 @@ class AccountPolicy final : public Policy {
   void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
   void note_coverage_change(Position position);
+  void sort_for_survey();
 
   bool started_ = false;
   bool surveying_ = false;
   bool loaded_ = false;  // and every payer has been reviewed since
   bool may_lag_ = true;  // no block has come since the start, since a freeze, or since `block_due_`
+  std::set<PublicKey> unsorted_;
+  Time sorts_again_at_ = kLongAgo;
   Time block_at_ = kLongAgo;
   Duration block_took_{};
   Time block_due_ = kNever;

@@ -82,7 +82,7 @@ class Node {
              blocks_,
              PoolFeed(store, relay_),
              changes_,
-             PolicyAnswers({io, program, config.settings, relay_.policy(), keeper_, store, blocks_, watch_}),
+             PolicyAnswers({io, program, config.settings, relay_, keeper_, store, blocks_, watch_}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_, send_proxy_.get()},

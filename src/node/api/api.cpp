@@ -58,6 +58,7 @@ void page_of_the_chain(Api& api, const HttpRequest& request, HttpReply reply) {
 }
 
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
+  api.answers.follow_clock();
   return transaction_state(last_segment(request.path), api.keeper, api.store,
                            api.health.settings.chain_ledger ? &api.health.watch : nullptr);
 }

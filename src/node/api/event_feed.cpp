@@ -45,8 +45,9 @@ void append_details(const Chain& chain, const Event& event, bool names_payee, st
 }
 
 constexpr Duration kLongestWaitForEvents = std::chrono::seconds(2);
-// For a page that has some events already. The clients give a node five seconds.
-constexpr Duration kLongestWaitToCatchUp = std::chrono::seconds(4);
+// For a page that has some events already. The clients give a node five seconds, and a page that
+// nothing wakes is looked at only once a second.
+constexpr Duration kLongestWaitToCatchUp = std::chrono::milliseconds(3500);
 
 // How things stood at some moment after a request, when every change so far had its event.
 struct Standing {

@@ -11,6 +11,19 @@ namespace {
 // Ten seconds of the designed peak. Choosing more would hold up the node for over a tenth of a second.
 constexpr std::size_t kLargestBestBlock = std::size_t{32} << 20;
 
+Now agreed_time(const Relay& relay, Now wall) {
+  const auto instead = relay.clock(wall).instead;
+  return instead ? Now::at(wall.time, *instead) : wall;
+}
+
+// A wall clock may be up to a minute slow before the chain's overrules it, but the next block goes by the
+// chain's.
+Now latest_time(const Relay& relay, Now wall) {
+  const Duration ahead = relay.clock(wall).wall_ahead.value_or(Duration{});
+  if (ahead >= Duration{}) return agreed_time(relay, wall);
+  return Now::at(wall.time, std::chrono::minutes(wall.minute) + std::chrono::seconds(wall.second) - ahead);
+}
+
 }  // namespace
 
 HttpResponse page_response(const NodeProgram::Page& page, const Policy& policy) {
@@ -35,13 +48,18 @@ const NodeProgram::Page* chain_page(const NodeProgram& program, std::string_view
   return found != program.pages.end() ? &*found : nullptr;
 }
 
+void PolicyAnswers::follow_clock() {
+  parts_.relay.policy().set_time(agreed_time(parts_.relay, read_clocks()));
+}
+
 void PolicyAnswers::when_current(HttpReply reply, std::function<HttpResponse()> answer) {
   parts_.blocks.between_blocks([this, reply = std::move(reply), answer = std::move(answer)] {
     if (parts_.watch.half_applied())
       return reply(HttpResponse::problem(503, "disk-failed", "The disk failed."));
     // This may run outside its connection's turn, so the server would not catch what the chain throws.
     try {
-      if (parts_.policy.survey()) return reply(answer());
+      follow_clock();
+      if (parts_.relay.policy().survey()) return reply(answer());
     } catch (const std::exception& error) {
       log_exception("a question to the policy", error);
       return reply(HttpResponse::problem(503, "queue-full", "The node failed to answer."));
@@ -60,7 +78,7 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
     const Unsettled counted = published_end ? Unsettled{.before = *published_end}
                                             : Unsettled{.in_flight = parts_.keeper.in_flight(key)};
     boost::json::object document =
-        account_json(parts_.program, parts_.policy, parts_.store.ledger(), key, counted);
+        account_json(parts_.program, parts_.relay.policy(), parts_.store.ledger(), key, counted);
     // The status may be from another moment, or from another node behind a proxy.
     if (parts_.settings.chain_ledger) document["watching"] = parts_.watch.watching(read_clocks());
     return HttpResponse::json(200, document);
@@ -68,7 +86,7 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
 }
 
 void PolicyAnswers::page(const NodeProgram::Page& page, HttpReply reply) {
-  when_current(std::move(reply), [this, &page] { return page_response(page, parts_.policy); });
+  when_current(std::move(reply), [this, &page] { return page_response(page, parts_.relay.policy()); });
 }
 
 void PolicyAnswers::best(const HttpRequest& request, BodyLists& lists, HttpReply reply) {
@@ -78,7 +96,8 @@ void PolicyAnswers::best(const HttpRequest& request, BodyLists& lists, HttpReply
   if (!bytes) return reply(HttpResponse::bad_field("max_bytes", "must be given, as a whole number"));
   when_current(std::move(reply), [this, &lists, bytes = *bytes, hex = shown->hex, terms = shown->terms] {
     if (auto refusal = lists.refusal()) return std::move(*refusal);
-    auto block = parts_.policy.best(std::min(bytes, kLargestBestBlock));
+    auto block = parts_.relay.policy().best_at(std::min(bytes, kLargestBestBlock),
+                                               latest_time(parts_.relay, read_clocks()));
     if (!block) return HttpResponse::problem(404, "not-found", "This chain does not rank its transactions.");
     return lists.entries(std::move(*block), parts_.store.ledger().height(), {.hex = hex, .terms = terms});
   });

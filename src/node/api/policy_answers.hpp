@@ -22,7 +22,7 @@ class PolicyAnswers {
     boost::asio::io_context& io;
     const NodeProgram& program;
     const Settings& settings;
-    Policy& policy;
+    Relay& relay;
     const PaymentKeeper& keeper;
     Store& store;
     BlockIntake& blocks;
@@ -35,6 +35,8 @@ class PolicyAnswers {
   void account(const HttpRequest& request, HttpReply reply, std::optional<Position> published_end = {});
   void page(const NodeProgram::Page& page, HttpReply reply);
   void best(const HttpRequest& request, BodyLists& lists, HttpReply reply);
+  // The relay tells the policy the time with its next input. After a pause, a question may come before that.
+  void follow_clock();
 
  private:
   void when_current(HttpReply reply, std::function<HttpResponse()> answer);

@@ -28,22 +28,43 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
   return {.content_type = "application/json", .body = body + "}\n"};
 }
 
+std::optional<HttpResponse> why_no_state(const TxHistory& history) {
+  if (history.state == State::kSaving) {
+    // It is not acknowledged yet. But it is about to travel, and a wallet would take a 404 for a failure.
+    return HttpResponse::problem(503, "queue-full",
+                                 "The payment is not on disk yet. It may still be relayed, so send only the "
+                                 "same bytes again.");
+  }
+  if (history.state == State::kUnreadable && !is_settled(history.fate)) {
+    return HttpResponse::problem(503, "disk-failed",
+                                 "The disk failed. Ask again later, or ask another node.");
+  }
+  if (history.state == State::kUnknown && !is_settled(history.fate)) {
+    return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
+  }
+  return std::nullopt;
+}
+
 // Holds `seen` back for the moment until the entry is synced, so that whoever hears it finds it on a page.
+// A stalled disk ends the wait, since the payment is in the pool all the same.
 class OnceSynced final : public BodySource {
  public:
   OnceSynced(const TxId& id, const Store& store, Watch* watch) : id_(id), store_(store), watch_(watch) {}
 
   Next produce(std::string& out) override {
-    const TxHistory history = store_.history(id_);
-    if (history.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_.chain(), id_, history, watch_).body;
+    history_ = store_.history(id_);
+    if (why_no_state(history_)) return Next::kRefused;
+    if (history_.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
+    out += describe(store_.chain(), id_, history_, watch_).body;
     return Next::kDone;
   }
+  HttpResponse refusal() const override { return why_no_state(history_).value_or(BodySource::refusal()); }
 
  private:
   TxId id_;
   const Store& store_;
   Watch* watch_;
+  TxHistory history_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
 
@@ -58,19 +79,7 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
     store.witness(*id);
     history = store.history(*id);
   }
-  if (history.state == State::kSaving) {
-    // It is not acknowledged yet. But it is about to travel, and a wallet would take a 404 for a failure.
-    return HttpResponse::problem(503, "queue-full",
-                                 "The payment is not on disk yet. It may still be relayed, so send only the "
-                                 "same bytes again.");
-  }
-  if (history.state == State::kUnreadable && !is_settled(history.fate)) {
-    return HttpResponse::problem(503, "disk-failed",
-                                 "The disk failed. Ask again later, or ask another node.");
-  }
-  if (history.state == State::kUnknown && !is_settled(history.fate)) {
-    return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
-  }
+  if (auto refusal = why_no_state(history)) return std::move(*refusal);
   if (history.state == State::kSyncing) {
     store.hurry_pool();
     return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, watch)};
