@@ -132,7 +132,10 @@ def serve_orders(processor: Processor, host: str, port: int) -> ThreadingHTTPSer
             self.end_headers()
             self.wfile.write(f"{text}\n".encode())
 
-    return ThreadingHTTPServer((host, port), Orders)
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 1024  # with the usual 5, some of a burst of customers are cut off
+
+    return Server((host, port), Orders)
 
 
 def main() -> None:

@@ -8,8 +8,9 @@ import pytest
 
 from nodes import wait_for
 from payments import tx_id
+from raw_peer import plant
 from test_clients import DRIVERS, Call, installed  # noqa: F401
-from test_watches import change
+from test_watches import change, read
 
 DROPPED, FIRST, LATER = (bytes([number]) * 32 for number in (1, 2, 3))
 
@@ -102,3 +103,35 @@ def test_a_large_change_does_not_wait_out_its_long_timeout_at_a_frozen_spare(rea
     two.pause()
     reader = read_watch(apis=[one.api, two.api], keys=[f"{number:064}" for number in range(10_000)], later="", last="")
     wait_for(lambda: reader.having("place"), "a page")
+
+
+def read_until_its_key_is_removed(read_watch, nodes):
+    reader = read_watch(apis=[node.api for node in nodes], keys=[FIRST.hex()], later=LATER.hex(), last="")
+    wait_for(lambda: reader.having("hex") and "place" in reader.lines[-1], "the removal")
+    return reader
+
+
+def test_a_spare_keeps_a_removed_key_while_its_seen_sale_may_be_on_its_way(read_watch, network, wallet):
+    (first_hub, one), (hub, two) = (network.watching_pair(wallet.account(10**6)) for _ in range(2))
+    [sale] = plant(first_hub, [wallet.pay(FIRST)])
+    read_until_its_key_is_removed(read_watch, [one, two])
+    two.wait_holds(plant(hub, [sale]))
+    assert tx_id(sale) in [event.get("id") for event in read(two)[0]]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing outside the node that was read keeps it")
+def test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restart(read_watch, network, wallet):
+    hub, one = network.watching_pair(wallet.account(10**6))
+    two = network.home(flags=one.flags).wait_watching(1, accounts=[wallet.account(10**6)])
+    change(two)
+    two.stop()
+    [sale] = plant(hub, [wallet.pay(FIRST)])
+    reader = read_until_its_key_is_removed(read_watch, [one, two])
+    after = reader.having("place")[-1]["place"]
+    reader.process.kill()
+    one.kill()
+    two.restart().wait_watching(1, accounts=[wallet.account(10**6)]).wait_holds([sale])
+    reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
+    wait_for(lambda: reader.having("place")[3:], "some pages")
+    if not reader.having("hex") and not reader.having("reason"):
+        pytest.fail("neither the sale nor a gap")

@@ -17,6 +17,7 @@ PAGE_SIZE = 5000
 POLL_SECONDS = 0.1
 CHANGE_SECONDS = 2  # of a node's silence, after which a change that another has taken goes on without it
 READ_SECONDS = 5  # likewise for the reader
+SPREAD_SECONDS = 15  # a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
 RETURN_SECONDS = 5  # to a node that was left, since the reason for that may come with every block
 
 
@@ -56,6 +57,7 @@ class Watch:
         self._place = self._place_at("")
         self._runs: dict[Copy, str] = {}  # in which each node was given all keys
         self._read_at: dict[Copy, float] = {}
+        self._spread_by: dict[str, float] = {}  # when each key's last sale will have reached every node
         self._late_adds = 0  # of keys that somebody may have paid before any node had them
 
     @property
@@ -92,11 +94,12 @@ class Watch:
         if not removed:
             return
         with self._changed:
+            times = {key: self._spread_by.pop(key, -math.inf) for key in removed}
             for copy in self._copies:
                 if copy is self._current:
                     copy.owe(dict.fromkeys(removed, False))
                 else:
-                    copy.remove_at(removed, self._place.tip)
+                    copy.remove_at(times, self._place.tip)
             self._wait_for_change()
 
     def delete(self) -> None:
@@ -134,6 +137,8 @@ class Watch:
             progress = place.nodes[self._copies.index(copy)]
             events, caught_up = place.take(progress, page, keys_were_fresh=late_adds_read == self._late_adds)
             late_adds_read = late_adds if caught_up else late_adds_read
+            spread_by = time.monotonic() + SPREAD_SECONDS
+            self._spread_by |= {event["payee"]: spread_by for event in events if event["type"] == "seen"}
             yield Page(events, str(place), caught_up, page["starts_over"])
             if len(page["events"]) < PAGE_SIZE:
                 self._choose_node(caught_up)

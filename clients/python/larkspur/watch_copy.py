@@ -23,7 +23,7 @@ class Copy:
         self.failed_rounds = 0
         self._fresh, self._changed = fresh, changed
         self._owed: dict[str, bool] = {}
-        self._leaving: dict[str, int] = {}  # keys, each with the height that the node must have before it drops them
+        self._leaving: dict[str, tuple[int, float]] = {}  # keys, each with the height and time from which it may go
         self._status: tuple[float, dict[str, Any]] = -math.inf, {}
         self._sent_at = math.inf
         self._has_begun = self._wants_status = self._is_working = self._stops = False
@@ -36,10 +36,10 @@ class Copy:
                 self._leaving.pop(key, None)
             self._ask()
 
-    def remove_at(self, keys: list[str], height: int) -> None:
+    def remove_at(self, times: dict[str, float], height: int) -> None:
         """A node that lags must first see these keys' sales, or it could not tell of a fork that takes them back."""
         with self._changed:
-            self._leaving |= dict.fromkeys(keys, height)
+            self._leaving |= {key: (height, at) for key, at in times.items()}
             self._ask()
 
     def recent_status(self) -> dict[str, Any]:
@@ -53,6 +53,7 @@ class Copy:
     def fail(self, why: Exception) -> None:
         with self._changed:
             self.failure, self._status = why, (-math.inf, {})
+            self._has_begun &= getattr(why, "code", None) != "not-found"
             self._ask()
 
     def silence(self) -> float:
@@ -90,17 +91,19 @@ class Copy:
             self._changed.notify_all()
 
     def _send_round(self) -> None:
-        if self.failure or not self._has_begun:
+        """It begins no watch before it must, since a wiped node should get its snapshot first."""
+        if (self.failure and self._owed) or not self._has_begun:
             self._request("POST", f"{self.path}/keys", {})  # a large request would take much longer to fail
             self._has_begun = True
         self._deliver()
-        if not self._wants_status and not self._leaving:
+        if not (self._wants_status or self._leaving or self.failure):
             return
         self._wants_status = False
         status = self._request("GET", "/v1/status")
         self._status = time.monotonic(), status
         if status["watching"] and not status["missed_payments"]:
-            for key in [key for key, height in self._leaving.items() if height <= status["chain"]["height"]]:
+            tip, now = status["chain"]["height"], time.monotonic()
+            for key in [key for key, (height, at) in self._leaving.items() if height <= tip and at <= now]:
                 del self._leaving[key]
                 self._owed[key] = False
             self._deliver()

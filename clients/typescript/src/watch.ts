@@ -2,7 +2,7 @@
 import { LarkspurError, Refused, TimedOut } from "./errors.js";
 import type { LarkspurNode, Resuming } from "./node.js";
 import { sleep } from "./transport.js";
-import { Changes, Copy } from "./watch_copy.js";
+import { Changes, Copy, isNotFound } from "./watch_copy.js";
 import { type NodePage, Place, type Progress, type WatchEvent } from "./watch_place.js";
 
 export type { WatchEvent };
@@ -11,6 +11,7 @@ const PAGE_SIZE = 5000;
 const POLL_MS = 100;
 const CHANGE_MS = 2000; // of a node's silence, after which a change that another has taken goes on without it
 const READ_MS = 5000; // likewise for the reader
+const SPREAD_MS = 15_000; // a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
 const RETURN_MS = 5000; // to a node that was left, since the reason for that may come with every block
 
 export interface Page {
@@ -37,10 +38,6 @@ function checkedKeys(keys: Iterable<string>): string[] {
   });
 }
 
-function isNotFound(error: unknown): boolean {
-  return error instanceof Refused && error.code === "not-found";
-}
-
 export class Watch {
   readonly #changed = new Changes();
   readonly #fresh = new Set<string>(); // until their `add` returns
@@ -48,6 +45,7 @@ export class Watch {
   readonly #options: WatchOptions;
   readonly #runs = new Map<Copy, string>(); // in which each node was given all keys
   readonly #readAt = new Map<Copy, number>();
+  readonly #spreadBy = new Map<string, number>(); // when each key's last sale will have reached every node
   #current: Copy;
   #place: Place;
   #lateAdds = 0; // of keys that somebody may have paid before any node had them
@@ -91,9 +89,11 @@ export class Watch {
   async remove(keys: Iterable<string>): Promise<void> {
     const removed = checkedKeys(keys);
     if (removed.length === 0) return;
+    const times = new Map(removed.map((key) => [key, this.#spreadBy.get(key) ?? -Infinity]));
+    for (const key of removed) this.#spreadBy.delete(key);
     for (const copy of this.#copies) {
       if (copy === this.#current) copy.owe(removed, false);
-      else copy.removeAt(removed, this.#place.tip);
+      else copy.removeAt(times, this.#place.tip);
     }
     await this.#waitForChange();
   }
@@ -128,6 +128,7 @@ export class Watch {
       this.#readAt.set((last = copy), performance.now());
       const { events, caughtUp } = place.take(this.#progress(copy), page, lateAddsRead === this.#lateAdds);
       if (caughtUp) lateAddsRead = lateAdds;
+      for (const event of events) if (event.type === "seen") this.#spreadBy.set(event.payee, performance.now() + SPREAD_MS);
       yield { events, cursor: String(place), caughtUp, startsOver: page.startsOver };
       if (page.events.length === PAGE_SIZE) continue;
       this.#chooseNode(caughtUp);

@@ -1,10 +1,15 @@
 // A watch's keys at one node. They are sent in the background, so that a node which fails holds up no caller.
 import type { Status } from "./answers.js";
+import { Refused } from "./errors.js";
 import type { LarkspurNode } from "./node.js";
 
 const MOST_KEYS = 10_000; // in one request
 const RETRY_MS = 500;
 const STATUS_MS = 6000; // for which one counts; longer than a page may take
+
+export function isNotFound(error: unknown): boolean {
+  return error instanceof Refused && error.code === "not-found";
+}
 
 /** Wakes those who wait for some copy of a watch to change. */
 export class Changes {
@@ -36,7 +41,7 @@ export class Copy {
   done = 0;
   failedRounds = 0;
   #owed = new Map<string, boolean>();
-  readonly #leaving = new Map<string, number>(); // keys, each with the height that the node must have before it drops them
+  readonly #leaving = new Map<string, { height: number; at: number }>(); // keys, and from when each may go
   #status: { at: number; status: Status } | undefined;
   #sentAt = Infinity;
   #hasBegun = false;
@@ -58,8 +63,8 @@ export class Copy {
   }
 
   /** A node that lags must first see these keys' sales, or it could not tell of a fork that takes them back. */
-  removeAt(keys: readonly string[], height: number): void {
-    for (const key of keys) this.#leaving.set(key, height);
+  removeAt(times: ReadonlyMap<string, number>, height: number): void {
+    for (const [key, at] of times) this.#leaving.set(key, { height, at });
     this.#ask();
   }
 
@@ -72,6 +77,7 @@ export class Copy {
 
   fail(why: Error): void {
     [this.failure, this.#status] = [why, undefined];
+    this.#hasBegun &&= !isNotFound(why);
     this.#ask();
   }
 
@@ -117,19 +123,20 @@ export class Copy {
     this.changed.notify();
   }
 
+  /** It begins no watch before it must, since a wiped node should get its snapshot first. */
   async #sendRound(): Promise<void> {
-    if (this.failure || !this.#hasBegun) {
+    if ((this.failure && this.#owed.size > 0) || !this.#hasBegun) {
       await this.#request("POST", `${this.path}/keys`, {}); // a large request would take much longer to fail
       this.#hasBegun = true;
     }
     await this.#deliver();
-    if (!this.#wantsStatus && this.#leaving.size === 0) return;
+    if (!this.#wantsStatus && this.#leaving.size === 0 && !this.failure) return;
     this.#wantsStatus = false;
     const status = await this.#request<Status>("GET", "/v1/status");
     this.#status = { at: performance.now(), status };
     if (!status.watching || status.missed_payments) return;
-    for (const [key, height] of this.#leaving) {
-      if (height > status.chain.height) continue;
+    for (const [key, { height, at }] of this.#leaving) {
+      if (height > status.chain.height || at > this.#status.at) continue;
       this.#leaving.delete(key);
       this.#owed.set(key, false);
     }
