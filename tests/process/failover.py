@@ -71,6 +71,12 @@ class Failover(ExitStack):
         pages = site.gate.pages
         wait_for(lambda: site.gate.pages > pages + 5, "the processor to read a node", PATIENCE)
 
+    def wait_in_touch(self, site):
+        """The last episode's victim may still count as failed, and would then miss this one's keys."""
+        for number in range(3):  # a client may send two before it counts the node as well
+            key = self.processor.order(f"idle-{self.played}-{number}").hex().encode()
+            wait_for(lambda: any(key in body for body in site.gate.posted), "a node to get a key", PATIENCE)
+
     def funded_wallet(self):
         wallet = Wallet()
         self.chain.add(accounts=[wallet.account(10**9)])
@@ -95,6 +101,7 @@ class Failover(ExitStack):
         print(episode)
         self.played += 1
         victim, spare = self.sites[episode.victim], self.sites[1 - episode.victim]
+        self.wait_in_touch(spare)
         if episode.folder == "restored":
             victim.back_up()
         victim.suffer(episode.at_order)
