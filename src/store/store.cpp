@@ -141,6 +141,8 @@ struct Store::Parts final : store::PoolListener {
   store::MissedQueue missed;
   store::UnsavedGaps gaps;
   store::DurableLedger ledger;
+  // Until the relay has reviewed the next block. What is set aside meanwhile may be funded on both branches.
+  std::optional<std::uint64_t> rolled_back_to;
   Position reported_synced = pool.synced();
   std::optional<std::string> reported_loss = records.own_log().loss();
 };
@@ -267,10 +269,13 @@ StoreNews Store::poll(bool reviewing) {
   const bool sweeping = parts.pool.sweep();
   const Position synced = parts.pool.synced();
   const bool judging = parts.settlements.work(reviewing);
-  if (!parts.settlements.undoing()) parts.pool.limit_set_aside();
+  if (!reviewing && !parts.settlements.undoing() && parts.ledger.height() > parts.rolled_back_to)
+    parts.rolled_back_to.reset();
+  if (!parts.rolled_back_to) parts.pool.limit_set_aside();
   StoreNews news{.undone = parts.ledger.take_undone(!reviewing && !sweeping && !parts.settlements.undoing()),
                  .taken = parts.ledger.take_piece()};
   if (news.undone) parts.missed.forget_above(news.undone->height);
+  if (news.undone) parts.rolled_back_to = news.undone->height;
   if (news.undone) parts.settlements.undone(*news.undone);
   if (news.undone) parts.events.rolled_back(news.undone->height);
   if (news.taken) parts.settlements.taken(*news.taken);

@@ -3,6 +3,7 @@
 
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
+#include "tests/store/running_store.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -218,6 +219,21 @@ TEST(Dropping, LeavesEachEntryOrANoteOfItWheneverThePowerFails) {
     EXPECT_GE(node.check(), 24);
     EXPECT_FALSE(node.alarm.raised());
   }
+}
+
+TEST(Dropping, NothingGoesBetweenARollbackAndTheReviewOfItsBlock) {
+  FragileFolder folder;
+  RunningStore node(folder, {.most_set_aside = 900, .segment_bytes = 2000}, 0);
+  for (std::uint64_t serial = 0; serial < kSpends; ++serial) node.pool.append(numbered(serial), false);
+  ASSERT_TRUE(node.settle() && node.take({1}));
+  node.store.reorganise(0, {1});
+  ASSERT_TRUE(eventually([&] { return node.store.poll().undone.has_value(); }));
+  for (Position position = 0; position < kSpends; ++position) node.pool.settle(position, Fate::kDeferred);
+  ASSERT_TRUE(eventually([&] { return node.store.poll().taken.has_value(); }));
+  node.store.poll(/*reviewing=*/true);
+  const auto has_dropped = [&] { return node.pool.dropped(numbered(0).sender()) != nullptr; };
+  EXPECT_FALSE(has_dropped());
+  EXPECT_TRUE(eventually([&] { return node.poll(), has_dropped(); }));
 }
 
 }  // namespace
