@@ -6,7 +6,7 @@
 
 **Cause.** The book said "finished" before the caller knew.
 
-**Fix.** An order may have its caller's id, which is paid once whatever the book says of the telling. Without an id, an error at the last save is raised only if the next call would still find the order unfinished.
+**Fix.** An order may have its caller's id, which is paid once whatever the book says of the telling. Without an id, an error at the last save is raised only if the next call would still find the order unfinished. The command line's exit status follows the same rule.
 
 Nothing but an id cures the kill. Take the last write before the return. A program that dies just after it leaves the same disk as one that went on. The first one's retry and the second one's new order are the same call, and need opposite answers.
 Writing the note after the return, at the next call or at exit, only swaps the harm: a real second order is taken for the first, and is reported though never paid. Dropping the last sync narrows the moment and keeps it.

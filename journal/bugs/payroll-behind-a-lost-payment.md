@@ -4,7 +4,7 @@
 
 **How it showed.** A node died with one acknowledged payment. At another node the clients reported four more orders, and none was paid.
 
-**Cause.** They sent again only unfinished payments.
+**Cause.** They sent again only unfinished payments. So did the command line, through gateways.
 
 **Fix.** Before each signature, every earlier payment from `pending_nonce` on is sent again.
 

@@ -83,8 +83,11 @@ tl::expected<GatewayBackend::Quote, ApiError> GatewayBackend::first_quote(const 
     auto quote = read_answer(gateway, gateway.get("/v1/fees"), [&](const boost::json::value& fees) {
       is_our_network = fees.at("network").as_string() == name(network_);
       const auto bits = std::min<std::uint64_t>(number_in(fees, "prefix_bits"), kMostPrefixBits);
+      const std::int64_t now = read_clocks().minute;  // older gateways name none
+      const std::int64_t theirs =
+          fees.as_object().contains("minute") ? fees.at("minute").to_number<Minute>() : now;
       return Quote{place, number_in(fees, "min_fee"), number_in(fees, "suggested"),
-                   static_cast<unsigned>(bits)};
+                   static_cast<unsigned>(bits), theirs - now};
     });
     if (quote ? is_our_network : unless_busy && quote.error().status == 429) return quote;
     troubles +=
@@ -177,10 +180,16 @@ tl::expected<PaymentTerms, std::string> GatewayBackend::terms(const PublicKey& p
   const auto account = account_of(payer);
   if (!account) return tl::unexpected(account.error().message);
   const Quote own = own_.value();
-  const Quote other = std::max(own.min_fee, own.suggested) > 1 ? first_quote(seconders()).value_or(own) : own;
-  return PaymentTerms::of(minute, network_, *account,
-                          boost::json::object{{"min_fee", std::min(own.min_fee, other.min_fee)},
-                                              {"suggested", std::min(own.suggested, other.suggested)}});
+  const bool needs_a_second = std::max(own.min_fee, own.suggested) > 1 || std::abs(own.minutes_ahead) > 1;
+  const Quote other = needs_a_second ? first_quote(seconders()).value_or(own) : own;
+  PaymentTerms terms =
+      PaymentTerms::of(minute, network_, *account,
+                       boost::json::object{{"min_fee", std::min(own.min_fee, other.min_fee)},
+                                           {"suggested", std::min(own.suggested, other.suggested)}});
+  const std::int64_t nearer =
+      std::abs(own.minutes_ahead) < std::abs(other.minutes_ahead) ? own.minutes_ahead : other.minutes_ahead;
+  terms.minutes_ahead = std::abs(nearer) > 1 ? nearer : 0;  // the minute may have turned on the way
+  return terms;
 }
 
 // Returns whether one more carrier has taken it.

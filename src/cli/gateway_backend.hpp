@@ -54,6 +54,7 @@ class GatewayBackend final : public WalletBackend {
     std::uint64_t min_fee = 0;
     std::uint64_t suggested = 0;
     unsigned prefix_bits = 0;
+    std::int64_t minutes_ahead = 0;  // of this machine's clock
   };
   struct Listing {
     std::size_t from = 0;

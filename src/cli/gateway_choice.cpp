@@ -1,21 +1,21 @@
 #include "cli/gateway_choice.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <iterator>
 #include <sstream>
 
+#include "cli/wallet_descriptor.hpp"
 #include "cli/wallet_file.hpp"
 #include "link/gateway_search.hpp"
 #include "link/name_lookups.hpp"
-#include "node/contact_files.hpp"
 #include "program/text_file.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr std::size_t kEnoughGateways = 3;  // its own, the checker and a stand-in
+constexpr std::size_t kFirstSpare = 4;
 
 struct KnownGateway {
   Address address;
@@ -68,10 +68,15 @@ class GatewayChoice {
     if (usable(*network).empty()) return none_found();
     GatewayBackend gateways(usable(*network), *network);
     if (options_.seeds.empty() || gateways.own_gateway()) return gateways;
-    // Only what a seed answers shows that the gateways are gone, and not our own line.
-    const std::vector<Address> found = search(*network);
+    // No carrier answers. They may come back, so only spares make room for new ones.
+    std::vector<Address> found = search(*network);
+    std::erase_if(found, [&](const Address& each) {
+      return std::ranges::count(known_, KnownGateway{each, *network}) > 0;
+    });
     if (found.empty() || gateways.own_gateway()) return gateways;
-    std::erase_if(known_, [&](const KnownGateway& each) { return each.network == *network; });
+    const std::vector<ApiClient> old = usable(*network);
+    for (std::size_t spare = kFirstSpare; spare < old.size(); ++spare)
+      std::erase(known_, KnownGateway{old[spare].address(), *network});
     learn(found, *network);
     forget_second_names();
     return GatewayBackend(usable(*network), *network);
@@ -182,20 +187,27 @@ class GatewayChoice {
 tl::expected<GatewayBackend, std::string> choose_gateways(const GatewayOptions& options,
                                                           const std::filesystem::path& wallet) {
   const std::filesystem::path file = wallet.string() + ".gateways";
+  // Somebody who only looks, and has no wallet, gets the named gateways in the order given.
+  const bool lasts = std::filesystem::exists(wallet) || !options.seeds.empty();
+  const auto cannot_save = [&] {
+    return tl::unexpected(fmt::format("cannot save {}: {}", file.string(), std::strerror(errno)));
+  };
+  // Or two first commands would draw two lists. Where no lock can be made, no list can be saved either.
+  const WalletDescriptor turn(file.string() + ".lock", O_RDONLY | (lasts ? O_CREAT : 0));
+  if (turn.is_open() && !turn.lock()) return cannot_save();
   const auto before = read_known_gateways(file);
   if (!before) return tl::unexpected(before.error());
   GatewayChoice choice(options, wallet, *before);
   auto gateways = choice.choose();
-  // Somebody who only looks, and has no wallet, gets the named gateways in the order given.
-  const bool lasts = std::filesystem::exists(wallet) || !options.seeds.empty();
   if (!gateways || !lasts || choice.known() == *before) return gateways;
   std::string lines;
   for (const auto& [address, network] : choice.known())
-    lines += fmt::format("{}{} {}", lines.empty() ? "" : "\n", address.text(), name(network));
-  const std::string draft =
-      fmt::format("{}.{}", file.string(), ::getpid());  // another command may be saving too
-  if (const auto saved = write_line(draft, lines); !saved) return tl::unexpected(saved.error());
-  std::filesystem::rename(draft, file);
+    lines += fmt::format("{} {}\n", address.text(), name(network));
+  const std::string draft = file.string() + ".new";
+  const WalletDescriptor out(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  if (!out.is_open() || !out.append(lines) || std::rename(draft.c_str(), file.c_str()) != 0 ||
+      !WalletDescriptor(std::filesystem::absolute(file).parent_path(), O_RDONLY).sync())
+    return cannot_save();
   return gateways;
 }
 

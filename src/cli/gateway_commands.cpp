@@ -15,7 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kLongPoll = 55s;  // nginx waits for 60
 constexpr std::size_t kPayeeDigits = 16;         // as good as all 64, and each poll is shorter
-constexpr Minute kShortestLife = 5;              // so a watcher that was away for less has missed nothing
 
 bool is_page(const boost::json::object& page) {
   const auto is_entry = [](const boost::json::value& entry) {
@@ -56,7 +55,9 @@ class IncomingPayments {
   // Returns whether to go on at once.
   bool take_page(const boost::json::object& page) {
     const Minute now = read_clocks().minute;
-    if (page.contains("gap") || (cursor_.empty() && now >= heard_at_ + kShortestLife))
+    // A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
+    const bool is_start = std::exchange(is_first_, false) && now <= heard_at_ + 1;
+    if (page.contains("gap") || (cursor_.empty() && !is_start))
       fmt::print(stderr, "Payments may have come and expired unseen. Check the balance.\n");
     if (std::exchange(heard_at_, now) != now)
       std::erase_if(shown_, [&](const auto& each) { return each.second + kLateBlocks < now; });
@@ -98,6 +99,7 @@ class IncomingPayments {
   std::string payee_;  // empty for anyone
   std::optional<std::uint64_t> count_;
   std::string cursor_;
+  bool is_first_ = true;
   Minute heard_at_ = read_clocks().minute;
   std::map<TxId, Minute> shown_;  // with their expiries, since a gateway that restarts lists them again
   std::uint64_t shown_count_ = 0;

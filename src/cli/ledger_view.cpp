@@ -74,6 +74,10 @@ Outcome LedgerView::check_acceptable(const Payment& payment) const {
       Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + payment.memo.size());
   if (!backend_.is_trusted() && payment.fee < least)
     return tl::unexpected(fmt::format("this payment needs a fee of {}.", least));
+  const ExpiryRange range = ExpiryRange::from_wallet(terms_.minute);
+  if (const std::int64_t expiry = payment.expiry - terms_.minutes_ahead;
+      expiry < range.earliest || expiry > range.latest)
+    return tl::make_unexpected("the gateways' time is far from this machine's. Check the clock.");
   if (!terms_.chained) return {};
   Coins others = 0;
   Coins replaced = 0;

@@ -179,6 +179,7 @@ class Paying {
                     .amount = request_.amount,
                     .fee = *fee,
                     .nonce = nonce,
+                    .expiry = terms_.minute + request_.expires_in,
                     .memo = {request_.memo.begin(), request_.memo.end()}};
     const Outcome fit =
         ledger_.check_acceptable(payment).and_then([&] { return ledger_.clear_the_way(nonce); });
@@ -256,13 +257,19 @@ class Paying {
                      fee_of(payment), name(terms_.nonces.network), where, id));
     if (std::ferror(stdout) != 0) return unfinished("cannot print the result", payment);
     if (Outcome seen = request_.wait && in_flight ? wait_until_seen(payment) : Outcome(); !seen) return seen;
-    mark_reported(payment);
-    return {};
+    return mark_reported(payment);
   }
 
-  void mark_reported(const RawTx& payment) {
-    if (const Outcome marked = wallet_.add(note_line(WalletLine::Kind::kReported, payment)); !marked)
-      fmt::print(stderr, "{}. The same command may report this payment once more.\n", marked.error());
+  // The exit status agrees with the file. Or the next command would take a retry for a new order, or the
+  // reverse.
+  Outcome mark_reported(const RawTx& payment) {
+    const Outcome marked = wallet_.add(note_line(WalletLine::Kind::kReported, payment));
+    if (marked) return {};
+    const OrderBook book = OrderBook::read(wallet_.lines_after_failure(), terms_.nonces.network);
+    const WalletOrder* order = book.find(order_id().empty() ? payment.id().hex() : order_id());
+    if (order != nullptr && !order->reported) return unfinished(marked.error(), payment);
+    fmt::print(stderr, "{}\n", marked.error());
+    return {};
   }
 
   Outcome wait_until_seen(const RawTx& payment) {

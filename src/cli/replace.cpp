@@ -85,10 +85,12 @@ class Replacing {
 
   tl::expected<RawTx, std::string> sign(const RawTx& payment) const {
     const Terms old = Terms::of(payment);
+    // It may have been signed under a fast clock.
+    const Minute old_expiry = old.expiry <= ExpiryRange::from_wallet(terms_.minute).latest ? old.expiry : 0;
     Payment order{.network = terms_.nonces.network,
                   .payee = key_.public_key(),
                   .nonce = old.nonce,
-                  .expiry = std::max(old.expiry, terms_.minute + PayRequest().expires_in)};
+                  .expiry = std::max(old_expiry, terms_.minute + PayRequest().expires_in)};
     if (purpose_ == Purpose::kBump) {
       order.payee = payee_of(payment);
       order.amount = amount_of(payment);

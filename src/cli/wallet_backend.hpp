@@ -18,8 +18,9 @@ struct PaymentTerms {
   Minute minute = 0;  // before anybody was asked
   bool chained = false;
   NonceQuery nonces;
-  boost::json::value account;  // as `/v1/accounts` has it
-  boost::json::value fees;     // as `/v1/fees` has it
+  boost::json::value account;      // as `/v1/accounts` has it
+  boost::json::value fees;         // as `/v1/fees` has it
+  std::int64_t minutes_ahead = 0;  // gateways' clocks, of this machine's
 
   static PaymentTerms of(Minute minute, Network network, const boost::json::value& account,
                          const boost::json::value& fees);

@@ -1,17 +1,14 @@
 #include "cli/wallet_file.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <fstream>
 #include <iterator>
 #include <sstream>
 
+#include "cli/wallet_descriptor.hpp"
 #include "cli/wallet_line.hpp"
 #include "program/text_file.hpp"
 
@@ -65,38 +62,6 @@ std::vector<std::string> words_in(const std::string& lines) {
 }
 
 }  // namespace
-
-class WalletDescriptor {
- public:
-  WalletDescriptor(const fs::path& path, int flags)
-      : number_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {}
-  WalletDescriptor(const WalletDescriptor&) = delete;
-  WalletDescriptor& operator=(const WalletDescriptor&) = delete;
-  ~WalletDescriptor() {
-    if (is_open()) ::close(number_);
-  }
-
-  bool is_open() const { return number_ >= 0; }
-  bool lock() const { return ::flock(number_, LOCK_EX) == 0; }
-  bool sync() const { return ::fsync(number_) == 0; }
-  bool is_at(const fs::path& path) const {
-    struct stat ours{}, named{};
-    return ::fstat(number_, &ours) == 0 && ::stat(path.c_str(), &named) == 0 && ours.st_dev == named.st_dev &&
-           ours.st_ino == named.st_ino;
-  }
-  bool overwrite(std::size_t offset, std::string_view text) const {
-    return ::fcntl(number_, F_SETFL, 0) == 0 &&
-           ::pwrite(number_, text.data(), text.size(), static_cast<off_t>(offset)) == std::ssize(text) &&
-           sync();
-  }
-  bool append(std::string_view text) const {
-    return ::fcntl(number_, F_SETFL, O_APPEND) == 0 &&
-           ::write(number_, text.data(), text.size()) == std::ssize(text) && sync();
-  }
-
- private:
-  int number_;
-};
 
 tl::expected<SigningKey, std::string> create_wallet(const fs::path& file) {
   SigningKey::Seed seed;
@@ -166,6 +131,11 @@ tl::expected<void, std::string> LockedWallet::add(const std::string& line) {
     *this = std::move(*saved);
   }
   return {};
+}
+
+std::string LockedWallet::lines_after_failure() const {
+  const auto text = read_wallet_text(file_);
+  return text && check_wallet_lines(text->lines) ? text->lines : text_;
 }
 
 bool LockedWallet::shut_out_older_programs() {

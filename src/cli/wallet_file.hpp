@@ -40,6 +40,8 @@ class LockedWallet {
   const std::vector<std::size_t>& cut_short() const { return cut_short_; }
   // Syncs it. After an error, the next command may find the line or not.
   tl::expected<void, std::string> add(const std::string& line);
+  // What the next command will find then.
+  std::string lines_after_failure() const;
 
  private:
   bool shut_out_older_programs();

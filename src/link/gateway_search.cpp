@@ -13,22 +13,25 @@ namespace {
 constexpr std::size_t kNodesAskedAtOnce = 32;
 constexpr Duration kWaitForSeeds = std::chrono::seconds(8);
 constexpr Duration kWaitForGateways = std::chrono::seconds(12);
+constexpr Duration kWaitThroughProxy =
+    std::chrono::seconds(20);  // for each, as for a wallet's other requests
 
 class GatewaySearch {
  public:
   GatewaySearch(const Chain& chain, const std::vector<Address>& seeds,
                 const std::optional<Tcp::endpoint>& proxy)
       : seeds_(seeds),
+        is_proxied_(proxy.has_value()),
         visits_(io_, chain, proxy, seeds, std::bind_front(&GatewaySearch::ended, this),
                 [this](const Destination& node, std::uint16_t port) { ports_[node] = port; }) {}
 
   std::vector<Address> run(std::size_t wanted) {
     for (std::size_t seed = 0; seed < seeds_.size(); ++seed)
       ask(static_cast<SeedIndex>(seed), wire::kMaxAddresses);
-    run_while(kWaitForSeeds, [&] { return !open_.empty(); });
+    run_while(is_proxied_ ? kWaitThroughProxy : kWaitForSeeds, [&] { return !open_.empty(); });
     const std::vector<Destination> order = draw_order();
     auto next = order.begin();
-    run_while(kWaitForGateways, [&] {
+    run_while(is_proxied_ ? kWaitThroughProxy : kWaitForGateways, [&] {
       for (; next != order.end() && open_.size() < kNodesAskedAtOnce &&
              gateways({order.begin(), next}, wanted).size() < wanted;
            ++next) {
@@ -55,7 +58,8 @@ class GatewaySearch {
     visits_.start({.id = VisitId{asked_.size() - 1},
                    .to = node,
                    .circuit = SocksRequest::fresh_circuit(),
-                   .messages = {wire::GetGateway{}, wire::Introduce{.wanted = addresses}}});
+                   .messages = {wire::GetGateway{}, wire::Introduce{.wanted = addresses}}},
+                  is_proxied_ ? kWaitThroughProxy : ProxyVisit::kTimeout);
   }
 
   // A name may be anywhere.
@@ -103,6 +107,7 @@ class GatewaySearch {
   }
 
   const std::vector<Address>& seeds_;
+  bool is_proxied_;
   boost::asio::io_context io_;
   ProxyVisits visits_;
   std::vector<Destination> asked_;  // by `VisitId`

@@ -11,8 +11,8 @@
 
 namespace larkspur {
 
-// Blocks for at most 20 s, and may find fewer than are `wanted`. No two are in one network group. With a
-// SOCKS5 proxy, nothing else is dialled, and no name is looked up.
+// Blocks for at most 20 s, or 40 s with a proxy, and may find fewer than are `wanted`. No two are in one
+// network group. With a SOCKS5 proxy, nothing else is dialled, and no name is looked up.
 std::vector<Address> find_gateways(const Chain& chain, const std::vector<Address>& seeds,
                                    const std::optional<Tcp::endpoint>& proxy, std::size_t wanted);
 

@@ -24,17 +24,16 @@ ProxyVisits::~ProxyVisits() {
   for (const auto& [id, visit] : visits_) visit->close();
 }
 
-void ProxyVisits::start(ProxyVisit visit) {
+void ProxyVisits::start(ProxyVisit visit, Duration timeout) {
   const auto* seed = std::get_if<SeedIndex>(&visit.to);
   const Address address = seed != nullptr ? seeds_.at(static_cast<std::size_t>(*seed))
                                           : Address::of(std::get<NetAddress>(visit.to));
   const auto link = std::make_shared<Visit>(context_, Tcp::socket(io_));
   link->plan = std::move(visit);
-  link->ends_at = monotonic_time() + ProxyVisit::kTimeout;
+  link->ends_at = monotonic_time() + timeout;
   visits_.emplace(link->plan.id, link);
   alarm_.ring_by(link->ends_at);
-  context_.proxy ? link->dial_through_proxy(address, link->plan.circuit)
-                 : link->dial(address, 0, ProxyVisit::kTimeout);
+  context_.proxy ? link->dial_through_proxy(address, link->plan.circuit) : link->dial(address, 0, timeout);
 }
 
 void ProxyVisits::writable(PeerSocket& link) {

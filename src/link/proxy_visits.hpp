@@ -2,7 +2,7 @@
 //
 // It shares nothing with a node's peer links, and has no way to dial anything but the proxy. Neither the
 // proxy nor the far end is trusted: a visit reads little more than one answer, and is over within
-// `ProxyVisit::kTimeout`.
+// its timeout.
 //
 // Only a wallet that looks for gateways may do without the proxy.
 //
@@ -30,7 +30,7 @@ class ProxyVisits final : private PeerSocket::Owner {
               std::vector<Address> seeds, Ended ended, GatewayFound gateway);
   ~ProxyVisits() override;
 
-  void start(ProxyVisit visit);
+  void start(ProxyVisit visit, Duration timeout = ProxyVisit::kTimeout);
   std::optional<CloseReason> last_failure() const { return last_failure_; }
 
  private:

@@ -90,11 +90,12 @@ class ModelServer(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.chain, self.is_gateway, self.asked, self.given = chain, is_gateway, [], set()
         self.address = f"127.0.0.1:{self.server_port}"
+        self.cursor = str(self.server_port)
         self.heal()
         Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
     def heal(self):
-        self.is_down = self.loses_payments = self.loses_answers = self.swallows = False
+        self.is_down = self.loses_payments = self.loses_answers = self.swallows = self.is_older = False
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
         self.calls_all = None  # the state that it gives to all that it knows of
@@ -133,7 +134,7 @@ class ModelServer(ThreadingHTTPServer):
         if self.swallows or self._state(payment.id):
             return None
         rivals, account = self.chain.waiting(payment.nonce), self._get_accounts()[1]
-        if payment.expiry < self.chain.minute + 5:
+        if not 5 <= payment.expiry - self.chain.minute <= 60:
             return refusal(422, "bad-expiry")
         if payment.nonce < len(self._ledger) or len(rivals) > replace:
             return refusal(409, "conflict")
@@ -150,7 +151,8 @@ class ModelServer(ThreadingHTTPServer):
         return "seen" if payment.expiry > self.chain.minute else "expired"
 
     def _get_fees(self, *_):
-        return 200, {"min_fee": 1, "suggested": 1, "prefix_bits": 0, "network": "test"}
+        fees = {"min_fee": 1, "suggested": 1, "prefix_bits": 0, "network": "test"}
+        return 200, fees | ({} if self.is_older else {"minute": self.chain.minute})
 
     _get_status = _get_fees
 
@@ -168,8 +170,10 @@ class ModelServer(ThreadingHTTPServer):
         state = self._state(payment_id)
         return (200, {"id": payment_id, "state": state, "conflicts": []}) if state else refusal(404, "not-found")
 
-    def _get_payments(self, *_):
-        return 200, {"entries": [], "more": False, "next_after": "end"}
+    def _get_payments(self, _, query):
+        if query.get("after", self.cursor) != self.cursor:
+            return refusal(410, "stale-cursor")
+        return 200, {"entries": [], "more": False, "next_after": self.cursor}
 
     def _get_ids(self, _, query):
         bits, prefix = int(query["bits"]), int(query.get("prefix", "").ljust(64, "0"), 16)

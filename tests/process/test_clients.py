@@ -280,6 +280,14 @@ def test_it_splits_a_large_batch_and_keeps_the_results_in_order(client, lone, wa
     assert results == list(map(tx_id, payments[:1000] + payments[1001:]))
 
 
+def test_a_batchs_busy_part_holds_up_no_later_one(client, lone, wallet):
+    payments = [payment.hex() for payment in wallet.pay_many(1001, size=163)]
+    busy = json.dumps({"results": [{"status": 503, "code": "queue-full", "detail": "No."}] * 1000})
+    with FaultyProxy(lone, POST=[plain(200, busy, "application/json")]) as proxy:
+        client.ask(proxy.api, "batch", payments=payments)
+    assert json.loads(proxy.posted[1])["transactions"] == payments[1000:]
+
+
 def test_it_gives_a_large_batch_the_time_to_cross_a_slow_link(client, lone, wallet):
     def slow(forward):
         time.sleep(7)

@@ -1,10 +1,12 @@
 """Light wallets at real gateways: the guide, a web page, finding gateways, and a proxy."""
 
 import json
+import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from threading import Timer
 
 from dev_chain import ApiOnly, dev_chain
 from light_wallets import KINDS, SHOP, LightWallet
@@ -12,6 +14,7 @@ from mock_gateways import MockGateway, MockNetwork
 from nodes import BUILD, ROOT, larkspur, wait_for
 from pages import follow
 from payments import Wallet
+from ports import lasting
 from socks_proxies import take_request
 from test_clients import installed  # noqa: F401
 from web_wallet import WebWallet, front_of, site_of
@@ -121,6 +124,25 @@ def test_a_wallet_finds_gateways_through_a_proxy_keeps_them_and_finds_others_onc
     assert own_gateway() == public_api(first)
     first.stop()
     assert wait_for(own_gateway, "another gateway", 60) == public_api(second)
+
+
+def test_the_checker_keeps_its_role_while_both_carriers_are_down(network, tmp_path):
+    checker, file = network.public(flags=GATEWAY), tmp_path / "larkspur.wallet.gateways"
+    own, stand_in = lasting("127.0.0.1:0"), lasting("127.0.0.1:0")
+    file.write_text(saved := "".join(f"{address} test\n" for address in (own, public_api(checker), stand_in)))
+    wallet_says(tmp_path, "new")
+    assert larkspur("wallet", "status", "--seed-node", checker.listen, cwd=tmp_path).returncode == 1
+    assert file.read_text() == saved
+
+
+def test_a_wallet_finds_a_gateway_through_a_proxy_whose_circuits_are_slow(network, proxy, tmp_path):
+    gateway = network.public(flags=GATEWAY)
+    wallet_says(tmp_path, "new")
+    proxy.start()
+    proxy.process.send_signal(signal.SIGSTOP)
+    Timer(11, proxy.process.send_signal, [signal.SIGCONT]).start()
+    flags = "--network", "test", "--seed-node", gateway.listen, *proxy.flags
+    assert wallet_says(tmp_path, "status", *flags)["gateway"] == public_api(gateway)
 
 
 def test_a_proxy_that_is_down_is_never_bypassed(network, proxy, tmp_path):

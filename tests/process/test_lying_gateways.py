@@ -327,7 +327,7 @@ def a_refused_question_does_not_get_a_third_spend_signed(scene):
 @case()
 def a_watcher_shows_each_sound_payment_once_through_a_restart_and_tells_only_its_gateway(scene):
     def shown():
-        return [line["id"] for line in watching.lines]
+        return [line["id"] for line in watching.having("id")]
 
     payer = Wallet()
     first, second = payer.pay_many(2, payee=scene.public)

@@ -5,13 +5,12 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import ExitStack
+from resource import RLIMIT_FSIZE, prlimit
 
 import pytest
 
 from light_wallets import KINDS, SHOP
 from model_chain import FUNDS, Signed
-from nodes import wait_for
 from old_wallets import WALLETS
 from payments import tx_id
 from test_clients import installed  # noqa: F401
@@ -222,70 +221,22 @@ def test_an_old_book_keeps_its_unfinished_order_and_is_then_closed_to_old_client
 
 
 @only("gateways", 3)
-class TestEvidence:
-    def test_a_stand_in_that_was_given_the_payment_cannot_alone_call_it_out(self, stage):
-        own, checker, stand_in = stage.servers
-        own.loses_payments, checker.whole_from, stand_in.swallows, stand_in.calls_all = True, 1, True, "seen"
-        assert not stage.pay(25).id
-        own.loses_payments = False
-        assert stage.paid(25) in stage.chain.out
-
-    @only("fault", {"is_down": True}, {"busy_for": 2}, {"busy_for": 99}, {"calls_all": "unknown"})
-    def test_a_checker_cannot_hide_what_two_others_say(self, stage, fault):
-        first = stage.paid(25)
-        stage.chain.block()
-        vars(stage.servers[1]).update(fault)
-        assert stage.call("status", first)[0].get("state") == "confirmed"
-
-    def test_a_list_is_narrowed_until_it_is_whole(self, stage):
-        first = stage.paid(25)
-        stage.set_all(whole_from=12)
-        assert stage.call("status", first)[0].get("state") == "seen"
-
-    def test_one_gateways_word_is_not_enough_when_the_others_are_silent(self, stage):
-        stage.set_all(is_down=True)
-        vars(stage.servers[0]).update(is_down=False, swallows=True, calls_all="seen")
-        assert not stage.pay(25).id
-        assert "too few gateways" in stage.call("status", *stage.chain.posted)[1]
-
-    @only("requests", 5, 99)
-    def test_a_busy_gateway_keeps_its_role(self, stage, requests):
-        stage.paid(25)
-        stage.servers[0].busy_for = requests
-        assert bool(stage.pay(40).id) == (requests == 5) and "accounts" not in stage.servers[2].asked
-
-    def test_the_stand_in_gives_the_account_while_the_own_gateways_ledger_is_stale(self, stage):
-        stage.chain.spend_elsewhere()
-        stage.servers[0].stale_at = 0
-        assert stage.chain.posted[stage.paid(25)].nonce == 1
-
-    @only("kind", "command-line")
-    def test_new_gateways_do_not_change_the_network(self, stage):
-        stage.wallet.file.with_suffix(".gateways").write_text("gone.invalid:80 lark\n")
-        assert "not on the network lark" in stage.pay(25).said
-
-    @only("kind", "command-line")
-    def test_a_seed_that_is_known_by_name_and_by_address_is_one_gateway(self, stage):
-        addresses, file = [server.address for server in stage.servers], stage.wallet.file.with_suffix(".gateways")
-        seed = f"localhost:{stage.servers[0].server_port}"
-        file.write_text("".join(f"{address} test\n" for address in [addresses[0], seed, *addresses[1:]]))
-        assert stage.call("status", seed_node=seed)[0] and file.read_text().split()[::2] == addresses
-
-    @only("kind", "command-line")
-    def test_a_slow_look_up_does_not_use_up_a_gateways_time(self, stage):
-        stage.wallet.addresses, stage.env["SLOW_LOOKUPS"] = [f"localhost:{stage.servers[0].server_port}"], "1"
-        assert stage.call("status", network="test")[0]
+@only("is_older", False, True)
+def test_a_payment_under_a_fast_clock_blocks_no_later_one(stage, is_older):
+    stage.set_all(is_older=is_older)
+    stage.wallet.clock.set(stage.chain.minute + 1440)
+    assert not stage.pay(25).id and len(stage.chain.posted) == is_older
+    stage.let_minutes_pass(0)
+    assert all(stage.cancel(payment).id for payment in list(stage.chain.posted)) and stage.paid(40)
 
 
-def test_watchers_return_to_their_own_gateway_once_it_is_back(installed, tmp_path):  # noqa: F811
-    with ExitStack() as stack:
-        stages = [stack.enter_context(Stage(kind, installed, tmp_path / kind, 3)) for kind in KINDS]
-        for each in stages:
-            each.servers[0].is_down = True
-            stack.callback(each.wallet.start("watch").process.kill)
-            wait_for(lambda: "payments" in each.servers[2].asked, "a poll of the stand-in")
-            each.heal()
-        wait_for(lambda: all("payments" in each.servers[0].asked for each in stages), "polls of the own gateways", 90)
+@only("gateways", 0)
+@only("kind", "command-line")
+def test_a_command_that_cannot_save_its_end_fails_and_swallows_no_later_order(stage):
+    def fill_the_disk(process):
+        stage.chain.after_post = lambda *_: prlimit(process.pid, RLIMIT_FSIZE, [stage.wallet.file.stat().st_size] * 2)
+
+    assert "Run the same command again" in stage.pay(25, started=fill_the_disk).said
 
 
 @only("gateways", 0)

@@ -103,7 +103,7 @@ class Case:
         result = self.stage.pay(order.amount, order=order.id, **options)
         self.log.append(f"pay {order.amount} {order.id} {options or ''}: {result}")
         if result.id:
-            self.check_success(result.id, order.amount)
+            self.check_success(result.id, order.amount, order)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
             order.payment = result.id
         return result
@@ -138,10 +138,16 @@ class Case:
     def wait(self):
         self.stage.let_minutes_pass(self.random.choice([3, 17, 22, 22, 27, 27, 120]))
 
-    def check_success(self, payment_id, amount):
+    def is_paid(self, payment, order):
+        """By it or by another version of it. A twin's payment does not count."""
+        twins = [other.payment for other in self.orders if order and other is not order]
+        spent = [(each.nonce, each.amount) for each in self.chain.confirmed if each.id not in twins]
+        return (payment.nonce, payment.amount) in spent
+
+    def check_success(self, payment_id, amount, order=None):
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
-            is_paid = any((each.nonce, each.amount) == (payment.nonce, amount) for each in self.chain.confirmed)
+            is_paid = self.is_paid(payment, order)
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
 
     def check_signatures(self):
@@ -166,8 +172,7 @@ class Case:
             for order in self.owed():
                 doubtful = payment_to_give_up(self.pay(order).said)
                 lost = self.chain.posted.get(doubtful)
-                spent = [(each.nonce, each.amount) for each in self.chain.confirmed]
-                if doubtful and not (lost and (lost.nonce, lost.amount) in spent):
+                if doubtful and not (lost and self.is_paid(lost, order)):
                     order.give_ups += 1
                     self.pay(order, give_up=doubtful)
                 self.chain.block()

@@ -2,10 +2,10 @@
 
 import json
 import re
-import subprocess
 from collections import namedtuple
 from contextlib import ExitStack, nullcontext
 from itertools import count
+from subprocess import PIPE, Popen
 from threading import Lock
 
 from light_wallets import SHOP, LightWallet
@@ -57,7 +57,7 @@ class Stage(ExitStack):
         options = {name: value for name, value in options.items() if value} | self._where
         command, env = self.wallet.command(call, words, options), self.env | {"DIE_AT_SYNC": str(die_at_sync)}
         with self._turn:
-            process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            process = Popen(command, env=env, stdout=PIPE, stderr=PIPE, text=True, restore_signals=False)
             self.callback(process.kill)
             started(process)
             printed, said = process.communicate(timeout=150)

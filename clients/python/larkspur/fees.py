@@ -13,7 +13,7 @@ from typing import Any
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, TimedOut, not_affordable
 from .orders import terms_of
-from .payment import SMALLEST, USUAL_LIFE_MINUTES, Key, Payment, this_minute
+from .payment import LONGEST_LIFE_MINUTES, SMALLEST, USUAL_LIFE_MINUTES, Key, Payment, this_minute
 from .sending import is_trusted, judge, send
 
 USUAL_LIMIT_PER_BYTE = 256  # the most that any node demands, so a full pool alone never stops a wallet
@@ -101,7 +101,9 @@ def send_rival(backend: Backend, key: Key, payment: Payment, order: Payment, sav
     more = order.amount + fee - payment.amount - payment.fee
     if "watching" in account and more > account.get("available", more):
         raise not_affordable(account["watching"])
+    now = this_minute()  # the payment may have been signed under a fast clock
+    expiry = max(payment.expiry if payment.expiry <= now + LONGEST_LIFE_MINUTES else 0, now + USUAL_LIFE_MINUTES)
     rival = key.sign(network=order.network, payee=order.payee, amount=order.amount, nonce=order.nonce, memo=order.memo,
-                     fee=fee, expiry=max(payment.expiry, this_minute() + USUAL_LIFE_MINUTES))
+                     fee=fee, expiry=expiry)
     save(rival)
     return judge(rival, send(backend, rival, replace=True, is_new=True))

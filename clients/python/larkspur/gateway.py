@@ -1,6 +1,7 @@
 """A stranger's gateway. Each request is of bounded time and size, and its answer's form is checked."""
 
 import http.client
+import io
 import json
 import random
 import re
@@ -56,6 +57,20 @@ def _printable(words: str) -> str:
     return re.sub(r"[^ !#-~]", "?", words[:200])
 
 
+class _BoundedReader(io.BufferedReader):
+    def read(self, size: int | None = -1, /) -> bytes:
+        """`http.client` would read to the end for a chunk whose size is -1."""
+        if size is None or size < 0:
+            raise http.client.HTTPException("a chunk has no size")
+        return super().read(size)
+
+
+class _BoundedResponse(http.client.HTTPResponse):
+    def begin(self) -> None:
+        self.fp = _BoundedReader(self.fp.detach())
+        super().begin()
+
+
 def _hang_up(connection: socket.socket) -> None:
     with suppress(OSError):
         connection.shutdown(socket.SHUT_RDWR)
@@ -69,7 +84,7 @@ class Gateway:
 
     def fees(self) -> dict[str, Any]:
         def read(answer: dict[str, Any]) -> dict[str, Any]:
-            fees = _numbers(answer, "min_fee", "suggested", "prefix_bits")
+            fees = _numbers(answer, "min_fee", "suggested", "prefix_bits", *{"minute"} & set(answer))
             return fees | {"prefix_bits": min(fees["prefix_bits"], MOST_PREFIX_BITS), "network": answer["network"]}
 
         return self._ask("/v1/fees", read)
@@ -110,7 +125,7 @@ class Gateway:
                 payments, str(answer["next_after"]), bool(answer["more"] and answer["entries"]), "gap" in answer
             )
 
-        wait = LONG_POLL_SECONDS if after else 0
+        wait = LONG_POLL_SECONDS  # a first page is answered at once, but may be as long in coming down a thin line
         query = urlencode(
             {"payee_prefix": payee[:PAYEE_DIGITS]} | ({"after": after, "wait": str(wait)} if after else {})
         )
@@ -170,5 +185,6 @@ class Gateway:
                 return self._kept.pop()
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         connection: http.client.HTTPConnection = kind(self._url.netloc, timeout=ANSWER_SECONDS)
+        connection.response_class = _BoundedResponse
         connection.connect()
         return connection

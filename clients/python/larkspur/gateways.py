@@ -9,9 +9,11 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from . import doubt
-from .errors import LarkspurError, Refused, TimedOut
+from .errors import LarkspurError, Refused, TimedOut, not_signed
 from .gateway import WHOLE_ID_BITS, Gateway, RateLimited
-from .payment import LATE_BLOCK_MINUTES, Key, Payment
+from .payment import (
+    LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, SHORTEST_LIFE_MINUTES, USUAL_LIFE_MINUTES, Key, Payment, this_minute
+)
 
 MOST_GATEWAYS = 6
 TRIES, RETRY_SECONDS = 4, 1
@@ -21,7 +23,7 @@ ENOUGH_REFUSALS = 2
 OUT = "seen", "confirmed"
 LONGEST_PREFIX_BITS = 20  # no pool has enough ids to cut a list of those
 STAND_IN_SECONDS = 20  # after which the own gateway is tried again
-SHORTEST_LIFE_SECONDS = 300  # so a watcher that was away for less has missed nothing
+LATE_START_SECONDS = 60  # a watcher's first page may take this long without a gap
 
 T = TypeVar("T")
 
@@ -47,6 +49,11 @@ def _listing(gateway: Gateway, payment_id: str, bits: int, most_bits: int = 0) -
             if state := gateway.listing(payment_id, length):
                 return state
     return None
+
+
+def _doubts_our_clock(fees: dict[str, Any]) -> bool:
+    life = this_minute() + USUAL_LIFE_MINUTES - fees.get("minute", this_minute())
+    return not SHORTEST_LIFE_MINUTES <= life <= LONGEST_LIFE_MINUTES
 
 
 def _hex_key(text: str) -> str:
@@ -140,12 +147,17 @@ class Gateways:
         self._known_out: set[str] = set()
 
     def fees(self) -> dict[str, Any]:
-        """`min_fee` and `suggested`, for each byte. Above the chain's least, each is the lower of two gateways'."""
+        """`min_fee` and `suggested`, for each byte. Above the chain's least, each is the lower of two gateways'.
+
+        It refuses a clock by which they would refuse a payment, since that would hold its nonce until it expired.
+        """
         own, fees = self._choose()
         other = fees
-        if max(fees["min_fee"], fees["suggested"]) > 1:
+        if max(fees["min_fee"], fees["suggested"]) > 1 or _doubts_our_clock(fees):
             with suppress(TimedOut):
                 other = _first_answer(self._carriers_after(own) + self._checkers, self._quote)[1]
+        if _doubts_our_clock(fees) and _doubts_our_clock(other):
+            raise not_signed(422, "bad-expiry", "the gateways' time is far from this machine's. Check the clock")
         return {member: min(fees[member], other[member]) for member in ("min_fee", "suggested")}
 
     def account(self, key: str) -> dict[str, Any]:
@@ -205,7 +217,7 @@ class Gateways:
 
         All but its signature is one gateway's word. `{"type": "gap"}` says that some may have been missed.
         """
-        payee, after, heard_at = _hex_key(payee), "", time.time()
+        payee, after, began_at, is_first = _hex_key(payee), "", time.time(), True
         shown: dict[str, Payment] = {}  # a gateway that restarts lists them again
         while True:
             asked_at = time.monotonic()
@@ -218,10 +230,11 @@ class Gateways:
                 on_retry(why)
                 _sleep_until(asked_at + RETRY_SECONDS)
                 continue
-            if page.gap or (not after and time.time() >= heard_at + SHORTEST_LIFE_SECONDS):
+            # A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
+            if page.gap or (not after and (not is_first or time.time() >= began_at + LATE_START_SECONDS)):
                 yield {"type": "gap"}
-            after, heard_at = page.next_after, time.time()
-            oldest = heard_at // 60 - LATE_BLOCK_MINUTES
+            after, is_first = page.next_after, False
+            oldest = this_minute() - LATE_BLOCK_MINUTES
             shown = {payment.id: payment for payment in shown.values() if payment.expiry >= oldest}
             for payment, state in page.payments:
                 if payment.id not in shown and payment.network == self._network and payment.expiry >= oldest:

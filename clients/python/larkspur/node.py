@@ -127,15 +127,16 @@ class Node:
 
         def send_the_rest():
             rest = [index for index in range(len(payments)) if index not in results]
+            busy = None
             for start in range(0, len(rest), LARGEST_BATCH):
-                indices, busy = rest[start : start + LARGEST_BATCH], None
+                indices = rest[start : start + LARGEST_BATCH]
                 for index, answer in zip(indices, self._send([payments[index] for index in indices], replace)):
                     if isinstance(answer, Refused) and answer.status >= 500:
                         busy = busy or answer
                     else:
                         results[index] = answer
-                if busy:
-                    raise _Busy(busy)
+            if busy:
+                raise _Busy(busy)
 
         def judged(payment, result):
             if not isinstance(result, Refused):

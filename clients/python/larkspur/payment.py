@@ -16,7 +16,7 @@ from .access import secret_in
 HEAD = struct.Struct("<B4s32s32sQQQIH")
 SIGNATURE_SIZE = 64
 SMALLEST, LARGEST = HEAD.size + SIGNATURE_SIZE, 1024
-USUAL_LIFE_MINUTES = 20
+SHORTEST_LIFE_MINUTES, USUAL_LIFE_MINUTES, LONGEST_LIFE_MINUTES = 5, 20, 60
 LATE_BLOCK_MINUTES = 5  # a block that confirmed a payment at the last moment may take this long to reach a node
 
 

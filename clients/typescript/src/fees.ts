@@ -3,7 +3,7 @@ import type { Fees } from "./answers.js";
 import type { Backend } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, TimedOut } from "./errors.js";
 import { haveSameTerms } from "./orders.js";
-import { type Key, type Payment, SMALLEST, thisMinute, USUAL_LIFE_MINUTES } from "./payment.js";
+import { type Key, LONGEST_LIFE_MINUTES, type Payment, SMALLEST, thisMinute, USUAL_LIFE_MINUTES } from "./payment.js";
 import { isSettled, isTrusted, judge, send } from "./sending.js";
 import { sleep } from "./transport.js";
 
@@ -97,7 +97,9 @@ export async function sendRival(backend: Backend, key: Key, payment: Payment, or
   if (how.fee !== undefined && !isTrusted(backend)) feeFor(await backend.fees(), SMALLEST + order.memo.length, fee);
   const more = order.amount + fee - payment.amount - payment.fee;
   if (account.watching !== undefined && more > account.available) throw notAffordable(account.watching);
-  const rival = key.sign({ ...order, fee, expiry: Math.max(payment.expiry, thisMinute() + USUAL_LIFE_MINUTES) });
+  const now = thisMinute(); // the payment may have been signed under a fast clock
+  const expiry = Math.max(payment.expiry <= now + LONGEST_LIFE_MINUTES ? payment.expiry : 0, now + USUAL_LIFE_MINUTES);
+  const rival = key.sign({ ...order, fee, expiry });
   await how.save(rival);
   return judge(rival, await send(backend, rival, { replace: true, isNew: true }));
 }

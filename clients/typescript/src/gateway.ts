@@ -26,6 +26,8 @@ export interface Quote {
   suggested: number;
   prefix_bits: number;
   network: unknown;
+  /** Older gateways don't say. */
+  minute?: number;
 }
 
 export interface Page {
@@ -83,6 +85,7 @@ export class Gateway {
       suggested: Number(numberIn(answer, "suggested")),
       prefix_bits: Math.min(Number(numberIn(answer, "prefix_bits")), MOST_PREFIX_BITS),
       network: answer.network,
+      ...("minute" in answer && { minute: Number(numberIn(answer, "minute")) }),
     }));
   }
 
@@ -121,7 +124,8 @@ export class Gateway {
       const payments = entries.flatMap((entry) => soundPayments(entry, payee));
       return { payments, nextAfter: printable(answer.next_after), more: answer.more === true && entries.length > 0, gap: "gap" in answer };
     };
-    return this.#ask(`/v1/payments?${query.toString()}`, read, { signal }, after ? LONG_POLL_SECONDS * 1000 : 0);
+    // A first page is answered at once, but may be as long in coming down a thin line.
+    return this.#ask(`/v1/payments?${query.toString()}`, read, { signal }, LONG_POLL_SECONDS * 1000);
   }
 
   async #ask<T>(target: string, read: (answer: Document) => T, request: RequestInit = {}, waitMs = 0): Promise<T> {
@@ -168,7 +172,7 @@ export class Gateway {
       return { status: response.status, text, retryAfter: Number(response.headers.get("Retry-After")) };
     } catch (error) {
       request.signal?.throwIfAborted();
-      throw new TimedOut(`no answer from the gateway ${this.name} (${printable(String(error))})`);
+      throw new TimedOut(`no answer from the gateway ${this.name} (${printable(String(error instanceof Error && error.cause instanceof Error ? error.cause : error))})`);
     } finally {
       clearTimeout(timer);
       request.signal?.removeEventListener("abort", hangUp);

@@ -4,9 +4,9 @@ import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/
 import type { Account, Fees } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { noteTry } from "./doubt.js";
-import { LarkspurError, Refused, TimedOut } from "./errors.js";
+import { LarkspurError, notSigned, Refused, TimedOut } from "./errors.js";
 import { Gateway, type Page, type Quote, RateLimited, WHOLE_ID_BITS } from "./gateway.js";
-import { type Key, keyBytes, LATE_BLOCK_MINUTES, type Payment } from "./payment.js";
+import { type Key, keyBytes, LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, type Payment, SHORTEST_LIFE_MINUTES, thisMinute, USUAL_LIFE_MINUTES } from "./payment.js";
 import { sleep } from "./transport.js";
 
 const MOST_GATEWAYS = 6;
@@ -16,7 +16,7 @@ const DELIVERY_ROUNDS = 4;
 const ENOUGH_REFUSALS = 2;
 const LONGEST_PREFIX_BITS = 20; // no pool has enough ids to cut a list of those
 const STAND_IN_MS = 20_000; // after which the own gateway is tried again
-const SHORTEST_LIFE_MS = 300_000; // so a watcher that was away for less has missed nothing
+const LATE_START_MS = 60_000; // a watcher's first page may take this long without a gap
 
 /** A `gap` says that payments may have been missed. */
 export type Incoming = { type: "arrived"; payment: Payment; state: State } | { type: "gap" };
@@ -51,6 +51,11 @@ async function listing(gateway: Gateway, id: string, bits: number, mostBits = bi
 
 function isOut(state?: State): boolean {
   return state === "seen" || state === "confirmed";
+}
+
+function doubtsOurClock({ minute = thisMinute() }: Quote): boolean {
+  const life = thisMinute() + USUAL_LIFE_MINUTES - minute;
+  return life < SHORTEST_LIFE_MINUTES || life > LONGEST_LIFE_MINUTES;
 }
 
 function sleepUntil(moment: number, signal?: AbortSignal): Promise<void> {
@@ -142,11 +147,15 @@ export class Gateways implements Backend {
     this.#carriers = chosen.filter((gateway) => !this.#checkers.includes(gateway));
   }
 
-  /** Above the chain's least, each is the lower of two gateways'. */
+  /**
+   * Above the chain's least, each is the lower of two gateways'.
+   * It refuses a clock by which they would refuse a payment, since that would hold its nonce until it expired.
+   */
   async fees(): Promise<Omit<Fees, "histogram">> {
     const [own, fees] = await this.#choose();
-    const asked = Math.max(fees.min_fee, fees.suggested) > 1 ? [...this.#carriersAfter(own), ...this.#checkers] : [];
+    const asked = Math.max(fees.min_fee, fees.suggested) > 1 || doubtsOurClock(fees) ? [...this.#carriersAfter(own), ...this.#checkers] : [];
     const other = await this.#firstQuote(asked).then(([, quote]) => quote, () => fees);
+    if (doubtsOurClock(fees) && doubtsOurClock(other)) throw notSigned(422, "bad-expiry", "the gateways' time is far from this machine's. Check the clock");
     return { min_fee: Math.min(fees.min_fee, other.min_fee), suggested: Math.min(fees.suggested, other.suggested) };
   }
 
@@ -200,7 +209,7 @@ export class Gateways implements Backend {
     const shown = new Map<string, number>(); // with their expiries, since a gateway that restarts lists them again
     for await (const page of this.#pages(bytesToHex(keyBytes("payee", payee)), watching)) {
       if (page.gap) yield { type: "gap" };
-      const oldest = Math.floor(Date.now() / 60_000) - LATE_BLOCK_MINUTES;
+      const oldest = thisMinute() - LATE_BLOCK_MINUTES;
       for (const [id, expiry] of shown) if (expiry < oldest) shown.delete(id);
       for (const { payment, state } of page.payments) {
         if (shown.has(payment.id) || payment.network !== this.#network || payment.expiry < oldest) continue;
@@ -211,7 +220,8 @@ export class Gateways implements Backend {
   }
 
   async *#pages(payee: string, { signal, onRetry }: Watching): AsyncGenerator<Page> {
-    for (let [after, heardAt] = ["", Date.now()]; ; ) {
+    const beganAt = Date.now();
+    for (let [after, isFirst] = ["", true]; ; ) {
       const askedAt = performance.now();
       const page = await this.#askOwn((own) => own.payments(payee, after, signal)).catch((why: unknown) => {
         if (why instanceof Refused && why.code === "stale-cursor") after = "";
@@ -219,8 +229,9 @@ export class Gateways implements Backend {
         onRetry?.(why);
       });
       if (page) {
-        page.gap ||= !after && Date.now() >= heardAt + SHORTEST_LIFE_MS;
-        [after, heardAt] = [page.nextAfter, Date.now()];
+        // A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
+        page.gap ||= !after && (!isFirst || Date.now() >= beganAt + LATE_START_MS);
+        [after, isFirst] = [page.nextAfter, false];
         yield page;
       }
       if (!page?.more) await sleepUntil(askedAt + RETRY_MS, signal);

@@ -111,15 +111,15 @@ export class LarkspurNode implements Backend {
     if (!payments.every((payment) => payment.hex)) throw new TypeError("not a Payment; readPayment(hex) makes one from saved hex");
     const items = payments.map((payment) => ({ payment, result: undefined as string | Refused | undefined }));
     const sendTheRest = async () => {
+      let busy: Refused | undefined;
       for (const rest = items.filter((item) => !item.result); rest.length > 0; ) {
         const batch = rest.splice(0, LARGEST_BATCH);
-        let busy: Refused | undefined;
         for (const [index, result] of (await this.#send(batch.map((item) => item.payment), replace)).entries()) {
           if (result instanceof Refused && result.status >= 500) busy = result;
           else batch[index]!.result = result;
         }
-        if (busy) throw new Busy(busy);
       }
+      if (busy) throw new Busy(busy);
     };
     const bytes = payments.reduce((sum, payment) => sum + payment.hex.length, 0);
     const failure = await this.#http.retry(sendTheRest, this.#http.usualPatience(bytes)).catch((error: unknown) => {

@@ -41,7 +41,7 @@ const calls = {
   },
   unfinished: async () => (await wallet.unfinished()).map(({ order }) => order),
   async watch() {
-    for await (const event of gateways.incoming(key.public)) console.log(JSON.stringify({ id: event.payment.id }));
+    for await (const event of gateways.incoming(key.public)) console.log(JSON.stringify(event.payment ? { id: event.payment.id } : event));
   },
   status: async (id) => ({ state: await gateways.state(id) }),
   bump: async (id) => ({ id: (await wallet.bump(id)).id }),

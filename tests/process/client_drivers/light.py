@@ -28,7 +28,7 @@ def start_twice():
 
 def watch():
     for event in gateways.incoming(key.public):
-        print(json.dumps({"id": event["payment"].id}), flush=True)
+        print(json.dumps({"id": event["payment"].id} if "payment" in event else event), flush=True)
 
 
 call, given, true_time = sys.argv[1], json.loads(sys.argv[2]), time.time

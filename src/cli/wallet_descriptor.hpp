@@ -1,0 +1,46 @@
+// An open file of a wallet's, or its folder. After a failure, `errno` says why.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <string_view>
+
+namespace larkspur {
+
+class WalletDescriptor {
+ public:
+  WalletDescriptor(const std::filesystem::path& path, int flags)
+      : number_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {}
+  WalletDescriptor(const WalletDescriptor&) = delete;
+  WalletDescriptor& operator=(const WalletDescriptor&) = delete;
+  ~WalletDescriptor() {
+    if (is_open()) ::close(number_);
+  }
+
+  bool is_open() const { return number_ >= 0; }
+  bool lock() const { return ::flock(number_, LOCK_EX) == 0; }
+  bool sync() const { return ::fsync(number_) == 0; }
+  bool is_at(const std::filesystem::path& path) const {
+    struct stat ours{}, named{};
+    return ::fstat(number_, &ours) == 0 && ::stat(path.c_str(), &named) == 0 && ours.st_dev == named.st_dev &&
+           ours.st_ino == named.st_ino;
+  }
+  bool overwrite(std::size_t offset, std::string_view text) const {
+    return ::fcntl(number_, F_SETFL, 0) == 0 &&
+           ::pwrite(number_, text.data(), text.size(), static_cast<off_t>(offset)) == std::ssize(text) &&
+           sync();
+  }
+  bool append(std::string_view text) const {
+    return ::fcntl(number_, F_SETFL, O_APPEND) == 0 &&
+           ::write(number_, text.data(), text.size()) == std::ssize(text) && sync();
+  }
+
+ private:
+  int number_;
+};
+
+}  // namespace larkspur
