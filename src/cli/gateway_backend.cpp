@@ -192,6 +192,12 @@ tl::expected<PaymentTerms, std::string> GatewayBackend::terms(const PublicKey& p
   return terms;
 }
 
+// A gateway that has just started names too few. A spy would name too many, so more take two gateways' word.
+unsigned GatewayBackend::others_prefix_bits() const {
+  return std::min(first_quote(carriers_from(own_.value().from + 1)).value_or(Quote()).prefix_bits,
+                  first_quote(checkers()).value_or(Quote()).prefix_bits);
+}
+
 // Returns whether one more carrier has taken it.
 bool GatewayBackend::hand_on(Delivery& delivery, const RawTx& payment, Submission kind) const {
   while (!delivery.waiting.empty() && delivery.refusals < kEnoughRefusals) {
@@ -209,6 +215,7 @@ bool GatewayBackend::hand_on(Delivery& delivery, const RawTx& payment, Submissio
 std::optional<bool> GatewayBackend::is_listed(Delivery& delivery, const Places& places, const TxId& id,
                                               unsigned bits) const {
   const auto listing = first_listing(places, id, bits);
+  delivery.was_cut = listing && listing->cut;
   if (!listing) return std::nullopt;
   if (listing->state == "replaced" && delivery.call_it_replaced.insert(listing->from).second) {
     for (const std::size_t taker : delivery.given) is_listed(delivery, {taker}, id, kWholeIdBits);
@@ -225,7 +232,7 @@ bool GatewayBackend::takers_outvote_the_rest(Delivery& delivery, const TxId& id)
 
 std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission kind) {
   if (const auto own = own_gateway(); !own) return Unsent{own.error(), true};
-  const Quote own = own_.value();
+  Quote own = own_.value();
   Delivery delivery{.waiting = carriers_from(own.from)};
   int checks = 0;
   const auto is_out_after = [&](std::chrono::milliseconds pause) {
@@ -234,6 +241,7 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
     if (checks++ > 0) std::ranges::reverse(places);
     const auto listed = is_listed(delivery, places, payment.id(), own.prefix_bits);
     delivery.denied = listed == false;
+    if (checks == 1 && delivery.was_cut) own.prefix_bits = std::max(own.prefix_bits, others_prefix_bits());
     return listed == true;
   };
   const auto next_carrier_agrees = [&] {

@@ -65,6 +65,7 @@ class GatewayBackend final : public WalletBackend {
     Places waiting;  // the carriers that have yet to be given it
     Places given;
     bool is_taken = false;
+    bool was_cut = false;  // the last list
     std::set<std::size_t> call_it_replaced;
     int refusals = 0;
     bool denied = false;  // the last check was answered, and did not list it
@@ -78,6 +79,7 @@ class GatewayBackend final : public WalletBackend {
   Places carriers_from(std::size_t first) const;
   Places checkers() const;
   Places seconders() const;
+  unsigned others_prefix_bits() const;
   tl::expected<boost::json::object, ApiError> account_of(const PublicKey& payer);
   std::optional<std::string> narrowed_state(std::size_t place, const TxId& id, unsigned bits) const;
   // Stops once `is_enough` has said so of a state.

@@ -99,6 +99,7 @@ class ModelServer(ThreadingHTTPServer):
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
         self.calls_all = None  # the state that it gives to all that it knows of
+        self.prefix_bits = 0
         self.whole_from = 0  # bits of a prefix, below which its lists are cut
 
     def close(self):
@@ -151,7 +152,7 @@ class ModelServer(ThreadingHTTPServer):
         return "seen" if payment.expiry > self.chain.minute else "expired"
 
     def _get_fees(self, *_):
-        fees = {"min_fee": 1, "suggested": 1, "prefix_bits": 0, "network": "test"}
+        fees = {"min_fee": 1, "suggested": 1, "prefix_bits": self.prefix_bits, "network": "test"}
         return 200, fees | ({} if self.is_older else {"minute": self.chain.minute})
 
     _get_status = _get_fees

@@ -47,6 +47,12 @@ def test_a_list_is_narrowed_until_it_is_whole(stage):
     assert stage.call("status", first)[0].get("state") == "seen"
 
 
+def test_a_list_that_is_cut_by_too_short_a_prefix_gets_the_payment_shown_to_nobody_else(stage):
+    stage.set_all(whole_from=5, prefix_bits=5)
+    stage.servers[0].prefix_bits = 0
+    assert stage.paid(25) and not stage.servers[2].given
+
+
 def test_one_gateways_word_is_not_enough_when_the_others_are_silent(stage):
     stage.set_all(is_down=True)
     vars(stage.servers[0]).update(is_down=False, swallows=True, calls_all="seen")

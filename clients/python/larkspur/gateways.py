@@ -73,6 +73,7 @@ class _Delivery:
         self._payment, self._replace, self.waiting = payment, replace, carriers
         self._given: list[Gateway] = []
         self.is_taken = False
+        self.was_cut = False  # a checker's list
         self._refusals = 0
         self._denied = False  # the last check was answered, and did not list it
         self._call_it_replaced: set[Gateway] = set()
@@ -97,6 +98,7 @@ class _Delivery:
         self._denied = False
         with suppress(TimedOut):
             checker, state = _first_answer(checkers, lambda each: each.listing(self._payment.id, bits))
+            self.was_cut = state is None
             self._denied = not self._hear(checker, state)
             return not self._denied
         return False
@@ -178,12 +180,15 @@ class Gateways:
         """Returns its id once it is out. After any error it may be on its way all the same, since a gateway may lie."""
         doubt.note_try(payment.id)
         own, fees = self._own()
-        delivery = _Delivery(payment, replace, [own, *self._carriers_after(own)])
+        delivery, bits = _Delivery(payment, replace, [own, *self._carriers_after(own)]), fees["prefix_bits"]
 
         def comes_out(is_first_round: bool) -> bool:
-            first_wait, bits = random.SystemRandom().uniform(*FIRST_CHECK_SECONDS), fees["prefix_bits"]
+            nonlocal bits
+            first_wait = random.SystemRandom().uniform(*FIRST_CHECK_SECONDS)
             if is_first_round and delivery.is_out_after(first_wait, self._checkers, bits):
                 return True
+            if is_first_round and delivery.was_cut:
+                bits = max(bits, self._others_prefix_bits(own))
             wait = SECOND_CHECK_SECONDS if is_first_round else CHECK_AFTER_RESEND_SECONDS
             return delivery.is_out_after(wait, self._checkers[::-1], bits) or delivery.next_carrier_agrees(bits)
 
@@ -252,6 +257,13 @@ class Gateways:
         if fees["network"] != self._network:
             raise TimedOut(f"{gateway.name} is not on the network {self._network}")
         return fees
+
+    def _others_prefix_bits(self, own: Gateway) -> int:
+        """A gateway that has just started names too few. A spy would name too many, so more take two gateways' word."""
+        with suppress(TimedOut):
+            groups = self._carriers_after(own), self._checkers
+            return min(int(_first_answer(group, self._quote)[1]["prefix_bits"]) for group in groups)
+        return 0
 
     def _own(self) -> tuple[Gateway, dict[str, Any]]:
         """The wallet's own gateway, or its stand-in for a while, and its fees."""

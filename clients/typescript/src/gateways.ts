@@ -65,6 +65,7 @@ function sleepUntil(moment: number, signal?: AbortSignal): Promise<void> {
 /** One payment's way down the carriers. */
 class Delivery {
   isTaken = false;
+  wasCut = false; // a checker's list
   trouble: LarkspurError = new TimedOut("gateways have taken the payment, but it has not come out");
   readonly #given: Gateway[] = [];
   readonly #callItReplaced = new Set<Gateway>();
@@ -93,6 +94,7 @@ class Delivery {
     await sleep(ms);
     const answer = await firstAnswer(checkers, (checker) => checker.listing(this.payment.id, bits)).catch(() => undefined);
     const isListed = answer !== undefined && (await this.#hear(...answer));
+    this.wasCut = answer !== undefined && !answer[1];
     this.#denied = answer !== undefined && !isListed;
     return isListed;
   }
@@ -175,9 +177,11 @@ export class Gateways implements Backend {
     noteTry(payment.id);
     const [own, fees] = await this.#own();
     const delivery = new Delivery(payment, replace, [own, ...this.#carriersAfter(own)]);
+    let bits = fees.prefix_bits;
     const comesOut = async (isFirstRound: boolean) => {
-      const [firstWait, bits] = [EARLIEST_CHECK_MS + Math.random() * (LATEST_CHECK_MS - EARLIEST_CHECK_MS), fees.prefix_bits];
+      const firstWait = EARLIEST_CHECK_MS + Math.random() * (LATEST_CHECK_MS - EARLIEST_CHECK_MS);
       if (isFirstRound && (await delivery.isOutAfter(firstWait, this.#checkers, bits))) return true;
+      if (isFirstRound && delivery.wasCut) bits = Math.max(bits, await this.#othersPrefixBits(own));
       const wait = isFirstRound ? SECOND_CHECK_MS : CHECK_AFTER_RESEND_MS;
       return (await delivery.isOutAfter(wait, [...this.#checkers].reverse(), bits)) || (await delivery.nextCarrierAgrees(bits));
     };
@@ -249,6 +253,12 @@ export class Gateways implements Backend {
       return fees;
     };
     return firstAnswer(gateways, quote, options);
+  }
+
+  /** A gateway that has just started names too few. A spy would name too many, so more take two gateways' word. */
+  async #othersPrefixBits(own: Gateway): Promise<number> {
+    const quotes = await Promise.all([this.#carriersAfter(own), this.#checkers].map((group) => this.#firstQuote(group).catch(silence)));
+    return Math.min(...quotes.map((quote) => quote?.[1].prefix_bits ?? 0));
   }
 
   /** The wallet's own gateway, or its stand-in for a while, and its fees. */
