@@ -132,7 +132,13 @@ class Node:
 
     def request(self, method, target, body=None, headers=None):
         with self.connection() as connection:
-            return exchange(connection, method, target, body, headers)
+            return exchange(connection, method, target, body, self.usual_headers() | (headers or {}))
+
+    def usual_headers(self):
+        return {}
+
+    def api_header(self):
+        return {"Authorization": "Bearer " + (self.data / "api.token").read_text().strip()}
 
     def get(self, target):
         answer = self.request("GET", target)
@@ -147,11 +153,12 @@ class Node:
 
     def accept(self, transactions):
         """Submits them over several connections, and demands that each is acknowledged."""
+        headers = self.usual_headers() | OCTETS
 
         def submit_share(share):
             with self.connection() as connection:
                 for transaction in share:
-                    answer = exchange(connection, "POST", "/v1/transactions", transaction, OCTETS)
+                    answer = exchange(connection, "POST", "/v1/transactions", transaction, headers)
                     assert (answer.status, answer.body) == (202, {"id": tx_id(transaction)})
 
         with ThreadPoolExecutor(16) as threads:
@@ -203,6 +210,15 @@ class Node:
     def wait_holds(self, transactions):
         wanted = ids(transactions)
         wait_for(lambda: wanted <= self.pool_ids(), f"{self.data.name} to hold {len(wanted)} payments")
+
+
+class GuardedNode(Node):
+    """One whose network is not for tests, so that every request must bear a token."""
+
+    program = (BUILD / "larkspur", "node")
+
+    def usual_headers(self):
+        return self.api_header()
 
 
 class Network:
