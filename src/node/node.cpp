@@ -16,6 +16,7 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/line_log.hpp"
 #include "node/service/link_log.hpp"
+#include "node/service/stop_deadline.hpp"
 #include "node/service/systemd.hpp"
 #include "program/roomy_heap.hpp"
 #include "program/version.hpp"
@@ -38,6 +39,7 @@ constexpr std::size_t kCoverageChangesAtOnce = 16'384;
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(20);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
+constexpr std::array kStopSignals{SIGTERM, SIGINT};
 
 std::size_t hops_to_draw(const NodeConfig& config) {
   return config.discovers() && config.quiet_hops.empty() ? Discovery::hops_among(config.outbound) : 0;
@@ -94,7 +96,8 @@ class Node {
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_, store.pool()),
         line_log_(io, relay_),
-        events_alarm_(io, [this] { store_.wake(); }),
+        events_alarm_(
+            io, [this] { store_.wake(); }, system_monotonic_time),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.public_api)
       gateway_ = std::make_unique<Gateway>(io, api_, relay_, workers_, descriptors_.gateway_connections,
@@ -174,6 +177,7 @@ class Node {
       store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     api_.watches.store_changed();
+    if (news.loss) log_event(spdlog::level::err, "outbox-damaged", {}, *news.loss);
     if (!news.failure) return (news.taken && news.taken->partial) || (news.undone && news.undone->partial);
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
@@ -361,34 +365,8 @@ void set_up_process() {
   std::signal(SIGXFSZ, SIG_IGN);
 }
 
-auto open_store(const Chain& chain, const StoreOptions& options) {
-  const RoomyHeap heap;
-  return Store::open(chain, options);
-}
-
-// Nothing if an exception has ended it, and it should start again.
-std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
-                                  const NodeDriver& drive = {}) {
-  set_up_process();
-
-  // The store's threads and the workers post to it, but only this one waits on its sockets.
-  asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
-  asio::signal_set signals(io, SIGTERM, SIGINT);
-  asio::signal_set hangups(io, SIGHUP);
-  shrug_off(hangups);
-
-  Node* running = nullptr;  // by the time the loop runs
-  // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
-  // crowd out wallets and peers.
-  std::atomic<bool> poll_due = false;
-  StoreOptions options{.folder = config.data, .wake = [&] {
-                         if (poll_due.exchange(true)) return;
-                         asio::post(io, [&] {
-                           poll_due = false;
-                           running->poll_store();
-                         });
-                       }};
-  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
+// `options` has the folder and the callbacks.
+auto open_store(const NodeConfig& config, StoreOptions options) {
   if (config.listen) {
     options.recent_bytes = kRecentBytesWhenPublic;
     options.fresh_bytes = config.settings.pool_bytes / kPoolBytesPerFreshByte;
@@ -407,9 +385,45 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   options.lost_in_upgrade = [](std::string_view loss) {
     log_event(spdlog::level::err, "outbox-damaged", {}, loss);
   };
-  const auto store = open_store(*config.chain, options);
-  if (!store) return tl::unexpected(store.error());
+  const RoomyHeap heap;
+  auto store = Store::open(*config.chain, options);
+  if (!store) return store;
   if (const auto loss = (*store)->loss()) log_event(spdlog::level::err, "outbox-damaged", {}, *loss);
+  if (const auto tail = (*store)->torn_tail()) {
+    spdlog::warn(
+        "{}. That is harmless after a power cut or a full disk. If the disk has damaged them, wallets must "
+        "send again any payment that the node no longer knows",
+        *tail);
+  }
+  return store;
+}
+
+// Nothing if an exception has ended it, and it should start again.
+std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
+                                  const NodeDriver& drive = {}) {
+  set_up_process();
+  StopDeadline deadline;
+
+  // The store's threads and the workers post to it, but only this one waits on its sockets.
+  asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
+  asio::signal_set signals(io);
+  asio::signal_set hangups(io, SIGHUP);
+  shrug_off(hangups);
+
+  Node* running = nullptr;  // by the time the loop runs
+  // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
+  // crowd out wallets and peers.
+  std::atomic<bool> poll_due = false;
+  StoreOptions options{.folder = config.data, .wake = [&] {
+                         if (poll_due.exchange(true)) return;
+                         asio::post(io, [&] {
+                           poll_due = false;
+                           running->poll_store();
+                         });
+                       }};
+  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
+  const auto store = open_store(config, std::move(options));
+  if (!store) return tl::unexpected(store.error());
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
   if (!chain_token) return tl::unexpected(chain_token.error());
@@ -418,6 +432,11 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   running = &node;
   const std::shared_ptr<void> until_it_goes(nullptr, [&](void*) { running = nullptr; });
   if (drive) return drive(node.doors()), node.outcome();
+  for (const int number : kStopSignals) signals.add(number);
+  const std::shared_ptr<void> until_the_loop_ends(nullptr, [&](void*) {
+    signals.clear();  // nobody would hear of one now, so it ends the process
+    deadline.start();
+  });
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
   bool stopping = false;
@@ -426,13 +445,13 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
     log_event(spdlog::level::info, "stopping", {}, "stopping");
     notify_systemd("STOPPING=1");
     signals.clear();  // a second one ends the process at once, should the disk hang
+    deadline.start();
     node.stop();
   });
   try {
     io.run();
   } catch (const std::exception& error) {
     if (stopping || !node.outcome()) throw;
-    signals.clear();  // nobody would hear of one now, so it ends the process
     log_exception("this run, and starts again from its disk", error);
     return std::nullopt;
   }
@@ -444,6 +463,8 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
 Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   while (true) {
     const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
+    // A start may take long, or hang with the disk. It can be given up at any point.
+    for (const int number : kStopSignals) std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
     if (auto outcome = serve_once(program, config)) return std::move(*outcome);
     std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);
