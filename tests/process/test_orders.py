@@ -262,3 +262,26 @@ class TestPythonClient:
             stage.chain.block()
             stage.paid(25)
         assert stage.chain.nonces_signed(25) == {0}
+
+
+class StillOpen(Exception):
+    """A bug of docs/known-issues.md has shown."""
+
+
+@pytest.mark.xfail(raises=StillOpen, strict=True, reason="a known issue")
+class TestKnownIssue:
+    @only("gateways", 0)
+    @only("kind", "python", "typescript")
+    def test_a_client_that_dies_as_it_returns_pays_once_without_an_id(self, stage, kind):
+        assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
+        stage.chain.block()
+        if stage.chain.posted[stage.paid(25)].nonce > 0:
+            raise StillOpen
+
+    @only("gateways", 3)
+    def test_an_id_whose_nonce_another_copy_spent_long_ago_is_not_called_paid(self, stage):
+        stage.paid(25, order="rent")
+        stage.let_minutes_pass(200)
+        stage.chain.spend_elsewhere()
+        if stage.pay(25, order="rent").id:
+            raise StillOpen

@@ -1,0 +1,47 @@
+# Ids for orders, and one set of rules for three wallets
+
+## The problem
+
+An outside check at `a106f72f` had nine ways to make a wallet pay twice, and six to make it report an order that was never paid. Most took only a lost answer, a crash or a second tab.
+The rules were written three times, and only the command line was tested at a node. A comparison of the three found seven more differences.
+
+The root was a guess. A wallet told a retry from a new order by its own note that the caller had been told. [No note can be atomic with the telling](bugs/killed-as-pay-returned.md).
+
+## The rules
+
+[The guide](../docs/shops-and-wallets/orders.md) has them as users see them. In the code there are six.
+
+1. An order is a record with an id. Fees, bumps and its being finished never change which order an id means.
+2. An order has one nonce, and a nonce one current order. Only giving up moves an order.
+3. Nothing is sent before it is on disk where the next run will read it, under one lock.
+4. One gate comes before every signature: funds, and a live payment for each earlier nonce.
+5. One function judges every success.
+6. Evidence is yes, no or silence.
+
+## What was weighed
+
+These were settled by argument and by the existing tests. The losers were not built.
+
+| question | chosen | the other way |
+| --- | --- | --- |
+| A ledger that is not `watching` | It may extend the highest nonce. | Refusing it would stop a node without peers from taking payments, which it promises to keep. |
+| A finished id whose payment the nodes have forgotten | It is paid if its nonce is spent, and the file has no other spend of it. | Rule 5 alone would put every id in doubt after 20 minutes at gateways, or 90 at a node. A payroll that is run again next day would stop at its first line, and be advised to give it up. |
+| What is pruned | Only orders whose id nobody can have heard. | Keeping all would make the books of existing programs grow without end. Dropping listed ids would let a tab that was frozen pay again. |
+| `again` beside an unfinished order | It resumes only what `again` made. | If it always made a new order, its own retry would pay twice. |
+| A nonce that a `409` shows to be taken | Nothing is saved. `pending_nonce` says the same, for just as long as it is true. | The command line's note outlived the rival. |
+
+The second row leaves a wrong answer. If the payment expired, and another copy of the key spent its nonce, the id is called paid. So it is if the own gateway overstates the nonce. Only a chain's history could tell.
+
+One try failed. The command line first checked funds itself at its own node too. It then said `ledger-behind` at a node that had every block but no peers, where the node rightly says `unfunded`. It now leaves that to the node.
+
+## The model
+
+[wallet_cases.py](../tests/process/wallet_cases.py) plays one seeded story on each wallet, as a separate process, before a model node or three or six model gateways.
+It has lost requests and answers, kills at each sync, two callers, bumps, cancellations, expiry, forks, lost pools, rivals, stale ledgers, cut lists, and a gateway that is down, busy or lying.
+
+| code | seeds | cases that failed |
+| --- | --- | --- |
+| `a106f72f` | The even ones from 0 to 28, which use no ids | 28 of 45: 25 false successes, and 3 orders signed with two nonces |
+| These rules | 10 to 69 | 3 of 180, all of seed 15. That was the model's fault: its payee took an equal order's payment for this one's. |
+
+Its liar never lies about an account, and its rival strikes only during a call. So it does not reach the wrong answer above. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).
