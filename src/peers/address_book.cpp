@@ -172,6 +172,14 @@ TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optio
   auto entry = at_rank(tried_, rank);
   if (entry == tried_.end() || entry->address != address) {
     if (!is_news(now, {rank, address})) return nullptr;
+    if (const auto senior = std::ranges::find(seniors_, address, &TriedAddress::address);
+        senior != seniors_.end()) {
+      // The later ones only stood in for it.
+      const auto is_of_group = [&](const TriedAddress& each) { return each.rank == rank; };
+      seniors_.erase(std::remove_if(senior, seniors_.end(), is_of_group), seniors_.end());
+    } else if (entry != tried_.end() && entry->anchor && !banned_.has(now, entry->address)) {
+      add_senior(*entry);
+    }
     if (entry == tried_.end() && tried_.size() >= capacity_) {
       const auto worst = std::find_if(tried_.rbegin(), tried_.rend(),
                                       [](const TriedAddress& other) { return !other.anchor; });
@@ -186,13 +194,27 @@ TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optio
   return &*entry;
 }
 
+void AddressBook::add_senior(const TriedAddress& entry) {
+  if (seniors_.size() == kMostSeniors) seniors_.erase(seniors_.begin());
+  seniors_.push_back(entry);
+}
+
+void AddressBook::make_way_for(const NetAddress& senior) {
+  if (std::ranges::count(seniors_, senior, &TriedAddress::address) == 0) return;
+  if (const auto holder = at_rank(tried_, rank_of(senior)); holder != tried_.end())
+    holder->state = TriedAddress::State::kDown;
+}
+
 TriedAddress* AddressBook::find(const NetAddress& address) {
   const auto entry = at_rank(tried_, rank_of(address));
-  return entry != tried_.end() && entry->address == address ? &*entry : nullptr;
+  if (entry != tried_.end() && entry->address == address) return &*entry;
+  const auto senior = std::ranges::find(seniors_, address, &TriedAddress::address);
+  return senior != seniors_.end() ? &*senior : nullptr;
 }
 
 void AddressBook::forget(const NetAddress& address) {
-  if (const TriedAddress* entry = find(address)) tried_.erase(tried_.begin() + (entry - tried_.data()));
+  for (auto* entries : {&tried_, &seniors_})
+    std::erase_if(*entries, [&](const TriedAddress& entry) { return entry.address == address; });
 }
 
 void AddressBook::forget_dead_fallbacks(Time before) {

@@ -6,7 +6,8 @@
 // nothing by repeating its addresses or by having many in a group, and can't tell which of them rank well.
 //
 // Only tried addresses are passed on or saved. There is one for each group, and while it answers it is never
-// replaced by another in its group.
+// replaced by another in its group. But an anchor that was replaced while it was down is kept as a *senior*,
+// and may take its group back. Among few groups, nothing else would join the sides of a partition again.
 //
 // New addresses are kept in a bucket for their source's group, so false ones crowd out only that source's
 // own. Dialling a new address costs its source one credit, and a true one earns two. So a liar soon costs us
@@ -67,6 +68,7 @@ class AddressBook {
   };
   static constexpr Rank kCallers = 0;  // the source of nodes that named themselves
   static constexpr std::size_t kMostSources = 16;
+  static constexpr std::size_t kMostSeniors = 16;
   static constexpr std::size_t kFallbacks = 32;  // for each
 
   // It keeps `capacity` tried addresses and as many callers, and half as many new addresses from each source.
@@ -98,6 +100,12 @@ class AddressBook {
   // By rank.
   std::span<TriedAddress> tried() { return tried_; }
   std::span<const TriedAddress> tried() const { return tried_; }
+  // The one that was replaced first comes first.
+  std::span<const TriedAddress> seniors() const { return seniors_; }
+  void add_senior(const TriedAddress& entry);
+  // A senior has welcomed us. Whoever holds its group gives way at the next `prove`.
+  void make_way_for(const NetAddress& senior);
+  // Among the tried addresses and the seniors.
   TriedAddress* find(const NetAddress& address);
   // A newly tried address must rank below this to be kept for long.
   Rank bar() const { return tried_.size() < capacity_ ? kWorstRank : tried_.back().rank; }
@@ -118,6 +126,7 @@ class AddressBook {
   Key key_;
   std::size_t capacity_;
   std::vector<TriedAddress> tried_;
+  std::vector<TriedAddress> seniors_;
   std::vector<Bucket> buckets_;  // the callers', and then the sources' from the longest silent on
   BanList banned_;
   BanList false_callers_;  // by group

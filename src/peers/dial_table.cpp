@@ -27,8 +27,13 @@ std::size_t DialTable::count(DialAttempt::Kind kind) const {
 
 bool DialTable::is_dialling(Rank rank) const {
   return std::ranges::any_of(attempts_, [&](const DialAttempt& attempt) {
-    return attempt.rank == rank && attempt.kind != DialAttempt::Kind::kLink;
+    return attempt.rank == rank && attempt.kind != DialAttempt::Kind::kLink &&
+           attempt.kind != DialAttempt::Kind::kReclaim;
   });
+}
+
+bool DialTable::is_dialling(const NetAddress& address) const {
+  return std::ranges::count(attempts_, address, &DialAttempt::address) > 0;
 }
 
 std::size_t DialTable::links_ranked_above(Rank rank) const {
@@ -37,10 +42,12 @@ std::size_t DialTable::links_ranked_above(Rank rank) const {
   });
 }
 
-bool DialTable::is_linked(Rank rank) const {
-  return std::ranges::any_of(attempts_, [&](const DialAttempt& attempt) {
+std::optional<DialTicket> DialTable::link_of(Rank rank) const {
+  const auto link = std::ranges::find_if(attempts_, [&](const DialAttempt& attempt) {
     return attempt.rank == rank && attempt.kind == DialAttempt::Kind::kLink;
   });
+  if (link == attempts_.end()) return std::nullopt;
+  return static_cast<DialTicket>(link - attempts_.begin());
 }
 
 bool DialTable::has_or_wants_link(Rank rank) const {

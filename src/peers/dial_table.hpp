@@ -14,13 +14,14 @@ enum class DialFailure : std::uint8_t {
 
 struct DialAttempt {
   enum class Kind : std::uint8_t {
-    kFree,    // an unused ticket
-    kFeeler,  // a visit that only checks whether the address answers
-    kFetch,   // a visit that asks for addresses
-    kSeed,    // the same, to a seed
-    kDial,    // asks for a link
-    kRedial,  // asks a missing anchor for a link
-    kLink,    // it succeeded, and holds a slot
+    kFree,     // an unused ticket
+    kFeeler,   // a visit that only checks whether the address answers
+    kFetch,    // a visit that asks for addresses
+    kSeed,     // the same, to a seed
+    kDial,     // asks for a link
+    kRedial,   // asks a missing anchor for a link
+    kReclaim,  // asks a senior for a link, which holds up no other dial to its group
+    kLink,     // it succeeded, and holds a slot
   };
   Kind kind = Kind::kFree;
   Rank rank = 0;
@@ -29,7 +30,7 @@ struct DialAttempt {
   std::size_t seed = 0;
   Time since{};  // of a link
 
-  bool wants_link() const { return kind == Kind::kDial || kind == Kind::kRedial; }
+  bool wants_link() const { return kind == Kind::kDial || kind == Kind::kRedial || kind == Kind::kReclaim; }
 };
 
 class DialTable {
@@ -53,7 +54,9 @@ class DialTable {
   std::size_t dials() const { return attempts_.size() - count(DialAttempt::Kind::kFree) - links_; }
   std::size_t count(DialAttempt::Kind kind) const;
   bool is_dialling(Rank rank) const;
-  bool is_linked(Rank rank) const;
+  bool is_dialling(const NetAddress& address) const;
+  std::optional<DialTicket> link_of(Rank rank) const;
+  bool is_linked(Rank rank) const { return link_of(rank).has_value(); }
   bool has_or_wants_link(Rank rank) const;
   std::size_t links_ranked_above(Rank rank) const;
 

@@ -75,6 +75,11 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
   if (table.slots() == 0) return std::nullopt;
   const std::size_t free = table.slots() - table.links() + table.replaceable();
   const Rank bar = free > 0 ? kWorstRank : table.worst_standing();
+  for (const TriedAddress& senior : search.book.seniors()) {
+    if (table.standing(senior.rank) <= bar && !table.is_dialling(senior.address) &&
+        search.has_come(std::max(retry_at(senior, table), senior.replaced_at + kReplacedWait)))
+      return DialAttempt{kReclaim, senior.rank, senior.address};
+  }
   const TriedAddress* up = nullptr;
   const TriedAddress* full = nullptr;
   const TriedAddress* doubtful = nullptr;  // it was down or full when last tried

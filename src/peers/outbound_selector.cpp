@@ -50,6 +50,13 @@ OutboundSelector::OutboundSelector(Time now, Options options, const std::optiona
       continue;
     }
     TriedAddress* entry = book_.prove(now, address, std::nullopt);
+    if (entry == nullptr && role == SavedBook::Role::kAnchor) {
+      book_.add_senior({.rank = book_.rank_of(address),
+                        .address = address,
+                        .state = TriedAddress::State::kDown,
+                        .anchor = true,
+                        .answered_at = now});
+    }
     if (entry == nullptr) continue;
     entry->anchor = role != SavedBook::Role::kTried;
     entry->tried_at = kLongAgo;
@@ -65,6 +72,7 @@ SavedBook OutboundSelector::save() const {
     const auto role = entry.rank == table_.first_hop() ? kFirstHop : entry.anchor ? kAnchor : kTried;
     saved.entries.push_back({entry.address, role});
   }
+  for (const TriedAddress& senior : book_.seniors()) saved.entries.push_back({senior.address, kAnchor});
   // Without them, a node that restarts on a small side of a partition would know nobody there.
   for (const AddressBook::Bucket& bucket : book_.buckets()) {
     for (const Fallback& fallback : bucket.fallbacks) {
@@ -121,6 +129,10 @@ OutboundSelector::Outcome OutboundSelector::answered(Time now, DialTicket ticket
                                                      const wire::Addresses& answer) {
   const DialAttempt attempt = finish(now, ticket);
   const bool known = book_.find(attempt.address) != nullptr;
+  if (attempt.kind == DialAttempt::Kind::kReclaim) {
+    answer.kind == wire::Addresses::Kind::kWelcome ? book_.make_way_for(attempt.address)
+                                                   : mark_down(now, attempt.address, /*for_good=*/false);
+  }
   TriedAddress* entry = book_.prove(now, attempt.address, attempt.source);
   if (table_.links() > 0) book_.forget_dead_fallbacks(now - kAnchorForgottenAfter);
   book_.hear(now, attempt.address, answer.addresses);
@@ -142,10 +154,12 @@ OutboundSelector::Outcome OutboundSelector::answered(Time now, DialTicket ticket
 
 OutboundSelector::Outcome OutboundSelector::link(Time now, DialTicket ticket, const DialAttempt& attempt,
                                                  TriedAddress& entry) {
-  Outcome outcome{.linked = true};
-  if (table_.full()) {
+  Outcome outcome{.linked = true, .displaced = table_.link_of(attempt.rank)};
+  if (!outcome.displaced && table_.full()) {
     if (table_.worst_standing() < table_.standing(attempt.rank)) return {};
     outcome.displaced = table_.worst_link();
+  }
+  if (outcome.displaced) {
     if (TriedAddress* former = book_.find(finish(now, *outcome.displaced).address)) former->anchor = false;
   }
   entry.anchor = true;
@@ -161,7 +175,8 @@ void OutboundSelector::failed(Time now, DialTicket ticket, DialFailure failure) 
   if (attempt.wants_link()) links_.failed(table_);
   book_.disprove(now, attempt.address, attempt.source);
   // A visit that fails says nothing against a link that works.
-  if (!table_.is_linked(attempt.rank)) mark_down(now, attempt.address, failure == DialFailure::kLasting);
+  if (attempt.kind == DialAttempt::Kind::kReclaim || !table_.is_linked(attempt.rank))
+    mark_down(now, attempt.address, failure == DialFailure::kLasting);
 }
 
 void OutboundSelector::lost(Time now, DialTicket ticket, bool misbehaved) {

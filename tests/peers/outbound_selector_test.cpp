@@ -144,6 +144,34 @@ TEST(OutboundSelector, APublicNodeGoesBackToItsPeersWithinSecondsOfTheEndOfADayL
   EXPECT_EQ(world.peers(), before);
 }
 
+TEST(OutboundSelector, AmongFewGroupsItGoesBackToItsPeersHoweverManyOfTheirGroupsStoodIn) {
+  for (const unsigned groups : {1U, 3U}) {
+    World world(groups, true);
+    world.run(1min);
+    const auto before = world.peers();
+    for (std::uint8_t machine = 2; machine < 5; ++machine) {
+      for (unsigned group = 0; group < groups; ++group) {
+        world.take_down(in_group(group, machine - 1));
+        world.up.insert(in_group(group, machine));
+        world.selector->hear_caller(world.now, in_group(group, machine), in_group(group, machine));
+      }
+      world.run(1min);
+      world.restart();
+      world.run(1min);
+      ASSERT_EQ(world.links.size(), groups);
+    }
+    const auto stand_ins = world.peers();
+    world.up.insert(before.begin(), before.end());
+    world.full = before;
+    world.run(1min);
+    EXPECT_EQ(world.peers(), stand_ins);
+    world.full.clear();
+    world.run(9s);
+    EXPECT_EQ(world.peers(), before);
+    EXPECT_TRUE(world.selector->book().seniors().empty());
+  }
+}
+
 TEST(OutboundSelector, ANodeThatWasOfflineForADayForgetsNobodyAndIsBackWithinSeconds) {
   World world(100);
   world.run(5min);
