@@ -95,7 +95,7 @@ class Relay final : public Endpoint {
   ClockStatus clock(Now now) const;
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
-  // Takes back payments that it had no memory for: see `action::ReportGap`. It has room once it `seeks_few`.
+  // Takes back payments that it had no memory for: see `action::ReportGap`. It has room while it `seeks_few`.
   void seek(std::span<const MissedPayment> missed);
   bool seeks_few() const;
   // The lowest block with a payment that is neither fetched nor a gap yet, or `UINT64_MAX`. Keep the blocks

@@ -11,6 +11,9 @@
 // Inbound peers are asked once half of the outbound ones have answered, or after a second if those bring no
 // backlog. After 10 s everybody is asked again, since a payment may take that long to spread.
 //
+// A peer is asked in vain no faster than it allows: see relay/links/budgets.hpp. If it has denied many, and
+// more are left than it would allow, it is asked for a listing. What that does not name counts as denied.
+//
 // What is still missing when all have answered again is a gap. A few peers can't put that off for long. Each
 // gets 10 s, and at least 5 s once half of the outbound peers have answered. What it brings earns it the time
 // that those bytes take on a very slow link, and never more than 10 s ahead. If they were slow, the others
@@ -33,7 +36,8 @@
 // gaps. It then names what it gets later, or hints at a whole tally.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that it forgets the oldest gaps, and then hands
-// the oldest of the others to the shell, which brings them back when there is room.
+// the oldest of the others to the shell, which brings them back when there is room. Their 10 s run
+// meanwhile.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -43,15 +47,18 @@
 #include "larkspur/protocol/actions.hpp"
 #include "relay/admission/admission.hpp"
 #include "relay/fluff/exchange/fetcher.hpp"
+#include "relay/fluff/listings.hpp"
 
 namespace larkspur {
 
 class MissedPayments {
  public:
-  MissedPayments(Context context, Admission& admission, Fetcher& fetcher)
-      : context_(context), admission_(admission), fetcher_(fetcher) {}
+  MissedPayments(Context context, Admission& admission, Fetcher& fetcher, Listings& listings)
+      : context_(context), admission_(admission), fetcher_(fetcher), listings_(listings) {}
 
   void add(const MissedPayment& missed);
+  // One that there was no room for. It is asked for after all the others.
+  void take_back(const MissedPayment& missed);
   // Call after a block's payments have been added. The first blocks since a start or a freeze are old, if
   // they come late. They have overtaken nothing, so their payments are asked for at once.
   void block_added(Time now, std::uint64_t height);
@@ -86,7 +93,8 @@ class MissedPayments {
   std::uint64_t lowest_sought() const;
 
  private:
-  enum class Stage : std::uint8_t { kFirstRound, kLastRound, kRecheck, kReported };
+  // At `kGap` it only waits for its turn to be reported.
+  enum class Stage : std::uint8_t { kFirstRound, kLastRound, kRecheck, kGap, kReported };
   // A moment that is a `Duration` is a reading of `clock_`.
   struct Group {
     std::uint64_t height = 0;
@@ -100,10 +108,15 @@ class MissedPayments {
     boost::container::flat_set<PeerId> answered;  // in this round
     bool from_old_block = false;
     std::vector<TxId> shown;  // these join `ids` at `kReported`
+
+    bool takes(const MissedPayment& missed, Duration at) const {
+      return height == missed.height && added_at == at && stage == Stage::kFirstRound && !first_asked_at &&
+             ids.size() < tuning::kMissedIdsAtOnce;
+    }
   };
-  using Groups = std::map<std::uint64_t, Group>;  // the oldest first
+  using Groups = std::map<std::int64_t, Group>;  // the oldest first
   struct Asked {
-    std::uint64_t group;
+    std::int64_t group;
     Stage stage;
   };
 
@@ -117,9 +130,13 @@ class MissedPayments {
   };
 
   Group* asked_for(PeerId peer, const TxId& id);
+  void put(Group& group, const TxId& id);
   void make_room();
   void note_answer(PeerId peer, const Asked& asked);
-  void add_ids(PeerId peer, Group& group, Fetcher::Wanted& wanted);
+  void add_ids(PeerId peer, Group& group, Fetcher::Wanted& wanted, bool only_listed = false);
+  bool needs_listing(PeerId peer, bool catching_up) const;
+  // With `listed_at`, only for what the peer's listing of that moment names.
+  void ask(Time now, PeerId peer, bool catching_up, std::optional<Duration> listed_at);
   void ask_out_of_turn(Time now, PeerId peer);
   Groups::iterator erase(Groups::iterator group);
   void cross_off(Group& group);
@@ -135,17 +152,21 @@ class MissedPayments {
   Context context_;
   Admission& admission_;
   Fetcher& fetcher_;
+  Listings& listings_;
   Groups groups_;
-  std::uint64_t next_key_ = 0;
+  std::int64_t next_key_ = 0;
+  std::int64_t lowest_key_ = 0;
+  std::size_t reported_ = 0;  // ids, in this review
   std::size_t ids_ = 0;
   PerPeer<Peer> peers_;
   Duration clock_{};
   Duration gained_at_{};
+  Duration shell_waits_from_{};  // the `added_at` of what it brings back
   Duration sources_busy_until_{};
   Duration congested_at_{};
   Duration next_turn_at_{};
-  std::uint64_t last_repeated_ = 0;  // a key of `groups_`
-  std::size_t gaps_filled_ = 0;      // since the last review
+  std::int64_t last_repeated_ = 0;  // a key of `groups_`
+  std::size_t gaps_filled_ = 0;     // since the last review
   bool reminded_ = false;
   Time reviewed_at_ = kLongAgo;
   Duration resumed_at_{};
