@@ -10,6 +10,23 @@ constexpr std::size_t kCostOfPayer = 4;
 constexpr std::size_t kCostOfBody = 16;
 constexpr std::size_t kLooksForOne = 16;  // at an entry or a payer, in passing
 
+// Whether it fills the first gap in its payer's nonces, or replaces a spend before that gap, and fits the cap
+// together with the lower nonces. The higher ones wait for it, so it is they that are the surplus.
+bool frees_its_payer(const Terms& terms, const InFlight& in_flight, const PendingSpends& pending) {
+  const SpendsByNonce::Entries& entries = pending.spends().entries();
+  if (entries.lower_bound(terms.nonce) == entries.end() &&
+      in_flight.lower_bound(terms.nonce) == in_flight.end())
+    return false;
+  std::size_t bytes = terms.size;
+  for (std::uint64_t nonce = pending.next_nonce(); nonce < terms.nonce && bytes <= pending.cap(); ++nonce) {
+    std::size_t held = pending.spends().at(nonce).bytes;
+    for (auto [each, end] = in_flight.equal_range(nonce); each != end; ++each) held += each->second.size;
+    if (held == 0) return false;
+    bytes += held;
+  }
+  return bytes <= pending.cap() && pending.verdict(terms) == SpendVerdict::kTake;
+}
+
 }  // namespace
 
 AccountPolicy::AccountPolicy(const Context& context)
@@ -133,6 +150,8 @@ SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_
 SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight,
                                      const PendingSpends& pending) {
   const SpendVerdict found = room_for_all(terms, in_flight, pending);
+  if (found == SpendVerdict::kOverCap && frees_its_payer(terms, in_flight, pending))
+    return SpendVerdict::kTake;
   if (found != SpendVerdict::kUnfunded) return found;
   std::map<std::uint64_t, Coins> dearest;  // of each lower nonce
   const auto count = [&](const Spend& spend) {

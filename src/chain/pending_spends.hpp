@@ -64,6 +64,7 @@ class PendingSpends {
   const SpendsByNonce::Entry& add(const Spend& spend, std::uint64_t handle);
 
   const SpendsByNonce& spends() const { return spends_; }
+  std::size_t cap() const { return cap_; }
   std::uint64_t balance() const { return account_.balance; }
   std::uint64_t next_nonce() const { return account_.next_nonce; }
   // The lowest nonce that is not covered.

@@ -34,6 +34,26 @@ TEST_F(Replacement, ANonceGetsOneAtTwiceTheFeeWhereverThePaymentIsAndAcrossResta
   }
 }
 
+TEST_F(Replacement, APayerAtItsCapCanFillItsFirstGapAndBumpButAddsNothingOnTop) {
+  for (const bool in_pool : {false, true}) {
+    const Settings capped = chained(listening({.sender_cap = 5 * paying(300).size()}));
+    TestNode& payers = network.add(capped);
+    TestNode& peer = network.add(capped);
+    for (TestNode* each : {&payers, &peer}) network.settle(*each, funding(1, 10'000));
+    if (in_pool) network.dial(payers, peer);
+    for (const std::uint64_t nonce : {2, 3, 4, 5, 6}) ASSERT_TRUE(network.submit(payers, paying(300, nonce)));
+    network.run(kPromised);
+    for (const std::uint64_t nonce : {1, 7})
+      EXPECT_EQ(answer(network, payers, paying(300, nonce)), "queue-full");
+    for (const std::uint64_t nonce : {0, 1}) EXPECT_TRUE(network.submit(payers, paying(300, nonce)));
+    EXPECT_TRUE(payers.relay->submit(network.now(payers), paying(600, 0), Intent::kReplace));
+    EXPECT_EQ(answer(network, payers, paying(300, 7)), "queue-full");
+    if (!in_pool) network.dial(payers, peer);
+    network.run(kPromised);
+    EXPECT_TRUE(peer.has(std::vector{paying(300, 0), paying(600, 0), paying(300, 1)}));
+  }
+}
+
 TEST_F(Replacement, AnOwnPaymentThatAPeerShowsOnceItIsUnaffordableIsStillOneSpend) {
   const RawTx first = paying(300, 0, 5000);
   ASSERT_TRUE(network.submit(node, first));
