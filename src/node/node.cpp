@@ -152,9 +152,10 @@ class Node {
     if (news.undone) tell_submissions(&Submissions::reorganisation_begun);
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
+    if (gateway_ && news.taken) gateway_->block_taken(*news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
-    relay_.give_up(news.given_up);
+    keeper_.give_up(news.given_up);
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     for (const TxId& id : news.saved_for_guests) {
       relay_.guest_synced(now, id);
@@ -304,7 +305,10 @@ class Node {
   }
   void carry_out(const action::Retire& retire) { store_.retire(retire); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
-  void carry_out(const action::ReportGap& gap) { store_.report_gap(gap); }
+  void carry_out(const action::ReportGap& gap) {
+    store_.report_gap(gap);
+    if (gateway_) gateway_->missed_a_payment();
+  }
   void carry_out(const action::RememberRoutes& action) {
     store_.remember_routes(action.routes);
     discovery_.keep_first_hop(action.routes.first_hops);

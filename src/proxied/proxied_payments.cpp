@@ -41,6 +41,7 @@ struct ProxiedPayments::Parts {
 
   Payment& add(const Transaction& transaction, Time kept_until);
   void set_in_flight(Payment& payment, bool wanted);
+  void forget(const TxId& id);
   tl::expected<Transaction, Refusal> vet(Now now, const RawTx& raw);
   tl::expected<Transaction, Refusal> vet_replacement(Now now, const RawTx& raw);
   void send(Time now, Payment& payment);
@@ -73,6 +74,14 @@ void ProxiedPayments::Parts::set_in_flight(Payment& payment, bool wanted) {
   if (std::exchange(payment.in_flight, wanted) == wanted) return;
   const Header& header = payment.transaction.header();
   wanted ? in_flight.add(header) : in_flight.remove(header);
+}
+
+void ProxiedPayments::Parts::forget(const TxId& id) {
+  const auto found = payments.find(id);
+  if (found == payments.end()) return;
+  if (found->second.stage == OwnStage::kLapsed) --lapsed;
+  set_in_flight(found->second, false);
+  payments.erase(found);
 }
 
 tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet(Now now, const RawTx& raw) {
@@ -201,6 +210,11 @@ void ProxiedPayments::outbox_synced(Now now, const TxId& id) {
 
 void ProxiedPayments::pool_synced(Position end) { parts_->repeats.pool_synced(end, parts_->actions); }
 
+void ProxiedPayments::give_up(std::span<const TxId> ids) {
+  for (const TxId& id : ids) parts_->forget(id);
+  if (!ids.empty()) parts_->timers.cancel_if([&](const TxId& id) { return !parts_->payments.contains(id); });
+}
+
 void ProxiedPayments::disk_failed() { parts_->disk_failed = true; }
 
 std::optional<Action> ProxiedPayments::poll_action() { return parts_->actions.pop(); }
@@ -251,8 +265,7 @@ void ProxiedPayments::tick(Now now) {
     if (const auto again = parts.look_at(now, payment)) {
       parts.timers.set(*again, *id);
     } else {
-      if (payment.stage == OwnStage::kLapsed) --parts.lapsed;
-      parts.payments.erase(*id);
+      parts.forget(*id);
       parts.actions.push(action::Retire{*id, witnessed(*id)});
     }
   }

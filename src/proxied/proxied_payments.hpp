@@ -57,6 +57,7 @@ class ProxiedPayments {
   void outbox_synced(Now now, const TxId& id);
   void restore(Now now, const Transaction& payment);
   void pool_synced(Position end);
+  void give_up(std::span<const TxId> ids);
   void disk_failed();
   std::optional<Action> poll_action();  // only `Save`, `Retire` and `Acknowledge`
   bool relaying(const TxId& id) const;

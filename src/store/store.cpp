@@ -195,9 +195,9 @@ void Store::retire(const action::Retire& retire) {
 }
 tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->outbox->claim(id); }
 bool Store::claiming(const TxId& id) const { return parts_->outbox->claiming(id); }
-bool Store::has_acknowledged(const RawTx& raw, bool searches_disk) const {
+bool Store::has_acknowledged(const RawTx& raw, bool searches_disk, bool to_guest) const {
   return (searches_disk || parts_->records.active(raw.id().fingerprint())) &&
-         parts_->outbox->has_acknowledged(raw);
+         parts_->outbox->has_acknowledged(raw, to_guest);
 }
 void Store::prefetch_own(const Header& header) const {
   parts_->records.prefetch(header);
@@ -296,13 +296,18 @@ TxHistory Store::history(const TxId& id) const {
   Parts& parts = *parts_;
   TxHistory history = parts.pool.history(id);
   parts.settlements.review(id.fingerprint());
-  const auto record = parts.records.find(id.fingerprint());
+  auto record = parts.records.find(id.fingerprint());
+  if (!record && history.fate != Fate::kConfirmed) {
+    if (const auto old = parts.outbox->crowded_out(id.fingerprint()))
+      record = parts.settlements.brought_up_to_date(*old);
+    if (record && record->settlement.kind == store::Settlement::Kind::kUnjudged) record.reset();
+  }
   using enum store::PaymentState;
   // A record that was made during a rollback has no verdict until that ends. An old one may have lost it.
   const bool is_old = record && !record->sale && parts.records.has_outlasted(record->own.value().body.file);
   const bool lags = record && record->settlement.kind == store::Settlement::Kind::kUnjudged &&
                     (is_old || history.fate == Fate::kConfirmed || parts.ledger.confirmed(id));
-  const auto state = record && record->id == id && (record->is_ours() || record->sale) && !lags
+  const auto state = record && record->id == id && !lags
                          ? std::optional(state_of(*record, parts.pool.lapsed_through()))
                          : std::nullopt;
   if (state == kUnvouched) history = {};
@@ -319,8 +324,9 @@ TxHistory Store::history(const TxId& id) const {
   history.height = state == kConfirmed ? record->settlement.height : 0;
   if (history.state != State::kSyncing) history.state = State::kSeen;
   if (state == kExpired) history.state = State::kExpired;
+  history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
-  if (!is_settled(history.fate) && state != kSeen && record->is_ours() &&
+  if (!is_settled(history.fate) && state != kSeen && record->own &&
       !parts.records.own_log().is_synced(record->own->body))
     history.state = State::kSaving;
   if (const auto body = !history.raw && record->own ? parts.records.body(*record) : std::nullopt) {

@@ -122,8 +122,9 @@ class Store {
   // After `kAfterSync` the wallet must wait, for as long as `claiming`, whatever the relay says.
   tl::expected<Accepted, Refusal> claim(const TxId& id);
   bool claiming(const TxId& id) const;
-  // Whether it has these very bytes on disk as an own payment. If so, a repeat is acknowledged again.
-  bool has_acknowledged(const RawTx& raw, bool searches_disk = true) const;
+  // Whether it has these very bytes on disk as an own payment, or a guest's. If so, a repeat is acknowledged
+  // again.
+  bool has_acknowledged(const RawTx& raw, bool searches_disk = true, bool to_guest = false) const;
   // Peers have shown that they hold this own payment: `Relay::witnessed`.
   void witness(const TxId& id);
 

@@ -22,8 +22,9 @@ struct ManyPayees final : LarkspurChain {
   }
 };
 
+// It has forgotten which snapshot spent the nonces.
 struct IncompleteLedger final : Ledger {
-  bool spent_unlisted(const Header& header) const override { return header.conflict_key < next_nonce; }
+  PolicyData account(const Sender&) const override { return {0, next_nonce}; }
   std::uint64_t next_nonce = 0;
 };
 
@@ -177,6 +178,25 @@ TEST_F(Published, WhatAnIncompleteSnapshotMayHaveConfirmedIsListedAsSeen) {
   const auto page = ask(List::kPayees, after(before));
   ASSERT_EQ(ids_in(page), std::vector{ids[0]});
   EXPECT_EQ(page.at("entries").at(0).at("state"), "seen");
+}
+
+TEST_F(Published, AReaderIsToldOnceOfAMissedPaymentAndOfALongTimeWithoutPeers) {
+  auto page = ask(List::kPayees, "&after=");
+  const auto has_gap_at = [&](Duration time, bool is_ready) {
+    bulletin->publish_gaps(Time{} + time, is_ready);
+    page = ask(List::kPayees, after(page));
+    return page.contains("gap");
+  };
+  EXPECT_FALSE(has_gap_at(0min, true));
+  bulletin->note_gap();
+  EXPECT_TRUE(has_gap_at(1min, true));
+  EXPECT_FALSE(has_gap_at(2min, false));
+  EXPECT_FALSE(has_gap_at(5min, false));
+  EXPECT_TRUE(has_gap_at(6min, false));
+  EXPECT_TRUE(ask(List::kPayees, "&after=").contains("gap"));
+  EXPECT_FALSE(ask(List::kPayees, "&after=now").contains("gap"));
+  EXPECT_FALSE(has_gap_at(15min, true));
+  EXPECT_FALSE(ask(List::kPayees, "&after=").contains("gap"));
 }
 
 TEST_F(Published, WhatAFastClockHidAtTheStartIsListedOnceItIsBack) {

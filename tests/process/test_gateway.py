@@ -10,7 +10,7 @@ from email.utils import parsedate_to_datetime
 
 from nodes import OCTETS, ROOT, connect, exchange, larkspur, preloading, wait_for
 from pages import follow
-from payments import tx_id
+from payments import Wallet, tx_id
 from ports import claim_port
 from raw_peer import STEM, RawPeer, carried_in
 
@@ -149,12 +149,55 @@ def test_an_answer_is_dated_by_its_request_and_not_by_the_work_for_it(network):
 
 
 def test_a_stop_lets_an_answer_wait_for_its_beat(network, wallet):
+    def stop_before_the_beat():
+        node = gateway(network)
+        with line_to(door(node)) as line:
+            asked_at = time.monotonic()
+            line.request("POST", PAY, wallet.pay(), OCTETS)
+            wait_for(lambda: 'gateway_submissions_total{answer="accepted"} 1' in node.get("/metrics"), "it to be taken")
+            node.process.terminate()
+            wait_for(lambda: "stopping" in node.log.read_text(), "the stop to begin")
+            in_time = time.monotonic() - asked_at < 0.2
+            assert line.getresponse().status == 202
+        assert node.wait_exit() == 0
+        return in_time
+
+    wait_for(stop_before_the_beat, "a stop that comes before the answer is due", seconds=120)
+
+
+def test_a_repeat_gets_202_though_a_fork_has_taken_its_funds_but_a_copy_of_an_own_payment_does_not(network):
+    node, guest, owner = gateway(network, flags=CHAIN), Wallet(), Wallet()
+    node.take_block(1, hash="01" * 32, parent="00" * 32)
+    node.take_block(2, accounts=[guest.account(10**6), owner.account(10**6)], hash="02" * 32, parent="01" * 32)
+    [own], hosted = node.accept([owner.pay()]), guest.pay()
+    assert ask(node, PAY, hosted).status == 202
+    assert node.state(hosted) == "relaying"
+    node.take_block(2, hash="03" * 32, parent="01" * 32)
+    for _ in range(2):
+        assert ask(node, PAY, hosted).status == 202
+        assert ask(node, PAY, own).status != 202
+        node.kill()
+        node.start()
+
+
+def test_a_guests_payment_is_seen_once_a_peer_holds_it_and_no_sooner(network, wallet):
     node, payment = gateway(network), wallet.pay()
-    with ThreadPoolExecutor() as thread:
-        answer = thread.submit(ask, node, PAY, payment)
-        wait_for(lambda: 'gateway_submissions_total{answer="accepted"} 1' in node.get("/metrics"), "it to be taken")
-        node.stop()
-        assert answer.result().status == 202
+    assert ask(node, PAY, payment).status == 202
+    node.wait_holds([payment])
+    assert node.state(payment) == "relaying"
+    node.accept([payment])
+    assert node.state(payment) == "relaying"
+    network.public(node)
+    wait_for(lambda: node.state(payment) == "seen", "a witness")
+
+
+def test_a_payee_is_told_of_a_gap_when_a_block_confirms_what_no_peer_holds(network, wallet):
+    node = gateway(network, network.public()).wait_ready()
+    payments = "/v1/payments?payee_prefix=&after="
+    before = ask(node, payments).body
+    node.take_block(1, [wallet.pay()])
+    assert "gap" not in before
+    wait_for(lambda: ask(node, payments + before["next_after"] + "&wait=5").body.get("gap"), "the gap")
 
 
 def test_a_payment_outlives_a_crash_and_leaves_as_a_stem_though_the_send_proxy_is_down(network, wallet, tmp_path):

@@ -810,6 +810,18 @@ TEST(ProxiedPayments, AClockThatLeapsAheadAndBackLosesNoPayment) {
   EXPECT_FALSE(world.carrying(kSecret).empty());
 }
 
+TEST(ProxiedPayments, OneThatTheOutboxHasGivenUpIsNotSentWhenTheClockGoesBack) {
+  ProxiedNode world;
+  world.submit(kSecret);
+  world.node.clock_error = 100;
+  world.run(15s);
+  world.own->give_up(std::array{kSecret.id()});
+  world.visits.clear();
+  world.node.clock_error = 0;
+  world.run(30s);
+  EXPECT_TRUE(world.carrying(kSecret).empty());
+}
+
 TEST(ProxiedPayments, AnExpiredPaymentLapsesAndIsGivenUpAfterTheLongestLifetime) {
   ProxiedNode world;
   const RawTx brief = make({.expiry = kToday + 5});

@@ -106,6 +106,17 @@ TEST(Guests, WhatItsSenderCannotAffordIsKeptUntilABlockPaysForIt) {
   world.await_fluff(spend(7, 2), kPromised);
 }
 
+TEST(Guests, OneThatTheOutboxHasGivenUpIsNotSentWhenTheClockGoesBack) {
+  WatchedGateway world;
+  world.node.clock_error = 600;
+  world.node.relay->restore_for_guest(world.network.now(world.node), Transaction::checked_earlier(kSecret));
+  world.node.relay->give_up(std::array{kSecret.id()});
+  world.node.clock_error = 0;
+  world.network.run(kPromised);
+  EXPECT_TRUE(world.given(kSecret).empty());
+  EXPECT_FALSE(world.fluffed(kSecret));
+}
+
 TEST(Guests, CheatsWhoFillTheShelfHaveOnlyTheirOwnSurplusRefused) {
   WatchedGateway world(chained());
   for (const std::uint64_t payer : {7, 8, 9}) world.network.settle(world.node, funding(payer, 2500));

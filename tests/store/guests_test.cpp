@@ -33,7 +33,7 @@ TEST(GuestsOnDisk, OneOutlivesALossOfPowerAndIsNoOwnPaymentEvenWithASendProxy) {
     HostingNode node(folder, proxied);
     EXPECT_EQ(node.guests(), 1);
     EXPECT_TRUE(node.outbox().empty());
-    EXPECT_EQ(node.store.history(make({1}).id()).state, TxHistory::State::kUnknown);
+    EXPECT_EQ(node.store.history(make({1}).id()).state, TxHistory::State::kOwn);
     EXPECT_FALSE(node.store.has_acknowledged(make({1}).raw()));
     node.see_off(make({1}));
     EXPECT_EQ(node.guests(), 0);
@@ -72,6 +72,40 @@ TEST(GuestsOnDisk, AnOwnPaymentStaysOneThoughItsCopyComesAfterItHasLeftThePool) 
   node.host(payment);
   EXPECT_TRUE(node.store.has_acknowledged(payment.raw()));
   EXPECT_TRUE(node.store.history(payment.id()).raw);
+}
+
+TEST(GuestsOnDisk, AGuestIsAcknowledgedAgainOnlyForWhatAGuestHasSubmitted) {
+  for (const bool proxied : {false, true}) {
+    FragileFolder folder;
+    {
+      HostingNode node(folder, proxied);
+      for (const std::uint64_t serial : {1, 2}) node.host(make({serial}));
+      for (const std::uint64_t serial : {2, 3, 4}) node.send(make({serial}));
+      node.host(make({3}));
+    }
+    HostingNode node(folder, proxied);
+    for (const std::uint64_t serial : {1, 2, 3, 4}) {
+      EXPECT_EQ(node.store.has_acknowledged(make({serial}).raw(), true, /*to_guest=*/true), serial != 4);
+      EXPECT_EQ(node.store.has_acknowledged(make({serial}).raw()), serial != 1);
+    }
+  }
+}
+
+TEST(GuestsOnDisk, OneThatTheGatewayLaunchedIsSeenOnlyWithAWitnessThoughTheOwnWalletRepeatsIt) {
+  for (const bool proxied : {false, true}) {
+    FragileFolder folder;
+    HostingNode node(folder, proxied);
+    const Transaction payment = make({1});
+    node.host(payment);
+    proxied ? node.send(payment) : node.pool.append(payment, false);
+    node.see_off(payment);
+    EXPECT_EQ(node.state(payment.id()), "relaying");
+    ASSERT_TRUE(
+        eventually([&] { return node.poll(), node.store.claim(payment.id()) == Accepted::kDurable; }));
+    EXPECT_EQ(node.state(payment.id()), "relaying");
+    node.store.witness(payment.id());
+    EXPECT_EQ(node.state(payment.id()), "seen");
+  }
 }
 
 TEST(GuestsOnDisk, HoweverManyAreStuckAnOwnPaymentThatThePoolDropsIsReturned) {

@@ -370,7 +370,7 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsW
       node.store.retire({payment(serial).id()});
     }
     node.set_clock(110);
-    EXPECT_EQ(node.state(payment(0).id()), "unknown");
+    EXPECT_EQ(node.state(payment(0).id()), "expired");
     node.time += 2 * kFilePeriod;
     node.store.remember_routes({.secret = {1}});
     node.store.save(make({.expiry = 150}));
@@ -380,7 +380,14 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsW
   const std::size_t before = folder.bytes_read();
   KeepingNode node(folder, false, true, /*started_at=*/111);
   EXPECT_LT(folder.bytes_read() - before, kCount * payment(0).size() / 2) << "only the files' indexes";
-  EXPECT_EQ(node.state(payment(0).id()), "unknown");
+  EXPECT_EQ(node.state(payment(0).id()), "expired");
+  EXPECT_TRUE(node.store.has_acknowledged(payment(0).raw()));
+  ASSERT_TRUE(node.take(
+      {.height = 2, .confirmed = {payment(1).id()}, .accounts = {{payment(0).sender(), {0, UINT64_MAX}}}}));
+  EXPECT_EQ(node.state(payment(0).id()), "replaced");
+  EXPECT_EQ(node.store.history(payment(1).id()).fate, Fate::kConfirmed);
+  ASSERT_TRUE(node.take({.height = 2}, /*after=*/1));
+  EXPECT_EQ(node.state(payment(1).id()), "expired");
   node.set_clock(90);
   EXPECT_EQ(node.returned.size(), Outbox::kMostReturned - 1);
   for (const std::uint64_t serial : {std::size_t{0}, kCount - 1})

@@ -54,7 +54,7 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
-  if (history.state == State::kOwn && keeper.witnessed(*id)) {
+  if (history.state == State::kOwn && keeper.witnessed(*id, history.hosted)) {
     store.witness(*id);
     history = store.history(*id);
   }

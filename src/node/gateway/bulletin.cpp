@@ -47,7 +47,7 @@ Bulletin::Batch Bulletin::read(Position begin, Position end, std::vector<Positio
 bool Bulletin::leaves_out(Position position) const {
   if (entry_at(pool_, position).fate != Fate::kDeferred) return false;
   const auto raw = pool_.body(position);
-  return !raw || !ledger_.spent_unlisted(raw->header());
+  return !raw || !chain_.is_spent(raw->header(), ledger_.account(raw->header().sender));
 }
 
 std::vector<Position> Bulletin::take_returned() {
@@ -66,6 +66,16 @@ std::vector<Position> Bulletin::take_returned() {
 void Bulletin::note_end() {
   due_end_ = std::exchange(noted_end_, pool_.end());
   std::ranges::copy(std::exchange(noted_again_, take_returned()), std::back_inserter(due_again_));
+}
+
+void Bulletin::publish_gaps(Time now, bool is_ready) {
+  unready_since_ = is_ready ? kNever : std::min(unready_since_, now);
+  if (std::exchange(has_new_gap_, false) || unready_since_ <= now - publishing::kShortestLife) {
+    ++gaps_;
+    gap_at_ = now;
+    unready_since_ = kNever;
+  }
+  has_recent_gap_ = gap_at_ > now - 2 * publishing::kShortestLife;
 }
 
 void Bulletin::start_again() {

@@ -7,6 +7,9 @@
 // A search passes over what is set aside. Once that is no longer so, it is published again like a new entry,
 // since that reader's cursor is beyond it.
 //
+// A *gap* says that some payment may never be listed: a block has confirmed one that no peer could supply, or
+// the node has not kept up with its peers for as long as a payment may live.
+//
 // An entry costs 16 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
 // After a start the older entries are read again, newest first, while new ones are already being published.
 // So they are when a clock that was fast is put right, and brings entries back. All cursors are then stale.
@@ -51,10 +54,18 @@ class Bulletin {
   // Takes a step of a few milliseconds. Returns whether there is more to do.
   bool work(Time now);
 
-  // What is set aside may never have left this node. But if an incomplete snapshot has spent its conflict
-  // key, it may be paid. A complete one would have had it listed too, as confirmed or replaced.
+  // What is set aside may never have left this node. But if its conflict key is spent, an incomplete
+  // snapshot may have confirmed it. A complete one would have had it listed too, as confirmed or replaced.
   bool leaves_out(Position position) const;
   void note_passed_over(Position position) const { passed_over_.insert(position); }
+
+  void note_gap() { has_new_gap_ = true; }
+  // Call once in each period.
+  void publish_gaps(Time now, bool is_ready);
+  // How many periods have had one.
+  std::uint32_t gaps() const { return gaps_; }
+  // Whether a reader that has only just lost its cursor may not have heard of the last.
+  bool has_recent_gap() const { return has_recent_gap_; }
 
   BatchNumber begin() const { return first_; }
   BatchNumber end() const { return first_ + batches_.size(); }
@@ -91,6 +102,11 @@ class Bulletin {
   Position looked_through_ = 0;  // among those, in turns
   std::vector<Position> noted_again_;
   std::vector<Position> due_again_;
+  bool has_new_gap_ = false;
+  bool has_recent_gap_ = false;
+  std::uint32_t gaps_ = 0;
+  Time gap_at_ = kLongAgo;
+  Time unready_since_ = kNever;  // or since the last gap
 };
 
 }  // namespace larkspur

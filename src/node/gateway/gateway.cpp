@@ -40,6 +40,7 @@ Gateway::Gateway(boost::asio::io_context& io, Api& api, Relay& relay, WorkerPool
                  std::size_t most_connections, std::function<void()> submitted)
     : io_(io),
       api_(api),
+      relay_(relay),
       policy_(relay.policy()),
       keeper_(PaymentKeeper::of_guests(relay)),
       submissions_(io, api.program, keeper_, api.store, api.health.watch.ledger_age(), workers,
@@ -63,17 +64,19 @@ void Gateway::stop(std::function<void()> stopped) {
 void Gateway::publish() {
   const Time now = monotonic_time();
   const bool due = now >= next_batch_at_;
+  const auto shown = [&] { return std::pair(bulletin_.end(), bulletin_.gaps()); };
+  const auto before = shown();
   if (due) {
     next_batch_at_ = now + publishing::kPeriod;
     bulletin_.note_end();
+    bulletin_.publish_gaps(now, relay_.ready(read_clocks()));
   }
-  const Position before = bulletin_.published_end();
   const bool has_more = bulletin_.work(now);
   const bool between_blocks = !api_.health.watch.half_applied();
   const bool surveying = between_blocks && !policy_.survey();
   if (between_blocks && !surveying && (due || pages_.empty())) turn_pages(now);
   alarm_.ring_by(has_more || surveying ? now : next_batch_at_);
-  if (bulletin_.published_end() != before) server_.resume_bodies();
+  if (shown() != before) server_.resume_bodies();
 }
 
 void Gateway::turn_pages(Time now) {

@@ -28,6 +28,12 @@ class Gateway {
   void stop(std::function<void()> stopped);
 
   Submissions& submissions() { return submissions_; }
+  // The chain may have confirmed a payment that the pool will never have. Readers of the payees' list are
+  // told.
+  void missed_a_payment() { bulletin_.note_gap(); }
+  void block_taken(const Block& block) {
+    if (!block.complete && !block.history) missed_a_payment();
+  }
   // For the node's own /metrics. All are zero without a gateway.
   static std::string metrics(const Gateway* gateway);
 
@@ -44,6 +50,7 @@ class Gateway {
 
   boost::asio::io_context& io_;
   Api& api_;
+  const Relay& relay_;
   Policy& policy_;
   PaymentKeeper keeper_;
   Submissions submissions_;

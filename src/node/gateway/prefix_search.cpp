@@ -23,9 +23,10 @@ class PrefixSearch final : public BodySource {
       : query_(query), bulletin_(bulletin), at_(query.cursor) {
     using enum PrefixQuery::From;
     if (query.from != kCursor) at_.batch = query.from == kOldest ? bulletin.begin() : bulletin.end();
+    if (query.from != kCursor) at_.gaps = bulletin.gaps();
     began_at_ = at_;
     at_.batch -= backwards() ? 1 : 0;
-    gap_ = query.from == kOldest && bulletin.lacks_older();
+    gap_ = query.from == kOldest && (bulletin.lacks_older() || (!of_ids() && bulletin.has_recent_gap()));
   }
 
   Next produce(std::string& out) override {
@@ -35,6 +36,9 @@ class PrefixSearch final : public BodySource {
       if (++steps > kSearchStepsAtOnce) return Next::kMore;
       more = !step();
     }
+    const std::uint32_t told = at_.gaps;
+    at_.gaps = bulletin_.gaps();
+    gap_ |= !of_ids() && at_.gaps != told;
     if (listed_ == 0 && !more && !gap_ && !backwards() && monotonic_time() < give_up_at_) return Next::kLater;
     write(more || (backwards() && bulletin_.lacks_older()), out);
     return Next::kDone;
@@ -123,7 +127,7 @@ std::optional<BadField> read_bounded(const HttpRequest& request, const char* nam
 
 std::optional<BadField> read_start(std::optional<std::string_view> after, PrefixQuery& query) {
   using enum PrefixQuery::From;
-  const auto list = query.cursor.list = static_cast<std::uint32_t>(query.list);
+  const std::uint32_t list = query.cursor.list = static_cast<std::uint32_t>(query.list);
   if (!after && query.list == Bulletin::List::kIds) query.from = kNewestBackwards;
   if (after == "now") query.from = kNow;
   if (!after || after->empty() || after == "now") return std::nullopt;

@@ -5,7 +5,7 @@
 // few dozen rows at a time.
 //
 // A cursor is a batch's number and a place in that batch. One that names no batch of this run is refused, so
-// a wallet never misses an entry without being told.
+// a wallet never misses an entry without being told. It also counts the bulletin's gaps.
 #pragma once
 
 #include "node/gateway/bulletin.hpp"
@@ -17,7 +17,8 @@ struct PrefixQuery {
   struct Cursor {
     Bulletin::BatchNumber batch = 0;
     std::uint32_t row = 0;
-    std::uint32_t list = 0;
+    std::uint32_t list : 8 = 0;
+    std::uint32_t gaps : 24 = 0;  // that its reader has been told of
   };
   enum class From : std::uint8_t { kOldest, kCursor, kNow, kNewestBackwards };
 

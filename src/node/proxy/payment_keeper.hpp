@@ -41,14 +41,19 @@ class PaymentKeeper {
   void restore(Now now, const Transaction& payment) {
     proxy_ ? proxy_->payments().restore(now, payment) : relay_.restore(now, payment);
   }
-  bool witnessed(const TxId& id) const {
-    return proxy_ ? proxy_->payments().witnessed(id) : relay_.witnessed(id);
+  // The relay may itself have launched one that is `hosted` for a guest.
+  bool witnessed(const TxId& id, bool hosted) const {
+    return proxy_ && !hosted ? proxy_->payments().witnessed(id) : relay_.witnessed(id);
   }
 
   // These concern both.
   void pool_synced(Position end) {
     relay_.pool_synced(end);
     if (proxy_) proxy_->payments().pool_synced(end);
+  }
+  void give_up(std::span<const TxId> ids) {
+    relay_.give_up(ids);
+    if (proxy_) proxy_->payments().give_up(ids);
   }
   void disk_failed() {
     relay_.disk_failed();

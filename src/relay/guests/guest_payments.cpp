@@ -44,6 +44,19 @@ void GuestPayments::restore(Time now, const Transaction& transaction) {
   synced(now + tuning::kUsualSpread, transaction.id());
 }
 
+void GuestPayments::forget(const TxId& id) {
+  const auto found = payments_.find(id);
+  if (found == payments_.end()) return;
+  set_stuck(found->second, false);
+  by_sender_.remove(found->second.transaction.header());
+  payments_.erase(found);
+}
+
+void GuestPayments::give_up(std::span<const TxId> ids) {
+  for (const TxId& id : ids) forget(id);
+  if (!ids.empty()) timers_.cancel_if([&](const TxId& id) { return !payments_.contains(id); });
+}
+
 void GuestPayments::set_stuck(Payment& payment, bool stuck) {
   if (std::exchange(payment.stuck, stuck) != stuck) stuck ? ++stuck_ : --stuck_;
 }
@@ -89,9 +102,7 @@ void GuestPayments::tick(Now now) {
       timers_.set(*again, *id);
       continue;
     }
-    set_stuck(payment, false);
-    by_sender_.remove(payment.transaction.header());
-    payments_.erase(*id);
+    forget(*id);
     actions_.push(action::Retire{.id = *id, .for_guest = true});
   }
 }

@@ -43,6 +43,7 @@ class GuestPayments {
   void synced(Time now, const TxId& id);
   // It waits a little, so that a node which has just started has its next hops again.
   void restore(Time now, const Transaction& transaction);
+  void give_up(std::span<const TxId> ids);
 
   void tick(Now now);
   Time deadline() const { return timers_.deadline(); }
@@ -58,6 +59,7 @@ class GuestPayments {
 
   void add(Time now, const Transaction& transaction);
   void set_stuck(Payment& payment, bool stuck);
+  void forget(const TxId& id);
   // These return when to look at it again.
   Time send(Now now, Payment& payment);
   std::optional<Time> look_at(Now now, Payment& payment);

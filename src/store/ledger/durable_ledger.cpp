@@ -80,6 +80,8 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   last.size += record.confirmed.size() + record.earlier.size() + record.later.size();
   last.opened_at = std::min(last.opened_at, record.written_at);
   last.written_at = std::max(last.written_at, record.written_at);
+  if (strays_.size() + record.confirmed.size() > options_.most_strays)
+    crowded_at_ = std::max(crowded_at_, record.written_at);
   for (const Confirmation& one : record.confirmed)
     last.kept_through = std::max(last.kept_through, one.expiry);
   for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);

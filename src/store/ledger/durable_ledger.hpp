@@ -93,6 +93,10 @@ class DurableLedger final : public Ledger {
   bool confirmed(const TxId& id) const override { return height_of(id) != 0; }
   // Of the block by which that holds, or 0.
   std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }
+  // Whether it has forgotten no id that a block has confirmed since this minute.
+  bool remembers_since(Minute minute) const {
+    return crowded_at_ < minute && pool_.minute() < minute + kKeptMinutes;
+  }
   // For as long as that snapshot is kept, which is at least until the pool's entries in question have
   // expired.
   bool spent_unlisted(const Header& header) const override { return incomplete_.spender_of(header) != 0; }
@@ -198,6 +202,7 @@ class DurableLedger final : public Ledger {
   LedgerHead head_;    // as it will be when the writer is done
   std::uint64_t height_;
   std::deque<MissedPayment> missed_;
+  Minute crowded_at_ = 0;  // a record may last have brought it beyond `most_strays`
   std::map<Minute, std::uint64_t> recovered_expiries_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
   std::set<Fingerprint> unreported_;  // during recovery: latecomers, as in `DurablePool::is_unreported`

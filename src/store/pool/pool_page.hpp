@@ -63,6 +63,7 @@ struct TxHistory {
   std::uint64_t height = 0;     // of the block that confirmed it, if that is known
   std::vector<TxId> conflicts;  // other entries of the pool with its sender and conflict key, settled or not
   std::optional<RawTx> raw;     // if the pool or the outbox has it
+  bool hosted = false;          // a gateway's guest has submitted it
 };
 
 }  // namespace larkspur

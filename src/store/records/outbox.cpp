@@ -5,6 +5,12 @@ namespace {
 
 bool is_in_outbox(const PaymentRecord& record) { return record.own && record.own->in_outbox; }
 
+// Of a payment that is in the pool. A gateway may have put a guest's there itself.
+bool came_from_a_peer(const PaymentRecord& record) {
+  return record.own ? !record.own->hosted || record.own->witnessed
+                    : !record.sale || !record.sale->unwitnessed;
+}
+
 }  // namespace
 
 Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements, DurablePool& pool,
@@ -66,7 +72,8 @@ void Outbox::recount(const std::optional<PaymentRecord::Own>& before,
   if (after && after->in_outbox) ++size_of_kind(*after);
 }
 
-Place Outbox::add(PaymentRecord record, const Transaction& body, const PaymentRecord::Own& own) {
+Place Outbox::add(PaymentRecord record, const Transaction& body, PaymentRecord::Own own) {
+  own.hosted |= record.own && record.own->hosted;
   recount(std::exchange(record.own, own), own);
   const Place place = records_.update(record, body);
   sync_soon();
@@ -77,6 +84,14 @@ void Outbox::change(PaymentRecord record, const PaymentRecord::Own& own) {
   recount(std::exchange(record.own, own), own);
   if (!log_.has_unsealed()) wake_();
   records_.update(record);
+}
+
+Place Outbox::write_again(PaymentRecord record, const PaymentRecord::Own& own) {
+  if (record.own != own) change(record, own);
+  record.own = own;
+  const Place place = records_.write_again(record);
+  sync_soon();
+  return place;
 }
 
 PaymentRecord Outbox::record_for(const Header& header) {
@@ -95,11 +110,14 @@ void Outbox::save(const Transaction& transaction) {
 void Outbox::save_for_guest(const Transaction& transaction) {
   const PaymentRecord record = record_for(transaction.header());
   // What was kept for a send proxy would not be sent by a node that has none.
-  const bool kept = record.own && (proxied_ || !record.own->proxied) &&
-                    (record.is_ours() || record.own->in_outbox || pool_.find(record.id.fingerprint()));
-  const Place place =
-      kept ? records_.write_again(record) : add(record, transaction, {.in_outbox = true, .for_guest = true});
-  if (kept) sync_soon();
+  const bool kept = record.own && (proxied_ || !record.own->proxied);
+  const bool in_pool = pool_.find(record.id.fingerprint()).has_value();
+  PaymentRecord::Own own{
+      .in_outbox = true, .witnessed = in_pool && came_from_a_peer(record), .for_guest = true};
+  if (kept) own = *record.own;
+  own.in_outbox |= own.for_guest && !in_pool;
+  const bool is_repeat = std::exchange(own.hosted, true);
+  const Place place = is_repeat ? write_again(record, own) : add(record, transaction, own);
   saving_.push_back({.id = transaction.id(), .place = place, .for_guest = true});
 }
 
@@ -116,16 +134,23 @@ void Outbox::retire(const TxId& id, bool witnessed, bool for_guest) {
   if (record == nullptr || !is_in_outbox(*record) || record->is_ours() == for_guest) return;
   PaymentRecord::Own own = record->own.value();
   own.in_outbox = false;
-  own.witnessed |= witnessed;
+  // A send proxy takes the pool's entry for a witness.
+  own.witnessed |= witnessed && (!own.proxied || came_from_a_peer(*record));
   if (const auto position = own.proxied ? std::nullopt : pool_.find(id.fingerprint()))
     pool_.mark_own(*position);
   change(*record, own);
 }
 
-bool Outbox::has_acknowledged(const RawTx& raw) const {
-  const auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
-  const auto body = record && record->is_ours() && log_.is_synced(record->own->body) ? records_.body(*record)
-                                                                                     : std::nullopt;
+std::optional<PaymentRecord> Outbox::crowded_out(Fingerprint id, Minute expiry) const {
+  const auto record = expiry <= pool_.lapsed_through() ? records_.last_own(id, expiry) : std::nullopt;
+  return record && record->expiry <= pool_.lapsed_through() ? record : std::nullopt;
+}
+
+bool Outbox::has_acknowledged(const RawTx& raw, bool to_guest) const {
+  auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
+  if (!record || !record->own) record = crowded_out(raw.id().fingerprint(), raw.header().expiry);
+  if (!record || !record->own || !(to_guest ? record->own->hosted : record->is_ours())) return false;
+  const auto body = log_.is_synced(record->own->body) ? records_.body(*record) : std::nullopt;
   // An id need not cover every byte. What was kept for a send proxy would not be sent by a node that has
   // none.
   return body && std::ranges::equal(body->raw().bytes(), raw.bytes()) &&
@@ -148,10 +173,10 @@ tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
   auto raw = pool_.body(*position);
   if (!raw) return tl::unexpected(Busy::kDiskFailed);
   if (!proxied_) pool_.mark_own(*position);
-  const Place place = kept
-                          ? known->own->body
-                          : add(known ? *known : settlements_.new_record(raw->header()),
-                                Transaction::checked_earlier(*raw), {.proxied = proxied_, .witnessed = true});
+  const Place place =
+      kept ? known->own->body
+           : add(known ? *known : settlements_.new_record(raw->header()), Transaction::checked_earlier(*raw),
+                 {.proxied = proxied_, .witnessed = !known || came_from_a_peer(*known)});
   look_again(entry.id);
   claiming_[entry.id] = {id, place, *position};
   return Accepted::kAfterSync;

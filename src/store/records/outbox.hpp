@@ -19,7 +19,8 @@
 //
 // A gateway's guests have their payments kept in the same way, but those are handed over apart, and never go
 // to a send proxy. A payment that is both an own one and a guest's counts as own. A gateway's pool spares
-// neither kind, since anybody may ask what it has kept.
+// neither kind, since anybody may ask what it has kept. A guest's first submission always writes the body. So
+// whether and for how long a guest's repeat is acknowledged depends only on what guests have submitted.
 //
 // Without a ledger, every entry looks unaffordable. So the pool drops nothing that it held when the node
 // started without one. That was on the disk already, and nothing more is admitted until there is a ledger.
@@ -63,7 +64,9 @@ class Outbox final : private PoolOwner {
   // Peers have shown that they hold it.
   void witness(const TxId& id);
   void retire(const TxId& id, bool witnessed, bool for_guest = false);
-  bool has_acknowledged(const RawTx& raw) const;
+  bool has_acknowledged(const RawTx& raw, bool to_guest) const;
+  // The record of an expired payment that has left memory early, as it was then.
+  std::optional<PaymentRecord> crowded_out(Fingerprint id, Minute expiry = 0) const;
   // A wallet is about to be acknowledged. After `kAfterSync`, it must wait until `poll` names the id.
   tl::expected<Accepted, Refusal> claim(const TxId& id);
   bool claiming(const TxId& id) const { return claiming_.contains(id.fingerprint()); }
@@ -88,7 +91,8 @@ class Outbox final : private PoolOwner {
   std::size_t& size_of_kind(const PaymentRecord::Own& own) { return own.for_guest ? guests_size_ : size_; }
   void recount(const std::optional<PaymentRecord::Own>& before,
                const std::optional<PaymentRecord::Own>& after);
-  Place add(PaymentRecord record, const Transaction& body, const PaymentRecord::Own& own);
+  Place add(PaymentRecord record, const Transaction& body, PaymentRecord::Own own);
+  Place write_again(PaymentRecord record, const PaymentRecord::Own& own);  // without its body
   void sync_soon() { added_++ == 0 ? log_.write(/*urgent=*/true) : wake_(); }
   void change(PaymentRecord record, const PaymentRecord::Own& own);
   void look_at(Fingerprint id, News& news);

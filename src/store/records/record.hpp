@@ -62,7 +62,8 @@ struct PaymentRecord {
     bool proxied = false;    // it may leave only through a send proxy
     bool in_outbox = false;  // the node is still sending it
     bool witnessed = false;  // peers have shown that they hold it, since the pool last lost it
-    bool for_guest = false;  // only a gateway's guest has submitted it, so it is as secret as a peer's stem
+    bool for_guest = false;  // only a gateway's guest has submitted it, so it leaves like a peer's stem
+    bool hosted = false;     // a guest has submitted it, whoever else has
 
     bool operator==(const Own&) const = default;
   };
@@ -95,7 +96,7 @@ struct PaymentRecord {
     return {.id = id, .sender = sender, .conflict_key = conflict_key, .expiry = expiry};
   }
   void give_up_own() {
-    if (sale && is_ours()) sale->unwitnessed = !own->witnessed;
+    if (sale && own) sale->unwitnessed = !own->witnessed;
     own.reset();
   }
   bool is_ours() const { return own && !own->for_guest; }
@@ -126,8 +127,8 @@ inline PaymentState state_of(const PaymentRecord& record, Minute now) {
   if (record.settlement.kind == Settlement::Kind::kReplaced) return PaymentState::kReplaced;
   if (record.expiry <= now)
     return record.settlement.confirmed_at != 0 ? PaymentState::kUnvouched : PaymentState::kExpired;
-  const bool witnessed = record.is_ours() ? record.own->witnessed && !record.set_aside
-                                          : !record.sale || !record.sale->unwitnessed;
+  const bool witnessed =
+      record.own ? record.own->witnessed && !record.set_aside : !record.sale || !record.sale->unwitnessed;
   return witnessed ? PaymentState::kSeen : PaymentState::kRelaying;
 }
 

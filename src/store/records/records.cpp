@@ -3,8 +3,14 @@
 namespace larkspur::store {
 namespace {
 
-// How an own record's payment leaves. These numbers are on disk.
-enum class Way : std::uint8_t { kFirstHop, kProxy, kForGuest };
+// How an own record's payment leaves, and whether a guest has submitted it too. These numbers are on disk.
+enum class Way : std::uint8_t { kFirstHop, kProxy, kForGuest, kFirstHopAndGuest, kProxyAndGuest };
+
+Way way_of(const PaymentRecord::Own& own) {
+  if (own.for_guest) return Way::kForGuest;
+  if (own.hosted) return own.proxied ? Way::kProxyAndGuest : Way::kFirstHopAndGuest;
+  return own.proxied ? Way::kProxy : Way::kFirstHop;
+}
 
 // The head of a record's item has its expiry and its settlement's height. These are the values.
 struct OwnValue {
@@ -121,8 +127,12 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   }
   if (item.kind != ItemKind::kOwn) return std::nullopt;
   const auto value = item.as<OwnValue>();
-  const PaymentRecord::Own own{value.body == Place{} ? item.place : value.body, value.way == Way::kProxy,
-                               value.in_outbox, value.witnessed, value.way == Way::kForGuest};
+  const PaymentRecord::Own own{value.body == Place{} ? item.place : value.body,
+                               value.way == Way::kProxy || value.way == Way::kProxyAndGuest,
+                               value.in_outbox,
+                               value.witnessed,
+                               value.way == Way::kForGuest,
+                               value.way >= Way::kForGuest};
   const auto payment = body({.own = own});
   if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
   PaymentRecord record = PaymentRecord::of(payment->header());
@@ -153,6 +163,12 @@ std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry)
   auto record = merge(own_log_.get(ItemKind::kOwn, id, expiry), shop_log_.get(ItemKind::kSale, id, expiry));
   // Any other is an old version that damage or a clock has brought to light. No block has reached it since.
   return record && record->is_confirmed() ? record : std::nullopt;
+}
+
+std::optional<PaymentRecord> PaymentRecords::last_own(Fingerprint id, Minute expiry) const {
+  const auto item = own_log_.get(ItemKind::kOwn, id, expiry);
+  const auto record = item ? decode(*item) : std::nullopt;
+  return record && !is_over(*record) ? record : std::nullopt;
 }
 
 std::vector<Fingerprint> PaymentRecords::select(
@@ -259,11 +275,10 @@ Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteV
 
 Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {
   const PaymentRecord::Own& own = record.own.value();
-  const Way way_of_ours = own.proxied ? Way::kProxy : Way::kFirstHop;
   const OwnValue value{body.empty() ? own.body : Place{},
                        record.settlement.confirmed_at,
                        record.settlement.kind,
-                       own.for_guest ? Way::kForGuest : way_of_ours,
+                       way_of(own),
                        own.in_outbox,
                        own.witnessed};
   return put_in_own_log(

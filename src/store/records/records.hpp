@@ -33,7 +33,7 @@ class PaymentRecords {
   // A file of the outbox's log takes no more after this long.
   static constexpr std::uint32_t kFileSeconds = 60;
   // Payments that expire unconfirmed cost their senders nothing. If more than this many own ones or sales
-  // have, they leave memory a minute after their expiry.
+  // have, they leave memory a minute after their expiry. Wallets are then answered from `last_own`.
   static constexpr std::size_t kMostExpired = 131'072;
 
   static constexpr std::uint64_t kNoFork = UINT64_MAX;
@@ -62,6 +62,9 @@ class PaymentRecords {
   const PaymentRecord* active(Fingerprint id) const;
   // It may read the disk. `expiry` is the payment's, if that is known.
   std::optional<PaymentRecord> find(Fingerprint id, Minute expiry = 0) const;
+  // The last version on disk of an own record that is not over. If `find` lacks it, it has heard of no block
+  // since.
+  std::optional<PaymentRecord> last_own(Fingerprint id, Minute expiry = 0) const;
   // Those in memory for which `wanted` holds.
   std::vector<Fingerprint> select(const std::function<bool(const PaymentRecord&)>& wanted) const;
   // These visit the ones that are neither confirmed nor replaced: of this sender, or with this conflict key

@@ -95,6 +95,14 @@ PaymentRecord Settlements::new_record(const Header& header) {
   return record;
 }
 
+PaymentRecord Settlements::brought_up_to_date(PaymentRecord expired) {
+  Settlement& verdict = expired.settlement;
+  if (verdict.kind == SettlementKind::kNone && !ledger_.remembers_since(expired.expiry))
+    verdict.kind = SettlementKind::kUnjudged;
+  verdict = judge(expired);
+  return expired;
+}
+
 void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
   const PaymentRecord* record = records_.active(id);
   // It may have the height of a snapshot that only listed it again.

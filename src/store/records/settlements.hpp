@@ -54,6 +54,8 @@ class Settlements {
 
   // For a payment that has no record yet, and that a block may have reached already.
   PaymentRecord new_record(const Header& header);
+  // Judges a record that heard of every block until its payment had expired, and of none since.
+  PaymentRecord brought_up_to_date(PaymentRecord expired);
   // Judges a record now, if memory holds it.
   void review(Fingerprint id);
 

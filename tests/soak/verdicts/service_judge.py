@@ -200,8 +200,7 @@ class ServiceJudge(Judge):
         for a, b, prefix, _, answer in self.answers("ids"):
             self.published(answer["ids"], a, b)
             if prefix in self.r.txs and self.is_held(self.r.txs[prefix], a - LAG, b) and not answer["ids"]:
-                if not self.is_in_doubt(self.r.txs[prefix], a, b):
-                    self.flag("gateway-does-not-list", a, prefix)
+                self.flag("gateway-does-not-list", a, prefix)
         read, set_aside = collections.Counter(), {id for _, _, id, why in self.node.changes if why == "set-aside"}
         for a, b, cursor, _, answer in self.answers("payments"):
             self.published(answer["entries"], a, b)
@@ -209,7 +208,7 @@ class ServiceJudge(Judge):
             read.update([entry["id"] for entry in answer["entries"]] + ["gap"] * answer.get("gap", False))
         for id in self.listed if self.node.asks["payments"] else ():
             tx, times = self.r.txs[id], (self.r.end, self.node.read)
-            if self.r.terms[id].payee[0] == PREFIX and self.lives(tx, *times) and not self.is_in_doubt(tx, *times):
+            if self.r.terms[id].payee[0] == PREFIX and self.lives(tx, *times):
                 if not read[id] or read[id] > 1 and id not in set_aside and not self.was_set_aside(tx):
                     self.flag(f"payee-is-told-{read[id]}-times", self.listed[id], id)
 
