@@ -195,6 +195,7 @@ TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optio
 }
 
 void AddressBook::add_senior(const TriedAddress& entry) {
+  if (scope_of(entry.address) == Scope::kNowhere) return;
   if (seniors_.size() == kMostSeniors) seniors_.erase(seniors_.begin());
   seniors_.push_back(entry);
 }
