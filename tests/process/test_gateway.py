@@ -217,7 +217,7 @@ def test_a_payment_outlives_a_crash_and_leaves_as_a_stem_though_the_send_proxy_i
         cursor = ask(node, "/v1/payments?payee_prefix=").body["next_after"]
         assert ask(node, PAY, payment).status == 202
         assert wait_for(stems, "its stem") == [[payment]]
-        assert node.state(payment) is None
+        assert node.state(payment) == "relaying"
         node.kill()
         node.start()
         assert wait_for(stems_at(listener), "its stem after the crash") == [[payment]]
