@@ -360,6 +360,25 @@ TEST(Gaps, ANodeThatHasLostItsPeersReportsNoneUntilItHasOneThoughThePaymentsMust
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
+TEST(Gaps, OneIsInTimeThoughTheLastAnswerBeforeThePoolFilledWasLate) {
+  TestNetwork network;
+  TestNode& shop = network.add(listening());
+  TestLink& link = network.dial(shop, network.add(listening()));
+  network.run(kSettle);
+  confirm(network, {&shop}, {});
+  link.back.latency = 1200ms;
+  const std::size_t asked = link.out.all<wire::GetTally>().size();
+  ASSERT_TRUE(network.run_until([&] { return link.out.all<wire::GetTally>().size() > asked; }, kPromised));
+  shop.pool.disk_is_full = true;
+  network.run(3s);
+  link.back.latency = 1ms;
+  confirm(network, {&shop}, {payment(1)});
+  // A peer of a busy network is never silent.
+  for (const Time end = network.time() + kReturn; network.time() < end; network.run(100ms))
+    network.say(link, wire::KeepAlive{});
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
 TEST(Gaps, APauseOfTheNodeDoesNotCountAgainstItsPeers) {
   TestNetwork network;
   TestNode& shop = network.add(home());
