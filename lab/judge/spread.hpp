@@ -30,7 +30,8 @@ class Spread {
     TxIndex tx = 0;
     Tick counted_from = kNeverTick;  // the start of the clock to 99%, if they count towards it
     Tick due = kNeverTick;
-    Tick returned = kNeverTick;  // the heal or return that they catch up from, if any
+    Tick due_with_room = kNeverTick;  // if a full pool has excused that
+    Tick returned = kNeverTick;       // the heal or return that they catch up from, if any
   };
   struct Row {
     std::vector<Tick> delays;
@@ -51,6 +52,7 @@ class Spread {
   Tick reach99(std::size_t place);
 
   const Evidence& evidence_;
+  Duration room_from_;
   std::vector<Promise> promises_;
   std::size_t kept_;                       // how many of the slowest delays can matter
   std::vector<std::vector<Duty>> duties_;  // by disk, then by promise

@@ -74,6 +74,20 @@ TEST(Settlement, ABacklogOfConfirmedPaymentsExcusesNoUnsettledOne) {
   }
 }
 
+TEST(Settlement, ABacklogThatDidNotFitIsDueOnceABlockHasMadeRoom) {
+  for (const auto& [arrives, broken] : {std::pair(80.9, ""), {81.1, "lost"}}) {
+    ChainedRun run;
+    run.plan.scenario.network.pool_mb = 0.01;  // ten transactions
+    run.fault(FaultKind::kCrash, 0, 5, {5});
+    for (TxIndex tx = 0; tx < 11; ++tx) {
+      run.deliver_to_all_but(run.acknowledge(2 + (tx % 2), 1, 1000), 2, {5});
+      run.deliver(tx, tx < 10 ? 6 : arrives, {5});
+    }
+    run.block(50, {0, 1, 2, 3});
+    EXPECT_EQ(run.broken(), broken) << arrives;
+  }
+}
+
 TEST(Settlement, ANodeThatWasAwayWhenABlockWasDroppedOwesWhatItHadReplaced) {
   for (const auto& [arrives, broken] : {std::pair(89.9, ""), {90.1, "lost"}}) {
     ChainedRun run;

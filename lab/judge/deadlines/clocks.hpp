@@ -15,7 +15,7 @@
 // clock starts again, on a sender's return, for a transaction that is settled by then.
 //
 // A reorganisation that leaves it unsettled again starts a new clock to all nodes, and so does each later
-// return.
+// return. So does the moment when the last full pool has room, since holders must have kept their backlog.
 #pragma once
 
 #include "lab/judge/deadlines/streams.hpp"
@@ -44,6 +44,6 @@ struct Promise {
 
 // In order of submission, but those `at_return` come last. Reads the streams, if any sender was ever away or
 // repeated a payment.
-std::vector<Promise> find_promises(const Evidence& evidence);
+std::vector<Promise> find_promises(const Evidence& evidence, Duration room_from = kForever);
 
 }  // namespace larkspur::lab

@@ -47,6 +47,23 @@ std::vector<Span> backlogs_of(const Evidence& evidence, const Cohort& cohort) {
   return backlogs;
 }
 
+Duration room_everywhere_from(const Evidence& evidence) {
+  const Plan& plan = evidence.plan;
+  std::size_t bytes = 0;
+  for (TxIndex tx = 0; tx < plan.transactions(); ++tx) bytes += plan.submission(tx).size;
+  if (bytes + plan.scenario.size_limit() <= plan.scenario.pool_bytes()) return kForever;
+  std::optional<Duration> last;
+  Stream stream(evidence);
+  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
+    if (!plan.nodes[node].honest()) continue;
+    Violations reported_elsewhere;
+    stream.read(node, reported_elsewhere);
+    for (const Span& full : stream.overflows({{Duration::min(), kForever}}))
+      last = std::max(last, std::optional(full.end));
+  }
+  return last.value_or(kForever);
+}
+
 std::vector<Span> Stream::overflows(const std::vector<Span>& backlogs) const {
   const std::size_t capacity = evidence_.plan.scenario.pool_bytes();
   if (backlogs.empty() || 2 * bytes() < capacity) return {};

@@ -57,6 +57,9 @@ Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t
 // The faults, and when this cohort's link is too slow.
 std::vector<Span> backlogs_of(const Evidence& evidence, const Cohort& cohort);
 
+// From when no honest pool is full any more. `kForever` if none ever was, or one still is.
+Duration room_everywhere_from(const Evidence& evidence);
+
 // Reads streams one after another, in the same memory.
 class Stream {
  public:
