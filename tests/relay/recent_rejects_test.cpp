@@ -201,12 +201,12 @@ TEST(Spam, AForgedRivalGetsNothingIn) {
 TEST(Spam, APeerThatSendsItUnaskedIsHungUpOnWithoutBlameAndCostsFewSignatureChecks) {
   TestNetwork network;
   TestNode& node = network.add(chained());
+  network.settle(node, funding(2, 1000));
   TestLink& spammer = network.script(node, kInbound);
   std::uint64_t sent = 0;
   while (spammer.open && sent < 100'000) network.say(spammer, wire::Bodies{{spend(1, ++sent)}});
   EXPECT_EQ(spammer.dropped, Drop::Why::kUnwanted);
-  EXPECT_NEAR(static_cast<double>(sent),
-              (tuning::kMostSavedUp + tuning::kMostOverdrawn) / (300.0 + wire::kFrameOverhead + 2), 2);
+  EXPECT_NEAR(static_cast<double>(sent), (tuning::kMostSavedUp + tuning::kMostOverdrawn) / 300.0, 2);
   EXPECT_LT(node.signatures.checks, sent / 12);
   EXPECT_EQ(network.status(node).declined, 0);
 }

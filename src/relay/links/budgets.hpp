@@ -7,7 +7,9 @@
 //     Those were news to the network, so our pushers bring them back;
 //   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for;
 //   - at a public node, a funded sender's body that the pool declines, if it is a launch or its budget is
-//     spent. A cheat can make any two pools differ, and must not be able to part their nodes;
+//     spent. A cheat can make any two pools differ, and must not be able to part their nodes.
+//   Until the node has a ledger, any sender may be funded;
+//   - at a public node, the frame of a message that has transactions;
 //   - an answer that the pool can't take because its disk lags or is full, if the budget is spent. That is
 //   two
 //     bodies at most for each id that was asked for;
@@ -98,6 +100,9 @@ class Budgets {
   void refund(PeerId peer, std::size_t bytes);
   // For what is free by a rule that has a limit of its own.
   void waive(PeerId peer, std::size_t bytes);
+  // For what must not hold up the peer's payments. It is paid for from the allowance that the peer does not
+  // use. False while the peer owes more for such things than it can save up.
+  bool try_giving_on_account(PeerId peer, std::size_t bytes);
   void waive_listing(PeerId peer, std::size_t bytes);
   // The bytes of a listing that would be free, or could be spared.
   std::size_t room_for_listing(PeerId peer) const;
@@ -135,6 +140,7 @@ class Budgets {
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
     std::int64_t may_borrow = 0;  // for the first copies that it has been given
     std::int64_t borrowed = 0;
+    std::int64_t on_account = 0;
     std::int64_t listed = 0;         // for free, less what it has earned since
     std::int64_t in_vain = 0;        // bytes of our requests, less what `its_allowance` has paid for
     std::int64_t its_allowance = 0;  // for us, each second

@@ -127,8 +127,7 @@ void DoubtFeed::forget_withdrawn(Time now) {
 
 void DoubtFeed::flush(PeerId peer) {
   Reader& reader = readers_[peer];
-  if (reader.asked && !context_.budgets.spent(peer, Flow::kGiven)) {
-    context_.budgets.charge(peer, Flow::kGiven, standing_ * wire::kDoubtSize);
+  if (reader.asked && context_.budgets.try_giving_on_account(peer, standing_ * wire::kDoubtSize)) {
     context_.budgets.charge_reading(peer, Flow::kGiven, log_.size());
     reader = {.cursor = 1, .joined = end_, .window = reader.window};
   }

@@ -16,10 +16,10 @@
 // The doubts are a log with one line for each sender, and a peer is a cursor into it. A change moves the line
 // to the end, so nothing queues for a slow peer. Changes go out at each review, and before each tally.
 //
-// A peer's budget pays for the first list. Later changes are free, like pushes: the policy doubts only what
-// the pool holds. A peer that leaves a withdrawal unread for a minute is dropped. If it is in the middle of a
-// list, which may wait for its window, withdrawals are kept for it, up to `tuning::kMostDoubtedSenders` of
-// them.
+// A peer's budget pays for the first list, from what it does not need for payments. Later changes are free,
+// like pushes: the policy doubts only what the pool holds. A peer that leaves a withdrawal unread for a
+// minute is dropped. If it is in the middle of a list, which may wait for its window, withdrawals are kept
+// for it, up to `tuning::kMostDoubtedSenders` of them.
 #pragma once
 
 #include <map>
