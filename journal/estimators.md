@@ -24,6 +24,7 @@ the sightings, the graph with its latencies, which nodes are spies, and when eac
 | `matching` | Gives no node two keys and blames the leftovers on a scapegoat, which is what the papers' precision rewards. |
 | `restarts` | [Tries routes forward](../lab/estimators/route_trials.hpp) from every suspect, over the links that were open at each moment, and then does as `rivals`. It runs only if a public node went down. It came from [the independent attempt](#an-independent-attempt). |
 | `uptime` | Blames the node whose outages best fit the gaps in a key's payments. It knows nothing of routes. |
+| `sides`, `sides-matching` | As `rivals` and `matching`, but a suspect must also have been on [the side of each partition](../lab/estimators/sides.hpp) where the key's payments surfaced. They run only if there was one. |
 | `…-home`, `…-public` | Blame only one kind of node. On that kind's figures, this is as good as being told the sender's kind. |
 
 We considered two other ways to calibrate, and built neither. Payments sent by the spies' own nodes would change the run that is being measured, and would

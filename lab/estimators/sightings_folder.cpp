@@ -71,6 +71,13 @@ void write_knowledge(const Knowledge& knowledge, const fs::path& folder) {
     for (const Span& outage : known.down)
       out.print("{},{:.6f},{:.6f}\n", node, to_seconds(outage.begin), to_seconds(outage.end));
   });
+  write_csv(folder / "partitions.csv", "partition,node,begin,end", [&](fmt::ostream& out) {
+    for (std::size_t number = 0; const auto& [span, cut_off] : knowledge.cuts) {
+      for (const NodeIndex node : cut_off)
+        out.print("{},{},{:.6f},{:.6f}\n", number, node, to_seconds(span.begin), to_seconds(span.end));
+      ++number;
+    }
+  });
 }
 
 void write_sightings(const Knowledge& knowledge, const Sightings& sightings, const fs::path& folder) {

@@ -115,6 +115,20 @@ TEST(Teeth, UptimeAloneNamesMostBusySendersWhoseNodesRestartOneByOne) {
   EXPECT_GT(hits(privacy, "uptime"), 0.5);
 }
 
+TEST(Teeth, TheSidesOfManyPartitionsNameMostBusySenders) {
+  constexpr std::string_view kCuts = R"(
+    drain = 10
+    network = {public = 30, home = 60}
+    load = [{seconds = 100, rate = 40, among = "home", retry_for = 30}]
+    adversary = [{role = "supernode"}, {role = "spy", share = 0.1}]
+    fault = [{at = 2, every = 10, seconds = 7, kind = "partition", share = 0.3}])";
+  const Privacy privacy = simulate(make_plan(parse_scenario(kCuts, "cuts.toml", {}).value()), {.threads = 2})
+                              .value()
+                              .privacy.value();
+  EXPECT_GT(hits(privacy, "sides"), 0.5);
+  EXPECT_GT(hits(privacy, "sides"), hits(privacy, "rivals") + 0.15);
+}
+
 TEST(Teeth, TheEstimatorsAgreeOnAnyNumberOfThreads) {
   const Overrides small = {"network.public=20", "network.home=100"};
   const Privacy alone = spy_on("black-holes.toml", small, 1);
