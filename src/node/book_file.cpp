@@ -12,6 +12,8 @@ constexpr const char* kHopsFile = "quiet-hops";
 constexpr std::size_t kLargestFile = 64 << 10;
 constexpr Duration kLookEvery = 1s;
 constexpr Duration kSaveEvery = 1min;
+// Wallets are promised an answer within a second, even beside a stalled disk.
+constexpr auto kLongestWaitForHops = 500ms;
 
 template <typename Saved>
 std::optional<Saved> load_saved(const std::filesystem::path& file, std::string_view otherwise) {
@@ -32,8 +34,7 @@ std::optional<SavedHops> BookFile::load_hops(const std::filesystem::path& folder
   return load_saved<SavedHops>(folder / kHopsFile, "drawing new first hops");
 }
 
-BookFile::BookFile(boost::asio::io_context& io, const std::filesystem::path& folder,
-                   const Discovery& discovery)
+BookFile::BookFile(boost::asio::io_context& io, const std::filesystem::path& folder, Discovery& discovery)
     : file_(folder / kFile),
       hops_file_(folder / kHopsFile),
       discovery_(discovery),
@@ -41,9 +42,14 @@ BookFile::BookFile(boost::asio::io_context& io, const std::filesystem::path& fol
       saved_hops_(discovery.save_hops()),
       alarm_(io, [this] { look(); }) {
   alarm_.ring_by(monotonic_time() + kLookEvery);
+  discovery_.before_first_use([this] {
+    save_hops();
+    hops_file_.flush(kLongestWaitForHops);
+  });
 }
 
 BookFile::~BookFile() {
+  discovery_.before_first_use({});
   save();
   save_hops();
 }

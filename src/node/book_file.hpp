@@ -2,7 +2,8 @@
 //
 // It is saved within a second of a change of outbound peers, otherwise once a minute if it has changed, and
 // at the end. A damaged or unwritable book costs a warning, and the node goes back to its seeds.
-// The hops are saved within a second of any change.
+// The hops are saved within a second of any change. A hop's first payment waits for that, or a crash would
+// draw new ones. That holds up the node for two syncs, once for each hop.
 #pragma once
 
 #include "link/clock.hpp"
@@ -16,7 +17,7 @@ class BookFile {
   static std::optional<SavedBook> load(const std::filesystem::path& folder);
   static std::optional<SavedHops> load_hops(const std::filesystem::path& folder);
 
-  BookFile(boost::asio::io_context& io, const std::filesystem::path& folder, const Discovery& discovery);
+  BookFile(boost::asio::io_context& io, const std::filesystem::path& folder, Discovery& discovery);
   ~BookFile();
 
  private:
@@ -26,7 +27,7 @@ class BookFile {
 
   CacheFile file_;
   CacheFile hops_file_;
-  const Discovery& discovery_;
+  Discovery& discovery_;
   std::vector<NetAddress> outbound_;
   SavedBook saved_;
   SavedHops saved_hops_;

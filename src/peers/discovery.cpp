@@ -310,9 +310,10 @@ std::optional<wire::Message> Discovery::poll_transmit(Now now, PeerId peer) {
   if (stage == Stage::kClosed) return std::nullopt;
   if (!at(peer).output.empty()) return at(peer).output.pop();
   auto message = stage == Stage::kRelaying ? relay_.poll_transmit(now, peer) : std::nullopt;
-  if (const LinkInfo& link = at(peer).link;
-      link.quiet && link.ticket && message && std::holds_alternative<wire::Stem>(*message))
-    hops_.mark_used(*link.ticket);
+  if (const LinkInfo& link = at(peer).link; link.quiet && link.ticket && message &&
+                                            std::holds_alternative<wire::Stem>(*message) &&
+                                            hops_.mark_used(*link.ticket) && before_first_use_)
+    before_first_use_();
   return message;
 }
 

@@ -25,6 +25,8 @@
 // Many visitors share a Tor exit's address. So a ban refuses slots but no visits, and no visit causes one.
 #pragma once
 
+#include <functional>
+
 #include "peers/address_server.hpp"
 #include "peers/inbound_slots.hpp"
 #include "peers/outbound_selector.hpp"
@@ -72,6 +74,9 @@ class Discovery final : public Endpoint {
   void advertise_gateway(std::uint16_t port) { gateway_port_ = port; }
   // The relay's lasting first hops. The first that is linked keeps its slot whatever its rank.
   void keep_first_hop(std::span<const AddressKey> first_hops);
+
+  // Called just before a hop is given its first payment, so that `save_hops` can reach the disk first.
+  void before_first_use(std::function<void()> save) { before_first_use_ = std::move(save); }
 
   // Poll it along with `poll_drop`. A dial ends in `connected`, with its ticket, or in `dial_failed`.
   std::optional<Dial> poll_dial(Time now);
@@ -161,6 +166,7 @@ class Discovery final : public Endpoint {
   Random random_;
   OutboundSelector selector_;
   QuietHops hops_;
+  std::function<void()> before_first_use_;
   InboundSlots slots_;
   QuietPlaces quiet_places_;
   AddressServer server_;

@@ -196,8 +196,7 @@ QuietHops::Entry* QuietHops::next_reserve(Time now) {
       return hop.role == Entry::Role::kHop && hop.rank == entry.rank;
     };
     return entry.role == Entry::Role::kCandidate && entry.link == Entry::Link::kDown &&
-           entry.address != failed_reserve_ && !peers_.is_peer(entry.address) &&
-           std::ranges::none_of(entries_, shares_group);
+           !peers_.is_peer(entry.address) && std::ranges::none_of(entries_, shares_group);
   };
   // A node that has restarted may have heard of none.
   if (const auto tried = peers_.book().tried(); !tried.empty() && std::ranges::none_of(entries_, is_free)) {
@@ -227,7 +226,8 @@ std::optional<DialTicket> QuietHops::want_reserve(bool wanted) {
 }
 
 void QuietHops::give_up_reserve(DialTicket ticket) {
-  failed_reserve_ = std::exchange(at(ticket), {}).address;
+  at(ticket) = {};
+  rank_anew();
   due_ = kLongAgo;
 }
 
@@ -250,11 +250,15 @@ std::optional<Dial> QuietHops::poll_dial(Now now) {
   return Dial{.ticket = ticket_of(*next), .address = next->address};
 }
 
+void QuietHops::rank_anew() {
+  key_ = AddressBook::draw_key(random_);
+  for (Entry& entry : entries_) entry.rank = AddressBook::rank_under(key_, entry.address);
+}
+
 void QuietHops::start_anew(Now now) {
   replaced_at_ = now.minute;
-  key_ = AddressBook::draw_key(random_);
+  rank_anew();
   for (Entry& entry : entries_) {
-    entry.rank = AddressBook::rank_under(key_, entry.address);
     if (entry.role == Entry::Role::kCandidate) entry.role = Entry::Role::kNone;
   }
 }
@@ -284,12 +288,14 @@ void QuietHops::mark_admitted(DialTicket ticket) {
   if (is_reserve(ticket)) reserve_sought_since_ = kNever;
 }
 
-void QuietHops::mark_used(DialTicket ticket) {
-  if (std::exchange(at(ticket).used, true) || !is_reserve(ticket)) return;
+bool QuietHops::mark_used(DialTicket ticket) {
+  if (std::exchange(at(ticket).used, true)) return false;
+  if (!is_reserve(ticket)) return true;
   for (Entry& former : entries_) {
     if (former.role == Entry::Role::kReserve && former.used && &former != &at(ticket))
       former = {.link = former.link};  // its ticket may still be out
   }
+  return true;
 }
 
 void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
@@ -300,7 +306,7 @@ void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
     entry.retry_at = now + retry::kShortestWait;
     if (entry.role == Entry::Role::kReserve) put_back(entry);
     if (failure != DialFailure::kBusy || ++entry.failures > kTriesWhenBusy) entry.failures = kTriesWhenBusy;
-    if (entry.used ? failure == DialFailure::kLasting : entry.failures == kTriesWhenBusy) entry = {};
+    if (!entry.used && entry.failures == kTriesWhenBusy) entry = {};
     return;
   }
   if (entry.admitted) {
@@ -314,7 +320,7 @@ void QuietHops::closed(Time now, DialTicket ticket, DialFailure failure) {
   // From the start of the dial, since one to a machine without power hangs.
   entry.retry_at = entry.changed_at + retry::after_absence(now - entry.missing_since, retry::kPublicWait);
   if (entry.admitted) entry.retry_at = entry.changed_at + kBetweenLinks;
-  if (failure != DialFailure::kLasting) return;
+  if (failure != DialFailure::kLasting || entry.used) return;
   entry.away = kUsedGivenUpAfter;
   entry.retry_at = now + ban_for(entry.address);
 }

@@ -12,10 +12,12 @@
 // - **Giving up is slow.** A hop must have been away for an hour while the node had peers, or ten minutes if
 //   it is unused. Of used hops, one a week is replaced at most. Restarts change neither count.
 //   The key then changes, or whoever knocked the hop out could take its rank with an address in its group.
+// - **A wrong greeting is an absence like any other**, once a hop is used. It may be a moment's mistake.
 // - **An eviction is no absence.** Strangers can cause one every second, so whoever admits us is there.
 // - **A reserve** is dialled only while the hops fail the relay. The node must send by something then, and
 //   spies who have traced two of its peers can name it. It is the same one each time, until that is absent
-//   and another has served, or the relay finds that it swallows payments.
+//   and another has served, or the relay finds that it swallows payments. The key then changes, or it would
+//   have the best rank again at the next draw.
 //
 // Nothing here is written to the address book, or read by whatever chooses peers and visits. So a hop may
 // become a peer as well, by chance: avoiding it would show where it is.
@@ -61,7 +63,8 @@ class QuietHops {
   }
   // The far end has said hello.
   void mark_admitted(DialTicket ticket);
-  void mark_used(DialTicket ticket);
+  // Returns whether it was unused until now.
+  bool mark_used(DialTicket ticket);
 
   // The hops that are worth waiting for: those that are not given up, or all during the first draw.
   // A later draw is not waited for, or liars could get a tiny network's wallets refused again and again.
@@ -99,6 +102,7 @@ class QuietHops {
   void add_candidate(const NewAddress& heard);
   // Nothing if the candidate can't be a hop now, null if a place is free, or else the hop that would go.
   std::optional<Entry*> place_for(Now now, const Entry& candidate);
+  void rank_anew();
   void start_anew(Now now);
   void follow_peers(Time now);
   Entry* next_candidate(Now now);
@@ -118,7 +122,6 @@ class QuietHops {
   Time draw_at_ = kNever;
   bool first_draw_over_ = false;
   bool wants_reserve_ = false;
-  std::optional<NetAddress> failed_reserve_;  // it would have the best rank again, once somebody names it
   Time reserve_sought_at_ = kLongAgo;
   Time reserve_sought_since_ = kNever;  // in vain
   Time due_ = kLongAgo;

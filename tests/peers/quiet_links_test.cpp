@@ -381,6 +381,36 @@ TEST(QuietHops, AReserveThatTheRelayDropsAsOfNoUseHasALastingSuccessorButASilent
   EXPECT_EQ(node.pay(), successor);
 }
 
+TEST(QuietHops, ReservesThatWereDroppedAreNoLikelierThanOthersToBeDrawnAgain) {
+  QuietNode node(400);
+  AddressSet reserves = use_a_reserve(node);
+  for (int round = 0; round < 4; ++round) {
+    if (round == 2) node.restart();
+    node.run(11min);
+    node.relay.drop = {node.discovery->quiet_links().at(0), Drop::Why::kUnwanted};
+    reserves.merge(node.pay());
+  }
+  EXPECT_THAT(reserves, SizeIs(5));
+}
+
+TEST(QuietHops, UsedOnesAndAUsedReserveOutlastAFewSecondsOfWrongGreetings) {
+  for (const bool reserve : {false, true}) {
+    QuietNode node(200);
+    const AddressSet used = reserve ? use_a_reserve(node) : node.pay();
+    const auto usually = node.fails;
+    node.fails = [&](const NetAddress& address) {
+      return used.contains(address) ? DialFailure::kLasting : usually(address);
+    };
+    node.cut_quiet_links();
+    node.run(3s);
+    node.fails = usually;
+    node.relay.stranded = false;
+    node.run(1min);
+    node.relay.stranded = reserve;
+    EXPECT_EQ(node.pay(), used);
+  }
+}
+
 TEST(QuietHops, AReserveThatWasOutOfReachIsKeptUnlessAnotherHasServed) {
   QuietNode node(200);
   const AddressSet reserve = use_a_reserve(node);

@@ -49,6 +49,13 @@ void CacheFile::replace(Bytes bytes) {
   retry();
 }
 
+void CacheFile::flush(std::chrono::milliseconds most) {
+  const auto deadline = std::chrono::steady_clock::now() + most;
+  if (unwritten_ && writing_.valid()) writing_.wait_until(deadline);
+  retry();
+  if (writing_.valid()) writing_.wait_until(deadline);
+}
+
 void CacheFile::retry() {
   if (writing_.valid()) {
     if (writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;

@@ -24,6 +24,8 @@ class CacheFile {
   void replace(Bytes bytes);
   // Starts the write that had to wait for another, or repeats one that failed. Call it every second or so.
   void retry();
+  // Waits until the latest bytes are written or have failed to be, but no longer than this.
+  void flush(std::chrono::milliseconds most);
 
  private:
   std::filesystem::path path_;
