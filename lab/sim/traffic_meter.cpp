@@ -12,7 +12,7 @@ constexpr std::array kNames{"link",      "link",      "link",      "stem",     "
                             "request",   "bodies",    "tally",     "tally",    "catch-up",  "catch-up",
                             "catch-up",  "discovery", "discovery", "doubts",   "doubts",    "link",
                             "evidence",  "evidence",  "evidence",  "evidence", "pulse",     "discovery",
-                            "discovery", "link",      "catch-up",  "link"};
+                            "discovery", "link",      "stem",      "link",     "catch-up",  "link"};
 static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace

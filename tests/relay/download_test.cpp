@@ -66,6 +66,18 @@ TEST(ThinDownload, MakesNoOwnPaymentLeaveTwice) {
   }
 }
 
+// Whatever is in its pool, any peer can request.
+TEST(ThinDownload, BringsOwnPaymentsToThePoolNoSoonerThanOthers) {
+  ThinStar star;
+  star.load(10s, 1000);
+  const auto own = payments(1'000'000, 100);
+  for (const RawTx& raw : own) ASSERT_TRUE(star.network.submit(star.leaf, raw));
+  const auto others = star.load(100ms, 1000);
+  star.load(900ms, 1000);
+  const auto is_held = [&](const RawTx& raw) { return star.leaf.has(raw); };
+  EXPECT_LE(std::ranges::count_if(own, is_held), std::ranges::count_if(others, is_held) + 10);
+}
+
 TEST(ThinDownload, BringsHardlyAnyBodyTwiceInABurstThatItClearsInSeconds) {
   ThinStar star;
   const auto burst = star.load(3s, 700);

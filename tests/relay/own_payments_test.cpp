@@ -29,7 +29,8 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
         const Duration wait = settings.origin_embargo + wait_for_hops(settings) +
                               (settings.listens && index == 1 ? tuning::kOriginPatience : 0s);
         EXPECT_GE(attempts[index] - attempts[index - 1], wait);
-        EXPECT_LE(attempts[index] - attempts[index - 1], wait + kSlack);
+        EXPECT_LE(attempts[index] - attempts[index - 1],
+                  wait + kSlack + (index + 1 == attempts.size() ? kProof : 0s));
       }
       EXPECT_EQ(world.given(kSecret), world.peers);
     }
@@ -229,11 +230,13 @@ TEST(OwnPayments, OneThatAFullPoolCannotTakeIsSoonStemmedAgain) {
   Settings settings = listening();
   settings.pool_bytes = 1 << 17;
   Watched world(settings);
-  const TestLink& hop = world.pay(kSecret);
+  world.pay(kSecret);
   world.network.inject(world.node, payments(2000, 1000));
   world.network.run(kPromised / 2 + tuning::kOriginPatience);
   ASSERT_FALSE(world.fluffed(kSecret));
-  EXPECT_GT(hop.out.all<wire::Stem>().size() + stemmed_to(world.peers, kSecret).size(), 3);
+  std::size_t stems = 0;
+  for (const TestLink* peer : world.outbound()) stems += peer->out.all<wire::Stem>().size();
+  EXPECT_GT(stems, 2) << "a round has two";
 }
 
 TEST(OwnPayments, OneThatAFullPoolCannotTakeIsStemmedEverMoreSeldomUntilAHopGainsRoom) {

@@ -44,13 +44,15 @@ struct QuietSender : Watched {
   std::vector<TestLink*> hops{nullptr, nullptr};
 };
 
-TEST(QuietStems, EitherKindOfSenderTriesBothHopsWithinASecondAndThenLaunches) {
+TEST(QuietStems, EitherKindOfSenderTriesBothHopsWithinASecondAndLaunchesOnceTalliesLackThePayment) {
   for (const Settings& settings : {home(), listening()}) {
     QuietSender world(settings);
     const std::size_t usual = world.send(kSecret);
     const Duration waited = world.await_fluff(kSecret);
     EXPECT_GE(waited, 2 * tuning::kOriginEmbargo - kSlack);
-    EXPECT_LT(waited, 1s);
+    EXPECT_LT(waited, 1s + kProof);
+    EXPECT_LT(world.hops[1 - usual]->out.carried<wire::Stem>(kSecret).value_or(kNever),
+              world.network.time() - waited + 500ms);
     EXPECT_EQ(hops_after(*world.hops[usual], kSecret), 1);
     EXPECT_EQ(hops_after(*world.hops[1 - usual], kSecret), 0);
     EXPECT_TRUE(stemmed_to(world.peers, kSecret).empty());

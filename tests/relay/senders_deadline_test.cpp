@@ -62,7 +62,7 @@ TEST(SendersDeadline, AHopThatIsNotYetDueToSpeakDoesNotBringOnAThird) {
         world.network.say(*peer, wire::KeepAlive{});
     }
   }
-  for (TestLink* peer : peers) world.network.say(*peer, wire::KeepAlive{});
+  for (TestLink* peer : peers) peer->keeps_alive = true;
   world.await_fluff(kSecret, kPromised);
   EXPECT_TRUE(world.fluffed(kSecret));
   EXPECT_EQ(stemmed_to(peers, kSecret).size(), 2);
@@ -219,14 +219,14 @@ TEST(KnownIssue, APublicNodeThatIsCutOffAloneHoldsItsOwnPaymentInTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.has(kSecret)), "has");
 }
 
-// It can't see the payment return, and must take its hops for black holes.
-TEST(KnownIssue, ASenderWhoseDiskLagsShowsAPaymentThatGotOutToNoFurtherHop) {
+// It can't see the payment return, so its hop is not to blame.
+TEST(SendersDeadline, ASenderWhoseDiskLagsShowsAPaymentThatGotOutToNoFurtherHop) {
   Proven world(home());
   world.node.pool.disk_lags = true;
   world.pay(kSecret);
   world.bring_back(kSecret);
   world.network.run(kPromised);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.given(kSecret).size(), 1), "given");
+  EXPECT_EQ(world.given(kSecret).size(), 1);
 }
 
 // Its pusher and its announcer are spies, who hold back this payment alone. Only a tally brings it.

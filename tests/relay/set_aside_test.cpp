@@ -311,8 +311,7 @@ TEST(KnownIssue, AnOwnPaymentThatWasSetAsideLeavesByAStem) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(link.out.carried<wire::Stem>(spend(18, 0))), "carried");
 }
 
-// Its hops decline the stem in silence, as black holes would.
-TEST(KnownIssue, ASenderWhoseLedgerIsAheadOfItsHopsDoesNotLaunchItsPayment) {
+TEST(OwnPayments, ASenderWhoseLedgerIsAheadOfItsHopsDoesNotLaunchItsPayment) {
   TestNetwork network;
   TestNode& node = network.add(chained(home()));
   for (std::size_t hop = 0; hop < tuning::kFirstHopsInUse; ++hop) network.dial(node, network.add(chained()));
@@ -320,7 +319,7 @@ TEST(KnownIssue, ASenderWhoseLedgerIsAheadOfItsHopsDoesNotLaunchItsPayment) {
   network.settle(node, funding(1, kRich));
   ASSERT_EQ(answer(network, node, spend(1, 0)), "after-sync");
   network.run(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.has(spend(1, 0))), "has");
+  EXPECT_FALSE(node.has(spend(1, 0)));
 }
 
 TEST(StrandedOwnPayments, ThatABlockReplacedAreAllKeptAndWalletsAreRefusedInstead) {

@@ -113,10 +113,11 @@ class TestNetwork {
     return node;
   }
 
-  TestLink& dial(TestNode& from, TestNode& to) {
+  TestLink& dial(TestNode& from, TestNode& to, bool quiet = false) {
     TestLink& link = links_.emplace_back(TestLink{&from, &to, free_id(from), free_id(to)});
-    from.relay->connected(now(from), link.near_id, {Direction::kOutbound, to.address});
-    to.relay->connected(now(to), link.far_id, {Direction::kInbound});
+    from.relay->connected(now(from), link.near_id,
+                          {.direction = Direction::kOutbound, .address = to.address, .quiet = quiet});
+    to.relay->connected(now(to), link.far_id, {.direction = Direction::kInbound, .quiet = quiet});
     return link;
   }
 

@@ -138,6 +138,9 @@ inline Duration wait_for_hops(const Settings& settings) {
 // The last relay's wait for a stem that came from a peer.
 inline constexpr Duration kPeersEmbargo = tuning::kRelayEmbargo + tuning::kKnownLinkSlack;
 
+// A sender that is about to launch waits for the tallies of half of its peers.
+inline constexpr Duration kProof = tuning::kTallyPeriod / 2 + tuning::kReviewInterval;
+
 // What a timer may take beyond its constant in such a world: a round trip, and the steps of the clock.
 inline constexpr Duration kSlack = 30ms;
 

@@ -56,6 +56,8 @@ std::vector<Example> examples() {
        joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
       {Pulse{258, 3, 4, 5, {ShortId{6}}}, joined("1b 02010000 03000000 04 05 01 06000000")},
       {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
+      {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
+      {Height{258}, joined("18 0201000000000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
       {GetGateway{}, "28"},

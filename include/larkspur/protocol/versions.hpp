@@ -28,8 +28,9 @@ inline constexpr Features kVouching = 2;       // `GetDoubts` and `Doubts`
 inline constexpr Features kEvidence = 4;       // `GetDisputes`, `Disputes`, `GetEvidence` and `Evidence`
 inline constexpr Features kQuiet = 8;          // from the dialler: this link is `LinkInfo::quiet`
 inline constexpr Features kPulses = 16;        // `Pulse`
+inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kFeatures =
-    kRelaunching | kVouching | kEvidence | kPulses;  // what the relay supports
+    kRelaunching | kVouching | kEvidence | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

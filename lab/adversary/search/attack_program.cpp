@@ -27,6 +27,8 @@ MessageType message_type(std::uint8_t byte) {
   if (byte == 209) return kTypeOf<GetGateway>;
   if (byte == 193) return kTypeOf<GatewayPort>;
   if (byte == 177) return kTypeOf<LeftOff>;
+  if (byte == 161) return kTypeOf<Declined>;
+  if (byte == 145) return kTypeOf<Height>;
   if (byte >= 128 && byte % (kShared + 1) < kShared) return byte % (kShared + 1);
   if (byte == 159) return kTypeOf<GetDisputes>;
   if (byte == 175) return kTypeOf<Disputes>;

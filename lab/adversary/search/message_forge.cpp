@@ -193,6 +193,8 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
         pulse = {variant << 24, variant << 8, contents.variant, contents.variant, {ShortId{}}};
       },
       [&](LedgerStatus& ledger) { ledger.lacking = bit(0); },
+      [&](Height& ledger) { ledger.height = variant; },
+      [&](Declined& declined) { declined.why = static_cast<Declined::Why>(variant % 3); },
       [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },
       [&](Subscribe& subscription) { subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0}; },
       [&](Request& request) { request.backlog = bit(0); },

@@ -29,6 +29,14 @@ struct OwnPayment {
     Time at;
     StemHop hop;
     bool quiet;
+    std::optional<wire::Declined::Why> declined{};
+    std::uint64_t height = 0;  // of the hop's ledger, when it last had the payment to judge
+    Time due = kNever;         // once its timer has run out: when the sources should have had the payment
+    bool blamed = false;
+
+    bool held() const { return declined == wire::Declined::Why::kHeld; }
+    // The hop says that the payment did not get out by it.
+    bool refused() const { return declined && !held(); }
   };
 
   void enter(State next, Time now) {
@@ -39,12 +47,23 @@ struct OwnPayment {
     state = State::kWaiting;
     attempts.clear();
     late = false;
-    respite = {};
+    respite = excused = {};
+    excused_at = kNever;
   }
   // Or tens of thousands that are long overdue would keep the node busy.
   Time next_look(Time now) const {
-    const Duration out = state == State::kStemmed || state == State::kLaunched ? now - since : Duration{};
+    const Duration out = state == State::kStemmed || state == State::kLaunched ? now - since : excused;
     return now + std::clamp(out / 8, tuning::kLookAgain, tuning::kSlowLink);
+  }
+  // Call at each look. It returns its argument.
+  bool follow_excuse(Time now, bool holds) {
+    const Time before = std::exchange(excused_at, holds ? now : kNever);
+    if (holds && before < now) excused += now - before;
+    return holds;
+  }
+  // The further hops that may be given it.
+  std::ptrdiff_t restems(const Settings& settings) const {
+    return std::ptrdiff_t{settings.restems} + (excused < tuning::kLongestExcuse ? 0 : 1);
   }
   std::vector<AddressKey> tried() const {
     std::vector<AddressKey> hops;
@@ -55,15 +74,18 @@ struct OwnPayment {
   Transaction transaction;
   Time kept_until{};
   State state = State::kSaving;
-  bool to_come = false;    // it is counted as in flight
-  bool late = false;       // too late for tallies to undo an echo
-  bool had_room = false;   // in the pool, at the end of a rest
-  bool thawed = false;     // a freeze has moved `began_at`
-  Time began_at = kNever;  // the promised time runs from then
-  Time since = kLongAgo;   // it was last stemmed, launched or put to rest
-  Duration patience{};     // for a restart or our own upload
-  Duration respite{};      // from its deadline, since all quiet hops were away
-  Duration rest{};         // the length of its last rest
+  bool to_come = false;      // it is counted as in flight
+  bool restored = false;     // from the outbox, so it may have got out long ago
+  bool late = false;         // too late for tallies to undo an echo
+  bool had_room = false;     // in the pool, at the end of a rest
+  bool thawed = false;       // a freeze has moved `began_at`
+  Time began_at = kNever;    // the promised time runs from then
+  Time since = kLongAgo;     // it was last stemmed, launched or put to rest
+  Time excused_at = kNever;  // the last look, if its time stood still then
+  Duration excused{};        // for how long in all it has
+  Duration patience{};       // for a restart or our own upload
+  Duration respite{};        // from its deadline, since all quiet hops were away
+  Duration rest{};           // the length of its last rest
   boost::container::small_vector<Attempt, 2> attempts{};
   boost::container::small_flat_map<AddressKey, Time, 2> witnesses{};  // when each last showed it
 };

@@ -1,0 +1,50 @@
+// Whether a sender would have heard of its payment, had that got out.
+//
+// A payment that does not come back may have been swallowed. But the sender's line may be full, or it may be
+// catching up. Or its ledger differs from the others', who have settled the payment or can't take it yet.
+// Blaming the hops then, or launching it, would give the sender away for nothing. So silence alone proves
+// nothing. Tallies do, and so does a later hop that turns out not to hold the payment.
+//
+// A hop says when it declines a stem, and why. It may lie. So its word counts only where the sender sees a
+// lag of its own that fits, against *every* source. One honest source is then enough to rule out a false lag.
+// Even so it takes two nodes to stop a payment's time, and three to stop it for long. So one liar gains
+// nothing, and nor do any number while the sender keeps up.
+#pragma once
+
+#include "relay/fluff/tallies/tally_checker.hpp"
+#include "relay/stem/own_payment.hpp"
+
+namespace larkspur {
+
+class Hearing {
+ public:
+  Hearing(const Links& links, const TallyChecker& checker) : links_(links), checker_(checker) {}
+
+  // Whether the node holds all that half of its sources held when this attempt should have reached them.
+  bool would_have_heard(const OwnPayment::Attempt& attempt) const {
+    return checker_.level_at() >= attempt.due;
+  }
+  bool is_behind(Time now) const { return checker_.sources_level_since(now - tuning::kBehind) == 0; }
+
+  // Whether a lag of the node's own explains what came of an attempt that reached this hop.
+  bool lag_explains(Time now, const OwnPayment::Attempt& attempt, PeerId hop) const {
+    if (attempt.declined == wire::Declined::Why::kUnable) return false;
+    return (attempt.declined && sources_side_with(hop)) || (!attempt.refused() && is_behind(now));
+  }
+
+ private:
+  // Whether its ledger is ahead of ours like every source's, or behind like every source's.
+  bool sources_side_with(PeerId hop) const {
+    const auto side = [&](PeerId peer) {
+      const bool tells = (links_[peer].features & wire::kDeclines) != 0;
+      return tells ? links_[peer].height <=> links_.height() : std::strong_ordering::equal;
+    };
+    return std::is_neq(side(hop)) &&
+           std::ranges::all_of(links_.sources(), [&](PeerId peer) { return side(peer) == side(hop); });
+  }
+
+  const Links& links_;
+  const TallyChecker& checker_;
+};
+
+}  // namespace larkspur

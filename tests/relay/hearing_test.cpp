@@ -1,0 +1,219 @@
+// A sender that can't hear of its payment, or whose hops have reason to decline it: relay/stem/hearing.hpp.
+#include <gtest/gtest-spi.h>
+
+#include "tests/relay/chained.hpp"
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using Why = wire::Declined::Why;
+
+// A home sender with six real peers and two real quiet hops. The payers 1 to 3 are rich.
+struct HeardSender : Star {
+  HeardSender() : Star(chained(home()), 6) {
+    leaf.relay->expect_hops(2);
+    while (hops.size() < 2) {
+      TestNode& hop = network.add(chained());
+      for (TestNode* hub : hubs) network.dial(hop, *hub);
+      others.push_back(&hop);
+      hops.push_back(&network.dial(leaf, hop, /*quiet=*/true));
+    }
+    for (std::uint64_t payer = 1; payer <= 3; ++payer) {
+      tell_others(funding(payer, kRich));
+      network.settle(leaf, funding(payer, kRich));
+    }
+    network.run(3s);
+  }
+  void tell_others(const Block& block) {
+    for (TestNode* node : others) network.settle(*node, block);
+  }
+  // The hop swallows every stem, and says this of it.
+  void corrupt(TestLink& hop, std::optional<Why> why) {
+    hop.out.tamper = [this, &hop, why](wire::Message& message) {
+      const auto* stem = std::get_if<wire::Stem>(&message);
+      if (stem == nullptr) return true;
+      if (why)
+        hop.back.in_flight.push_back(
+            {network.time(), wire::Declined{*why, offer_of(stem->transactions).ids}});
+      message = wire::KeepAlive{};
+      return true;
+    };
+  }
+  // From now on the sender finishes no round of tallies.
+  void fall_behind() {
+    for (TestLink* feed : feeds) feed->back.tamper = lose<wire::Tally>;
+    keep_talking(tuning::kBehind + 1s);
+  }
+  void keep_talking(Duration how_long) {
+    for (const Time end = network.time() + how_long; network.time() < end; network.run(100ms)) {
+      for (TestLink* feed : feeds) network.say(*feed, wire::KeepAlive{});
+    }
+  }
+  bool shown_to_a_peer(const RawTx& raw) const {
+    return std::ranges::any_of(feeds, [&](const TestLink* feed) {
+      return feed->out.carried<wire::Stem>(raw) || feed->out.carried<wire::Bodies>(raw);
+    });
+  }
+  bool blames_its_hops() const { return leaf.relay->wants_reserve(network.time() + kPromised); }
+  bool is_out(const RawTx& raw) const {
+    return std::ranges::all_of(hubs, [&](const TestNode* hub) { return hub->has(raw); });
+  }
+  bool gets_out_in_time(const RawTx& raw) {
+    EXPECT_TRUE(network.submit(leaf, raw));
+    keep_talking(tuning::kLatestLaunch + 500ms);
+    return is_out(raw);
+  }
+
+  std::vector<TestNode*> others = hubs;
+  std::vector<TestLink*> hops;
+};
+
+TEST(Hearing, ASenderWhoseBlockIsLateShowsWhatThatHasSettledToNoPeerAndBlamesNobody) {
+  for (const std::uint64_t variant : {0, 1}) {
+    HeardSender world;
+    for (TestNode* node : world.others) slip_in(*node, spend(1, 0));
+    world.tell_others(funding(1, kRich, 1));
+    ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0, variant)));
+    world.network.run(tuning::kLongestExcuse);
+    EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0, variant)));
+    EXPECT_FALSE(world.blames_its_hops());
+  }
+}
+
+TEST(Hearing, IfTheBlockNeverComesOneMoreHopIsAskedAndNothingIsLaunched) {
+  HeardSender world;
+  world.tell_others(funding(1, kRich, 1));
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.network.run(1min);
+  EXPECT_EQ(stemmed_to(world.feeds, spend(1, 0)).size(), 1);
+  EXPECT_FALSE(world.leaf.has(spend(1, 0)));
+}
+
+TEST(Hearing, HopsThatHearOfThePayersFundsLateAreGivenThePaymentAgain) {
+  for (const bool peers_too : {false, true}) {
+    HeardSender world;
+    const auto in_time = std::span(world.others).first(peers_too ? 0 : world.hubs.size());
+    for (TestNode* node : in_time) world.network.settle(*node, funding(9, kRich));
+    world.network.settle(world.leaf, funding(9, kRich));
+    ASSERT_TRUE(world.network.submit(world.leaf, spend(9, 0)));
+    world.network.run(peers_too ? 12s : 3s);
+    for (TestNode* node : std::span(world.others).subspan(in_time.size()))
+      world.network.settle(*node, funding(9, kRich));
+    world.network.run(1s);
+    EXPECT_TRUE(world.is_out(spend(9, 0)));
+    EXPECT_FALSE(world.shown_to_a_peer(spend(9, 0)));
+  }
+}
+
+TEST(Hearing, ASenderThatIsCatchingUpShowsARepeatToNoPeer) {
+  HeardSender world;
+  world.fall_behind();
+  for (TestNode* node : world.others) slip_in(*node, spend(1, 0));
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.keep_talking(tuning::kLongestExcuse);
+  EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
+  EXPECT_FALSE(world.blames_its_hops());
+}
+
+TEST(Hearing, AFirstPaymentThatWaitsInASuddenQueueIsShownToNoPeer) {
+  HeardSender world;
+  for (TestLink* feed : world.feeds) feed->back.latency = 2s;
+  ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
+  EXPECT_FALSE(world.blames_its_hops());
+}
+
+TEST(Hearing, AFirstPaymentThatIsNeitherPushedNorOfferedIsShownToNoPeer) {
+  HeardSender world;
+  for (TestLink* feed : world.feeds) {
+    feed->back.tamper = [](const wire::Message& sent) {
+      const auto* bodies = std::get_if<wire::Bodies>(&sent);
+      return bodies != nullptr ? bodies->ends_a_request() : !std::holds_alternative<wire::Offer>(sent);
+    };
+  }
+  ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
+}
+
+TEST(Hearing, AfterAShortOutageOfItsOwnLineASenderWaitsForItsHops) {
+  HeardSender world;
+  const auto freeze = [](TestLink* link, bool frozen) { link->out.frozen = link->back.frozen = frozen; };
+  for (const auto& links : {world.feeds, world.hops}) {
+    for (TestLink* link : links) {
+      world.network.say(*link, wire::KeepAlive{});
+      freeze(link, true);
+    }
+  }
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.network.run(4200ms);
+  for (TestLink* feed : world.feeds) freeze(feed, false);
+  world.keep_talking(1s);
+  for (TestLink* hop : world.hops) {
+    world.network.hang_up(*hop);
+    world.network.dial(world.leaf, *hop->far, /*quiet=*/true);
+  }
+  world.network.run(2s);
+  EXPECT_TRUE(world.is_out(spend(1, 0)));
+  EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
+}
+
+TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateThoughAllPeersButOneBackThem) {
+  for (const Why why : {Why::kHeld, Why::kLedger, Why::kUnable}) {
+    HeardSender world;
+    for (TestLink* hop : world.hops) world.corrupt(*hop, why);
+    for (TestNode* node : std::span(world.others).subspan(1)) world.network.settle(*node, {});
+    for (TestLink* feed : std::span(world.feeds).subspan(1)) feed->back.tamper = lose<wire::Tally>;
+    EXPECT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  }
+}
+
+TEST(Hearing, TwoSilentBlackHolesMakeNoPaymentOfALaggingSenderLate) {
+  HeardSender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
+  world.tell_others({});
+  world.fall_behind();
+  EXPECT_TRUE(world.gets_out_in_time(spend(1, 0)));
+}
+
+TEST(Hearing, OneHopThatLiesToALaggingSenderMakesNoPaymentLateAndLosesItsPlace) {
+  for (const Why why : {Why::kHeld, Why::kLedger, Why::kUnable}) {
+    HeardSender world;
+    ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+    TestLink& liar = *stemmed_to(world.hops, spend(1, 0)).at(0);
+    world.corrupt(liar, why);
+    world.tell_others({});
+    world.fall_behind();
+    EXPECT_TRUE(world.gets_out_in_time(spend(2, 0)));
+    EXPECT_TRUE(world.gets_out_in_time(spend(3, 0)));
+    EXPECT_FALSE(liar.out.carried<wire::Stem>(spend(3, 0)));
+  }
+}
+
+// Nothing tells them from honest hops that have a block which the sender lacks.
+TEST(KnownIssue, TwoHopsThatLieMakeNoPaymentOfALaggingSenderLate) {
+  HeardSender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, Why::kHeld);
+  world.tell_others({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.gets_out_in_time(spend(1, 0))), "gets_out_in_time");
+  world.network.run(tuning::kLongestExcuse);
+  EXPECT_TRUE(world.is_out(spend(1, 0)));
+}
+
+TEST(Hearing, AHopAnswersOnlySendersThatKnowTheFeatureAndSaysNothingOfTheStemsThatItHolds) {
+  HeardSender world;
+  TestNode& hop = *world.others.back();
+  const auto answers = [&](const RawTx& raw, bool listens, wire::Features features) {
+    TestLink& link = world.network.script(hop, Direction::kInbound, 0, listens, features);
+    for (int copy = 0; copy < 2; ++copy) world.network.say(link, wire::Stem{{raw}, 1});
+    world.network.run(5ms);
+    return link.out.all<wire::Declined>().size();
+  };
+  EXPECT_EQ(answers(spend(9, 0), false, wire::kDeclines), 2);
+  EXPECT_EQ(answers(spend(9, 0), true, wire::kDeclines), 0);
+  EXPECT_EQ(answers(spend(9, 0), false, 0), 0);
+  EXPECT_EQ(answers(spend(1, 0), false, wire::kDeclines), 0);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
