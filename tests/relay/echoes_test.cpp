@@ -108,6 +108,38 @@ TEST(Echo, AfterASecondAttemptItTakesTwoWitnessesBesideTheHops) {
   }
 }
 
+// Their word takes the payment out of the outbox. But it is in the pool on disk by then, and tallies hand it
+// on.
+TEST(Echo, OfAnyNumberOfAccomplicesAfterASecondAttemptKeepsThePaymentFromNoHonestPeer) {
+  for (const bool listens : {false, true}) {
+    for (std::size_t turn = 0; turn < 2 * Watched::kOutbound; ++turn) {
+      const std::size_t accomplices = turn / 2;
+      const bool restarts = turn % 2 == 1;
+      SCOPED_TRACE(::testing::Message() << listens << accomplices << restarts);
+      Watched world(listens ? listening() : home());
+      const Time due = world.network.time() + kPromised - tuning::kUsualSpread;
+      world.pay(kSecret);
+      TestNode& honest = world.network.add(listening());
+      honest.address = AddressKey{99};
+      world.network.dial(world.node, honest);
+      ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
+      const std::vector<TestLink*> hops = world.given(kSecret);
+      for (std::size_t others = 0; TestLink * peer : world.outbound()) {
+        if (std::ranges::count(hops, peer) == 0 && ++others > accomplices) continue;
+        world.give(*peer, {kSecret});
+        world.network.say(*peer, wire::Bodies{{kSecret}});
+        world.network.say(*peer, offer_of({kSecret}));
+      }
+      world.network.run(2 * tuning::kLookAgain);
+      if (restarts && world.node.outbox.empty()) {
+        world.restart();
+        world.network.dial(world.node, honest);
+      }
+      EXPECT_TRUE(world.network.run_until([&] { return honest.has(kSecret); }, due - world.network.time()));
+    }
+  }
+}
+
 TEST(Echo, AHomeNodeNeitherTakesNorAsksForWhatItDidNotSubscribeTo) {
   Watched world(home());
   world.pay(kSecret);

@@ -116,6 +116,25 @@ TEST(Hearing, ASenderThatIsCatchingUpShowsARepeatToNoPeer) {
   EXPECT_FALSE(world.blames_its_hops());
 }
 
+TEST(Hearing, ASenderWithoutQuietLinksHandsARestoredPaymentOnlyToItsHopsWhileItCatchesUp) {
+  Star star;
+  ASSERT_TRUE(star.network.submit(star.leaf, payment(1)));
+  star.network.run(10ms);
+  star.leaf.disk_works = false;
+  ASSERT_TRUE(star.reaches_leaf({payment(1)}, 1s));
+  star.network.run(kPromised);
+  star.network.restart(star.leaf);
+  std::vector<TestLink*> feeds;
+  for (TestNode* hub : star.hubs) {
+    feeds.emplace_back(&star.network.dial(star.leaf, *hub))->back.tamper = [](wire::Message& sent) {
+      if (std::holds_alternative<wire::Tally>(sent)) sent = wire::KeepAlive{};
+      return true;
+    };
+  }
+  star.network.run(15s);
+  EXPECT_EQ(std::ranges::count_if(feeds, [](const TestLink* feed) { return bodies_in(feed->out) > 0; }), 2);
+}
+
 TEST(Hearing, AFirstPaymentThatWaitsInASuddenQueueIsShownToNoPeer) {
   HeardSender world;
   for (TestLink* feed : world.feeds) feed->back.latency = 2s;

@@ -44,6 +44,12 @@ inline Duration respite(const Context& context) {
   return std::max(tuning::kRespite - 3 * slow, Duration{});
 }
 
+// How much sooner a sender's waits end for a payment that was swallowed. A far-flung network needs longer to
+// spread it, above all if nodes fail meanwhile.
+inline Duration haste(const Context& context) {
+  return std::min(tuning::kRoundTripsToReturn * context.links.extra_distance(), tuning::kSlowLink);
+}
+
 // Both quiet hops share one wait, while nothing suggests that the payment is out.
 inline Duration wait_for_second_hop(const Context& context, Duration waited) {
   const Duration least = context.settings.origin_embargo;

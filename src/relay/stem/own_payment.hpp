@@ -75,7 +75,6 @@ struct OwnPayment {
   Time kept_until{};
   State state = State::kSaving;
   bool to_come = false;      // it is counted as in flight
-  bool restored = false;     // from the outbox, so it may have got out long ago
   bool late = false;         // too late for tallies to undo an echo
   bool had_room = false;     // in the pool, at the end of a rest
   bool thawed = false;       // a freeze has moved `began_at`
