@@ -3,6 +3,8 @@
 from nodes import wait_for
 from test_discovery import outbound, seeded
 
+USED = slice(21 + 18, -32, 20)  # the marks of the hops, as peers/saved_book.hpp lays them out
+
 
 def hops(node):
     return {link["address"] for link in node.get("/v1/peers")["quiet_links"]}
@@ -33,9 +35,8 @@ def test_a_sender_keeps_its_hops_through_their_restarts_and_its_own(network, wal
         publics[away].start()
         wait_for(lambda: hops(home) == drawn, "the hop to be dialled again")
 
-    used = slice(21 + 18, -32, 20)  # as peers/saved_book.hpp lays them out
     wait_for((home.data / "quiet-hops").exists, "the hops to be saved")
-    wait_for(lambda: (home.data / "quiet-hops").read_bytes()[used] == b"\1\1", "both hops to be saved as used")
+    wait_for(lambda: (home.data / "quiet-hops").read_bytes()[USED] == b"\1\1", "both hops to be saved as used")
     home.kill()
     (home.data / "address-book").unlink()
     assert hops(wait_settled(home.start())) == drawn
@@ -44,6 +45,19 @@ def test_a_sender_keeps_its_hops_through_their_restarts_and_its_own(network, wal
     home.stop()
     (home.data / "quiet-hops").unlink()
     seed.wait_holds(wait_settled(home.start()).accept([wallet.pay()]))
+
+
+def test_a_crash_just_after_the_first_payment_keeps_its_hop(network, wallet):
+    seed = network.public()
+    for node in [network.public(flags=seeded(seed.listen)) for _ in range(17)]:
+        wait_settled(node)
+    home = network.home(flags=seeded(seed.listen))
+    wait_for(lambda: len(hops(home)) == 2, "its hops")
+    [payment] = home.accept([wallet.pay()])
+    wait_for(lambda: seed.status()["pool"]["transactions"], "the payment to get out")
+    home.kill()
+    assert seed.state(payment) == "seen"
+    assert 1 in (home.data / "quiet-hops").read_bytes()[USED]
 
 
 def test_a_full_node_admits_a_quiet_link_and_does_not_list_it(network, wallet):

@@ -144,10 +144,13 @@ TEST(QuietStems, ALinkCountsOnlyOnceItsFarEndHasAdmittedTheNode) {
   QuietSender world;
   for (TestLink* hop : world.hops) world.network.hang_up(*hop);
   Relay& relay = *world.node.relay;
-  const Now now = world.network.now(world.node);
+  Now now = world.network.now(world.node);
   relay.connected(now, PeerId{40}, {.address = AddressKey{40}, .quiet = true, .awaits_admission = true});
   relay.connected(now, PeerId{41}, {.address = AddressKey{41}, .awaits_admission = true});
   for (const PeerId link : {PeerId{40}, PeerId{41}}) relay.receive(now, link, wire::Unknown{});
+  EXPECT_FALSE(world.refuses(payment(2))) << "its hello may be on the way";
+  world.network.run(tuning::kSlowLink);
+  now = world.network.now(world.node);
   EXPECT_TRUE(world.refuses(kSecret));
   EXPECT_EQ(relay.status(now).peers.size(), world.peers.size());
   for (const PeerId link : {PeerId{40}, PeerId{41}}) relay.receive(now, link, wire::Hello{.listens = true});

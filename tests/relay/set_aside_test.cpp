@@ -4,6 +4,7 @@
 #include "chain/account_policy.hpp"
 #include "relay/stem/own_payments.hpp"
 #include "tests/relay/chained.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -22,6 +23,22 @@ class SetAside : public ::testing::Test {
   TestNetwork network;
   TestNode& node = network.add(chained());
 };
+
+TEST(OwnPaymentSetAside, IsWitnessedOnceItIsOpenAgainThoughNoPeerEverClosedIt) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  TestNode& peer = network.add(chained());
+  network.dial(node, peer);
+  for (TestNode* each : {&node, &peer}) network.settle(*each, funding(1, kRich));
+  ASSERT_TRUE(network.submit(node, spend(1, 0)));
+  network.run(kSettle);
+  network.settle(node, funding(1, 0));
+  network.restart(node);
+  network.dial(node, peer).back.tamper = lose<wire::ResyncHint>;
+  network.run(kSettle);
+  network.settle(node, funding(1, kRich));
+  EXPECT_TRUE(network.run_until([&] { return node.relay->witnessed(spend(1, 0).id()); }, kPromised));
+}
 
 TEST(OwnPaymentSetAside, HasNoWitnessForThatIfItsPeersSwallowedIt) {
   TestNetwork network;

@@ -129,6 +129,13 @@ TEST(Teeth, TheSidesOfManyPartitionsNameMostBusySenders) {
   EXPECT_GT(hits(privacy, "sides"), hits(privacy, "rivals") + 0.15);
 }
 
+TEST(Teeth, UnevenDelaysOnLongRoutesGiveTheEstimatorsNothingToBite) {
+  const Privacy privacy =
+      spy_on("spies.toml", {"network.latency=200", "network.jitter=1.0", "load.once_each=false",
+                            "load.seconds=10", "load.among=home"});
+  EXPECT_LT(privacy.best.hit_rate.value(), 0.2);
+}
+
 TEST(Teeth, TheEstimatorsAgreeOnAnyNumberOfThreads) {
   const Overrides small = {"network.public=20", "network.home=100"};
   const Privacy alone = spy_on("black-holes.toml", small, 1);

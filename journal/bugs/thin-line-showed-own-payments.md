@@ -1,0 +1,17 @@
+# A node on a thin line showed which payments were its own
+
+**Found by.** An outside check of privacy at `a106f72f`.
+
+**How it showed.** A peer requested each new id from a node whose line was too thin. It got 12 to 16 of the node's 20 payments, and none of 22,500 others.
+
+**Cause.** Such a node fetches others' payments late or never. But it put its own in its pool once two peers had offered them, so as not to send them again.
+
+**Fix.** The offers now [stop the payment's time](silence-taken-for-a-black-hole.md). It stays in the outbox until the node fetches it like any other.
+
+That alone made payments late in their own sender's pool, on a line that was wide enough again and had a backlog. The second promise counts that pool too. So once the line is no longer too thin, an own payment enters the pool 8 s after its acknowledgement.
+
+**Cost.** On a line that is too thin, a payment is `relaying` for longer, and counts against the 65,536 that may be on their way.
+
+**What is left.** While a line works off a backlog of over 8 s, a peer that asks then may still get own payments before others of their age.
+
+**Test.** `ThinDownload.BringsOwnPaymentsToThePoolNoSoonerThanOthers`.
