@@ -58,6 +58,8 @@ std::vector<Example> examples() {
       {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
       {Height{258}, joined("18 0201000000000000")},
+      {GetListing{true, 3}, joined("20 01 03")},
+      {Listing{true, {LongId{6}}}, joined("21 01 01 0600000000000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
       {GetGateway{}, "28"},
