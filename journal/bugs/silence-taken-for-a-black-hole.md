@@ -31,8 +31,6 @@ After 20 s it takes a third. A hop that refused is given the payment again when 
 Two things failed in the swarm. A restored payment first went to a peer as a stem, so as to get an answer. That is a duplicate, so hops now answer a home node's launch too.
 And four seeds of `most-nodes-fail` became late, as others had been before: a launch at 6.5 s leaves a slow network too little time. There a payment that seems swallowed is now launched up to 1 s sooner.
 
-@FIGURES@
-
 **Cost.** Feature bit 5, with messages 23 and 24. A block costs each link one small message. A payment that both hops swallow is launched about 1.5 s later.
 Two hops that both lie can hold up a payment of a sender that really lags, by up to 20 s. Three liars can for as long as it lags. `KnownIssue.TwoHopsThatLie…` shows that. Nothing that the sender may ask tells them from honest hops.
 

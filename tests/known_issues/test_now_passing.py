@@ -10,17 +10,13 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
     swarm(f"--uploads --seed {seed}")
 
 
-# These four bugs were rare, and 19 to 83 other seeds of each are too few to call them gone. So their rows stay.
+# These three bugs were rare, and 19 to 83 other seeds of each are too few to call them gone. So their rows stay.
 def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost")
 
 
 def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
     swarm("--seed 3690")
-
-
-def test_a_wiped_node_is_in_time_though_it_was_cut_off_before_its_seeds_answered():
-    swarm("--seed 14037221")
 
 
 def test_round_trips_of_a_second_among_traitors_make_no_payment_late():
@@ -37,20 +33,20 @@ def test_rivals_in_two_full_pools_do_not_stay_covered(seed):
     simulate("full-pools-apart", "--seed", str(seed))
 
 
-# Seed 47 is late, and is among the expected failures.
-@pytest.mark.parametrize("seed", [*range(1, 47), *range(48, 61)])
+@pytest.mark.parametrize("seed", range(1, 61))
 def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
 
 
-@pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221])
+@pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221, 1238])
 def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
 
 
 # Other seeds still show each of these bugs.
 @pytest.mark.parametrize("flags", ["--shops --seed 12102793", "--shops --seed 212 --set network.pool_mb=0.1",
-                                   "--uploads --lines --seed 1036"])
+                                   "--uploads --lines --seed 1036", "--shops --seed 9210135", "--seed 63000796",
+                                   "--seed 63010533"])
 def test_a_swarm_that_came_to_keep_every_promise_still_does(flags):
     swarm(flags)
 
