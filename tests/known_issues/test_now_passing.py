@@ -33,12 +33,12 @@ def test_rivals_in_two_full_pools_do_not_stay_covered(seed):
     simulate("full-pools-apart", "--seed", str(seed))
 
 
-@pytest.mark.parametrize("seed", [*range(1, 47), *range(48, 61)])
+@pytest.mark.parametrize("seed", range(1, 61))
 def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
 
 
-@pytest.mark.parametrize("seed", [47, 130, 136, 233, 1054, 1118, 1157, 1221, 1238])
+@pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221, 1238])
 def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
 
