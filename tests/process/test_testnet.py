@@ -159,6 +159,11 @@ def test_a_node_whose_syncs_do_nothing_fails_a_power_loss_but_not_a_crash(lab):
     assert lab.result()["violations"]["lost"] > 0 or lab.result()["violations"]["duplicate"] > 0
 
 
+def test_nodes_that_go_by_the_chains_time_are_judged_in_true_time(lab):
+    chain = '[chain]\ninterval = 2\nledger = "chain"\nconfirms_after = 50\n'
+    lab.run_without_violations("seed = 1\n" + TINY + "clock_skew = 180\n" + chain + "[[load]]\nseconds = 8\nrate = 10\n")
+
+
 def test_a_node_that_backdates_its_deliveries_fails(lab):
     shim = 'LD_PRELOAD="$(dirname "$0")/liblarkspur-shim.so" ASAN_OPTIONS=verify_asan_link_order=0'
     program = lab.with_node_replaced(f'{shim} LARKSPUR_SHIM_SKEW_MS=-3000 exec "$NODE" "$@"')

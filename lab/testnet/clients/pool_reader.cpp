@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
+#include "larkspur/protocol/tuning.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -37,12 +39,14 @@ void PoolReader::running(std::uint16_t port) {
 void PoolReader::paused() {
   const std::lock_guard lock(mutex_);
   port_ = 0;
+  stopped_at_ = shared_.stopwatch.now();
   history_.resumed(kForever);
 }
 
 void PoolReader::killed(bool wiped) {
   const std::lock_guard lock(mutex_);
   port_ = 0;
+  stopped_at_ = shared_.stopwatch.now();
   ++life_;
   wiped ? history_.wiped() : history_.restarted();
 }
@@ -71,12 +75,27 @@ void PoolReader::take_turn() {
   timer_.async_wait([this](ErrorCode) { take_turn(); });
 }
 
-std::pair<PoolHistory::Entry, TxId> PoolReader::parse(const json::value& entry) const {
+// `at_ms` is by the clock that the node goes by. If its own is far off, that may be the chain's, which is
+// seconds slow. Such a node's claims are not believed, and an entry counts from when it was first seen here.
+Duration PoolReader::true_time(std::uint64_t seq, Duration claimed) {
+  const Duration skew = shared_.plan.nodes[node_].clock_skew;
+  if (shared_.plan.scenario.chain.interval == 0 || std::chrono::abs(skew) < tuning::kClocksAgreeAgain)
+    return claimed - skew;
+  const Duration now = shared_.stopwatch.now();
+  const auto before_the_stop = [&](Duration at) {
+    return at < stopped_at_ && at > read_through_.load() - tuning::kChainTimeJitter;
+  };
+  const bool was_unread = read_through_.load() > Duration::min() && read_through_.load() < stopped_at_ &&
+                          (before_the_stop(claimed) || before_the_stop(claimed - skew));
+  return first_seen_.try_emplace({seq, claimed}, was_unread ? stopped_at_ : now).first->second;
+}
+
+std::pair<PoolHistory::Entry, TxId> PoolReader::parse(const json::value& entry) {
   const TxId id = TxId::parse(entry.at("id").as_string()).value();
   const Duration claimed = std::chrono::milliseconds(entry.at("at_ms").to_number<std::int64_t>());
-  const Duration at =
-      claimed - shared_.plan.nodes[node_].clock_skew - shared_.stopwatch.wall_clock_at_start();
-  return {{entry.at("seq").to_number<std::uint64_t>(), shared_.sent.find(id), at}, id};
+  const auto seq = entry.at("seq").to_number<std::uint64_t>();
+  const Duration at = true_time(seq, claimed - shared_.stopwatch.wall_clock_at_start());
+  return {{seq, shared_.sent.find(id), at}, id};
 }
 
 void PoolReader::read_page() {

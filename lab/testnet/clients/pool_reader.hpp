@@ -5,6 +5,7 @@
 //
 #include <boost/asio/steady_timer.hpp>
 #include <boost/json/value.hpp>
+#include <map>
 #include <mutex>
 
 #include "lab/testnet/clients/api_client.hpp"
@@ -55,7 +56,8 @@ class PoolReader {
   void take_page(const ApiClient::Reply& reply, Duration asked);
   void follow();
   void take_event(std::string_view data);
-  std::pair<PoolHistory::Entry, TxId> parse(const boost::json::value& entry) const;
+  std::pair<PoolHistory::Entry, TxId> parse(const boost::json::value& entry);
+  Duration true_time(std::uint64_t seq, Duration claimed);
 
   const Shared& shared_;
   NodeIndex node_;
@@ -67,8 +69,10 @@ class PoolReader {
   mutable std::mutex mutex_;
   PoolHistory history_;
   std::optional<std::string> complaint_;
-  std::uint16_t port_ = 0;  // 0 while the node is down or paused
-  std::uint32_t life_ = 0;  // answers from a node that has since been killed are dropped
+  std::uint16_t port_ = 0;                 // 0 while the node is down or paused
+  std::uint32_t life_ = 0;                 // answers from a node that has since been killed are dropped
+  Duration stopped_at_ = Duration::min();  // when it was last paused or killed
+  std::map<std::pair<std::uint64_t, Duration>, Duration> first_seen_;  // by `seq` and claim
   bool reading_ = false, following_ = false;
 };
 
