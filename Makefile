@@ -95,7 +95,7 @@ test-races: test-packages all
 	  $(RACING) wallets --rate 1000 --one-at-a-time --restart || { cat build-tsan/race.*; exit 1; }
 
 test-known-issues: test-packages all
-	$(PYTHON) -m pytest -rxX tests/known_issues/slow.py
+	$(PYTHON) -m pytest -rxX tests/known_issues/slow*.py
 
 bench: configure
 	ninja -C build -j$(JOBS) benchmarks

@@ -61,3 +61,11 @@ def soak(plan, seed, violation):
 def script(name, *arguments):
     """Each script looks for one thing, whose kind is BUG."""
     run([sys.executable, "-B", HERE / "scripts" / f"{name}.py", *arguments], "(BUG)")
+
+
+def demand(found, right, **wrong):
+    """What was found must be right. Each known wrong value is named by its kind, and any other is a plain failure."""
+    for kind, value in wrong.items():
+        if found == value:
+            raise broken(kind)(f"{found!r} in place of {right!r}")
+    assert found == right

@@ -28,7 +28,7 @@ def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_tim
     simulate("wiped-sender")
 
 
-@pytest.mark.parametrize("seed", [17, 208, pytest.param(303, marks=fails_by("late"))])
+@pytest.mark.parametrize("seed", [17, 208, pytest.param(303, marks=fails_by("refused_needlessly"))])
 def test_nodes_that_return_in_a_spike_on_long_links_get_what_is_due_in_time(seed):
     simulate("far-return-in-a-spike", "--seed", str(seed))
 

@@ -1,0 +1,37 @@
+"""Rare runs of the swarm that break a promise, for causes that nobody has traced. `make test-known-issues` runs them.
+
+Nearly any change to the relay changes what a seed does. If one passes, seek another before you call its bug gone.
+"""
+
+import pytest
+
+from runs import fails_by, swarm
+
+
+def seeds(numbers, *kinds):
+    return [pytest.param(number, marks=fails_by(*kinds)) for number in numbers]
+
+
+@pytest.mark.parametrize("seed", seeds([62004558], "missed_sale"))
+def test_a_shop_gets_no_gap_for_a_held_payment_among_wrong_clocks_and_wiped_nodes(seed):
+    swarm(f"--shops --seed {seed}")
+
+
+@pytest.mark.parametrize("seed", seeds([62015105], "late") + seeds([62013859, 62019440], "refused_needlessly"))
+def test_rare_swarms_with_shops_keep_their_promises(seed):
+    swarm(f"--shops --seed {seed}")
+
+
+@pytest.mark.parametrize("seed", seeds([61005414], "late") + seeds([61002547, 61014707], "refused_needlessly"))
+def test_rare_swarms_with_shops_keep_their_promises_at_the_edges(seed):
+    swarm(f"--shops --edges --seed {seed}")
+
+
+@pytest.mark.parametrize("seed", seeds([4135], "late") + seeds([4215, 4238, 64000121], "refused_needlessly"))
+def test_rare_swarms_on_thin_uploads_keep_their_promises(seed):
+    swarm(f"--uploads --seed {seed}")
+
+
+@pytest.mark.parametrize("seed", seeds([1010], "late", "lost"))
+def test_every_payment_crosses_thin_and_lossy_lines_in_half_a_minute(seed):
+    swarm(f"--uploads --lines --seed {seed}")

@@ -1,0 +1,219 @@
+// Open bugs of the relay. docs/known-issues.md describes them.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "relay/overload.hpp"
+#include "tests/relay/confirmed.hpp"
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+// This one holds.
+TEST(Gaps, NoneIsReportedWhileFreshPaymentsFillALineOfAnySpeed) {
+  for (const std::size_t speed : {6'000, 8'000, 10'000, 12'000, 16'000, 24'000}) {
+    TestNetwork network;
+    TestNode& peer = *holders(network, 1, {payment(0)})[0];
+    TestNode& shop = network.add(home());
+    TestLink& link = network.dial(shop, peer);
+    network.run(kSettle);
+    link.back.bytes_per_second = speed;
+    for (std::uint64_t second = 0; second < 60; ++second) {
+      network.inject(peer, payments(1 + 100 * second, 100));
+      network.run(1s);
+      if (second == 10) confirm(network, {&shop}, {payment(0)});
+    }
+    ASSERT_TRUE(network.run_until([&] { return shop.has(payment(0)); }, 5min));
+    EXPECT_THAT(gaps_of(shop), IsEmpty()) << speed;
+  }
+}
+
+TEST(KnownIssue, NoGapIsReportedForWhatASlowSoleHolderIsSending) {
+  TestNetwork network;
+  const auto paid = payments(0, 600);
+  TestNode& shop = network.add(home());
+  network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = 2000;
+  for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
+  confirm(network, {&shop}, paid);
+  ASSERT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, 5min));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 0U), "shop.gaps");
+}
+
+TEST(KnownIssue, PeersThatWithholdTheirAnswersPutOffNoGap) {
+  const auto gaps_in_time = [](int withholders) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    for (int peer = 0; peer < 8; ++peer) {
+      TestLink& link = network.dial(shop, network.add(listening()));
+      if (peer < withholders) link.back.tamper = lose<wire::Bodies>;
+    }
+    confirm(network, {&shop}, {payment(1)});
+    network.run(kReturn);
+    return shop.gaps.size();
+  };
+  ASSERT_EQ(gaps_in_time(4), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps_in_time(7), 1U), "gaps_in_time");
+}
+
+TEST(KnownIssue, APeerThatPaysForALongFlowInOneBlockPutsOffNoGap) {
+  TestNetwork network;
+  const auto hoard = payments(1, 2000);
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  network.dial(shop, *holders(network, 1, hoard)[0]).back.bytes_per_second = 8000;
+  confirm(network, {&shop}, payments(1, hoard.size() + 1));
+  network.run(kReturn);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 1U), "shop.gaps");
+  network.run(2min);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(hoard.size() + 1).id()});
+}
+
+TEST(KnownIssue, AStemThatComesAgainWithFewerHopsIsNotPassedOnAgain) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const auto hops = network.scripts(node, Direction::kOutbound, 8);
+  TestLink& stranger = network.script(node, Direction::kInbound);
+  network.run(1s);
+  const auto copies_after = [&](std::uint8_t hops_left) {
+    network.say(stranger, wire::Stem{{payment(1)}, hops_left});
+    network.run(20ms);
+    std::size_t copies = 0;
+    for (const TestLink* hop : hops) copies += hop->out.all<wire::Stem>().size();
+    return copies;
+  };
+  ASSERT_EQ(copies_after(3), 1U);
+  ASSERT_EQ(copies_after(3), 1U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies_after(2), 1U), "copies_after");
+}
+
+// A public node serves an address two bodies for each entry, over all its links.
+TEST(KnownIssue, AThirdEmptyStartAtOneAddressCatchesUpInTime) {
+  TestNetwork network;
+  const auto backlog = payments(0, 10'000);
+  TestNode& node = network.add(listening(), backlog);
+  const auto served_in_time = [&](std::uint64_t address) {
+    TestLink& link = network.script(node, Direction::kInbound, address, /*listens=*/false);
+    std::size_t served = 0;
+    const auto ask = [&] { network.say(link, request_for(payments(served, 100))); };
+    link.hears = [&](const wire::Message& message) {
+      const auto* bodies = std::get_if<wire::Bodies>(&message);
+      if (bodies == nullptr || bodies->transactions.empty()) return;
+      served += bodies->transactions.size();
+      if (served % 100 == 0 && served < backlog.size()) ask();
+    };
+    ask();
+    network.run_until([&] { return served == backlog.size(); }, kReturn);
+    network.hang_up(link);
+    return served;
+  };
+  ASSERT_EQ(served_in_time(7), backlog.size());
+  ASSERT_EQ(served_in_time(7), backlog.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_in_time(7), backlog.size()), "served_in_time");
+  EXPECT_EQ(served_in_time(8), backlog.size());
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST(KnownIssue, PeersThatFeignLagGetNoWalletRefused) {
+  const auto refused_beside = [](std::size_t liars) {
+    Star star(home(), 4);
+    for (TestLink* feed : std::span(star.feeds).first(liars)) {
+      feed->back.tamper = [](wire::Message& message) {
+        if (auto* pulse = std::get_if<wire::Pulse>(&message)) *pulse = {.rate = UINT32_MAX, .lag = UINT8_MAX};
+        return true;
+      };
+    }
+    int refused = 0;
+    for (int step = 0; step < 100; ++step) {
+      star.load(20ms, 6000);
+      for (int each = 0; each < 4; ++each)
+        refused += answer(star.network, star.leaf, payment(star.nonce++)) == "queue-full" ? 1 : 0;
+    }
+    return refused;
+  };
+  ASSERT_EQ(refused_beside(0), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_beside(3), 0), "refused_beside");
+}
+
+// One of ten like nodes. No payment is anywhere near its deadline.
+TEST(KnownIssue, ALagOfAThirdOfASecondGetsNoWalletRefusedAtTenThousandASecond) {
+  const auto refused_at = [](Duration lag) {
+    const Settings settings;
+    Overload overload(Time{}, settings);
+    RecentRate rate;
+    int refused = 0;
+    for (Duration since{}; since < 40s; since += 1ms) {
+      const bool offered = since >= 5s || since % 25ms == 0ms;
+      const bool admitted = offered && overload.admit(Time{} + since);
+      refused += offered && !admitted ? 1 : 0;
+      rate.add(admitted ? 10 : 0, 1ms);
+      const Duration heard = since >= 20s && since < 30s ? lag : Duration{};
+      if (since % tuning::kPulseInterval == 0ms)
+        overload.review(Time{} + since, {rate.per_second(), heard, heard, false});
+    }
+    return refused;
+  };
+  ASSERT_EQ(refused_at(0ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_at(330ms), 0), "refused_at");
+}
+
+// Links are not padded, and a home node sends no stem but its own.
+TEST(KnownIssue, AHomeNodesUploadDoesNotShowThatItPays) {
+  const auto uploaded = [](bool pays) {
+    Star star;
+    const auto so_far = [&] {
+      std::size_t bytes = 0;
+      for (const TestLink* feed : star.feeds) bytes += feed->out.bytes;
+      return bytes;
+    };
+    const std::size_t before = so_far();
+    pays ? void(star.network.submit(star.leaf, payment(1))) : star.spread({payment(1)});
+    EXPECT_TRUE(star.reaches_leaf({payment(1)}, 5s));
+    return so_far() - before;
+  };
+  const std::size_t idle = uploaded(false), paying = uploaded(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(paying, idle + payment(1).bytes().size() / 2), "paying");
+}
+
+TEST(KnownIssue, ANodeThatHearsNoBlockStillGetsABusyPayersPayments) {
+  TestNetwork network;
+  const Settings settings = chained(listening({.sender_cap = 6000}));
+  TestNode& peer = network.add(settings);
+  TestNode& node = network.add(settings);
+  for (TestNode* each : {&peer, &node}) network.settle(*each, funding(1, kRich));
+  network.dial(node, peer);
+  network.run(3s);
+  network.settle(node, {});
+  for (std::uint64_t first = 0; first < 80; first += 20) {
+    network.inject(peer, spends(1, first, 20));
+    network.run(kPromised);
+    network.settle(peer, confirming(spends(1, first, 20), funding(1, kRich, first + 20)));
+  }
+  const RawTx next = spend(1, 80);
+  network.inject(peer, {next});
+  ASSERT_EQ(fate(peer, next), Fate::kOpen);
+  network.run(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.has(next)), "node.has");
+  network.settle(node, confirming(spends(1, 0, 80), funding(1, kRich, 80)));
+  EXPECT_TRUE(network.run_until([&] { return node.has(next); }, kReturn));
+}
+
+TEST(KnownIssue, TwoPeersThatOnlyClaimALedgerStopNoSearchForOthers) {
+  const auto searches_beside = [](int liars) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    network.settle(node, funding(1, kRich));
+    for (int index = 0; index < 8; ++index) {
+      TestNode& peer = network.add(chained());
+      if (index < liars) network.settle(peer, funding(2, kRich));
+      network.dial(node, peer);
+    }
+    return network.run_until([&] { return !node.relay->replaceable().empty(); }, kReturn);
+  };
+  ASSERT_TRUE(searches_beside(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(searches_beside(2)), "searches_beside");
+}
+
+}  // namespace
+}  // namespace larkspur::testing

@@ -1,0 +1,141 @@
+// A shop's count, when blocks carry their time and the only node between it and a rival has a wrong clock.
+#include <gtest/gtest-spi.h>
+
+#include "tests/relay/line_of_nodes.hpp"
+#include "watch/watch.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+constexpr std::uint64_t kCheat = 1;
+
+// The shop is at the first node of the line, and most nodes are at the last.
+struct DatedBridge {
+  DatedBridge() {
+    for (int count = 0; count < 6; ++count)
+      network.dial(*line.all.emplace_back(&network.add(chained(listening()))), far);
+    line.settle_all(network.dated(funding(kCheat, 5000)));
+    longest_count(kSettle);
+  }
+
+  void restart_between() {
+    network.restart(between);
+    line.heal();
+  }
+  // A block comes every two seconds.
+  Duration longest_count(Duration during) {
+    Duration longest{};
+    for (const Time end = network.time() + during; network.time() < end;) {
+      for (TestNode* node : line.all) {
+        if (node != &between || between_hears_blocks) network.settle(*node, network.dated());
+      }
+      watch.block_taken(network.now(shop), network.time());
+      const auto note = [&] {
+        longest = std::max(longest, watch.covered_for(network.now(shop), sale.id()));
+        return false;
+      };
+      network.run_until(note, 2s);
+    }
+    return longest;
+  }
+  // The sale and its rival both expire in this many minutes.
+  void cheat(Minute minutes) {
+    sale = sized(kCheat, 0, 300, 1000, 1, kToday + minutes);
+    line.pay_both_ends({sale}, {sized(kCheat, 0, 300, 1000, 2, kToday + minutes)});
+  }
+
+  LineOfNodes line;
+  TestNetwork& network = line.network;
+  TestNode& shop = *line.shops[0];
+  TestNode& between = *line.line[2];
+  TestNode& far = *line.line[4];
+  Watch watch{*shop.relay, shop.settings};
+  RawTx sale = spend(kCheat, 0, 1);
+  bool between_hears_blocks = true;
+};
+
+// Minutes by which the clock is fast, and the life of a payment that such a clock turns away.
+constexpr std::array<std::pair<int, Minute>, 2> kWrongClocks{{{10, 7}, {-20, 65}}};
+
+TEST(DatedBridge, ASaleThatAWrongClockWouldTurnAwayStillMeetsItsRival) {
+  for (const auto& [error, life] : kWrongClocks) {
+    DatedBridge town;
+    town.between.clock_error = error;
+    town.restart_between();
+    town.longest_count(kSettle);
+    town.cheat(life);
+    EXPECT_EQ(town.longest_count(30s) / 1ms, 0) << error;
+    EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
+    EXPECT_TRUE(town.watch.watching(town.network.now(town.shop))) << error;
+  }
+}
+
+TEST(DatedBridge, NoShopShipsJustAfterSuchAStartIfBlocksComeAtOnce) {
+  for (const auto& [error, life] : kWrongClocks) {
+    DatedBridge town;
+    town.between.clock_error = error;
+    town.restart_between();
+    town.cheat(life);
+    EXPECT_LT(town.longest_count(30s) / 1ms, 10'000) << error;
+    EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
+  }
+}
+
+TEST(KnownIssue, NoShopShipsWhileTheOnlyWayAcrossHasAFastClockAndAwaitsItsBlocks) {
+  DatedBridge town;
+  town.between.clock_error = 10;
+  town.between_hears_blocks = false;
+  town.restart_between();
+  town.cheat(7);
+  const auto count_ms = town.longest_count(20s) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
+  town.between_hears_blocks = true;
+  town.longest_count(30s);
+  EXPECT_TRUE(town.line.no_rival_is_covered());
+}
+
+// The clock is too little off for blocks to overrule it, and turns away only the rivals.
+TEST(KnownIssue, ThousandsOfFundedRivalsHoldUpNoEvidence) {
+  const auto count_ms_behind = [](std::uint64_t decoys) {
+    DatedBridge town;
+    town.between.clock_ahead = -50s;
+    Block funds;
+    std::vector<RawTx> firsts, rivals;
+    for (std::uint64_t payer = 100; payer < 100 + decoys; ++payer) {
+      funds.accounts.push_back(funding(payer, 5000).accounts[0]);
+      firsts.push_back(spend(payer, 0));
+      rivals.push_back(sized(payer, 0, 300, 1000, 2, kToday + 71));
+    }
+    rivals.push_back(sized(kCheat, 0, 300, 1000, 2, kToday + 71));
+    town.line.settle_all(town.network.dated(funds));
+    town.network.inject(town.far, firsts);
+    town.longest_count(1min - town.network.time().time_since_epoch());
+    town.network.inject(*town.line.line[0], {town.sale});
+    town.network.inject(town.far, rivals);
+    EXPECT_TRUE(town.far.has(rivals));
+    const Duration count = town.longest_count(16s);
+    return count / 1ms;
+  };
+  ASSERT_LT(count_ms_behind(0), 3000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms_behind(14'000), 10'000), "count_ms_behind");
+}
+
+TEST(KnownIssue, RivalsWithOnlyFullPoolsBetweenThemDoNotBothStayCovered) {
+  LineOfNodes line;
+  line.settle_all(funding(kCheat, 5000));
+  line.settle_all(funding(2, kRich));
+  for (TestNode* node : std::span(line.line).subspan(1, 3)) {
+    node->settings.pool_bytes = 6000;
+    line.network.restart(*node);
+    line.network.inject(*node, spends(2, 0, 30));
+  }
+  line.heal();
+  line.network.run(kSettle);
+  line.pay_both_ends({spend(kCheat, 0, 1)}, {spend(kCheat, 0, 2)});
+  line.network.run(30s);
+  ASSERT_TRUE(line.network.nobody_was_dropped());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.no_rival_is_covered()), "no_rival_is_covered");
+}
+
+}  // namespace
+}  // namespace larkspur::testing
