@@ -111,6 +111,11 @@ def test_it_serves_any_origin_with_no_token_and_nothing_but_its_five_requests(ne
     assert refused.returncode == 2 and "--public-api needs --listen" in refused.stderr
 
 
+def test_it_names_its_minute(network):
+    before, node = time.time() // 60, gateway(network)
+    assert before <= wait_for(lambda: ask(node, "/v1/fees").body.get("minute"), "its fees") <= time.time() // 60
+
+
 def test_a_node_that_holds_an_own_payment_answers_as_one_that_does_not_and_never_early(network, wallet):
     holder, bystander = gateway(network, flags=CHAIN), gateway(network, flags=CHAIN)
     own, rival, next_one = wallet.pay(amount=600), wallet.pay(nonce=0), wallet.pay(amount=600)
@@ -123,7 +128,7 @@ def test_a_node_that_holds_an_own_payment_answers_as_one_that_does_not_and_never
             asked_at = time.monotonic()
             answer = ask(node, target, body)
             assert time.monotonic() - asked_at >= (0.25 if body else 0.05)
-            yield answer.status, answer.body | {"next_after": None}
+            yield answer.status, answer.body | {"next_after": None, "minute": None}
 
     for node in holder, bystander:
         node.take_block(1, accounts=[wallet.account(1500)])

@@ -16,7 +16,7 @@ MORE_THAN_ARE_SHELVED = 17_000
 
 def demand_alike(twins, target, body=None, rounds=20):
     for _ in range(rounds):
-        answers = [ask(node, target, body).body | {"next_after": None} for node in twins]
+        answers = [ask(node, target, body).body | {"next_after": None, "minute": None} for node in twins]
         assert answers[0] == answers[1]
         time.sleep(0.5)
 

@@ -84,6 +84,7 @@ void Gateway::turn_pages(Time now) {
     const boost::json::object fresh = boost::json::parse(each.write(policy_)).as_object();
     boost::json::object& shown = pages_[each.path];
     shown = std::exchange(drafts_.try_emplace(each.path, fresh).first->second, fresh);
+    shown["minute"] = read_clocks().minute;
     shown["network"] = api_.health.config.network;
     shown["ledger"] = api_.health.settings.chain_ledger ? "chain" : "open";
     shown["prefix_bits"] = bulletin_.prefix_bits(now);
