@@ -145,6 +145,8 @@ def finish(payment):
     """For a payment that was made. It ends the program."""
     if not is_requested(payment):
         set_aside(payment)
+        if args.order and earlier_attempts():
+            sys.exit("that was the last run's payment, for another order. Run this again.")
         sys.exit("not paid: that was the last run's payment. Run this again to make the new one.")
     if args.order:
         set_aside(payment)
@@ -168,6 +170,9 @@ def go_by_the_chain(payment, why):
     has_expired = payment.expiry * 60 <= time.time()
     if payment.nonce < next_nonce or (has_expired and node.status()["chain"]["ledger"] != "chain"):
         # A spent nonce proves nothing, since another wallet may have this key.
+        if order_of(payment):  # which must not be forgotten
+            set_aside(payment)
+            sys.exit(f"the node can't tell whether {payment.id} was paid. It is set aside, so run this again.")
         sys.exit(f"the node can't tell whether {payment.id} was paid. Ask the payee, and then set `unsent` to null in {args.file}.")
     if payment.expiry <= dead_through and state in ("unknown", "expired"):
         set_aside(payment)

@@ -43,5 +43,6 @@ It has lost requests and answers, kills at each sync, two callers, bumps, cancel
 | --- | --- | --- |
 | `a106f72f` | The even ones from 0 to 28, which use no ids | 28 of 45: 25 false successes, and 3 orders signed with two nonces |
 | These rules | 10 to 69 | 3 of 180, all of seed 15. That was the model's fault: its payee took an equal order's payment for this one's. |
+| `ad674401` | 1000 to 1333, which were fresh | 0 of 1,002 |
 
 Its liar never lies about an account, and its rival strikes only during a call. So it does not reach the wrong answer above. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).

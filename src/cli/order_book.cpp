@@ -31,6 +31,7 @@ class BookReader {
       for (NonceUse& each : uses_) each.given_up |= each.order == named->order;
     } else if (line.kind == kReported) {
       orders_[named->order].reported = true;
+      orders_[named->order].last_reported = line.id;
     } else {
       orders_[named->order].outcome = line.kind;
       orders_[named->order].outcome_of = line.id;

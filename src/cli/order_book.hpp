@@ -17,12 +17,15 @@ struct WalletOrder {
   std::optional<OrderCall> call{};   // none if an older program made it
   std::vector<NonceUse> attempts{};  // at least one, and the oldest first
   bool reported = false;             // a command has printed its payment. Nobody may have read that.
+  std::string last_reported{};       // that payment's id, or its start
   // What was last seen of it: `kConfirmed`, `kReplaced`, `kWithdrawn` or `kUnsettled`.
   WalletLine::Kind outcome = WalletLine::Kind::kUnsettled;
   std::string outcome_of{};  // that payment's id
 
   const NonceUse& newest() const { return attempts.back(); }
   const RawTx& payment() const { return *newest().payment; }
+  // Whether its id is its caller's.
+  bool is_named() const { return call && id != attempts.front().payment->id().hex(); }
   // With their replacements, the newest first.
   std::vector<RawTx> payments() const;
   // As last seen. It may be the cancellation.

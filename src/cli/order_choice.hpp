@@ -1,9 +1,9 @@
 // Which order a `wallet pay` means.
 //
 // With `--order` it is the one that has that id. Without, the wallet has to guess, and errs towards not
-// paying twice. An unfinished order with equal terms is resumed. `--again` resumes only one that `--again`
-// made, since only then can it be the same command. Otherwise the order is new, and needs `--again` while an
-// equal one may yet be confirmed, or if only its fee differs.
+// paying twice. An unfinished order with equal terms and no id is resumed. `--again` resumes only one that
+// `--again` made, since only then can it be the same command. Otherwise the order is new, and needs `--again`
+// while an equal one may yet be confirmed, or if only its fee differs.
 #pragma once
 
 #include "cli/ledger_view.hpp"

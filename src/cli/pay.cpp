@@ -82,7 +82,8 @@ class Paying {
     if (ledger_.is_dead(use)) return revive();
     if (use.given_up) return pay_anew();
     if (!is_giving_up() && was_paid_and_forgotten(*states))
-      return report(newest, "an earlier command sent it, and the chain has spent its nonce", false);
+      return report(newest.id().hex() == order_->last_reported ? newest : order_->payment(),
+                    "an earlier command sent it, and the chain has spent its nonce", false);
     const std::string& state = states->at(newest.id());
     if (state == "replaced")
       return in_doubt(
@@ -188,7 +189,7 @@ class Paying {
     return sign_and_submit(payment);
   }
 
-  // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
+  // Signs it again only if the least fee rose or the nonce is taken, and the node has surely not kept it.
   Outcome sign_and_submit(Payment& payment) {
     OrderCall call = call_of(request_);
     call.again |= order_ && (!order_->call || order_->call->again);
@@ -202,7 +203,12 @@ class Paying {
       if (sent.error().may_travel) return unfinished(error.message, raw);
       const Outcome closed = wallet_.add(note_line(WalletLine::Kind::kFree, raw));
       if (!closed) return unfinished(error.message + "\n" + closed.error(), raw);
-      if (!error.min_fee || request_.fee.exactly || attempt == kSubmitAttempts) return refused(error, raw);
+      if (error.status == 409 && !terms_.chained && !order_) {
+        // Without a chain, `pending_nonce` stops at the first payment that has expired.
+        payment.nonce = choose_nonce(ledger_.book().holders, {.next_nonce = payment.nonce + 1});
+        continue;
+      }
+      if (!error.min_fee || request_.fee.exactly || attempt >= kSubmitAttempts) return refused(error, raw);
       const auto raised = request_.fee.choose(terms_.fees, raw.size(), *error.min_fee * raw.size());
       if (!raised) return tl::unexpected(raised.error());
       payment.fee = *raised;

@@ -144,12 +144,21 @@ class Replacing {
     return sent ? judge(both, *sent) : in_doubt(sent.error().error.message, both);
   }
 
-  Result judge(Replaced both, const LedgerView::Sent& sent) const {
+  Result judge(Replaced both, const LedgerView::Sent& sent) {
+    const OrderBook book = OrderBook::read(wallet_.lines(), terms_.nonces.network);  // with the replacement
+    WalletOrder order = *book.find(book.holders.at(both.payment.header().conflict_key).order);
+    if (sent.state == "confirmed" || sent.state == "replaced") {
+      if (const auto states = ledger_.update_outcome(order); !states) return in_doubt(states.error(), both);
+    }
     both.is_confirmed = sent.state == "confirmed";
     if (both.is_confirmed) return both;
     if (!sent.is_on_its_way()) {
       return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
                                         sent.state == "replaced" ? "replaced" : "expired"));
+    }
+    if (purpose_ == Purpose::kBump && order.reported) {
+      const Outcome noted = wallet_.add(note_line(WalletLine::Kind::kReported, both.replacement));
+      if (!noted) return in_doubt(noted.error(), both);
     }
     const auto suggested = terms_.fees.at("suggested").to_number<std::uint64_t>();
     for (const auto& [nonce, use] : ledger_.book().holders) {
@@ -206,11 +215,17 @@ Outcome cancel(const CommandContext& context, WalletBackend& backend, const Repl
   if (!both) return tl::unexpected(both.error());
   const std::string id = both->replacement.id().hex();
   if (!context.json) fmt::print(stderr, "Waiting for the chain. Until then the payment may still be made.\n");
+  const auto note_confirmed = [&](const RawTx& winner) {
+    return LockedWallet::open(context.wallet).and_then([&](LockedWallet wallet) {
+      return wallet.add(note_line(WalletLine::Kind::kConfirmed, winner));
+    });
+  };
   const Time end = monotonic_time() + std::chrono::seconds(request.timeout);
   while (!both->is_confirmed) {
     const std::string state = backend.state_of(both->replacement.id()).value_or("");
     if (state == "confirmed") break;
-    if (backend.state_of(both->payment.id()) == "confirmed") return too_late(both->payment);
+    if (backend.state_of(both->payment.id()) == "confirmed")
+      return note_confirmed(both->payment).and_then([&]() -> Outcome { return too_late(both->payment); });
     if (state == "replaced")
       return tl::make_unexpected("not cancelled: the chain has spent the nonce otherwise.");
     if (monotonic_time() >= end) {
@@ -221,11 +236,7 @@ Outcome cancel(const CommandContext& context, WalletBackend& backend, const Repl
     }
     std::this_thread::sleep_for(backend.is_trusted() ? Duration(kRetryPause) / 10 : kRetryPause * 2);
   }
-  const auto note = [&](LockedWallet wallet) {
-    return wallet.add(note_line(WalletLine::Kind::kConfirmed, both->replacement));
-  };
-  if (Outcome noted = both->is_confirmed ? Outcome() : LockedWallet::open(context.wallet).and_then(note);
-      !noted)
+  if (Outcome noted = both->is_confirmed ? Outcome() : note_confirmed(both->replacement); !noted)
     return noted;
   show(
       context, both->json(),

@@ -99,7 +99,7 @@ class ModelServer(ThreadingHTTPServer):
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
         self.calls_all = None  # the state that it gives to all that it knows of
-        self.prefix_bits = 0
+        self.prefix_bits, self.has_chain = 0, True
         self.whole_from = 0  # bits of a prefix, below which its lists are cut
 
     def close(self):
@@ -165,7 +165,8 @@ class ModelServer(ThreadingHTTPServer):
         for nonce in {each.nonce for each in self.chain.out.values() if each.nonce >= next_nonce}:
             available -= max((each.amount + each.fee for each in self.chain.waiting(nonce)), default=0)
         account = {"balance": balance, "available": available, "next_nonce": next_nonce, "pending_nonce": pending}
-        return 200, account | {"height": next_nonce + 1, "watching": self.stale_at is None}
+        watching = {"watching": self.stale_at is None} if self.has_chain else {}
+        return 200, account | {"height": next_nonce + 1} | watching
 
     def _get_transactions(self, payment_id, _):
         state = self._state(payment_id)

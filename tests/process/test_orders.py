@@ -77,6 +77,48 @@ def test_a_finished_id_whose_nonce_went_to_another_order_is_not_called_paid(stag
     assert len({stage.paid(25, order="rent", give_up=doubtful) for _ in range(2)} | {doubtful}) == 2
 
 
+@only("gateways", 3)
+@only("is_lost", False, True)
+def test_a_forgotten_order_gives_the_payment_that_a_call_last_returned(stage, is_lost):
+    stage.paid(25, order="rent")
+    stage.set_all(loses_payments=is_lost)
+    stage.call("bump", *stage.chain.posted)
+    stage.chain.block()
+    stage.let_minutes_pass(30)
+    assert stage.paid(25, order="rent") == stage.chain.confirmed[0].id
+
+
+@only("gateways", 3)
+def test_a_confirmation_that_a_cancellation_saw_is_remembered(stage):
+    assert not stage.cancel(first := stage.paid(25, order="rent"), lambda rivals: rivals[0]).id
+    stage.let_minutes_pass(30)
+    assert stage.paid(25, order="rent") == first
+
+
+@only("gateways", 0)
+def test_a_call_without_an_id_does_not_take_an_order_that_has_one(stage):
+    named = stage.fail_to_pay(25, order="rent")
+    assert named in stage.pay(25).said
+    stage.chain.block()
+    assert stage.paid(25) != named == stage.paid(25, order="rent")
+
+
+@only("gateways", 0)
+def test_a_cancellation_bars_equal_calls_without_an_id_only_until_it_is_over(stage):
+    assert stage.cancel(stage.fail_to_pay(25, again=True)).id
+    stage.let_minutes_pass(25)
+    assert stage.paid(25, again=True)
+
+
+@only("gateways", 0)
+def test_without_a_chain_a_taken_nonce_behind_a_gap_is_passed_over(stage):
+    stage.set_all(has_chain=False)
+    stage.paid(25)
+    stage.let_minutes_pass(30)
+    stage.chain.out["00" * 32] = Signed("00" * 32, 7, 163, 1, stage.chain.minute + 20)
+    assert stage.chain.posted[stage.paid(40)].nonce == 2
+
+
 def test_a_bump_leaves_its_order_unfinished(stage):
     bumped = stage.call("bump", stage.fail_to_pay(25))[0]["id"]
     stage.chain.block()
@@ -145,7 +187,7 @@ def test_a_payment_whose_cancellation_was_lost_is_not_given_up(stage):
 @only("order", None, "rent")
 def test_a_cancelled_order_stays_cancelled(stage, order):
     assert stage.cancel(stage.fail_to_pay(25, order=order)).id
-    for minutes in 0, 200:
+    for minutes in 0, 200 if order else 24:
         stage.let_minutes_pass(minutes)
         assert "was cancelled" in stage.pay(25, order=order).said
     assert stage.paid(25, again=True) and stage.chain.nonces_signed(25) == {0, 1}

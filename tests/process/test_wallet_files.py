@@ -153,6 +153,19 @@ def test_the_example_pays_an_id_once(pair, tmp_path):
     assert payments_in(pair[1]) == [(4, 0), (4, 1)]
 
 
+def test_the_example_neither_denies_nor_forgets_an_id_while_it_finishes_another(pair, network, tmp_path):
+    def said(order, node=pair[1], **how):
+        return run_example(file, node, order, "--order", str(order), **how).stderr
+
+    file, stranger = tmp_path / "wallet.json", network.public()
+    said(17), said(18, before=redirected(">/dev/full"))
+    assert "not paid" not in said(17)
+    said(19, before=redirected(">/dev/full"))
+    unsent = json.loads(file.read_text())["unsent"]
+    stranger.take_block(1, accounts=[{"key": unsent[10:74], "balance": 10**6, "next_nonce": 3}])
+    assert "can't tell" in said(20, stranger) and unsent in json.loads(file.read_text())["aside"]
+
+
 def test_the_example_names_what_it_cannot_read_and_leaves_the_file_alone(lone, tmp_path):
     text, file = (WALLETS / "185ce3b3.json").read_text(), tmp_path / "wallet.json"
     for changed, cause, more in [

@@ -49,7 +49,7 @@ def cancel(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Paym
            timeout: float = CANCEL_SECONDS) -> Payment:
     """Spends the nonce on paying 1 to the payer itself, and returns only once the chain has confirmed that."""
     cancellation = send_rival(backend, key, payment, cancelling(payment), save, saved, fee, max_fee)
-    wait_until_cancelled(backend, payment, cancellation, timeout)
+    check_cancelled(payment, wait_for_either(backend, payment, cancellation, timeout))
     return cancellation
 
 
@@ -58,15 +58,23 @@ def cancelling(payment: Payment) -> Payment:
     return replace(payment, payee=payment.payer, amount=1, memo=b"")
 
 
-def wait_until_cancelled(backend: Backend, payment: Payment, cancellation: Payment,
-                         timeout: float = CANCEL_SECONDS) -> None:
+def check_cancelled(payment: Payment, winner: Payment | None) -> None:
+    if winner in (payment, None):
+        raise TooLate(f"the chain has spent the nonce of payment {payment.id}")
+
+
+def wait_for_either(backend: Backend, payment: Payment, cancellation: Payment,
+                    timeout: float = CANCEL_SECONDS) -> Payment | None:
+    """The one that the chain confirms, or None if it spends their nonce otherwise."""
     deadline = time.monotonic() + timeout
     while True:
         with suppress(TimedOut):
             if (state := backend.state(cancellation.id)) == "confirmed":
-                return
-            if state == "replaced" or backend.state(payment.id) == "confirmed":
-                raise TooLate(f"the chain has spent the nonce of payment {payment.id}")
+                return cancellation
+            if backend.state(payment.id) == "confirmed":
+                return payment
+            if state == "replaced":
+                return None
         if time.monotonic() >= deadline:
             raise TimedOut(f"payment {payment.id} is not known to be cancelled, and may still be made")
         time.sleep(POLL_SECONDS)

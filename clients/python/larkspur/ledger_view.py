@@ -46,9 +46,9 @@ class LedgerView:
             if (state := self._backend.state(payment.id)) in (*HELD, "confirmed"):
                 raise InDoubt(payment.id, f"has expired by this machine's clock, but is {state}. Check the clocks")
 
-    def free_nonce(self) -> int:
+    def free_nonce(self, least: int = 0) -> int:
         """The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest."""
-        nonce = self._pending_nonce
+        nonce = max(least, self._pending_nonce)
         if self.has_chain and not self.is_watching:
             return max(nonce, max(self._holders, default=-1) + 1)
         while nonce in self._holders and not self.is_dead(self._holders[nonce]):

@@ -45,7 +45,7 @@ class OrderFate:
         if is_dead or spend.given_up:
             return None
         if self._was_paid_and_forgotten():
-            return spend.newest
+            return spend.newest if spend.bumped else spend.payment
         if ledger.is_spent(spend) and self._states[spend.newest.id] in HELD and not spend.is_over(ledger.minute):
             raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")
         if ledger.may_give_up(spend):

@@ -34,6 +34,8 @@ class Spend:
     replacement: Payment | None = None
     """Its bump, or what cancels it."""
     given_up: bool = False
+    bumped: bool = False
+    """A call has returned its bump."""
 
     @property
     def nonce(self) -> int:

@@ -5,7 +5,7 @@ docs/shops-and-wallets/orders.md has the rules, which the command line and the T
 
 import operator
 import os
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -14,7 +14,7 @@ from .backend import Backend
 from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
 from .ledger_view import LedgerView
 from .order_fate import OrderFate
-from .orders import Order, Spend, Terms, terms_of
+from .orders import REPLACED, Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
 from .sending import judge, send
 from .wallet_book import Book, open_book
@@ -56,6 +56,7 @@ class Wallet:
                 raise
             if is_new:
                 meant.id = order
+            self._note_returned(book, book.newest_spends()[meant], payment)
             self._finish(book, meant)
             return payment
 
@@ -90,7 +91,8 @@ class Wallet:
         """Pays the same order with the same nonce, and a higher fee."""
         with self._open() as book:
             spend = self._replaceable(book, payment_id)
-            return self._replace(book, spend, spend.payment, fee)
+            self._note_returned(book, spend, self._replace(book, spend, spend.payment, fee))
+            return spend.newest
 
     def cancel(self, payment_id: str, fee: int | None = None) -> Payment:
         """Returns only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile."""
@@ -100,13 +102,14 @@ class Wallet:
                 if OrderFate(self._backend, book, self._ledger(book), spend.order).confirmed == spend.newest:
                     return spend.newest
             cancellation = self._replace(book, spend, fees.cancelling(spend.payment), fee)
-        fees.wait_until_cancelled(self._backend, spend.payment, cancellation)
+        winner = fees.wait_for_either(self._backend, spend.payment, cancellation)
         with self._open() as book:
             for each in book.spends:
                 if each.replacement == cancellation:
-                    each.order.outcome = cancellation.id
-                    self._listed.discard(each.order.id)
+                    each.order.outcome = winner.id if winner else REPLACED
             book.save()
+        fees.check_cancelled(spend.payment, winner)
+        self._listed.discard(spend.order.id)
         return cancellation
 
     def _open(self) -> AbstractContextManager[Book]:
@@ -127,9 +130,9 @@ class Wallet:
         equal = [spend for order, spend in book.newest_spends().items() if order.terms == terms]
         unfinished = book.unfinished() + [spend for spend in equal if spend.given_up and not spend.is_cancelled]
         left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
-        cancelled = [spend.order for spend in equal[-1:] if not spend.order.finished]
+        cancelled = [each.order for each in equal[-1:] if not each.order.finished and not each.is_over(this_minute())]
         for order in sorted(left, key=lambda each: each.again) + cancelled:
-            if order.again or not again:
+            if (order.again or not again) and (order.id in self._listed or not book.is_named(order)):
                 return order
         live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
         last = max(live, key=lambda spend: spend.nonce, default=None)
@@ -149,10 +152,20 @@ class Wallet:
             if state not in ("confirmed", "replaced"):
                 return judge(payment, state)
         paid = spend and OrderFate(self._backend, book, ledger, order).payment()
-        return paid or self._sign(book, ledger, order)
+        if paid:
+            return paid
+        name, nonce = order.id, ledger.free_nonce()
+        while True:
+            try:
+                return self._sign(book, ledger, order, nonce)
+            except Refused as refused:
+                if ledger.has_chain or refused.may_travel or refused.code != "conflict":
+                    raise
+            # Without a chain, `pending_nonce` stops at the first payment that has expired.
+            order.id, nonce = name, ledger.free_nonce(nonce + 1)
 
-    def _sign(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
-        (payee, amount, memo), nonce = order.terms, ledger.free_nonce()
+    def _sign(self, book: Book, ledger: LedgerView, order: Order, nonce: int) -> Payment:
+        payee, amount, memo = order.terms
         for spend in reversed(book.spends_of(order)):
             if spend.nonce != nonce and not spend.given_up:
                 why = "is over, and a new one would have another nonce. Ask the payee, and then call give_up"
@@ -172,6 +185,12 @@ class Wallet:
                 book.spends.pop()
                 book.save()
             raise
+
+    @staticmethod
+    def _note_returned(book: Book, spend: Spend, payment: Payment) -> None:
+        if payment == spend.replacement and not spend.bumped:
+            spend.bumped = True
+            book.save()
 
     def _finish(self, book: Book, order: Order) -> None:
         """An error invites a retry, so there is none once the next call would find the order finished."""
@@ -213,6 +232,10 @@ class Wallet:
                 raise
         try:
             return fees.send_rival(self._backend, self._key, spend.payment, terms, save, saved, fee, self._max_fee)
+        except (InDoubt, fees.TooLate):
+            with suppress(LarkspurError):
+                OrderFate(self._backend, book, ledger, spend.order)  # which saves what has won
+            raise
         except Refused as refused:
             if spend.replacement is not saved and not doubt.may_travel(spend.newest.id, refused.code):
                 spend.replacement = saved

@@ -47,7 +47,8 @@ def _read(saved: dict[str, Any]) -> Iterator[Spend]:
         payment = Payment.from_hex(each["payment"])
         order = Order(terms_of(payment), each["order"], each["again"], each["finished"], each["outcome"])
         order = order if order.id is None else orders.setdefault(order.id, order)
-        yield Spend(order, payment, each["replacement"] and Payment.from_hex(each["replacement"]), each["given_up"])
+        replacement = each["replacement"] and Payment.from_hex(each["replacement"])
+        yield Spend(order, payment, replacement, each["given_up"], each.get("bumped") is True)
 
 
 class Book:
@@ -70,6 +71,10 @@ class Book:
 
     def spends_of(self, order: Order) -> list[Spend]:
         return [spend for spend in self.spends if spend.order is order]
+
+    def is_named(self, order: Order) -> bool:
+        """Whether its id is its caller's."""
+        return order.id not in (None, *(spend.payment.id for spend in self.spends_of(order)))
 
     def newest_spends(self) -> dict[Order, Spend]:
         """The oldest order first."""
@@ -119,6 +124,7 @@ class Book:
                 "payment": spend.payment.hex,
                 "replacement": spend.replacement and spend.replacement.hex,
                 "given_up": spend.given_up,
+                "bumped": spend.bumped,
             }
             for spend in self.spends
         ]

@@ -50,7 +50,7 @@ export function bump(backend: Backend, key: Key, payment: Payment, how: Replacin
 /** Spends the nonce on paying 1 to the payer itself, and resolves only once the chain has confirmed that. */
 export async function cancel(backend: Backend, key: Key, payment: Payment, how: Replacing & { timeoutMs?: number }): Promise<Payment> {
   const cancellation = await sendRival(backend, key, payment, cancelling(payment), how);
-  await waitUntilCancelled(backend, payment, cancellation, how.timeoutMs);
+  checkCancelled(payment, await waitForEither(backend, payment, cancellation, how.timeoutMs));
   return cancellation;
 }
 
@@ -63,12 +63,18 @@ function nonceSpent({ id }: Payment): TooLate {
   return new TooLate(`the chain has spent the nonce of payment ${id}`);
 }
 
-export async function waitUntilCancelled(backend: Backend, payment: Payment, cancellation: Payment, timeoutMs = 120_000): Promise<void> {
+export function checkCancelled(payment: Payment, winner = payment): void {
+  if (winner === payment) throw nonceSpent(payment);
+}
+
+/** The one that the chain confirms, or undefined if it spends their nonce otherwise. */
+export async function waitForEither(backend: Backend, payment: Payment, cancellation: Payment, timeoutMs = 120_000): Promise<Payment | undefined> {
   for (const deadline = performance.now() + timeoutMs; ; await sleep(POLL_MS)) {
     try {
       const state = await backend.state(cancellation.id);
-      if (state === "confirmed") return;
-      if (state === "replaced" || (await backend.state(payment.id)) === "confirmed") throw nonceSpent(payment);
+      if (state === "confirmed") return cancellation;
+      if ((await backend.state(payment.id)) === "confirmed") return payment;
+      if (state === "replaced") return undefined;
     } catch (error) {
       if (!(error instanceof TimedOut)) throw error;
     }

@@ -16,7 +16,7 @@ export class LedgerView {
   readonly nextNonce: bigint;
   /** A ledger that is catching up may not have come to the block that spent a nonce. */
   readonly isWatching: boolean;
-  readonly #hasChain: boolean;
+  readonly hasChain: boolean;
   readonly #holders: Map<bigint, Spend>;
 
   static async ask(backend: Backend, book: Book): Promise<LedgerView> {
@@ -27,7 +27,7 @@ export class LedgerView {
   private constructor(readonly backend: Backend, readonly book: Book, readonly minute: number, readonly account: Account) {
     this.nextNonce = account.next_nonce;
     this.isWatching = account.watching === true;
-    this.#hasChain = account.watching !== undefined;
+    this.hasChain = account.watching !== undefined;
     this.#holders = book.holders();
   }
 
@@ -51,7 +51,7 @@ export class LedgerView {
 
   /** Through gateways, only the wallet's own clock can end a payment. */
   mayGiveUp(spend: Spend): boolean {
-    if (this.#hasChain && !this.isSpent(spend)) return this.isDead(spend);
+    if (this.hasChain && !this.isSpent(spend)) return this.isDead(spend);
     return isTrusted(this.backend) ? this.isSpent(spend) || spend.expiry <= this.minute : spend.isOver(this.minute);
   }
 
@@ -63,9 +63,9 @@ export class LedgerView {
   }
 
   /** The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest. */
-  async freeNonce(): Promise<bigint> {
-    let nonce = pendingNonceOf(this.account);
-    if (this.#hasChain && !this.isWatching) return [...this.#holders.keys()].reduce((free, used) => (used < free ? free : used + 1n), nonce);
+  async freeNonce(least = pendingNonceOf(this.account)): Promise<bigint> {
+    let nonce = least;
+    if (this.hasChain && !this.isWatching) return [...this.#holders.keys()].reduce((free, used) => (used < free ? free : used + 1n), nonce);
     for (let holder; (holder = this.#holders.get(nonce)) && !this.isDead(holder); ) nonce++;
     for (const spend of this.#holders.values()) if (spend.nonce <= nonce && this.isDead(spend)) await this.checkClock(spend);
     return nonce;
@@ -77,12 +77,12 @@ export class LedgerView {
     const { balance, available = balance } = this.account;
     const more = cost - (open.find((spend) => spend.nonce === nonce)?.cost ?? 0n);
     const fits = more <= 0n ? cost <= balance : more <= available && open.reduce((sum, spend) => sum + spend.cost, more) <= balance;
-    if (this.#hasChain && !fits) throw notAffordable(this.isWatching);
+    if (this.hasChain && !fits) throw notAffordable(this.isWatching);
   }
 
   /** Sees that a payment is out for each unspent nonce below this one. Without them no block could take it. */
   async clearTheWay(nonce: bigint): Promise<void> {
-    if (!this.#hasChain) return;
+    if (!this.hasChain) return;
     const pending = pendingNonceOf(this.account);
     const unfinished = [...this.#holders.values()].filter((spend) => !spend.order.finished && this.isOpen(spend)).map((spend) => spend.nonce);
     // `pending_nonce` may be one gateway's word.

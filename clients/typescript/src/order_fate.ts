@@ -38,7 +38,7 @@ export class OrderFate {
       throw new NotPaid(`payment ${first} was cancelled. To pay after all, make a new order`);
     }
     if (isDead || spend.givenUp) return undefined;
-    if (this.#wasPaidAndForgotten()) return spend.newest;
+    if (this.#wasPaidAndForgotten()) return spend.bumped ? spend.newest : spend.payment;
     if (ledger.isSpent(spend) && isHeld(state) && !spend.isOver(ledger.minute)) {
       throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);
     }

@@ -29,6 +29,8 @@ export class Spend {
     /** Its bump, or what cancels it. */
     public replacement?: Payment,
     public givenUp = false,
+    /** A call has returned its bump. */
+    public bumped = false,
   ) {}
 
   get nonce(): bigint {

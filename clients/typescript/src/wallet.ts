@@ -5,10 +5,10 @@ import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
 import type { Backend } from "./backend.js";
 import { mayTravel } from "./doubt.js";
 import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js";
-import { cancelling, feeFor, sendRival, TooLate, waitUntilCancelled } from "./fees.js";
+import { cancelling, checkCancelled, feeFor, sendRival, TooLate, waitForEither } from "./fees.js";
 import { LedgerView } from "./ledger_view.js";
 import { OrderFate } from "./order_fate.js";
-import { haveSameTerms, type OrderRecord, type Purchase, Spend } from "./orders.js";
+import { haveSameTerms, type OrderRecord, type Purchase, REPLACED, Spend } from "./orders.js";
 import { type Key, keyBytes, type Payment, SMALLEST, thisMinute } from "./payment.js";
 import { isSettled, judge, send } from "./sending.js";
 import { Book } from "./wallet_book.js";
@@ -67,6 +67,7 @@ export class Wallet {
         throw error;
       });
       if (isNew) order.id = id ?? null;
+      await this.#noteReturned(this.#book.spendsOf(order).at(-1)!, payment);
       await this.#finish(order);
       return payment;
     });
@@ -102,9 +103,10 @@ export class Wallet {
 
   /** Pays the same order with the same nonce, and a higher fee. */
   bump(id: string, fee?: bigint): Promise<Payment> {
-    return this.#book.open(() => {
+    return this.#book.open(async () => {
       const spend = this.#replaceable(id);
-      return this.#replace(spend, spend.payment, fee);
+      await this.#noteReturned(spend, await this.#replace(spend, spend.payment, fee));
+      return spend.newest;
     });
   }
 
@@ -116,14 +118,15 @@ export class Wallet {
       return isDone ? { cancellation: spend.newest } : { cancellation: await this.#replace(spend, cancelling(spend.payment), fee), waiting: spend.payment };
     });
     if (!waiting) return cancellation;
-    await waitUntilCancelled(this.#backend, waiting, cancellation);
+    const winner = await waitForEither(this.#backend, waiting, cancellation);
     await this.#book.open(() => {
       for (const { order } of this.#book.spends.filter((spend) => spend.newest.id === cancellation.id)) {
-        order.outcome = cancellation.id;
-        this.#listed.delete(order.id);
+        order.outcome = winner?.id ?? REPLACED;
+        if (winner === cancellation) this.#listed.delete(order.id);
       }
       return this.#book.save();
     });
+    checkCancelled(waiting, winner);
     return cancellation;
   }
 
@@ -143,8 +146,8 @@ export class Wallet {
     const unfinished = [...this.#book.unfinished(), ...equal.filter((spend) => spend.givenUp && !spend.isCancelled)];
     const left = equal.filter((spend) => unfinished.includes(spend) || this.#listed.has(spend.order.id));
     left.sort((one, other) => Number(one.order.again) - Number(other.order.again));
-    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished);
-    const meant = [...left, ...cancelled].find(({ order }) => order.again || !again);
+    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished && !spend.isOver(thisMinute()));
+    const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
     if (meant) return meant.order;
     const live = equal.filter((spend) => !again && !spend.givenUp && !spend.isOver(thisMinute()));
     const last = live.sort((one, other) => Number(one.nonce - other.nonce)).at(-1);
@@ -166,11 +169,22 @@ export class Wallet {
       if (!isSettled(state)) return judge(payment, state);
     }
     const paid = spend && (await (await OrderFate.ask(ledger, spend)).payment());
-    return paid ?? (await this.#sign(ledger, order));
+    if (paid) return paid;
+    const { id } = order;
+    for (let nonce = await ledger.freeNonce(); ; nonce = await ledger.freeNonce(nonce + 1n)) {
+      try {
+        return await this.#sign(ledger, order, nonce);
+      } catch (error) {
+        // Without a chain, `pending_nonce` stops at the first payment that has expired.
+        const isTaken = error instanceof Refused && !error.mayTravel && error.code === "conflict";
+        if (ledger.hasChain || !isTaken) throw error;
+        order.id = id;
+      }
+    }
   }
 
-  async #sign(ledger: LedgerView, order: OrderRecord): Promise<Payment> {
-    const [book, { payee, amount, memo }, nonce] = [this.#book, order.terms, await ledger.freeNonce()];
+  async #sign(ledger: LedgerView, order: OrderRecord, nonce: bigint): Promise<Payment> {
+    const [book, { payee, amount, memo }] = [this.#book, order.terms];
     const doubtful = book.spendsOf(order).reverse().find((spend) => spend.nonce !== nonce && !spend.givenUp);
     if (doubtful) throw new InDoubt(doubtful.payment.id, "is over, and a new one would have another nonce. Ask the payee, and then call giveUp");
     const fee = feeFor(await this.#backend.fees(), SMALLEST + memo.length, this.#maxFee);
@@ -189,6 +203,12 @@ export class Wallet {
       throw error;
     });
     return judge(payment, state);
+  }
+
+  async #noteReturned(spend: Spend, payment: Payment): Promise<void> {
+    if (payment !== spend.replacement || spend.bumped) return;
+    spend.bumped = true;
+    await this.#book.save();
   }
 
   /** An error invites a retry, so there is none once the next call would find the order finished. */
@@ -227,6 +247,8 @@ export class Wallet {
       if (terms === spend.payment || !(error instanceof LarkspurError)) throw error;
     });
     return await sendRival(this.#backend, this.#key, spend.payment, terms, { save, saved, fee, maxFee: this.#maxFee }).catch(async (error: unknown) => {
+      // This saves what has won.
+      if (error instanceof InDoubt || error instanceof TooLate) await OrderFate.ask(ledger, spend).catch(() => undefined);
       if (error instanceof Refused && spend.replacement !== saved && !mayTravel(spend.newest.id, error.code)) {
         spend.replacement = saved;
         await this.#book.save();

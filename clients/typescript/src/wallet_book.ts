@@ -19,6 +19,7 @@ interface SavedSpend extends OldSpend {
   again: boolean;
   outcome: string | null;
   given_up: boolean;
+  bumped?: boolean;
 }
 
 type Saved = { spends: OldSpend[] } | { format: unknown; signed: SavedSpend[] };
@@ -41,7 +42,7 @@ function read(saved: Saved): Spend[] {
     const payment = readPayment(each.payment);
     const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome };
     if (id !== null) orders.set(id, order);
-    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp);
+    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp, each.bumped);
   });
 }
 
@@ -68,6 +69,11 @@ export class Book {
 
   spendsOf(order: OrderRecord): Spend[] {
     return this.spends.filter((spend) => spend.order === order);
+  }
+
+  /** Whether its id is its caller's. */
+  isNamed(order: OrderRecord): boolean {
+    return order.id !== null && this.spendsOf(order).every(({ payment }) => payment.id !== order.id);
   }
 
   /** That of each order, the oldest order first. */
@@ -109,8 +115,8 @@ export class Book {
   }
 
   #text(): string {
-    const signed = this.spends.map(({ order: { id, again, finished, outcome }, payment, replacement, givenUp }): SavedSpend => {
-      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp };
+    const signed = this.spends.map(({ order: { id, again, finished, outcome }, payment, replacement, givenUp, bumped }): SavedSpend => {
+      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, bumped };
     });
     return JSON.stringify({ format: FORMAT, signed });
   }
