@@ -13,8 +13,7 @@ bool has_terms_of(const PayRequest& request, const RawTx& payment) {
          std::ranges::equal(memo_in(payment), Bytes(request.memo.begin(), request.memo.end()));
 }
 
-const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& equal,
-                                const LedgerView& ledger) {
+const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& equal) {
   const auto given_up = TxId::parse(request.give_up);
   for (const WalletOrder* order : given_up ? equal : EqualOrders()) {
     for (const NonceUse& use : order->attempts) {
@@ -29,8 +28,7 @@ const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& eq
   }
   // The retry of a command whose order has been cancelled since.
   const WalletOrder* last = equal.empty() ? nullptr : equal.back();
-  const bool is_retry = last != nullptr && !last->reported && !last->newest().given_up && !last->is_named() &&
-                        !ledger.is_over(last->newest());
+  const bool is_retry = last != nullptr && !last->reported && !last->newest().given_up && !last->is_named();
   return is_retry && (may_be_again(last) || !request.again) ? last : nullptr;
 }
 
@@ -80,7 +78,7 @@ tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& req
     if (!use.given_up && !ledger.is_over(use) && (last == nullptr || last->newest().nonce <= use.nonce))
       last = &order;
   }
-  const WalletOrder* resumed = find_resumed(request, equal, ledger);
+  const WalletOrder* resumed = find_resumed(request, equal);
   if (resumed != nullptr || last == nullptr || request.again) return resumed;
   return check_no_repeat(request, *last, backend).map([&] { return resumed; });
 }

@@ -104,13 +104,6 @@ def test_a_call_without_an_id_does_not_take_an_order_that_has_one(stage):
 
 
 @only("gateways", 0)
-def test_a_cancellation_bars_equal_calls_without_an_id_only_until_it_is_over(stage):
-    assert stage.cancel(stage.fail_to_pay(25, again=True)).id
-    stage.let_minutes_pass(25)
-    assert stage.paid(25, again=True)
-
-
-@only("gateways", 0)
 def test_without_a_chain_a_taken_nonce_behind_a_gap_is_passed_over(stage):
     stage.set_all(has_chain=False)
     stage.paid(25)
@@ -187,7 +180,7 @@ def test_a_payment_whose_cancellation_was_lost_is_not_given_up(stage):
 @only("order", None, "rent")
 def test_a_cancelled_order_stays_cancelled(stage, order):
     assert stage.cancel(stage.fail_to_pay(25, order=order)).id
-    for minutes in 0, 200 if order else 24:
+    for minutes in 0, 200:
         stage.let_minutes_pass(minutes)
         assert "was cancelled" in stage.pay(25, order=order).said
     assert stage.paid(25, again=True) and stage.chain.nonces_signed(25) == {0, 1}
@@ -326,4 +319,11 @@ class TestKnownIssue:
         stage.let_minutes_pass(200)
         stage.chain.spend_elsewhere()
         if stage.pay(25, order="rent").id:
+            raise StillOpen
+
+    @only("gateways", 0)
+    def test_a_program_that_always_sets_again_can_pay_the_terms_of_a_cancelled_order(self, stage):
+        assert stage.cancel(stage.fail_to_pay(25, again=True)).id
+        stage.let_minutes_pass(200)
+        if "was cancelled" in stage.pay(25, again=True).said:
             raise StillOpen

@@ -130,7 +130,7 @@ class Wallet:
         equal = [spend for order, spend in book.newest_spends().items() if order.terms == terms]
         unfinished = book.unfinished() + [spend for spend in equal if spend.given_up and not spend.is_cancelled]
         left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
-        cancelled = [each.order for each in equal[-1:] if not each.order.finished and not each.is_over(this_minute())]
+        cancelled = [spend.order for spend in equal[-1:] if not spend.order.finished]
         for order in sorted(left, key=lambda each: each.again) + cancelled:
             if (order.again or not again) and (order.id in self._listed or not book.is_named(order)):
                 return order

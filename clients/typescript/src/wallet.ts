@@ -146,7 +146,7 @@ export class Wallet {
     const unfinished = [...this.#book.unfinished(), ...equal.filter((spend) => spend.givenUp && !spend.isCancelled)];
     const left = equal.filter((spend) => unfinished.includes(spend) || this.#listed.has(spend.order.id));
     left.sort((one, other) => Number(one.order.again) - Number(other.order.again));
-    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished && !spend.isOver(thisMinute()));
+    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished);
     const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
     if (meant) return meant.order;
     const live = equal.filter((spend) => !again && !spend.givenUp && !spend.isOver(thisMinute()));
