@@ -105,6 +105,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | --- | --- |
 | [source-probe](source-probe.md) | A peer that delays a payment's return, to see who sends it again |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
+| [order-ids](order-ids.md) | How a wallet tells a retry from a new order |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
 | [node-for-any-chain](node-for-any-chain.md) | What a chain tells the node, and where Larkspur's own parts went |

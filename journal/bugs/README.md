@@ -24,6 +24,12 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A fork after a reset of the ledger hid a sale with no gap](fork-after-a-reset.md)
 - [A fork inside a snapshot kept a dropped sale `confirmed`](fork-inside-a-snapshot.md)
 - [A crash after a rollback hid a gap](crash-hid-a-fork.md)
+- [A snapshot's part got `204` and was not kept](part-of-a-known-block-dropped.md)
+- [A node took a snapshot that it could not place](snapshot-on-an-unknown-parent.md)
+- [A snapshot that built on nothing mended nothing](snapshot-from-zeros-was-a-repeat.md)
+- [An entry was called `replaced` once an incomplete snapshot was forgotten](snapshot-forgotten-before-its-entry.md)
+- [A fork replaced a sale that a forgotten snapshot had spent](fork-replaced-after-a-forgotten-snapshot.md)
+- [A snapshot and a power cut gave a needless gap](gap-after-a-snapshot-and-a-power-cut.md)
 
 ## A fork or a reset of the ledger was undone only in part
 
@@ -43,6 +49,12 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A reset of the ledger gave no gap](reset-without-gap.md)
 - [A freeze during a reorganisation refused a waiting wallet](frozen-in-a-reorganisation.md)
 - [After a reset, an old confirmation stood in the way of the new ledger](confirmed-again-after-a-reset.md)
+- [A post that was given up dropped the block that had overtaken it](abandoned-post-in-the-listen-queue.md)
+- [A sale's last `confirmed` named a dropped block](confirmed-named-a-dropped-block.md)
+- [A dropped block's note hid the gap for a forgotten sale](dropped-block-hid-a-gap.md)
+- [A fork inside the first snapshot made the pool drop funded sales](fork-dropped-funded-sales.md)
+- [A fork made a restart report gaps for payments that the node had](fork-forgot-late-arrivals.md)
+- [After a reset of the ledger, own payments stayed `relaying`](relaying-after-a-reset.md)
 
 ## A payment's state was put together from several places
 
@@ -63,6 +75,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A payment that was being saved was called unknown](saving-was-unknown.md)
 - [The wrong answers that the records admitted](admitted-wrong-answers.md)
 - [A repeat of a confirmed payment was charged twice](confirmed-charged-twice.md)
+- [A busy node forgot acknowledged payments a minute after their expiry](busy-node-forgot-what-had-expired.md)
+- [A gateway refused for good what it had acknowledged](gateway-took-back-its-202.md)
+- [A guest's payment was unknown, and then `seen` by nobody](guests-payment-had-no-state.md)
+- [A gateway that had been cut off told its payees of no gap](gateway-missed-a-payment-in-silence.md)
+- [An own payment was `seen` once its record was given up](seen-once-its-record-was-given-up.md)
 
 ## One wrong clock decided what had expired
 
@@ -89,6 +106,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After a suspend, payments through a proxy were not sent again](timers-slept-on.md)
 - [An expired payment was delivered and forwarded](expired-stem.md)
 - [Expired own payments blocked their payers](expired-outbox-blocked-payers.md)
+- [Blocks without a time left a node with one clock](undated-blocks.md)
+- [`best` and `covered` went by an old time](answers-by-an-old-time.md)
+- [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)
+- [A shop's stream said `seen` twice after the pool was removed](sale-seen-twice-after-a-refill.md)
+- [One payment under a fast clock blocked a light wallet](fast-clock-blocked-a-light-wallet.md)
 
 ## A node judged by an old or missing ledger
 
@@ -103,6 +125,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A new node replaces an honest peer that it no longer needs to](replaced-on-an-old-count.md)
 - [A payment that was over the cap waits for a paused node's late chain](surplus-waits-for-a-late-chain.md)
 - [Every block of a slow chain counted as overdue](slow-chain-always-overdue.md)
+- [A refused block left the ledger current](refused-block-left-ledger-current.md)
 
 ## A rival did not reach the shop
 
@@ -119,6 +142,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that started during a cut watched on one peer of seven](watching-on-one-peer.md)
 - [A count reached back past a moment at which it was 0](count-that-reached-back.md)
 - [An underpaid payment was called covered](underpaid-was-covered.md)
+- [`/v1/pool?payee=` does not list a rival that came first](earlier-rival-is-not-listed.md)
+- [`wallet watch` gave no alert for a rival that came first](watch-missed-an-earlier-rival.md)
 
 ## An honest sale was doubted
 
@@ -146,6 +171,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A closed pool gave a gap for a sale that it had declined before its block](closed-pool-never-asked-again.md)
 - [A shop saw sales late after an absence of seven minutes](sales-late-after-a-long-absence.md)
 - [A withholder kept a node from asking its inbound peers](inbound-peers-never-asked.md)
+- [One late answer stopped the search for missed payments at a full pool](old-delay-stopped-the-gaps.md)
 
 ## A pool miscounted or forgot what it had declined or set aside
 
@@ -160,6 +186,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A nonce with a stem and a rival was counted twice](nonce-counted-twice.md)
 - [An honest payment was taken for one that had expired](shared-spend-tags.md)
 - [A node's memory followed an attacker's rate](memory-follows-an-attackers-rate.md)
+- [`best` left out all of a busy payer's payments](best-left-out-a-busy-payer.md)
+- [A payer at its cap could not send the payment that would free it](payer-stuck-at-its-cap.md)
 
 ## The disk was full, slow or damaged
 
@@ -180,6 +208,16 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A slow disk told a shop that it was up to date](empty-page-on-a-slow-disk.md)
 - [A new key was answered before it was on disk](key-answered-before-sync.md)
 - [A relay whose disk lagged swallowed every stem](lagging-relay.md)
+- [One unreadable sector stopped every start, even in a spare file](bad-sector-stopped-every-start.md)
+- [Blocks and shops' events filled a short disk, and the node stopped](blocks-filled-the-disk.md)
+- [After one gap, a busy shop's node never deleted a block again](busy-shop-kept-every-block.md)
+- [With a key in many watches, an idle node rewrote its events without end](cleaning-never-ended.md)
+- [Damage to both copies of a payment could go unreported](outbox-loss-was-silent.md)
+- [Restarts deleted a shop's events far below the promised 256 MiB](restarts-deleted-events.md)
+- [A rewrite filled a disk that had room, and no start succeeded](rewrites-filled-the-disk.md)
+- [A power cut in the first start could leave a token of zeros](token-of-zeros.md)
+- [One block with a wild `time` kept all later blocks on a busy chain](wild-time-kept-every-block.md)
+- [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
 
 ## One version misread another's data
 
@@ -190,6 +228,10 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An upgrade took back a true replacement](upgrade-took-back-replaced.md)
 - [A reset of the ledger during an upgrade gave no gap](reset-during-an-upgrade.md)
 - [Older nodes shunned a node that had no ledger](longer-status.md)
+- [After an upgrade from `3fb37f5`, two kinds of gap could be left out](upgrade-hid-gaps.md)
+- [An upgrade from `3fb37f5` could need over twice the folder's size](upgrade-needed-too-much-room.md)
+- [An upgrade failed beside `lost+found` or a read-only file](upgrade-opened-foreign-files.md)
+- [An older wallet program went on paying from a newer file](old-wallet-on-a-newer-file.md)
 
 ## Nothing bounded what went onto a thin line
 
@@ -218,6 +260,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that had been paused refused the payments that it was checking](refused-after-a-pause.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
+- [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
+- [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
 ## Catching up was slow, stuck or incomplete
 
@@ -234,6 +278,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node said `ready` as soon as a block made room](ready-as-room-appears.md)
 - [A new link was offered a payment twice](offered-twice.md)
 - [Silent strangers kept the first node of a network from being `ready`](silent-strangers.md)
+- [The first block after a large snapshot froze the event loop](large-snapshot-froze-the-next-block.md)
 
 ## An honest peer was blamed
 
@@ -245,6 +290,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A cheat held a home node's honest peers in debt](held-in-debt.md)
 - [Payments with colliding short ids got honest nodes banned](ground-ids.md)
 - [Payments that missed a pusher's slices got it demoted](ground-slices.md)
+- [A node that was off for a night was banned by all its peers](banned-after-a-night-away.md)
+- [A stranger's stems got an honest relay banned by its next hop](banned-for-a-strangers-stems.md)
+- [A failed write threw away whole messages, and blamed the peer for them](failed-write-dropped-whole-messages.md)
+- [A public node with no ledger kept dropping its honest peers](no-ledger-dropped-launchers.md)
+- [A node that restarted amid many bumps got nothing from any peer](starved-by-a-list-of-doubts.md)
 
 ## A stranger's cost had no bound
 
@@ -265,6 +315,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sender handed a peer the same payment twice](handed-over-twice.md)
 - [A sender with a closed pool did not send again to a peer that had lost its disk](word-outlived-its-link.md)
 - [A public node that is cut off alone lacks its own payments](alone-without-its-own.md)
+- [A node that only shook hands kept payments in, and wallets out](handshake-counted-as-a-link.md)
+- [Two accomplices can take a payment out of the outbox](two-accomplices-end-the-relaying.md)
+- [A reserve that swallowed payments was never replaced](swallowing-reserve-stayed.md)
 
 ## A stem showed its sender
 
@@ -277,6 +330,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A quiet first hop made a sender try a third](quiet-hop-brought-a-third.md)
 - [A payment that a block listed first left with no stem](confirmed-without-a-stem.md)
 - [The leaks that the records admitted](admitted-leaks.md)
+- [A sender took its own lag for a black hole](silence-taken-for-a-black-hole.md)
+- [After four seconds without its line, a node sent by a third hop](short-outage-third-hop.md)
+- [A node on a thin line showed which payments were its own](thin-line-showed-own-payments.md)
+- [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
+- [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
 
 ## A node lost its peers, or could not find others
 
@@ -290,6 +348,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A wiped node whose seed was away](wiped-without-a-seed.md)
 - [A seed that lost power in mid-answer is taken for busy](seed-taken-for-busy.md)
 - [One name without an answer kept a node from all its named peers](dead-name.md)
+- [A partition never healed if each network group had nodes on both sides](partition-among-few-groups.md)
 
 ## Tor was slow, or its recipients were few or false
 
@@ -326,6 +385,75 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [`wallet watch` skipped payments after its node's folder was lost](watch-after-a-wipe.md)
 - [Under Node.js 18, the TypeScript client could hang on a dead connection](abort-lost-in-node-18.md)
 - [A large batch never got through a slow link](batch-on-a-slow-link.md)
+- [The clients returned an expired payment as on its way](expired-payment-called-paid.md)
+- [New gateways moved a wallet to another network](new-gateways-changed-the-network.md)
+- [One lost payment stranded a whole payroll](payroll-behind-a-lost-payment.md)
+- [Light wallets reported a payment that they had been told was replaced](replaced-payment-called-paid.md)
+- [Another copy's payment held up a wallet](rival-held-up-a-wallet.md)
+- [The clients signed a spent nonce at a node that was catching up](spent-nonce-signed-again.md)
+- [A gateway with a stale ledger made wallets call a funded payer unfunded](stale-gateway-said-unfunded.md)
+- [A bump that could not be afforded used up the one replacement](unaffordable-bump.md)
+
+## A wallet guessed whether a call was a retry
+
+- [`again` was ignored beside an unfinished order](again-was-ignored.md)
+- [A bump made the clients pay an unfinished order again](bump-finished-its-order.md)
+- [Cancelling an old payment cancelled another order](cancel-hit-another-order.md)
+- [Dropping `--fee` paid an order twice](dropped-fee-flag-paid-twice.md)
+- [A program that died as `pay` returned paid twice](killed-as-pay-returned.md)
+- [`wallet pay` offered to give up a payment that was still in the pool](live-payment-given-up.md)
+- [A newline in the payee made Python pay at every retry](newline-in-a-payee.md)
+- [The command line repeated an unconfirmed order at its own node](repeat-at-a-node-paid-again.md)
+- [A retry paid an order that had been cancelled](retry-undid-a-cancellation.md)
+- [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
+
+## A wallet's file was not saved or locked as it should be
+
+- [A crash of the browser made the web wallet pay twice](browser-crash-paid-twice.md)
+- [The clients' `cancel` blocked their wallet for up to two minutes](cancel-held-the-lock.md)
+- [A power cut lost a wallet's list of gateways](list-of-gateways-not-synced.md)
+- [An editor's save lost the payment of a running command](saved-wallet-lost-a-payment.md)
+- [Over plain HTTP, one tab erased another's payment](tabs-without-locks.md)
+- [Two first commands drew two lists of gateways](two-lists-of-gateways.md)
+
+## A light wallet took silence for an answer, or one gateway for two
+
+- [A few seconds of `429` showed a wallet's key to its stand-in](busy-gateway-lost-its-role.md)
+- [A short outage made the checker a wallet's own gateway](checker-became-the-own-gateway.md)
+- [After a spike, gateways seemed not to list a payment](cut-list-read-as-unknown.md)
+- [A watching light wallet missed a payment and said no `gap`](lost-cursor-gave-no-gap.md)
+- [One lying gateway made light wallets report a payment that no node had](one-gateway-faked-a-payment.md)
+- [A checker's `429` turned confirmed payments into `unknown`](rate-limit-read-as-unknown.md)
+- [After its gateway restarted, a wallet gave its payments to the stand-in too](restart-showed-payments-to-the-stand-in.md)
+- [A seed that was given by name counted as two gateways](seed-counted-as-two-gateways.md)
+- [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
+
+## A client's waits or bounds were wrong
+
+- [One busy payer held up the rest of a large batch](busy-part-held-up-a-batch.md)
+- [The Python light wallet read an answer of any size](chunk-with-no-size.md)
+- [On a thin line the clients' `incoming` showed nothing](first-page-on-a-thin-line.md)
+- [The command line could not reach named gateways on a poor line](gateway-had-one-address.md)
+- [One failed node halted a processor that had two](one-node-halted-the-processor.md)
+- [The Python client did not pause at `Retry-After: 0`](retry-after-zero.md)
+- [Through a slow proxy, `--seed-node` found no gateway](slow-proxy-found-no-gateway.md)
+- [A wait said `NotPaid` of a confirmed sale, and another never ended](waits-that-ended-wrongly-or-never.md)
+
+## A reader took a page or a cursor for more than it said
+
+- [A `confirmed` from half a backlog outlived a change of nodes](confirmed-outlived-its-node.md)
+- [A stream of the pool lost its epoch when it resumed](event-source-lost-its-epoch.md)
+- [shop.mjs saved no first cursor, and misread a price](javascript-shop-first-cursor-and-prices.md)
+- [A node that lagged dropped keys before it had seen their sales](lagging-node-dropped-keys-early.md)
+- [A late key was no gap for a reader with a cursor](late-key-behind-a-cursor.md)
+- [A stale spare's word overruled a fork that had been read](older-word-overruled-a-newer.md)
+- [A restored node lost a watch's keys, and its reader was not told](restored-watch-lost-keys.md)
+- [A short page passed for caught up](short-page-passed-for-caught-up.md)
+
+## The suggested fee was wrong
+
+- [The suggested fee climbed on a chain whose blocks took everything](suggested-fee-followed-itself.md)
+- [The suggested fee stayed high over an empty pool](suggested-fee-outlived-its-backlog.md)
 
 ## The API trusted its callers, or let one crowd out another
 
@@ -337,6 +465,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A cursor of another key skipped sales](cursor-of-another-key.md)
 - [A flood to one shop cost the others their events](flood-took-others-events.md)
 - [A huge height made a node loop for ever](huge-height.md)
+- [The private API was open to whatever reached loopback](api-open-on-loopback.md)
 
 ## Starting, stopping or the manual went wrong
 
@@ -349,6 +478,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A slow stop, and four other finds in running a node](last-finds-in-operation.md)
 - [The operator's guide gave shops a cursor that the node refuses](after-zero.md)
 - [The advice for a lost folder hid sales](advice-hid-sales.md)
+- [A gateway hung up on waiting wallets at a stop](gateway-hung-up-at-a-stop.md)
+- [No alert read a gateway's refusals](gateway-refusals-raised-no-alert.md)
+- [A node whose disk hung neither exited nor heeded SIGTERM](hung-disk-outlasted-the-stop.md)
+- [A node whose `--connect` list repeated a peer never watched](repeated-connect-never-watched.md)
+- [On a machine that had ever slept, a node with a watch spun](timer-spun-after-a-suspend.md)
 
 ## The lab or a test was wrong
 
@@ -366,6 +500,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The lab took a scenario in which nobody could pay](scenario-without-senders.md)
 - [The outside check's chain sometimes never reorganised](run-without-a-fork.md)
 - [A sender's return made an old payment due in ten seconds](old-payment-timed-as-new.md)
+- [The simulated shop kept the cover of an expired sale](simulated-shop-kept-a-cover.md)
+- [The testnet called payments lost when a node went by the chain's time](testnet-misread-the-chains-time.md)
+- [Three swarms that said `lost` had lost nothing](three-swarms-said-lost.md)
 
 ## Pages on several causes
 

@@ -12,3 +12,6 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The eighth](eighth.md) | Heavy load, threads and cold entries |
 | [The ninth](ninth.md) | Gateways, replacements, watches and best blocks |
 | [The tenth](tenth.md) | Deadlines with gateways and first hops, and old nodes beside new |
+| [The core](core.md) | Quiet links beside hostile nodes, delay and loss, and resets of the ledger, at `1e7d734a` |
+| [The clients](clients.md) | Power cuts under the wallets, TypeScript's readers, and light wallets behind proxies, at `1e7d734a` |
+| [The wallets' fixes](wallets-fixes.md) | Order ids, and older wallet files |
