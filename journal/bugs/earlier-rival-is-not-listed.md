@@ -8,6 +8,7 @@
 
 **Fix.** None in the node. The sale's own entry names that rival in `conflicts`, and the guide now says so.
 It could be listed for readers that have yet to pass it. But then what a reader gets would depend on when it resumes, and a live one would still lack it.
+A second reader held that against the promise, "lists every payment to that key and their rivals", and found no exception for a reader from the start. So it stays open, and `test_a_reader_from_the_start_gets_a_rival…` is expected to fail.
 
 **Cost.** None.
 

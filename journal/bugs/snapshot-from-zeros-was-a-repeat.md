@@ -6,7 +6,7 @@
 
 **Cause.** The hash alone made it a repeat.
 
-**Fix.** It is a repeat only of a block that also had a parent of zeros. Otherwise it replaces the ledger, or gets `409` if the ledger can't be undone that far. If it is below the node's newest block, the node is behind until the next one comes.
+**Fix.** It is a repeat only of a block that also had a parent of zeros, and the same contents. ([A check of this fix](../outside-checks/shops-fixes.md) added that second condition.) Otherwise it replaces the ledger, or gets `409` if the ledger can't be undone that far. If it is below the node's newest block, the node is behind until the next one comes.
 
 **Cost.** Unless its `since` is 0, shops get a gap, as after any such snapshot.
 

@@ -15,3 +15,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The core](core.md) | Quiet links beside hostile nodes, delay and loss, and resets of the ledger, at `1e7d734a` |
 | [The clients](clients.md) | Power cuts under the wallets, TypeScript's readers, and light wallets behind proxies, at `1e7d734a` |
 | [The wallets' fixes](wallets-fixes.md) | Order ids, and older wallet files |
+| [The fixes for shops](shops-fixes.md) | `Watch`, posts of blocks, the token, and the store's forks and short disks |

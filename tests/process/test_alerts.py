@@ -133,3 +133,12 @@ def test_the_wallet_pays_the_least_fee_of_a_filling_pool(network, command):
     plant(node, filler.pay_many(268, size=1000))
     least = node.status()["min_fee"]
     assert least > 1 and json.loads(command(node, "pay", SHOP.hex(), 1, "--json").stdout)["fee"] == 163 * least
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_a_reader_from_the_start_gets_a_rival_that_came_before_the_sale(lone, wallet):
+    rival, sale = plant(lone, [wallet.pay(nonce=0), wallet.pay(payee=SHOP, nonce=0)])
+    listed = [entry["id"] for entry in lone.get("/v1/pool" + TO_SHOP)["entries"]]
+    if listed == [tx_id(sale)]:
+        pytest.fail("only the sale is listed")
+    assert listed == [tx_id(rival), tx_id(sale)]

@@ -92,6 +92,23 @@ def test_a_snapshot_that_builds_on_nothing_mends_the_ledger_though_the_node_has_
     assert balance(node, wallet) == 400, "a repeat changes nothing"
 
 
+def test_it_also_mends_a_ledger_that_came_from_such_a_snapshot_of_the_same_block(network, wallet):
+    node = network.public(flags=CHAIN)
+    for stated in 5, 500:
+        node.take_block(9, accounts=[wallet.account(stated)], snapshot=True, since=0, **named("09", "00"))
+        assert balance(node, wallet) == stated
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_it_takes_in_no_part_of_the_wrong_snapshot_that_it_replaces(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True, **named("09"))
+    node.take_block(9, snapshot=True, since=0, **named("09"))
+    node.take_block(9, snapshot=True, since=0, **named("09", "00"))
+    if balance(node, wallet) == 500:
+        pytest.fail("an account that only the wrong snapshot listed keeps its balance")
+
+
 def refused_at_its_head(length, more=""):
     def post(node):
         with closing(connect(node.api)) as link:
@@ -112,8 +129,9 @@ def broken_off(node):
     lambda node: node.request("POST", "/v1/chain/blocks", "{", node.chain_header()),
     lambda node: node.request("POST", "/v1/chain/blocks?height=2", "{}", node.chain_header()),
     refused_at_its_head(1 << 30),
+    refused_at_its_head(2, "Content-Encoding: gzip\r\n"),
     broken_off,
-], ids=["member", "since", "gap", "json", "query", "too-large", "broken-off"])
+], ids=["member", "since", "gap", "json", "query", "too-large", "header", "broken-off"])
 def test_a_post_that_is_not_taken_leaves_the_node_behind_until_one_is(network, fail):
     _, node = network.watching_pair()
     fail(node)

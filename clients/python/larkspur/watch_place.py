@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+UNKNOWN_HASH = "-"  # only a page that is caught up names its block
+
 
 @dataclass
 class Progress:
@@ -20,7 +22,7 @@ class Place:
         self.cursor = cursor  # at the node that gave the last page
         self.nodes = [Progress(address, int(height or 0), int(due) if due else None) for address in addresses]
         self._began = began  # no node has been read for the blocks up to here
-        # The last page that was caught up: its node, and that node's newest block. A fork may have dropped a higher.
+        # The newest word that was read: its node, and that node's newest block. A fork may have dropped a higher.
         self.source, self.tip, self._hash = source, int(tip or height or 0), tip_hash
         self._highest = int(highest or self.tip - 1)
         self._depth = depth
@@ -43,17 +45,25 @@ class Place:
         known = {"late-watch": began, "late-key": max(began, node.height if keys_were_fresh else 0)}
         events = [it for it in page["events"] if it.get("reason") not in known or it["height"] > known[it["reason"]]]
         self._note_gaps(node, events, page["height"])
-        is_current = self._is_current(node, page)
+        is_current = self._take_word(node, page) and page["caught_up"] and page["watching"]
         if is_current:
             self._note_read(node, page)
         return events, is_current
 
-    def _is_current(self, node: Progress, page: dict[str, Any]) -> bool:
-        """A node is `watching` for a while after its blocks have stopped, and may then lack a fork that was read."""
-        if not (page["caught_up"] and page["watching"]):
+    def _take_word(self, node: Progress, page: dict[str, Any]) -> bool:
+        """False if it may lack a fork that was read. A node is `watching` for a while after its blocks have stopped."""
+        if page["starts_over"] and node.address == self.source:
+            self.source = ""  # its disk may be an older one
+        height = page["height"]
+        is_unmoved = node.address == self.source and height == self.tip
+        is_unmoved &= all(event["type"] not in ("unsettled", "replaced") for event in page["events"])
+        block = page.get("hash", "") if page["caught_up"] else self._hash if is_unmoved else UNKNOWN_HASH
+        has_same_tip = (height, block) == (self.tip, self._hash) and page["caught_up"]
+        if not (node.address == self.source or has_same_tip or height > self._highest):
             return False
-        has_same_tip = (page["height"], page.get("hash", "")) == (self.tip, self._hash)
-        return node.address == self.source or has_same_tip or page["height"] > self._highest
+        self.source, self.tip, self._hash = node.address, height, block
+        self._highest = max(height, self._highest)
+        return True
 
     def _note_gaps(self, node: Progress, events: list[dict[str, Any]], tip: int) -> None:
         """The other nodes may know what this one missed."""
@@ -65,8 +75,7 @@ class Place:
         node.gaps |= gaps
 
     def _note_read(self, node: Progress, page: dict[str, Any]) -> None:
-        self.source, self.tip, self._hash = node.address, page["height"], page.get("hash", "")
-        self._highest = max(self.tip, min(self._highest, self.tip + self._depth))
+        self._highest = min(self._highest, self.tip + self._depth)
         if page["complete_through"] >= (node.due or 0):
             node.due = None
         served = [each for each in self.nodes if each.due is None]

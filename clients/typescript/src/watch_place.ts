@@ -7,6 +7,9 @@ export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: strin
 /** As a node gives it. */
 export type NodePage = { events: WatchEvent[]; next_after: string; run: string; height: number } & (Standing | { caught_up: false });
 type Standing = { caught_up: true; watching: boolean; complete_through: number; hash?: string };
+type ReadPage = NodePage & { startsOver: boolean };
+
+const UNKNOWN_HASH = "-"; // only a page that is caught up names its block
 
 export interface Progress {
   readonly address: string; // of the node
@@ -18,7 +21,7 @@ export interface Progress {
 export class Place {
   cursor: string; // at the node that gave the last page
   readonly nodes: Progress[];
-  // The last page that was caught up: its node, and that node's newest block. A fork may have dropped a higher.
+  // The newest word that was read: its node, and that node's newest block. A fork may have dropped a higher.
   source: string;
   tip: number;
   #hash: string;
@@ -50,22 +53,29 @@ export class Place {
   }
 
   /** Moves past a node's page. Gives the events that are news, and whether the reader has caught up. */
-  take(node: Progress, page: NodePage, keysWereFresh: boolean): { events: WatchEvent[]; caughtUp: boolean } {
+  take(node: Progress, page: ReadPage, keysWereFresh: boolean): { events: WatchEvent[]; caughtUp: boolean } {
     this.cursor = page.next_after;
     const began = Number((this.#began ||= String(page.height)));
     // A key that reached only this node late was at the node from which its height came.
     const known = new Map([["late-watch", began], ["late-key", Math.max(began, keysWereFresh ? node.height : 0)]]);
     const events = page.events.filter((event) => event.type !== "gap" || (event.height ?? 0) > (known.get(event.reason) ?? -1));
     this.#noteGaps(node, events, page.height);
-    const caughtUp = page.caught_up && this.#isCurrent(node, page);
+    const caughtUp = this.#takeWord(node, page) && page.caught_up && page.watching;
     if (caughtUp) this.#noteRead(node, page);
     return { events, caughtUp };
   }
 
-  /** A node is `watching` for a while after its blocks have stopped, and may then lack a fork that was read. */
-  #isCurrent(node: Progress, page: NodePage & Standing): boolean {
-    const hasSameTip = page.height === this.tip && (page.hash ?? "") === this.#hash;
-    return page.watching && (node.address === this.source || hasSameTip || page.height > this.#highest);
+  /** False if it may lack a fork that was read. A node is `watching` for a while after its blocks have stopped. */
+  #takeWord(node: Progress, page: ReadPage): boolean {
+    if (page.startsOver && node.address === this.source) this.source = ""; // its disk may be an older one
+    const isUnmoved =
+      node.address === this.source && page.height === this.tip && page.events.every(({ type }) => type !== "unsettled" && type !== "replaced");
+    const block = page.caught_up ? (page.hash ?? "") : isUnmoved ? this.#hash : UNKNOWN_HASH;
+    const hasSameTip = page.height === this.tip && block === this.#hash && page.caught_up;
+    if (!(node.address === this.source || hasSameTip || page.height > this.#highest)) return false;
+    [this.source, this.tip, this.#hash] = [node.address, page.height, block];
+    this.#highest = Math.max(page.height, this.#highest);
+    return true;
   }
 
   /** The other nodes may know what this one missed. */
@@ -81,8 +91,7 @@ export class Place {
   }
 
   #noteRead(node: Progress, page: NodePage & Standing): void {
-    [this.source, this.tip, this.#hash] = [node.address, page.height, page.hash ?? ""];
-    this.#highest = Math.max(this.tip, Math.min(this.#highest, this.tip + this.depth));
+    this.#highest = Math.min(this.#highest, this.tip + this.depth);
     if (page.complete_through >= (node.due ?? 0)) node.due = undefined;
     const served = this.nodes.filter((each) => each.due === undefined);
     for (const each of served) {

@@ -294,11 +294,12 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<HttpResponse> take_head() {
     head_only_ = parser_->get().method() == http::verb::head;
     auto head = read_head(parser_->get());
+    if (const auto& unhandled = server_.hooks_.unhandled)
+      if_unhandled_ = head ? unhandled(*head) : unhandled(what_was_asked(parser_->get()));
     if (!head) return std::move(head.error());
     request_ = std::move(*head);
     chunks_allowed_ = !request_.is_http_1_0;
     if (server_.hooks_.headers) headers_ = server_.hooks_.headers(request_);
-    if (server_.hooks_.unhandled) if_unhandled_ = server_.hooks_.unhandled(request_);
     return limit_body(request_);
   }
 

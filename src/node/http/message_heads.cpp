@@ -90,6 +90,13 @@ tl::expected<HttpRequest, HttpResponse> read_head(const boost::beast::http::requ
   return request;
 }
 
+HttpRequest what_was_asked(const boost::beast::http::request_header<>& head) {
+  HttpRequest request{.method = head.method_string()};
+  request.authorization = head[boost::beast::http::field::authorization];
+  read_target(head.target(), request);
+  return request;
+}
+
 void write_head(const HttpResponse& response, bool keep_alive, std::time_t date,
                 std::initializer_list<std::string_view> further, std::string& out) {
   // A proxy that gathers or compresses a stream holds its events back. nginx does the first by default.

@@ -78,7 +78,9 @@ Placement RecentBlocks::place(const Block& block, std::uint64_t height) const {
   const bool snapshot = block.since.has_value();
   const BlockHeader* rival = at(block.height);
   if (rival != nullptr && is_same(block, *rival)) {
-    if (!builds_on_nothing(block) || rival->parent == block.parent) return {Kind::kRepeat};
+    const bool mends = builds_on_nothing(block) && !block.partial &&
+                       (rival->parent != block.parent || rival->contents != checksum_of(block));
+    if (!mends) return {Kind::kRepeat};
     return starts_over(block) ? Placement{Kind::kNew, 0, block.height < height}
                               : Placement{Kind::kUnknownParent};
   }
