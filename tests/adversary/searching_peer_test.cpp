@@ -161,7 +161,7 @@ TEST(SearchingPeer, RandomProgramsSendEveryTypeOfMessageAndEachIsWellFormed) {
       }
     }
   }
-  EXPECT_EQ(types.size(), std::variant_size_v<wire::Message>);
+  EXPECT_EQ(types.size(), std::variant_size_v<wire::Message>) << ::testing::PrintToString(types);
 }
 
 }  // namespace
