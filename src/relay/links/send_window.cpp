@@ -8,12 +8,6 @@ namespace {
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-// Delays vary most on the longest routes, as by satellite or a mobile network. Taken for a queue, that would
-// shrink the window in every round trip.
-Duration with_jitter(Duration slack, Duration path) {
-  return std::max(slack, std::min(2 * (path - tuning::kSocketQueue), tuning::kSocketQueue));
-}
-
 }  // namespace
 
 SendWindow::Stamp SendWindow::stamp(Time now, std::size_t unacknowledged) {
@@ -37,8 +31,8 @@ void SendWindow::arrived(Time now, std::size_t bytes, Duration trip) {
 
 bool SendWindow::is_late(const Stamp& stamp, Duration trip, Duration least_trip) const {
   const Duration path = std::max(shortest_path_, least_trip);
-  return !stamp.alone && trip > path + std::min(path / 8, tuning::kLateReceipt) +
-                                    with_jitter(slack_, shortest_path_) + tuning::kLateReceipt;
+  return !stamp.alone &&
+         trip > path + std::min(path / 8, tuning::kLateReceipt) + slack_ + tuning::kLateReceipt;
 }
 
 void SendWindow::clear(Time now, const Stamp& stamp) {
@@ -75,8 +69,7 @@ std::size_t SendWindow::proven_size(Time now, Duration queue) const {
 }
 
 std::size_t SendWindow::size(Time now, Duration queue) const {
-  if (!is_free(now))
-    return std::max(proven_size(now, queue + with_jitter(slack_, shortest_path_)), tuning::kLeastSendWindow);
+  if (!is_free(now)) return std::max(proven_size(now, queue + slack_), tuning::kLeastSendWindow);
   return static_cast<std::size_t>(capacity(now) * seconds(path_ + path_ / 2 + queue + tuning::kSocketQueue));
 }
 

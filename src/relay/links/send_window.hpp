@@ -31,6 +31,7 @@ class SendWindow {
 
   // A queue of up to `slack` counts as none.
   explicit SendWindow(Duration slack = {}) : slack_(slack) {}
+  void set_slack(Duration slack) { slack_ = slack; }
 
   void sent(std::size_t bytes) { sent_ += bytes; }
   // `unacknowledged` bytes may be in the way, though they have been cleared.

@@ -64,8 +64,18 @@ void Uplink::acknowledged(Time now, PeerId peer, Duration took) {
   if (took > state.least_trip + tuning::kLongestQueue) state.slow_at = now;
   if (acknowledges_early(peer)) state.doubted_until = now + tuning::kDistrust;
   const bool trusted = links_.is_source(peer) && is_credible(now, peer);
+  if (trusted) follow_jitter(now, write->link.at, took - state.least_trip);
   if (write->line.at > kLongAgo && (trusted || judges_are_silent(now))) judge(now, peer, write->line);
   if (trusted) unjudged_since_ = kNever;
+}
+
+void Uplink::follow_jitter(Time now, Time written_at, Duration delay) {
+  const auto before = std::exchange(last_delay_, {written_at, delay});
+  const auto [first, second] = std::minmax(before, last_delay_);
+  if (first.first + first.second > second.first + second.second + tuning::kLateReceipt) overtaken_at_ = now;
+  const Duration most =
+      std::clamp(2 * (line_.path() - tuning::kSocketQueue), Duration{}, tuning::kSocketQueue);
+  line_.set_slack(overtaken_at_ > now - tuning::kPromisedSpread ? most : Duration{});
 }
 
 bool Uplink::acknowledges_early(PeerId peer) const {

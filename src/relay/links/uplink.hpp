@@ -6,7 +6,9 @@
 //
 // The first late receipt may be a lost packet, so the rate falls only once a second link has been late too.
 // A queue builds up. So a long delay that comes all at once and then stays the same is taken for a longer
-// route, and a drain soon checks that.
+// route, and a drain soon checks that. A queue also keeps its order. So where writes overtake each other on a
+// very long path, as by satellite, some delay is taken for jitter. Or the window would shrink in every round
+// trip.
 //
 // Each link has a wider window of its own. Without it a socket would hide seconds of a backlog from the
 // line's receipts. On a full line, a link that has yet to prove a rate gets an equal share. On any other,
@@ -89,6 +91,7 @@ class Uplink {
   bool may_judge(Time now, PeerId peer) const { return links_.is_source(peer) || judges_are_silent(now); }
   bool is_credible(Time now, PeerId peer) const { return now >= peers_[peer].doubted_until; }
   bool acknowledges_early(PeerId peer) const;
+  void follow_jitter(Time now, Time written_at, Duration delay);
   void judge(Time now, PeerId peer, SendWindow::Stamp stamp);
   void probe_line(Time now);
   void probe(PeerId peer);
@@ -102,6 +105,8 @@ class Uplink {
   Time checks_path_at_ = kNever;
   Duration path_before_{};  // it leapt
   Time leapt_at_ = kLongAgo;
+  std::pair<Time, Duration> last_delay_{};  // of a write to a source, and when that was made
+  Time overtaken_at_ = kLongAgo;
   Time probed_at_ = kLongAgo;
   bool probe_waits_ = false;               // to be written
   Time newest_judged_ = kLongAgo;          // when that write was made
