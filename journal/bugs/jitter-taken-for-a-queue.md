@@ -6,7 +6,7 @@
 
 **Cause.** Receipts came up to 400 ms later than a link's best. Public nodes took that for a full upload, and their windows shrank in every round trip. The fluff then took 6 s, which outlasts a sender's timers.
 
-**Fix.** A queue keeps its order, and jitter does not. While writes overtake each other on a path of over 300 ms, the window allows twice the excess for jitter, and 300 ms at most. The fluff then takes 2.8 s, and spies name 10%.
+**Fix.** A queue keeps its order, and jitter does not. While writes overtake each other on a path of over 300 ms, the window allows twice the excess for jitter, and 300 ms at most. The fluff then takes 3.6 s, and spies name 10%.
 [Waiting for proof](silence-taken-for-a-black-hole.md) alone left 27%, since the deadline came first.
 
 We first allowed that on every long path. A thin upload on a long, steady route then backed up, and two tests of `PublicUpload` failed.

@@ -8,7 +8,7 @@
 
 **Fix.** The offers now [stop the payment's time](silence-taken-for-a-black-hole.md). It stays in the outbox until the node fetches it like any other.
 
-That alone made payments late in their own sender's pool, on a line that was just wide enough and had a backlog. The second promise counts that pool too. So if the line brings nine tenths of what the network makes, an own payment enters the pool 8 s after its acknowledgement.
+That alone made payments late in their own sender's pool, on a line that was just wide enough and had a backlog. The second promise counts that pool too. So if the line brings nine tenths of what the network makes, or has been too thin for under 10 s, an own payment enters the pool 8 s after its acknowledgement.
 
 **Cost.** On a line that is too thin, a payment is `relaying` for longer, and counts against the 65,536 that may be on their way.
 

@@ -9,13 +9,20 @@ from runs import LAB, ROOT, broken, fails_by, run, script, simulate, soak, swarm
 
 
 # Cured by quiet links. journal/results.md has other seeds.
-@pytest.mark.parametrize("scenario", ["combined-spies", "insisting-spies", "rolling-restarts", "own-restarts"])
+@pytest.mark.parametrize("scenario", ["combined-spies", "insisting-spies", "rolling-restarts", "own-restarts",
+                                      "uneven-delays", "spike-on-thin-lines"])
 def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
 
 def test_spies_name_under_a_fifth_through_eight_short_partitions():
     simulate("short-partitions", "--seed", "713", "--set", "load.rate=160")
+
+
+# Payments wait for the late blocks, but it must not fail by `private` as well.
+@fails_by("late")
+def test_hops_whose_blocks_are_late_after_a_restart_break_no_promise():
+    simulate("late-blocks-after-a-restart", "--seed", "1")
 
 
 @fails_by("private")

@@ -16,6 +16,7 @@ from wiretap import Line, Tap
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 PLENTY = 10**12
 PAST_THE_DEADLINE = 8.5  # seconds; a sender's waits end after 8 at most
+BEFORE_THE_LAST_RESORT = 1.5  # a valid payment that both hops refuse goes to a third after 4
 NO_LONGER_FRESH = 2.5  # a new link is offered the last two seconds' payments
 
 
@@ -135,7 +136,7 @@ def funds_that_the_others_hear_of_late(world):
     wallet = Wallet()
     block = world.post(world.block([wallet.account(PLENTY)]), [world.home])
     payment = world.pay(wallet.pay())
-    time.sleep(PAST_THE_DEADLINE)
+    time.sleep(BEFORE_THE_LAST_RESORT)
     world.post(block, world.publics)
     world.wait_state(payment)
 
@@ -146,7 +147,7 @@ def a_fork_that_the_others_hear_of_late(world):
     world.blocks.pop()
     branch = [world.post(world.block(), [world.home]) for _ in range(2)]
     payment = world.pay(wallet.pay())
-    time.sleep(PAST_THE_DEADLINE)
+    time.sleep(BEFORE_THE_LAST_RESORT)
     for block in branch:
         world.post(block, world.publics)
     world.wait_state(payment)

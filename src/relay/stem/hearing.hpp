@@ -33,14 +33,11 @@ class Hearing {
   }
 
  private:
-  // Whether its ledger is ahead of ours like every source's, or behind like every source's.
+  // Whether its ledger is ahead of ours, like every source's. If ours is ahead, the payment is valid and is
+  // due.
   bool sources_side_with(PeerId hop) const {
-    const auto side = [&](PeerId peer) {
-      const bool tells = (links_[peer].features & wire::kDeclines) != 0;
-      return tells ? links_[peer].height <=> links_.height() : std::strong_ordering::equal;
-    };
-    return std::is_neq(side(hop)) &&
-           std::ranges::all_of(links_.sources(), [&](PeerId peer) { return side(peer) == side(hop); });
+    const auto is_ahead = [&](PeerId peer) { return links_[peer].height > links_.height(); };
+    return is_ahead(hop) && std::ranges::all_of(links_.sources(), is_ahead);
   }
 
   const Links& links_;
