@@ -13,6 +13,7 @@ Comparing heights alone fails where two branches are equally long, or the new on
 
 [A check of this fix](../outside-checks/shops-fixes.md) shipped unpaid in two more ways. A fork that was read from a node that was not watching counted for nothing. And the node of the last page could go back to a backup.
 So now every page moves the newest word, whatever its node's state, and a node that starts over must prove itself like any other.
+For that every page names its block's hash. Treating an unnamed block as unknown was tried first, and held up a spare that had the very same block.
 
 **Cost.** Nothing ships while no node is `watching`, not even on `confirmed`. If the first node dies just after a block, shipping waits until the spare has that block, or the next.
 

@@ -32,7 +32,8 @@ FIRST, SPARE = 0, 1
 
 def page(node, block, counts, **more):
     usual = {"events": [], "next_after": "c", "caught_up": True, "watching": True, "starts_over": node == SPARE}
-    return usual | {"node": node, "height": int(block[0]), "hash": block, "counts": counts} | more
+    tip = {"height": int(block[0]), "complete_through": int(block[0]), "hash": block}
+    return usual | tip | {"node": node, "counts": counts} | more
 
 
 CASES = {

@@ -4,8 +4,6 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-UNKNOWN_HASH = "-"  # only a page that is caught up names its block
-
 
 @dataclass
 class Progress:
@@ -54,11 +52,8 @@ class Place:
         """False if it may lack a fork that was read. A node is `watching` for a while after its blocks have stopped."""
         if page["starts_over"] and node.address == self.source:
             self.source = ""  # its disk may be an older one
-        height = page["height"]
-        is_unmoved = node.address == self.source and height == self.tip
-        is_unmoved &= all(event["type"] not in ("unsettled", "replaced") for event in page["events"])
-        block = page.get("hash", "") if page["caught_up"] else self._hash if is_unmoved else UNKNOWN_HASH
-        has_same_tip = (height, block) == (self.tip, self._hash) and page["caught_up"]
+        height, block = page["height"], page.get("hash", "")
+        has_same_tip = (height, block) == (self.tip, self._hash)
         if not (node.address == self.source or has_same_tip or height > self._highest):
             return False
         self.source, self.tip, self._hash = node.address, height, block

@@ -5,11 +5,9 @@ import type { ShopEvent, Status } from "./answers.js";
 export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: string });
 
 /** As a node gives it. */
-export type NodePage = { events: WatchEvent[]; next_after: string; run: string; height: number } & (Standing | { caught_up: false });
-type Standing = { caught_up: true; watching: boolean; complete_through: number; hash?: string };
+export type NodePage = { events: WatchEvent[]; next_after: string; run: string; height: number; hash?: string } & (Standing | { caught_up: false });
+type Standing = { caught_up: true; watching: boolean; complete_through: number };
 type ReadPage = NodePage & { startsOver: boolean };
-
-const UNKNOWN_HASH = "-"; // only a page that is caught up names its block
 
 export interface Progress {
   readonly address: string; // of the node
@@ -68,10 +66,8 @@ export class Place {
   /** False if it may lack a fork that was read. A node is `watching` for a while after its blocks have stopped. */
   #takeWord(node: Progress, page: ReadPage): boolean {
     if (page.startsOver && node.address === this.source) this.source = ""; // its disk may be an older one
-    const isUnmoved =
-      node.address === this.source && page.height === this.tip && page.events.every(({ type }) => type !== "unsettled" && type !== "replaced");
-    const block = page.caught_up ? (page.hash ?? "") : isUnmoved ? this.#hash : UNKNOWN_HASH;
-    const hasSameTip = page.height === this.tip && block === this.#hash && page.caught_up;
+    const block = page.hash ?? "";
+    const hasSameTip = page.height === this.tip && block === this.#hash;
     if (!(node.address === this.source || hasSameTip || page.height > this.#highest)) return false;
     [this.source, this.tip, this.#hash] = [node.address, page.height, block];
     this.#highest = Math.max(page.height, this.#highest);

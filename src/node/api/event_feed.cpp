@@ -122,11 +122,12 @@ class EventReader final : public FeedReader {
                        to_hex(store::bytes_of(events_.log().keys().run_of(stream_))), caught_up_);
     const bool has_standing = caught_up_ && standing_;
     out += fmt::format(R"(,"height":{})", has_standing ? standing_->height : node_.store.ledger().height());
+    if (const auto hash = has_standing ? standing_->hash : node_.store.tip())
+      out += fmt::format(R"(,"hash":"{}")", to_hex(*hash));
     if (!has_standing) return;
     out +=
         fmt::format(R"(,"watching":{},"complete_through":{})",
                     standing_->watching && node_.watch.watching(read_clocks()), standing_->complete_through);
-    if (standing_->hash) out += fmt::format(R"(,"hash":"{}")", to_hex(*standing_->hash));
   }
 
   // Any answer tells a shop that its key is followed from now on.
