@@ -24,6 +24,13 @@ struct ExpectingRelay final : Endpoint {
   std::size_t expected = 0;
 };
 
+void answer_dial(Discovery& discovery, Now now, const Dial& dial, int number) {
+  using enum wire::Addresses::Kind;
+  const auto peer = static_cast<PeerId>(number);
+  discovery.connected(now, peer, {.remote = dial.address, .ticket = dial.ticket});
+  discovery.receive(now, peer, wire::Addresses{dial.visit ? kGoodbye : kWelcome});
+}
+
 // A node is `watching` only once it has reached half of the peers that it expects.
 TEST(KnownIssue, DeadAddressesStopCountingThoughTheNodeRestartsDaily) {
   const auto expected_after_a_week = [](int starts) {
@@ -42,10 +49,7 @@ TEST(KnownIssue, DeadAddressesStopCountingThoughTheNodeRestartsDaily) {
             discovery.dial_failed(now.time, dial->ticket, DialFailure::kAbsent);
             continue;
           }
-          using enum wire::Addresses::Kind;
-          const auto peer = static_cast<PeerId>(next_peer++);
-          discovery.connected(now, peer, {.remote = dial->address, .ticket = dial->ticket});
-          discovery.receive(now, peer, wire::Addresses{dial->visit ? kGoodbye : kWelcome});
+          answer_dial(discovery, now, *dial, next_peer++);
         }
       }
       book = discovery.save();
@@ -55,6 +59,28 @@ TEST(KnownIssue, DeadAddressesStopCountingThoughTheNodeRestartsDaily) {
   };
   ASSERT_EQ(expected_after_a_week(1), 1U);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expected_after_a_week(7), 1U), "expected_after_a_week");
+}
+
+// With one outbound peer each, any node that leaves for good can split such a network.
+TEST(KnownIssue, ANodeHasTwoOutboundPeersThoughAllPublicNodesShareOneGroup) {
+  const auto peers_among = [](unsigned groups) {
+    SavedBook book;
+    for (unsigned host = 0; host < 8; ++host)
+      book.entries.push_back({in_group(5000 + host % groups, 1 + host)});
+    ExpectingRelay relay;
+    Now now;
+    Discovery discovery(now.time, relay, {}, book, {1});
+    int peers = 0;
+    for (int next_peer = 0; now.time < Time{} + 1min; now.time += 1s) {
+      while (const auto dial = discovery.poll_dial(now.time)) {
+        answer_dial(discovery, now, *dial, next_peer++);
+        peers += dial->visit ? 0 : 1;
+      }
+    }
+    return peers;
+  };
+  ASSERT_GE(peers_among(8), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(peers_among(1), 2), "peers_among");
 }
 
 }  // namespace

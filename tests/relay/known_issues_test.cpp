@@ -5,6 +5,7 @@
 #include "relay/overload.hpp"
 #include "tests/relay/confirmed.hpp"
 #include "tests/relay/star.hpp"
+#include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -174,6 +175,35 @@ TEST(KnownIssue, AHomeNodesUploadDoesNotShowThatItPays) {
   };
   const std::size_t idle = uploaded(false), paying = uploaded(true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(paying, idle + payment(1).bytes().size() / 2), "paying");
+}
+
+TEST(KnownIssue, APublicSenderIsNotTheFirstToPassOnWhatItsHopEchoesToItAlone) {
+  const auto shown_to = [](bool echoes) {
+    Watched world(listening());
+    TestLink& hop = world.pay(kSecret);
+    if (echoes) world.network.say(hop, wire::Bodies{{kSecret}});
+    world.network.run(300ms);
+    return std::ranges::count_if(
+        world.peers, [&](const TestLink* peer) { return peer != &hop && peer->out.fluffed(kSecret); });
+  };
+  ASSERT_EQ(shown_to(false), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown_to(true), 0), "shown_to");
+}
+
+TEST(KnownIssue, ASenderWhoseTwoFirstHopsSwallowItsPaymentDoesNotStartTheFluff) {
+  const auto starts_the_fluff = [](int swallowed) {
+    Star star;
+    for (TestLink* feed : star.feeds) {
+      feed->out.tamper = [&](wire::Message& message) {
+        return !std::holds_alternative<wire::Stem>(message) || swallowed-- <= 0;
+      };
+    }
+    EXPECT_TRUE(star.network.submit(star.leaf, kSecret));
+    EXPECT_TRUE(star.network.run_until([&] { return star.hubs[0]->has(kSecret); }, kPromised));
+    return std::ranges::any_of(star.feeds, [](const TestLink* feed) { return feed->out.fluffed(kSecret); });
+  };
+  ASSERT_FALSE(starts_the_fluff(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(starts_the_fluff(2)), "starts_the_fluff");
 }
 
 TEST(KnownIssue, ANodeThatHearsNoBlockStillGetsABusyPayersPayments) {

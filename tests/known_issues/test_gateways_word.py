@@ -1,0 +1,51 @@
+"""What the command line's light wallet takes on its gateways' word. docs/known-issues.md describes each."""
+
+import socket
+
+import pytest
+
+from light_wallets import SHOP
+from mock_gateways import refusal, terms_of
+from nodes import larkspur
+from runs import demand, fails_by
+from test_lying_gateways import Scene
+
+
+@pytest.fixture
+def scene(tmp_path):
+    with Scene("command-line", tmp_path, tmp_path / "wallet") as made:
+        yield made
+
+
+@fails_by("false_success")
+def test_two_gateways_that_lie_make_no_wallet_report_a_payment_that_is_not_out(scene):
+    for liar in scene.own, scene.checker:
+        vars(liar).update(swallows=True, calls_all="seen", posted=scene.own.posted)
+    reported = scene.wallet.pay(25).id
+    demand(reported is not None and reported not in scene.network.states, False, false_success=True)
+
+
+@fails_by("wrong_balance")
+def test_one_gateway_that_lies_changes_no_balance(scene):
+    scene.own.account = {"balance": 5}
+    demand(int(scene.wallet.run("status")[0]["account"]["balance"]), 10**6, wrong_balance=5)
+
+
+@fails_by("blocked")
+def test_a_payment_that_every_gateway_refuses_holds_up_no_later_one(scene):
+    for gateway in scene.all:
+        gateway.answer_transactions = lambda query, payment, honest=gateway.answer_transactions: (
+            refusal(422, "unfunded") if terms_of(payment).amount == 25 else honest(query, payment))
+    assert not scene.wallet.pay(25).id
+    scene.wallet.pay(40)
+    first = [(each.payee, each.amount) for each in map(terms_of, scene.network.payments) if each.nonce == 0]
+    demand(first, [(SHOP, 40)], blocked=[])
+
+
+@fails_by("plain_http")
+def test_the_command_line_takes_a_gateway_with_tls(tmp_path):
+    assert larkspur("wallet", "new", cwd=tmp_path).returncode == 0
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        result = larkspur("wallet", "status", "--gateway", f"https://127.0.0.1:{closed.getsockname()[1]}", cwd=tmp_path)
+    demand("speaks no TLS" in result.stderr, False, plain_http=True)
