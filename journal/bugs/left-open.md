@@ -1,20 +1,41 @@
 # What is left open
 
-**Found by.** Known in part at `3fb37f5`. Who found the rest is not recorded.
+**Found by.** A reading of the documents and the journal at `a106f72f`, which listed 138 ways in which the relay fails. The known issues had 52 of them. Many others stood only among the limits.
 
-[The known issues](../../docs/known-issues.md) list the open bugs that have a test. [The store's](left-open-in-the-store.md) have a page of their own, and most others are at the end of the page of the fix that they outlasted.
+[The known issues](../../docs/known-issues.md) now list the open ones. A case stays among [the limits](../../docs/limits.md) only if no fix is possible.
+[The store's](left-open-in-the-store.md) have a page of their own, and most others are at the end of the page of the fix that they outlasted.
+The cures that this page once listed as written but not applied are all in the tree.
 
-Every late payment and dropped peer that this page once listed now has a test: [after pauses, loss or a shortage of CPU](late-after-pauses-and-loss.md), [after an echo](echo-of-a-busy-wallet.md) and [on a longer route](longer-routes.md).
-The peer that was dropped for spam [has been traced](honest-flooders.md). That is mended, but for a case among the known issues.
+## Wrong clocks, now that blocks carry their time
 
-## Cures that are written, but not applied
+Nine bugs were put down to wrong clocks, nearly all with blocks that have no `time`. With dated blocks, what is left is the time between a start and the node's first or third block.
 
-These commits are in the history, and their changes are not in the tree. Most passed their own tests. The first, second and fourth rows did not build together, for a cause that was not traced.
-The third conflicts with the first in outbox.cpp. Cherry-pick them one row at a time, and run every test.
+| bug | with dated blocks | test |
+| --- | --- | --- |
+| A slow clock acknowledges an expired payment | Only before the first block, if the clock also stood still while the node was down | `test_a_start_with_a_slow_clock…` |
+| A fast clock acknowledges what no peer takes, refuses good payments, and calls them expired | Only before the third block | `test_a_start_with_a_fast_clock…` |
+| Wrong answers for 0.15 s after a very fast clock is put back | Not shown, by asking at once after three kinds of leap. The soak that found it was not rerun. | `test_a_leap_under_a_running_node…` |
+| Evidence stops at the only node between two parts | A shop's count reached 18 s in the 20 s for which that node, with a fast clock, had no block. With blocks it stayed under 10 s. | `DatedBridge`, `NoShopShipsWhile…` |
+| A fast clock closes the pool | Only if no block comes for the whole probation | `test_a_clock_that_stays_fast…`, `test_a_fast_start_whose_chain…` |
+| A reader passes hidden entries; a third spend is taken; expired payments are sent again | Older tests show that these hold, also just after a start. | tests/process/test_chain_time.py, `Safekeeping.AClockThatFallsBehind…` |
 
-| commits | cures |
-| --- | --- |
-| `5e6014c5`, `2cc31179` | Six failing seeds of the store's model. With them, 1 of 130,000 fresh seeds fails. Nobody else has read their change to a clock's test. |
-| `2ab2469a`, `5156f840` | The simulated shop's stale cover, and the gateway's omission after an incomplete snapshot. |
-| `89e65763` and the three before it | The gateway's leak after a flood, its hanging up at SIGTERM, and nine seeds that an expected failure hides. |
-| `0d609246`, `125a64a2`, `ffa55963` | The reserve that swallows payments. The stem then has 1,446 lines. |
+One rule might cure the rest, and was not tried: on a dated chain, answer `503` and vouch for nothing until blocks have borne out the clock. Each start would then cost wallets three blocks.
+
+**Queued evidence needs no undated blocks.** A clock that is 50 s slow is too little off for blocks to overrule it. Behind 14,000 funded rivals, a shop's count reached 11 s.
+
+## What did not show
+
+- A false gap while fresh payments fill a shop's line, with one peer at six speeds from 6 to 24 kB/s. That is now an ordinary test. A slow sole holder caused one only beside other peers that denied the payments.
+- A needless gap after a restart with an empty book. A node with no peer now reports none: `Gaps.ANodeWithNoPeerReportsNone…`.
+- Seeds 9089, 18906 and 12326 of the shops' swarm, which were once late.
+
+## Leads that nobody has confirmed
+
+None was tried again, and none has a test.
+
+- A home node was [once found dead](silent-deaths.md) after a pause.
+- A node [lacked the last fork after 120 s](../outside-checks/ninth.md), perhaps because its recorder slowed it.
+- [One soak](../outside-checks/tenth.md) had three misses by `lookup`, and four needless `queue-full`.
+- A replaced payment was `seen` after a return to a branch over 70 minutes old, and a count stuck at 6 s: [the fifth](../outside-checks/fifth.md) and [the sixth check](../outside-checks/sixth.md).
+- [An hour at 10,000 a second](../cold-entries.md) had 9,436 refusals. [Older runs across machines](../../results/cluster/README.md) broke deadlines under outages, and later ones did not.
+- Attacks that were only read: [by outbound peers](../attack-outbound.md), [on budgets](../one-budget.md), [by silent strangers](silent-strangers.md) and [on quiet links](../attacks-on-quiet-links.md).
