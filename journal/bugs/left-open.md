@@ -29,6 +29,8 @@ One rule might cure the rest, and was not tried: on a dated chain, answer `503` 
 - A needless gap after a restart with an empty book. A node with no peer now reports none: `Gaps.ANodeWithNoPeerReportsNone…`.
 - Seeds 9089, 18906 and 12326 of the shops' swarm, which were once late.
 
+One case is no bug. After an upgrade, a sale that an older version called `replaced` by a guess [is open again](../migrations.md). That takes back an answer which had no proof.
+
 ## Leads that nobody has confirmed
 
 None was tried again, and none has a test.

@@ -1,12 +1,13 @@
 """What the command line's light wallet takes on its gateways' word. docs/known-issues.md describes each."""
 
 import socket
+import time
 
 import pytest
 
 from light_wallets import SHOP
 from mock_gateways import refusal, terms_of
-from nodes import larkspur
+from nodes import larkspur, wait_for
 from runs import demand, fails_by
 from test_lying_gateways import Scene
 
@@ -40,6 +41,16 @@ def test_a_payment_that_every_gateway_refuses_holds_up_no_later_one(scene):
     scene.wallet.pay(40)
     first = [(each.payee, each.amount) for each in map(terms_of, scene.network.payments) if each.nonce == 0]
     demand(first, [(SHOP, 40)], blocked=[])
+
+
+@fails_by("late")
+def test_a_payment_that_three_gateways_swallow_is_out_with_three_seconds_left_to_spread(scene):
+    for gateway in scene.own, scene.stand_in, scene.spare:
+        gateway.swallows = True
+    began = time.monotonic()
+    scene.start("pay", SHOP, 25)
+    wait_for(lambda: scene.network.payments, "the payment to get out", 120)
+    demand(time.monotonic() - began < 7, True, late=False)
 
 
 @fails_by("plain_http")

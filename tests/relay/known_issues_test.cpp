@@ -71,6 +71,22 @@ TEST(KnownIssue, APeerThatPaysForALongFlowInOneBlockPutsOffNoGap) {
   EXPECT_EQ(gaps_of(shop), std::vector{payment(hoard.size() + 1).id()});
 }
 
+TEST(KnownIssue, GapsAreInTimeAfterALongAbsenceThoughNoPeerGivesListings) {
+  constexpr std::uint32_t kMissed = 400'000;
+  TestNetwork network;
+  Settings older = listening();
+  older.features &= ~wire::kListings;
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(older));
+  Block snapshot{.height = 1};
+  for (std::uint32_t number = 0; number < kMissed; ++number)
+    snapshot.confirmed.push_back(TxId::of(std::bit_cast<std::array<std::uint8_t, 4>>(number)));
+  shop.relay->settle(network.now(shop), snapshot);
+  network.run(kReturn);
+  ASSERT_TRUE(!shop.gaps.empty() && network.nobody_was_dropped());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), kMissed), "shop.gaps");
+}
+
 TEST(KnownIssue, AStemThatComesAgainWithFewerHopsIsNotPassedOnAgain) {
   TestNetwork network;
   TestNode& node = network.add(listening());

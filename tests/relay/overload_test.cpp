@@ -67,6 +67,14 @@ TEST(Overload, BeyondWhatTheNetworkCarriesWalletsAreRefusedWithinASecondAndThenH
   }
 }
 
+TEST(KnownIssue, TheFirstCutLeavesWalletsAtLeastHalfOfWhatTheNetworkCarries) {
+  Steady network = honest_network(8000);
+  std::uint64_t least = UINT64_MAX;
+  for (int second = 0; second < 20; ++second) least = std::min(least, network.run(40'000, 1s));
+  ASSERT_LT(network.worst_lag, tuning::kPromisedSpread / 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least, 4000), "least");
+}
+
 TEST(Overload, TheCapFollowsWhatTheNetworkCarriesDownAndUp) {
   Steady network = honest_network(20'000);
   network.run(40'000, 60s);

@@ -23,6 +23,29 @@ TEST(KnownIssue, AnAccountThatIsLongUnusedTakesNoMemory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(node.ledger.accounts_in_memory(), 10), "accounts_in_memory");
 }
 
+TEST(KnownIssue, AStartReadsNoOwnPaymentThatHasExpired) {
+  const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
+  constexpr std::size_t kCount = 2000;
+  FragileFolder folder;
+  {
+    KeepingNode node(folder, false, true, /*started_at=*/50);
+    for (std::uint64_t serial = 0; serial < kCount; ++serial) {
+      node.store.save(payment(serial));
+      node.store.retire({payment(serial).id()});
+    }
+    node.set_clock(110);
+    node.time += std::chrono::minutes(30);
+    node.store.save(make({.expiry = 150}));
+    ASSERT_TRUE(node.await(make({.expiry = 150})));
+    node.set_clock(111);
+    ASSERT_EQ(node.state(payment(0).id()), "expired");
+  }
+  const std::size_t before = folder.bytes_read();
+  const KeepingNode node(folder, false, true, /*started_at=*/111);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(folder.bytes_read() - before, kCount * payment(0).size() / 2),
+                          "bytes_read");
+}
+
 TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   DroppedIds dropped(/*most_set_aside=*/0);
   DroppedIdNotes notes;
