@@ -83,8 +83,11 @@ tl::expected<GatewayBackend::Quote, ApiError> GatewayBackend::first_quote(const 
     auto quote = read_answer(gateway, gateway.get("/v1/fees"), [&](const boost::json::value& fees) {
       is_our_network = fees.at("network").as_string() == name(network_);
       const auto bits = std::min<std::uint64_t>(number_in(fees, "prefix_bits"), kMostPrefixBits);
+      const std::int64_t now = read_clocks().minute;  // older gateways name none
+      const std::int64_t theirs =
+          fees.as_object().contains("minute") ? fees.at("minute").to_number<Minute>() : now;
       return Quote{place, number_in(fees, "min_fee"), number_in(fees, "suggested"),
-                   static_cast<unsigned>(bits)};
+                   static_cast<unsigned>(bits), theirs - now};
     });
     if (quote ? is_our_network : unless_busy && quote.error().status == 429) return quote;
     troubles +=
@@ -177,10 +180,22 @@ tl::expected<PaymentTerms, std::string> GatewayBackend::terms(const PublicKey& p
   const auto account = account_of(payer);
   if (!account) return tl::unexpected(account.error().message);
   const Quote own = own_.value();
-  const Quote other = std::max(own.min_fee, own.suggested) > 1 ? first_quote(seconders()).value_or(own) : own;
-  return PaymentTerms::of(minute, network_, *account,
-                          boost::json::object{{"min_fee", std::min(own.min_fee, other.min_fee)},
-                                              {"suggested", std::min(own.suggested, other.suggested)}});
+  const bool needs_a_second = std::max(own.min_fee, own.suggested) > 1 || std::abs(own.minutes_ahead) > 1;
+  const Quote other = needs_a_second ? first_quote(seconders()).value_or(own) : own;
+  PaymentTerms terms =
+      PaymentTerms::of(minute, network_, *account,
+                       boost::json::object{{"min_fee", std::min(own.min_fee, other.min_fee)},
+                                           {"suggested", std::min(own.suggested, other.suggested)}});
+  const std::int64_t nearer =
+      std::abs(own.minutes_ahead) < std::abs(other.minutes_ahead) ? own.minutes_ahead : other.minutes_ahead;
+  terms.minutes_ahead = std::abs(nearer) > 1 ? nearer : 0;  // the minute may have turned on the way
+  return terms;
+}
+
+// A gateway that has just started names too few. A spy would name too many, so more take two gateways' word.
+unsigned GatewayBackend::others_prefix_bits() const {
+  return std::min(first_quote(carriers_from(own_.value().from + 1)).value_or(Quote()).prefix_bits,
+                  first_quote(checkers()).value_or(Quote()).prefix_bits);
 }
 
 // Returns whether one more carrier has taken it.
@@ -200,6 +215,7 @@ bool GatewayBackend::hand_on(Delivery& delivery, const RawTx& payment, Submissio
 std::optional<bool> GatewayBackend::is_listed(Delivery& delivery, const Places& places, const TxId& id,
                                               unsigned bits) const {
   const auto listing = first_listing(places, id, bits);
+  delivery.was_cut = listing && listing->cut;
   if (!listing) return std::nullopt;
   if (listing->state == "replaced" && delivery.call_it_replaced.insert(listing->from).second) {
     for (const std::size_t taker : delivery.given) is_listed(delivery, {taker}, id, kWholeIdBits);
@@ -216,7 +232,7 @@ bool GatewayBackend::takers_outvote_the_rest(Delivery& delivery, const TxId& id)
 
 std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission kind) {
   if (const auto own = own_gateway(); !own) return Unsent{own.error(), true};
-  const Quote own = own_.value();
+  Quote own = own_.value();
   Delivery delivery{.waiting = carriers_from(own.from)};
   int checks = 0;
   const auto is_out_after = [&](std::chrono::milliseconds pause) {
@@ -225,6 +241,7 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
     if (checks++ > 0) std::ranges::reverse(places);
     const auto listed = is_listed(delivery, places, payment.id(), own.prefix_bits);
     delivery.denied = listed == false;
+    if (checks == 1 && delivery.was_cut) own.prefix_bits = std::max(own.prefix_bits, others_prefix_bits());
     return listed == true;
   };
   const auto next_carrier_agrees = [&] {

@@ -9,9 +9,11 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from . import doubt
-from .errors import LarkspurError, Refused, TimedOut
+from .errors import LarkspurError, Refused, TimedOut, not_signed
 from .gateway import WHOLE_ID_BITS, Gateway, RateLimited
-from .payment import LATE_BLOCK_MINUTES, Key, Payment
+from .payment import (
+    LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, SHORTEST_LIFE_MINUTES, USUAL_LIFE_MINUTES, Key, Payment, this_minute
+)
 
 MOST_GATEWAYS = 6
 TRIES, RETRY_SECONDS = 4, 1
@@ -21,7 +23,7 @@ ENOUGH_REFUSALS = 2
 OUT = "seen", "confirmed"
 LONGEST_PREFIX_BITS = 20  # no pool has enough ids to cut a list of those
 STAND_IN_SECONDS = 20  # after which the own gateway is tried again
-SHORTEST_LIFE_SECONDS = 300  # so a watcher that was away for less has missed nothing
+LATE_START_SECONDS = 60  # a watcher's first page may take this long without a gap
 
 T = TypeVar("T")
 
@@ -49,6 +51,11 @@ def _listing(gateway: Gateway, payment_id: str, bits: int, most_bits: int = 0) -
     return None
 
 
+def _doubts_our_clock(fees: dict[str, Any]) -> bool:
+    life = this_minute() + USUAL_LIFE_MINUTES - fees.get("minute", this_minute())
+    return not SHORTEST_LIFE_MINUTES <= life <= LONGEST_LIFE_MINUTES
+
+
 def _hex_key(text: str) -> str:
     if not re.fullmatch(r"[0-9a-fA-F]{64}", text):
         raise ValueError("a key or an id must be 64 hex digits")
@@ -66,6 +73,7 @@ class _Delivery:
         self._payment, self._replace, self.waiting = payment, replace, carriers
         self._given: list[Gateway] = []
         self.is_taken = False
+        self.was_cut = False  # a checker's list
         self._refusals = 0
         self._denied = False  # the last check was answered, and did not list it
         self._call_it_replaced: set[Gateway] = set()
@@ -90,6 +98,7 @@ class _Delivery:
         self._denied = False
         with suppress(TimedOut):
             checker, state = _first_answer(checkers, lambda each: each.listing(self._payment.id, bits))
+            self.was_cut = state is None
             self._denied = not self._hear(checker, state)
             return not self._denied
         return False
@@ -140,12 +149,17 @@ class Gateways:
         self._known_out: set[str] = set()
 
     def fees(self) -> dict[str, Any]:
-        """`min_fee` and `suggested`, for each byte. Above the chain's least, each is the lower of two gateways'."""
+        """`min_fee` and `suggested`, for each byte. Above the chain's least, each is the lower of two gateways'.
+
+        It refuses a clock by which they would refuse a payment, since that would hold its nonce until it expired.
+        """
         own, fees = self._choose()
         other = fees
-        if max(fees["min_fee"], fees["suggested"]) > 1:
+        if max(fees["min_fee"], fees["suggested"]) > 1 or _doubts_our_clock(fees):
             with suppress(TimedOut):
                 other = _first_answer(self._carriers_after(own) + self._checkers, self._quote)[1]
+        if _doubts_our_clock(fees) and _doubts_our_clock(other):
+            raise not_signed(422, "bad-expiry", "the gateways' time is far from this machine's. Check the clock")
         return {member: min(fees[member], other[member]) for member in ("min_fee", "suggested")}
 
     def account(self, key: str) -> dict[str, Any]:
@@ -166,12 +180,15 @@ class Gateways:
         """Returns its id once it is out. After any error it may be on its way all the same, since a gateway may lie."""
         doubt.note_try(payment.id)
         own, fees = self._own()
-        delivery = _Delivery(payment, replace, [own, *self._carriers_after(own)])
+        delivery, bits = _Delivery(payment, replace, [own, *self._carriers_after(own)]), fees["prefix_bits"]
 
         def comes_out(is_first_round: bool) -> bool:
-            first_wait, bits = random.SystemRandom().uniform(*FIRST_CHECK_SECONDS), fees["prefix_bits"]
+            nonlocal bits
+            first_wait = random.SystemRandom().uniform(*FIRST_CHECK_SECONDS)
             if is_first_round and delivery.is_out_after(first_wait, self._checkers, bits):
                 return True
+            if is_first_round and delivery.was_cut:
+                bits = max(bits, self._others_prefix_bits(own))
             wait = SECOND_CHECK_SECONDS if is_first_round else CHECK_AFTER_RESEND_SECONDS
             return delivery.is_out_after(wait, self._checkers[::-1], bits) or delivery.next_carrier_agrees(bits)
 
@@ -205,7 +222,7 @@ class Gateways:
 
         All but its signature is one gateway's word. `{"type": "gap"}` says that some may have been missed.
         """
-        payee, after, heard_at = _hex_key(payee), "", time.time()
+        payee, after, began_at, is_first = _hex_key(payee), "", time.time(), True
         shown: dict[str, Payment] = {}  # a gateway that restarts lists them again
         while True:
             asked_at = time.monotonic()
@@ -218,10 +235,11 @@ class Gateways:
                 on_retry(why)
                 _sleep_until(asked_at + RETRY_SECONDS)
                 continue
-            if page.gap or (not after and time.time() >= heard_at + SHORTEST_LIFE_SECONDS):
+            # A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
+            if page.gap or (not after and (not is_first or time.time() >= began_at + LATE_START_SECONDS)):
                 yield {"type": "gap"}
-            after, heard_at = page.next_after, time.time()
-            oldest = heard_at // 60 - LATE_BLOCK_MINUTES
+            after, is_first = page.next_after, False
+            oldest = this_minute() - LATE_BLOCK_MINUTES
             shown = {payment.id: payment for payment in shown.values() if payment.expiry >= oldest}
             for payment, state in page.payments:
                 if payment.id not in shown and payment.network == self._network and payment.expiry >= oldest:
@@ -239,6 +257,13 @@ class Gateways:
         if fees["network"] != self._network:
             raise TimedOut(f"{gateway.name} is not on the network {self._network}")
         return fees
+
+    def _others_prefix_bits(self, own: Gateway) -> int:
+        """A gateway that has just started names too few. A spy would name too many, so more take two gateways' word."""
+        with suppress(TimedOut):
+            groups = self._carriers_after(own), self._checkers
+            return min(int(_first_answer(group, self._quote)[1]["prefix_bits"]) for group in groups)
+        return 0
 
     def _own(self) -> tuple[Gateway, dict[str, Any]]:
         """The wallet's own gateway, or its stand-in for a while, and its fees."""
