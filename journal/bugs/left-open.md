@@ -21,7 +21,7 @@ Nine bugs were put down to wrong clocks, nearly all with blocks that have no `ti
 
 One rule might cure the rest, and was not tried: on a dated chain, answer `503` and vouch for nothing until blocks have borne out the clock. Each start would then cost wallets three blocks.
 
-**Queued evidence needs no undated blocks.** A clock that is 50 s slow is too little off for blocks to overrule it. Behind 14,000 funded rivals, a shop's count reached 11 s.
+**Queued evidence needs no undated blocks.** A clock that is 50 s slow is too little off for blocks to overrule it. Behind 14,000 funded rivals, a shop's count passed 10 s.
 
 ## What did not show
 

@@ -31,7 +31,8 @@ struct DatedBridge {
       }
       watch.block_taken(network.now(shop), network.time());
       const auto note = [&] {
-        longest = std::max(longest, watch.covered_for(network.now(shop), sale.id()));
+        for (const RawTx& sale : sales)
+          longest = std::max(longest, watch.covered_for(network.now(shop), sale.id()));
         return false;
       };
       network.run_until(note, 2s);
@@ -40,8 +41,8 @@ struct DatedBridge {
   }
   // The sale and its rival both expire in this many minutes.
   void cheat(Minute minutes) {
-    sale = sized(kCheat, 0, 300, 1000, 1, kToday + minutes);
-    line.pay_both_ends({sale}, {sized(kCheat, 0, 300, 1000, 2, kToday + minutes)});
+    sales = {sized(kCheat, 0, 300, 1000, 1, kToday + minutes)};
+    line.pay_both_ends(sales, {sized(kCheat, 0, 300, 1000, 2, kToday + minutes)});
   }
 
   LineOfNodes line;
@@ -50,7 +51,7 @@ struct DatedBridge {
   TestNode& between = *line.line[2];
   TestNode& far = *line.line[4];
   Watch watch{*shop.relay, shop.settings};
-  RawTx sale = spend(kCheat, 0, 1);
+  std::vector<RawTx> sales;
   bool between_hears_blocks = true;
 };
 
@@ -94,23 +95,24 @@ TEST(KnownIssue, NoShopShipsWhileTheOnlyWayAcrossHasAFastClockAndAwaitsItsBlocks
   EXPECT_TRUE(town.line.no_rival_is_covered());
 }
 
-// The clock is too little off for blocks to overrule it, and turns away only the rivals.
+// The clock is too little off for blocks to overrule it, and turns away only the rivals. A piece of evidence
+// has any place in the queue, so the cheat buys several things.
 TEST(KnownIssue, ThousandsOfFundedRivalsHoldUpNoEvidence) {
+  constexpr std::uint64_t kSales = 30;
   const auto count_ms_behind = [](std::uint64_t decoys) {
     DatedBridge town;
     town.between.clock_ahead = -50s;
     Block funds;
     std::vector<RawTx> firsts, rivals;
-    for (std::uint64_t payer = 100; payer < 100 + decoys; ++payer) {
+    for (std::uint64_t payer = 0; payer < kSales + decoys; ++payer) {
       funds.accounts.push_back(funding(payer, 5000).accounts[0]);
-      firsts.push_back(spend(payer, 0));
+      (payer < decoys ? firsts : town.sales).push_back(spend(payer, 0));
       rivals.push_back(sized(payer, 0, 300, 1000, 2, kToday + 71));
     }
-    rivals.push_back(sized(kCheat, 0, 300, 1000, 2, kToday + 71));
     town.line.settle_all(town.network.dated(funds));
     town.network.inject(town.far, firsts);
     town.longest_count(1min - town.network.time().time_since_epoch());
-    town.network.inject(*town.line.line[0], {town.sale});
+    town.network.inject(*town.line.line[0], town.sales);
     town.network.inject(town.far, rivals);
     EXPECT_TRUE(town.far.has(rivals));
     const Duration count = town.longest_count(16s);
