@@ -16,3 +16,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The clients](clients.md) | Power cuts under the wallets, TypeScript's readers, and light wallets behind proxies, at `1e7d734a` |
 | [The wallets' fixes](wallets-fixes.md) | Order ids, and older wallet files |
 | [The fixes for shops](shops-fixes.md) | `Watch`, posts of blocks, the token, and the store's forks and short disks |
+| [The relay's fixes](relay-fixes.md) | Links, missed payments, few network groups, and a sender's patience |
