@@ -18,7 +18,7 @@ It also blamed both hops, so its next payment left by a third node. In the simul
 Without that, the launch waits for the deadline. A hop is also blamed if the next one turns out not to hold the payment. That can never blame both.
 
 A catch-up or a late block can outlast the deadline. So hops now answer `Declined`, and public nodes tell their `Height`. The payment's time stands still if the sender lags against every source, and two nodes' answers fit that lag.
-After 20 s it takes a third. A hop that refused is given the payment again when its ledger has caught up. If another hop delivers first, it loses its place.
+After 20 s it takes a third. A hop that refused is given the payment again after each of its blocks. If another hop delivers first, it loses its place.
 
 | considered | why not |
 | --- | --- |
@@ -31,6 +31,8 @@ After 20 s it takes a third. A hop that refused is given the payment again when 
 
 Two things failed in the swarm. A restored payment first went to a peer as a stem, so as to get an answer. That is a duplicate, so hops now answer a home node's launch too.
 And four seeds of `most-nodes-fail` became late, as others had been before: a launch at 6.5 s leaves a slow network too little time. There a payment that seems swallowed is now launched up to 1 s sooner.
+
+An outside check found a third. A payment was first sent again only when the two heights were equal. If the sender's chain stalled, they might never be, and an old refusal held the payment without end.
 
 On seed 1 of each scenario, spies then named 17.1% in the spike, and had a precision of 16.2% with late blocks. Of 1,500 fresh swarm seeds from 90,000,001, none broke a promise.
 Of 150 fresh seeds of `most-nodes-fail` from 2001, none was late, against two before. `black-holes` on 2,100 nodes and seed 71 took 0.41 s at the median, 1.00 s at p99 and 3.1 s at most, with 12.3% named.

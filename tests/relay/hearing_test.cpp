@@ -106,6 +106,17 @@ TEST(Hearing, HopsThatHearOfThePayersFundsLateAreGivenThePaymentAgain) {
   }
 }
 
+TEST(Hearing, AnOldRefusalHoldsUpNoPaymentOfASenderWhoseChainHasStalled) {
+  HeardSender world;
+  world.network.settle(world.leaf, funding(9, kRich));
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(9, 0)));
+  world.network.run(2s);
+  world.tell_others(funding(9, kRich));
+  world.tell_others({});
+  world.network.run(1s);
+  EXPECT_TRUE(world.is_out(spend(9, 0)));
+}
+
 // The payment is valid by the newest ledger, so its time runs.
 TEST(KnownIssue, HopsThatHearOfThePayersFundsVeryLateBringOnNoThirdHop) {
   HeardSender world;
