@@ -8,6 +8,11 @@
 
 **Fix.** A node counts as connected only while some link has not fallen silent. So the end of a silence is a new connection, and the payment waits for its usual hop. Of 36 such payments, all took that hop.
 
+At first that also held for a node with nobody to dial. It has no hops to wait for, and its payments were late while its only peer was frozen.
+And the seconds before a silence is noticed counted against a payment's waits, so a flapping line used them up. Both are put right.
+
 **Cost.** Such a payment may wait 1.5 s longer, as after any outage.
+
+**What is left.** If a line returns only for moments in which no hop is heard, a payment may still go to a peer. `KnownIssue.ALineThatReturnsForMoments…` shows that.
 
 **Test.** `Hearing.AfterAShortOutage…`, and the story `four_seconds_without_a_line`.

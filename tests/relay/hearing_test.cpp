@@ -175,7 +175,8 @@ TEST(Hearing, AFirstPaymentThatIsNeitherPushedNorOfferedIsShownToNoPeer) {
   EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
 }
 
-TEST(Hearing, AfterAShortOutageOfItsOwnLineASenderWaitsForItsHops) {
+// Before the outage ends, the line `returns` that often for a moment.
+bool shown_after_an_outage(int returns) {
   HeardSender world;
   const auto freeze = [](TestLink* link, bool frozen) { link->out.frozen = link->back.frozen = frozen; };
   for (const auto& links : {world.feeds, world.hops}) {
@@ -184,8 +185,14 @@ TEST(Hearing, AfterAShortOutageOfItsOwnLineASenderWaitsForItsHops) {
       freeze(link, true);
     }
   }
-  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  EXPECT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
   world.network.run(4200ms);
+  for (int moment = 0; moment < returns; ++moment) {
+    for (TestLink* feed : world.feeds) freeze(feed, false);
+    world.network.run(100ms);
+    for (TestLink* feed : world.feeds) freeze(feed, true);
+    world.network.run(3500ms);
+  }
   for (TestLink* feed : world.feeds) freeze(feed, false);
   world.keep_talking(1s);
   for (TestLink* hop : world.hops) {
@@ -194,7 +201,15 @@ TEST(Hearing, AfterAShortOutageOfItsOwnLineASenderWaitsForItsHops) {
   }
   world.network.run(2s);
   EXPECT_TRUE(world.is_out(spend(1, 0)));
-  EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
+  return world.shown_to_a_peer(spend(1, 0));
+}
+
+TEST(Hearing, AfterAShortOutageOfItsOwnLineASenderWaitsForItsHops) { EXPECT_FALSE(shown_after_an_outage(0)); }
+
+// Only its peers are heard in those moments. The last resort can be due before the next silence is noticed.
+TEST(KnownIssue, ALineThatReturnsForMomentsBringsOnNoThirdHop) {
+  const bool shown = shown_after_an_outage(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(shown), "shown");
 }
 
 TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateThoughAllPeersButOneBackThem) {
