@@ -35,7 +35,8 @@ def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_tim
     simulate("wiped-sender")
 
 
-@pytest.mark.parametrize("seed", [17, 208, pytest.param(303, marks=fails_by("refused_needlessly"))])
+# Seed 303 had refusals. Seeds 301 to 330 now pass, which are too few to call that gone.
+@pytest.mark.parametrize("seed", [17, 208, 303])
 def test_nodes_that_return_in_a_spike_on_long_links_get_what_is_due_in_time(seed):
     simulate("far-return-in-a-spike", "--seed", str(seed))
 
@@ -89,6 +90,12 @@ def test_a_slow_clocks_short_lived_payments_are_in_time_where_they_are_valid():
 @usually_fails("S8 missed-sale")
 def test_a_shop_that_was_away_for_minutes_sees_its_sales_in_time():
     soak("absence", 15013, "S8 missed-sale")
+
+
+@fails_by("BUG")
+def test_a_peer_that_returns_wiped_takes_nobody_off_the_network():
+    in_own_network = ["unshare", "--map-root-user", "--net", sys.executable, "-B"]
+    run([*in_own_network, "tests/known_issues/scripts/wiped_peer_returns.py"], "(BUG)")
 
 
 def test_a_distant_public_node_whose_upload_shrinks_keeps_its_deadlines():
