@@ -130,3 +130,34 @@ Both fail `swarm --set network.send_proxy=0.3`, and both are [known issues](../d
 - **701298** fails without a proxy too. In the network's first 30 ms, three nodes [replace a seed that has yet to get a block](bugs/replaced-on-an-old-count.md). With that rule taken out, the seed passes.
 - **702880.** Of 19 public nodes, 16 go down while a payment's first four visits are under way. A black hole answers, so the key is not stranded.
   When it is widened, one of its new routes leads to an honest node that is up, by a circuit that stalls. The other such node is tried 3 s later, and the payment is 1 s late.
+
+## From `a106f72f` to `adf3486f`
+
+Every verdict is by reading alone. Nothing was run.
+
+| change | verdict |
+| --- | --- |
+| Swarm seed 14037221 had to pass, and is now expected to be late (`a94eccaf`, `0bff79bf`) | **Looser.** The test was right, and the node was not fixed. R10 may excuse a wiped node while no seed is up, but the judge calls this run late and the known issues list it as a bug. That new messages only shifted the dice is plausible, but no trace or count of seeds is recorded. Any lateness in this run now passes, though a loss does not. |
+| `swarm --uploads --lines --seed 1021` is expected to refuse needlessly, where it was late (`a94eccaf`) | Stricter than at `a106f72f`, when any violation would do. But it now shows a breach of R19, and no longer the lateness that it is named for. |
+| Each expected failure names its kinds of violation, and each seed runs alone (`26a9c398`) | Stricter. It still bounds neither how many violations there are, nor how late a payment is. |
+| Seeds 9210135, 63000796 and 63010533, nine of `most-nodes-fail` and two of `return-beside-a-backlog` must pass | Stricter. No seed was dropped, and each bug keeps a failing case. |
+| `uneven-delays`, `spike-on-thin-lines`, `late-blocks-after-a-restart`, and new tests of `Teeth` and of light wallets | Additions. Those that are expected to fail replace no passing test. |
+| `KnownIssueOfARush` takes seed 4 (`9419be2a`) | As strict. Seed 3 must now pass. Whether seed 4 failed before that change is not recorded there. |
+| The test of scarce slots in a power loss is split in two | Stricter. Without the wait, refusals no longer count as acknowledgements. With it, the old checks stay. |
+| A backlog is due 30 s after the last full pool has room (`fd71ad0a`) | Stricter, and tested both ways. It only adds a deadline. One honest pool that stays full to the end turns that off for all. |
+| The testnet dates a skewed node's entries by when it read them (`c9e3d008`) | The old sum was wrong for a node that goes by the chain, and deadlines are mostly stricter now. But it is **looser** in two ways, in runs with a chain, for each node that is 50 s or more off. Nothing checks its `at_ms`, or that an entry shows soon after it, and A9 has no such exception. And an entry that is first read after a pause or a crash counts from that stop, if either reading of its claim falls in the 5 s or so before. The wrong reading does so when the outage is about as long as the skew, so an arrival after the return can count as one before the stop. That lasts only until the first complete page. |
+| The simulated shop ends the cover of what a start has expired (`5b113a5a`) | **Looser, and fair.** The old record kept a cover that S1 and S2 forbid, and so reported false silent rivals. But the lab now ends it by itself, so the simulator can't notice a real stream that fails to (S19). It has no test of its own, and three of its twelve seeds were not replayed. |
+| The traffic meter names four new messages | As strict. The names are in the messages' order. |
+| The model dates a watch's key before it judges the first page (`c1c5c470`) | **Looser, and right.** A first page may now have `late-key`, on the same terms as any later page. W5 asks for that gap. |
+| The model's short disk (`c1c5c470`) | An addition, on new seeds only. It has two excuses. A block may get `503` with under 8 MiB free, which is wider than the documented 2 MiB left over, but its repeat must succeed. And after one squeeze the node may trust its clock until the next leap of two minutes, even once the disk has room and across restarts. That is wider than the guide, and can hide an early deletion (Z1, Z4) on those seeds. |
+| The model's node sets `blocks_lack_time` (`b18af835`) | As strict. It keeps the old stories, and the refusal has its own test. |
+| Three known issues of the model, and six more seeds, must pass | Stricter. |
+| `TheWallClockIsInCharge…` asks for deletion only after the probation | **Looser, and allowed.** Hiding is still due at once. The old line had a clock 55 s fast delete early, against Z1. But it was relaxed for the right and the slow clock too, so this test would miss a node that keeps expired payments for 70 minutes after a start although blocks bear its clock out. That costs disk (O13). The new test of a fast start limits such a lag to a minute after a restart. |
+| A guest's payment is `relaying` at the node's own API, and `kOwn` in the store, where it was unknown | As strict. The old answer broke A20. N3 and G2 bind the public address, whose checks are unchanged. It must still stay out of the own outbox. |
+| The other changes to the tests of gateways, their twins, guests and the configuration | Additions. The bulletin's old tests get a ledger that has spent nothing. The test of a stop tries again only if its own timing missed, and each try must get `202`. |
+| The soak no longer excuses a gateway for a payment in doubt (`34deb093`) | Stricter. |
+| The documented session passes `--order`, and the rolling upgrade `--again` (`e90fd283`) | As strict in what they assert, and the nonces must still have no gap or repeat. They follow a changed command, which now refuses an equal order while the first is unconfirmed. So the upgrade no longer shows that an unchanged script goes on paying, and such a script would not. No promise says that it does. Nor does it show a plain command resuming what the old program left unfinished (N6). |
+| The planted bug `unsigned-stems` | The same bug, moved to fit the code. |
+| `Echo.OfAnyNumberOfAccomplices…`, for [the test that took three witnesses](bugs/two-accomplices-end-the-relaying.md) | The reasoning is sound: no count of witnesses can keep R2 with one honest peer, and delivery to that peer is the better check. The count is still **looser** than before `c7aed660`. R2 allows that only if tallies count as relaying. The new test never asserts that the honest peer lacked the payment at the echo, or that the outbox emptied, and it restarts only if it did. So it could pass with no attack or restart. It leaves out echoes before the second attempt, and its restart loses no unsynced write. |
+| [Nothing but an id cures a kill as `pay` returns](bugs/killed-as-pay-returned.md) | Sound, if the call stays as it is and an equal second order must be paid: the retry and the new order then have the same disk and the same arguments. As worded it says too much. Refusing every equal order for good, unless it has `again`, would end the double payment for plain calls, and leave it only for those with `again`. A second call, by which the caller says that it has recorded the result, is another way, though it changes the interface as an id does. The entry weighs neither. |
+| The check of that kill now passes an id | **Looser.** L10 says "through errors and crashes", and asks for no id. So the bug is open for calls without one. A strict expected failure keeps that case for both clients, but the wallets' model kills such calls only at their first two syncs. It is listed in the limits, and not in the known issues. By the guide, the command line has the opposite harm: it takes the next equal order for the first. |

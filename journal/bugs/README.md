@@ -30,6 +30,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An entry was called `replaced` once an incomplete snapshot was forgotten](snapshot-forgotten-before-its-entry.md)
 - [A fork replaced a sale that a forgotten snapshot had spent](fork-replaced-after-a-forgotten-snapshot.md)
 - [A snapshot and a power cut gave a needless gap](gap-after-a-snapshot-and-a-power-cut.md)
+- [The parts of a wrong snapshot join the one that replaces it](old-parts-join-a-new-snapshot.md)
 
 ## A fork or a reset of the ledger was undone only in part
 
@@ -335,6 +336,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node on a thin line showed which payments were its own](thin-line-showed-own-payments.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
+- [The sides of many partitions name a busy key](sides-of-partitions.md)
 
 ## A node lost its peers, or could not find others
 
@@ -406,6 +408,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The command line repeated an unconfirmed order at its own node](repeat-at-a-node-paid-again.md)
 - [A retry paid an order that had been cancelled](retry-undid-a-cancellation.md)
 - [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
+- [Six faults in the first orders with ids](first-order-ids.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -454,6 +457,10 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 - [The suggested fee climbed on a chain whose blocks took everything](suggested-fee-followed-itself.md)
 - [The suggested fee stayed high over an empty pool](suggested-fee-outlived-its-backlog.md)
+
+## Nothing bounded
+
+- [A home node that had once supplied a public node offered it everything for good](offers-for-as-long-as-the-link.md)
 
 ## The API trusted its callers, or let one crowd out another
 

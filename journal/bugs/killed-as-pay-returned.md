@@ -15,3 +15,5 @@ Refusing every equal order until the first has expired fails for a later retry. 
 **Cost.** Each id stays in the book.
 
 **Test.** `test_a_kill_at_any_sync…` and `test_a_disk_error_is_raised_only…`.
+
+A second reader named two cures that would change the call, and that nobody has tried: refusing an equal order for good unless it has `again`, or a further call that acknowledges the result. So it stays among the known issues.

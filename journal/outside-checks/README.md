@@ -17,3 +17,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The wallets' fixes](wallets-fixes.md) | Order ids, and older wallet files |
 | [The fixes for shops](shops-fixes.md) | `Watch`, posts of blocks, the token, and the store's forks and short disks |
 | [The relay's fixes](relay-fixes.md) | Links, missed payments, few network groups, and a sender's patience |
+| [The fixes for operators](operators-fixes.md) | Upgrades, restores, power cuts, and disks that hang, fill or fail |

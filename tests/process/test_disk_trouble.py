@@ -350,6 +350,24 @@ def test_a_bad_sector_in_the_outbox_or_the_pool_stops_no_start_and_no_payment(ne
     hub.wait_holds(own)
 
 
+@pytest.mark.parametrize("files", ["outbox-", "pool-"])
+def test_a_read_error_in_every_copy_stops_one_start_and_loses_nothing(network, wallet, tmp_path, files):
+    hub = network.public()
+    home = network.home(hub, env=troubled(tmp_path, files))
+    home.wait_holds(pooled := hub.accept(wallet.pay_many(3)))
+    hub.stop()
+    own = home.accept(wallet.pay_many(3))
+    home.stop()
+    for path in home.data.glob(files + "*"):
+        os.utime(path, (0, 0))
+    (tmp_path / "disk.unreadable").touch()
+    with pytest.raises(AssertionError, match="Input/output error"):
+        home.start()
+    (tmp_path / "disk.unreadable").unlink()
+    for node in hub.start(), home.start():
+        node.wait_holds(pooled + own)
+
+
 def test_damage_to_both_copies_of_a_payment_under_a_running_node_is_logged(lone, wallet):
     own = lone.accept(wallet.pay_many(10))
     lone.stop(), lone.start()

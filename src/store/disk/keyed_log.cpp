@@ -24,6 +24,18 @@ std::vector<NumberedName> names_of(const KeyedLog::Options& options) {
   return names;
 }
 
+// A read error may pass, so it proves no loss.
+void demand_one_readable(Folder& folder, const std::string& name, const std::string& copy) {
+  const auto read_whole = [&](const std::string& which) {
+    if (const auto file = folder.open(which)) file->read(0, file->size());
+  };
+  try {
+    read_whole(name);
+  } catch (const Unreadable&) {
+    read_whole(copy);
+  }
+}
+
 }  // namespace
 
 KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
@@ -90,6 +102,7 @@ void KeyedLog::scan_plain(std::uint32_t number) {
 
 void KeyedLog::scan_mirrored(std::uint32_t number) {
   LogFile& summed = files_[number];
+  if (summed.has_copy) demand_one_readable(folder_, names_.front().of(number), names_.back().of(number));
   std::size_t readable_to = RecordFile::kHeaderSize;
   std::size_t longest = 0;
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {

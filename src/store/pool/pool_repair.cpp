@@ -103,8 +103,10 @@ void repair_pool(const Chain& chain, Folder& folder, Minute now,
   SegmentEnd closed = SegmentEnd::kKnown;
   try {
     manifest = PoolManifest::recover(folder);
-  } catch (const Damage&) {
+  } catch (const Damage& damage) {
     const auto spare = PoolManifest::from_spare(folder);
+    // A read error may pass, and a pool that has lost both manifests is closed for good.
+    if (!spare && dynamic_cast<const Unreadable*>(&damage) != nullptr) throw;
     manifest = spare ? *spare : PoolManifest::from_names(folder);
     if (!spare) closed = SegmentEnd::kAtMost;
     if (manifest.segments.empty()) return;  // nothing says which positions were used
