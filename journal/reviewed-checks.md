@@ -161,3 +161,5 @@ Every verdict is by reading alone. Nothing was run.
 | `Echo.OfAnyNumberOfAccomplices…`, for [the test that took three witnesses](bugs/two-accomplices-end-the-relaying.md) | The reasoning is sound: no count of witnesses can keep R2 with one honest peer, and delivery to that peer is the better check. The count is still **looser** than before `c7aed660`. R2 allows that only if tallies count as relaying. The new test never asserts that the honest peer lacked the payment at the echo, or that the outbox emptied, and it restarts only if it did. So it could pass with no attack or restart. It leaves out echoes before the second attempt, and its restart loses no unsynced write. |
 | [Nothing but an id cures a kill as `pay` returns](bugs/killed-as-pay-returned.md) | Sound, if the call stays as it is and an equal second order must be paid: the retry and the new order then have the same disk and the same arguments. As worded it says too much. Refusing every equal order for good, unless it has `again`, would end the double payment for plain calls, and leave it only for those with `again`. A second call, by which the caller says that it has recorded the result, is another way, though it changes the interface as an id does. The entry weighs neither. |
 | The check of that kill now passes an id | **Looser.** L10 says "through errors and crashes", and asks for no id. So the bug is open for calls without one. A strict expected failure keeps that case for both clients, but the wallets' model kills such calls only at their first two syncs. It is listed in the limits, and not in the known issues. By the guide, the command line has the opposite harm: it takes the next equal order for the first. |
+
+The scenario of seed 14037221 was then run on seeds 1 to 200. Five were late at `a106f72f`, and three at `adf3486f`. So that bug is no more frequent, and its seed had passed by chance.

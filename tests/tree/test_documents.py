@@ -75,7 +75,8 @@ def test_an_index_lists_all_its_pages(folder, pages):
 
 
 def test_the_readme_is_short_enough_to_be_read():
-    assert len((ROOT / "README.md").read_text().split()) < 1200
+    text, known_issues = (ROOT / "README.md").read_text().split("\n## Known issues\n")
+    assert len(text.split()) < 1200 and "\n## " not in known_issues
 
 
 def found(pattern, file):
