@@ -10,7 +10,7 @@
 
 Nothing but an id cures the kill. Take the last write before the return. A program that dies just after it leaves the same disk as one that went on. The first one's retry and the second one's new order are the same call, and need opposite answers.
 Writing the note after the return, at the next call or at exit, only swaps the harm: a real second order is taken for the first, and is reported though never paid. Dropping the last sync narrows the moment and keeps it.
-Refusing every equal order until the first has expired fails for a later retry. So the check's script now passes an id when it kills.
+Refusing every equal order until the first has expired fails for a later retry. So the test passes an id when it kills. Without one, the check's case still pays twice at a kill in the last sync.
 
 **Cost.** Each id stays in the book.
 
