@@ -156,7 +156,7 @@ Every verdict is by reading alone. Nothing was run.
 | A guest's payment is `relaying` at the node's own API, and `kOwn` in the store, where it was unknown | As strict. The old answer broke A20. N3 and G2 bind the public address, whose checks are unchanged. It must still stay out of the own outbox. |
 | The other changes to the tests of gateways, their twins, guests and the configuration | Additions. The bulletin's old tests get a ledger that has spent nothing. The test of a stop tries again only if its own timing missed, and each try must get `202`. |
 | The soak no longer excuses a gateway for a payment in doubt (`34deb093`) | Stricter. |
-| The documented session passes `--order`, and the rolling upgrade `--again` (`e90fd283`) | As strict in what they assert, and the nonces must still have no gap or repeat. They follow a changed command, which now refuses an equal order while the first is unconfirmed. So the upgrade no longer shows that an unchanged script goes on paying, and such a script would not. No promise says that it does. Nor does it show a plain command resuming what the old program left unfinished (N6). |
+| The documented commands pass `--order`, and the rolling upgrade `--again` (`e90fd283`) | As strict in what they assert, and the nonces must still have no gap or repeat. They follow a changed command, which now refuses an equal order while the first is unconfirmed. So the upgrade no longer shows that an unchanged script goes on paying, and such a script would not. No promise says that it does. Nor does it show a plain command resuming what the old program left unfinished (N6). |
 | The planted bug `unsigned-stems` | The same bug, moved to fit the code. |
 | `Echo.OfAnyNumberOfAccomplices…`, for [the test that took three witnesses](bugs/two-accomplices-end-the-relaying.md) | The reasoning is sound: no count of witnesses can keep R2 with one honest peer, and delivery to that peer is the better check. The count is still **looser** than before `c7aed660`. R2 allows that only if tallies count as relaying. The new test never asserts that the honest peer lacked the payment at the echo, or that the outbox emptied, and it restarts only if it did. So it could pass with no attack or restart. It leaves out echoes before the second attempt, and its restart loses no unsynced write. |
 | [Nothing but an id cures a kill as `pay` returns](bugs/killed-as-pay-returned.md) | Sound, if the call stays as it is and an equal second order must be paid: the retry and the new order then have the same disk and the same arguments. As worded it says too much. Refusing every equal order for good, unless it has `again`, would end the double payment for plain calls, and leave it only for those with `again`. A second call, by which the caller says that it has recorded the result, is another way, though it changes the interface as an id does. The entry weighs neither. |

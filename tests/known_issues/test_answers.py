@@ -106,8 +106,13 @@ def test_a_late_block_of_payments_to_others_gives_a_shop_no_gap(network, wallet,
         node.start()
     node.wait_ready().take_block(5, paid, [wallet.account(10**5, 1)], time=(clock.true_minute + 9) * 60)
     wait_for(lambda: node.status()["missed_payments"] == 0, "the search to end", 60)
-    gaps = [event["reason"] for event in node.get(events)["events"] if event["type"] == "gap"]
-    demand(gaps, [], needless_gap=["missed-payments"])
+
+    def gaps():
+        return [event["reason"] for event in node.get(events)["events"] if event["type"] == "gap"]
+
+    with suppress(AssertionError):
+        wait_for(gaps, "a gap, which comes a moment after the search", 10)
+    demand(gaps(), [], needless_gap=["missed-payments"])
 
 
 @fails_by("forgotten")
