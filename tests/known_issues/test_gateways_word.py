@@ -2,6 +2,7 @@
 
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -43,14 +44,23 @@ def test_a_payment_that_every_gateway_refuses_holds_up_no_later_one(scene):
     demand(first, [(SHOP, 40)], blocked=[])
 
 
+def seconds_past_three_swallowers(folder):
+    folder.mkdir()
+    with Scene("command-line", folder, folder / "wallet") as scene:
+        for gateway in scene.own, scene.stand_in, scene.spare:
+            gateway.swallows = True
+        began = time.monotonic()
+        scene.start("pay", SHOP, 25)
+        wait_for(lambda: scene.network.payments, "the payment to get out", 120)
+        return time.monotonic() - began
+
+
 @fails_by("late")
-def test_a_payment_that_three_gateways_swallow_is_out_with_three_seconds_left_to_spread(scene):
-    for gateway in scene.own, scene.stand_in, scene.spare:
-        gateway.swallows = True
-    began = time.monotonic()
-    scene.start("pay", SHOP, 25)
-    wait_for(lambda: scene.network.payments, "the payment to get out", 120)
-    demand(time.monotonic() - began < 7, True, late=False)
+def test_a_payment_that_three_gateways_swallow_is_out_with_three_seconds_left_to_spread(tmp_path):
+    """Each wallet draws its first wait, and one in three is in time by that luck."""
+    with ThreadPoolExecutor(12) as wallets:
+        slowest = max(wallets.map(seconds_past_three_swallowers, (tmp_path / str(number) for number in range(12))))
+    demand(slowest < 7, True, late=False)
 
 
 @fails_by("plain_http")
