@@ -163,3 +163,5 @@ Every verdict is by reading alone. Nothing was run.
 | The check of that kill now passes an id | **Looser.** L10 says "through errors and crashes", and asks for no id. So the bug is open for calls without one. A strict expected failure keeps that case for both clients, but the wallets' model kills such calls only at their first two syncs. It is listed in the limits, and not in the known issues. By the guide, the command line has the opposite harm: it takes the next equal order for the first. |
 
 The scenario of seed 14037221 was then run on seeds 1 to 200. Five were late at `a106f72f`, and three at `adf3486f`. So that bug is no more frequent, and its seed had passed by chance.
+
+`ShopEvents.TheDiskStaysBounded…` failed once under the address sanitizer, with 168 kB against 120. It measured the files as soon as the last event was on disk, and by the code cleaning can still be under way then. It now lets cleaning go on first, with the same limit. The failure did not repeat, and nobody else has read this change.

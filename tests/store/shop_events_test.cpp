@@ -1475,11 +1475,19 @@ TEST(ShopEvents, TheDiskStaysBoundedAndOnlyAShopThatLostEventsIsToldOfAGap) {
       life.pool.expire(serial - 10);
       life.news(busy);
     }
+    // Cleaning goes on after the last event is on disk, and so do its removals.
+    std::size_t bytes = 0;
+    eventually([&] {
+      life.update();
+      bytes = 0;
+      for (const std::string& name : folder.list()) {
+        if (const auto file = name.starts_with("events-") ? folder.open(name) : nullptr)
+          bytes += file->size();
+      }
+      return bytes < kKept * 3 / 2;
+    });
+    EXPECT_LT(bytes, kKept * 3 / 2);
   }
-  std::size_t bytes = 0;
-  for (const std::string& name : folder.list())
-    bytes += name.starts_with("events-") ? folder.open(name)->size() : 0;
-  EXPECT_LT(bytes, kKept * 3 / 2);
 
   Life life(folder, kKept);
   EXPECT_THAT(life.news(busy), IsEmpty()) << "nothing is seen twice, though the first events are gone";
