@@ -378,6 +378,7 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.pool_is_shown = config.settings.takes_guests;
   options.most_expired = config.settings.pool_bytes;
+  options.needs_ledger = config.settings.chain_ledger;
   if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
   options.pool_repaired = [](std::string_view damage) {
     log_event(

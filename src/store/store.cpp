@@ -71,12 +71,13 @@ struct Store::Parts final : store::PoolListener {
               .most_expired = options.most_expired,
               .warm_segments = options.warm_segments},
              options.wall_ms, this),
-        ledger(*folder, pool, alarm, options.wake,
-               {.most_strays = options.most_strays,
-                .crowded_out = std::bind_front(&Parts::keep_recovered, this),
-                .lowest_unread = [this] {
-                  return std::min({missed.lowest_needed(), gaps.lowest(), records.notes().fork});
-                }}) {
+        ledger(
+            *folder, pool, alarm, options.wake,
+            {.most_strays = options.most_strays,
+             .crowded_out = std::bind_front(&Parts::keep_recovered, this),
+             .lowest_unread =
+                 [this] { return std::min({missed.lowest_needed(), gaps.lowest(), records.notes().fork}); },
+             .is_needed = options.needs_ledger}) {
     if (options.pool_is_shown) pool.drop_own_too();
     settlements.start();
     events.start();
@@ -318,30 +319,36 @@ TxHistory Store::history(const TxId& id) const {
   if (!record && history.fate != Fate::kConfirmed) {
     if (const auto old = parts.outbox->crowded_out(id.fingerprint()))
       record = parts.settlements.brought_up_to_date(*old);
-    if (record && record->settlement.kind == store::Settlement::Kind::kUnjudged) record.reset();
   }
   using enum store::PaymentState;
   // A record that was made during a rollback has no verdict until that ends. An old one may have lost it.
   const bool is_old = record && !record->sale && parts.records.has_outlasted(record->own.value().body.file);
   const bool lags = record && record->settlement.kind == store::Settlement::Kind::kUnjudged &&
                     (is_old || history.fate == Fate::kConfirmed || parts.ledger.confirmed(id));
-  const auto state = record && record->id == id && !lags
-                         ? std::optional(state_of(*record, parts.pool.lapsed_through()))
-                         : std::nullopt;
-  if (state == kUnvouched) history = {};
-  if (!state || state == kUnvouched) {
+  const auto state =
+      record && record->id == id && !lags
+          ? std::optional(state_of(*record, parts.pool.lapsed_through(), parts.ledger.is_lacking()))
+          : std::nullopt;
+  const bool is_undecided = state >= kUnknown;
+  const auto if_exact = [&](std::uint64_t height) {
+    return parts.ledger.lists_one_block(height) ? height : 0;
+  };
+  if (is_undecided || (history.state == State::kExpired && parts.ledger.is_lacking())) history = {};
+  if (!state || (is_undecided && parts.ledger.confirmed(id))) {
     // If the pool knows it as confirmed, the ledger has it only from a snapshot that listed it again.
     if (const std::uint64_t height = history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id)) {
       history.fate = Fate::kConfirmed;
       history.height = height;
     }
+    history.height = if_exact(history.height);
     return history;
   }
 
   history.fate = state == kConfirmed ? Fate::kConfirmed : state == kReplaced ? Fate::kReplaced : Fate::kOpen;
-  history.height = state == kConfirmed ? record->settlement.height : 0;
+  history.height = state == kConfirmed ? if_exact(record->settlement.height) : 0;
   if (history.state != State::kSyncing) history.state = State::kSeen;
   if (state == kExpired) history.state = State::kExpired;
+  if (is_undecided) history.state = State::kUndecided;
   history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
   if (!is_settled(history.fate) && state != kSeen && record->own &&

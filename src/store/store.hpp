@@ -58,6 +58,8 @@ struct StoreOptions {
   // Memory forgets most of the confirmed entries, but for those in this many of the newest files. Set it only
   // if the policy holds senders to their accounts: pool_index.hpp.
   std::size_t warm_segments = SIZE_MAX;
+  // The node takes payments only once it has a ledger. So if it has none, it may have lost one.
+  bool needs_ledger = false;
   // Called by `open` with what was damaged, if it had to mend the pool: pool_repair.hpp.
   std::function<void(std::string_view)> pool_repaired = [](std::string_view) {};
   // Likewise, if an older version had left own payments damaged.

@@ -10,7 +10,6 @@ from payments import tx_id
 from raw_peer import RawPeer, plant
 from runs import demand, fails_by
 from socks_proxies import Microsocks
-from test_clock_jumps import WallClock
 from test_disk_trouble import troubled
 from test_watches import WATCH, change, read
 
@@ -22,31 +21,12 @@ def code(answer):
     return answer.body.get("code", "acknowledged")
 
 
-@pytest.fixture
-def clock(tmp_path):
-    return WallClock(tmp_path / "clock")
-
-
-def pass_minutes(node, clock, minutes):
-    """By the wall clock and by the blocks."""
-    clock.set(clock.true_minute + minutes)
-    for _ in range(3):
-        node.take_block(node.status()["chain"]["height"] + 1, time=(clock.true_minute + minutes) * 60)
-
-
 def starts(node, complaint):
     try:
         node.start()
     except AssertionError:
         assert node.wait_exit() > 0 and complaint in node.log.read_text()
     return node.process is not None
-
-
-def reset_ledger(node):
-    node.stop()
-    for file in node.data.glob("ledger-*"):
-        file.unlink()
-    node.start()
 
 
 @fails_by("refused_for_good")
@@ -87,67 +67,6 @@ def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path
     hangs.unlink()
     assert answer.status in (409, 503)
     demand(answer.status == 409 and tx_id(rival) not in node.start().pool_ids(), False, forgotten=True)
-
-
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=fails_by("needless_gap"))])
-def test_a_late_block_of_payments_to_others_gives_a_shop_no_gap(network, wallet, clock, restarts):
-    hub = network.public(flags=CHAIN, env=clock.env)
-    node = network.public(hub, flags=CHAIN, env=clock.env)
-    for each in hub, node:
-        each.take_block(1, accounts=[wallet.account(10**6)], time=clock.true_minute * 60)
-    events = f"/v1/events?payee={SHOP.hex()}"
-    node.get(events)
-    paid = plant(node, [wallet.pay(minutes=7)])
-    for each in hub, node:
-        pass_minutes(each, clock, 9)
-    wait_for(lambda: not node.pool() and not hub.pool(), "the payment to be deleted")
-    if restarts:
-        node.stop()
-        node.start()
-    node.wait_ready().take_block(5, paid, [wallet.account(10**5, 1)], time=(clock.true_minute + 9) * 60)
-    wait_for(lambda: node.status()["missed_payments"] == 0, "the search to end", 60)
-
-    def gaps():
-        return [event["reason"] for event in node.get(events)["events"] if event["type"] == "gap"]
-
-    with suppress(AssertionError):
-        wait_for(gaps, "a gap, which comes a moment after the search", 10)
-    demand(gaps(), [], needless_gap=["missed-payments"])
-
-
-@fails_by("forgotten")
-def test_a_confirmed_payment_is_still_known_after_a_reset_of_the_ledger(network, wallet, clock):
-    node = network.public(flags=CHAIN, env=clock.env)
-    node.take_block(1, accounts=[wallet.account(10**6)], time=clock.true_minute * 60)
-    [payment] = plant(node, [wallet.pay(minutes=7)])
-    node.take_block(2, [payment], [wallet.account(10**5, 1)], time=clock.true_minute * 60)
-    pass_minutes(node, clock, 9)
-    assert node.state(payment) == "confirmed"
-    reset_ledger(node)
-    demand(node.request("GET", f"/v1/transactions/{tx_id(payment)}").status == 404, False, forgotten=True)
-
-
-@fails_by("wrong_height")
-def test_a_snapshot_that_lists_a_payment_again_is_not_named_as_its_block(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(1, accounts=[wallet.account(10**6)])
-    [payment] = plant(node, [wallet.pay()])
-    node.take_block(2, [payment], [wallet.account(10**5, 1)])
-    reset_ledger(node)
-    node.take_block(9, [payment], [wallet.account(10**5, 1)], snapshot=True, since=0)
-    demand(node.get(f"/v1/transactions/{tx_id(payment)}").get("height", 2), 2, wrong_height=9)
-
-
-@fails_by("wrong_state")
-def test_a_payment_that_was_made_in_blocks_which_a_snapshot_skips_is_not_called_expired(network, wallet, clock):
-    node = network.public(flags=CHAIN, env=clock.env)
-    node.take_block(1, accounts=[wallet.account(10**6)], time=clock.true_minute * 60)
-    node.get(f"/v1/events?payee={SHOP.hex()}")
-    [sale] = plant(node, [wallet.pay(SHOP, minutes=7)])
-    node.take_block(900, accounts=[wallet.account(10**5, 1)], snapshot=True, since=800, time=clock.true_minute * 60)
-    pass_minutes(node, clock, 9)
-    wait_for(lambda: node.state(sale) != "seen", "the expiry")
-    demand(node.state(sale) == "expired", False, wrong_state=True)
 
 
 @fails_by("told_twice")

@@ -388,6 +388,10 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsW
   EXPECT_EQ(node.store.history(payment(1).id()).fate, Fate::kConfirmed);
   ASSERT_TRUE(node.take({.height = 2}, /*after=*/1));
   EXPECT_EQ(node.state(payment(1).id()), "expired");
+  node.minute = 200;
+  ASSERT_TRUE(node.take({.height = 3, .accounts = {{payment(0).sender(), {0, UINT64_MAX}}}}));
+  EXPECT_EQ(node.state(payment(0).id()), "undecided") << "the ledger may have forgotten its block";
+  ASSERT_TRUE(node.take({.height = 3}, /*after=*/2));
   node.set_clock(90);
   EXPECT_EQ(node.returned.size(), Outbox::kMostReturned - 1);
   for (const std::uint64_t serial : {std::size_t{0}, kCount - 1})

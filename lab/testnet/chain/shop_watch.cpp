@@ -16,7 +16,7 @@ std::optional<ShopEvent::What> state_after(std::string_view type) {
   if (type == "covered") return kCovered;
   if (type == "confirmed") return kConfirmed;
   if (type == "replaced") return kReplaced;
-  if (type == "uncovered" || type == "unsettled" || type == "expired") return kOpen;
+  if (type == "uncovered" || type == "unsettled" || type == "expired" || type == "unknown") return kOpen;
   return std::nullopt;
 }
 

@@ -10,9 +10,9 @@ namespace larkspur {
 namespace {
 
 std::string_view type_name(EventType type) {
-  constexpr std::array<std::string_view, 12> kNames{"start",     "seen",      "covered",  "uncovered",
-                                                    "conflict",  "confirmed", "replaced", "expired",
-                                                    "unsettled", "gap",       "safe",     "gap"};
+  constexpr std::array<std::string_view, 13> kNames{
+      "start",   "seen",      "covered", "uncovered", "conflict", "confirmed", "replaced",
+      "expired", "unsettled", "gap",     "safe",      "gap",      "unknown"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 

@@ -20,7 +20,7 @@ ReadersGap gap_before(const EventPage& page) {
 bool leaves_it_open(const EventWalk::Step& step) {
   using enum EventType;
   return step && step->event.type != kConfirmed && step->event.type != kReplaced &&
-         step->event.type != kExpired;
+         step->event.type != kExpired && step->event.type != kUnknown;
 }
 
 }  // namespace

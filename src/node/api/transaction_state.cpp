@@ -14,6 +14,7 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
+  if (history.state == State::kUndecided) state = "unknown";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);

@@ -21,6 +21,7 @@ enum class EventType : std::uint8_t {
   kGap,
   kSafe,
   kLateKey,  // a gap in one watch
+  kUnknown,
 };
 
 using store::StreamNumber;

@@ -4,7 +4,8 @@ namespace larkspur::store {
 namespace {
 
 Told to_be_told(PaymentState state, bool covered, Told so_far) {
-  if (state == PaymentState::kUnvouched) return so_far == Told::kConfirmed ? so_far : Told::kExpired;
+  if (state == PaymentState::kUnvouched) return so_far == Told::kConfirmed ? so_far : Told::kUnknown;
+  if (state == PaymentState::kUnknown) return Told::kUnknown;
   if (state == PaymentState::kConfirmed) return Told::kConfirmed;
   if (state == PaymentState::kReplaced) return Told::kReplaced;
   if (state == PaymentState::kExpired) return Told::kExpired;
@@ -17,7 +18,7 @@ std::optional<EventType> next_event(Telling& sale, Told truth, std::span<const T
     sale.told = told;
     return type;
   };
-  if (sale.told != truth && !sale.is_open() && (sale.told != Told::kExpired || truth <= Told::kCovered))
+  if (sale.told != truth && !sale.is_open() && (sale.told < Told::kExpired || truth <= Told::kCovered))
     return tell(EventType::kUnsettled, Told::kOpen);
   if (sale.told == Told::kCovered && truth == Told::kOpen) return tell(EventType::kUncovered, truth);
   std::uint64_t named = 0;
@@ -27,6 +28,7 @@ std::optional<EventType> next_event(Telling& sale, Told truth, std::span<const T
   if (sale.told == truth) return std::nullopt;
   if (truth == Told::kCovered) return tell(EventType::kCovered, truth);
   if (truth == Told::kConfirmed) return tell(EventType::kConfirmed, truth);
+  if (truth == Told::kUnknown) return tell(EventType::kUnknown, truth);
   return tell(truth == Told::kReplaced ? EventType::kReplaced : EventType::kExpired, truth);
 }
 
@@ -409,10 +411,11 @@ void ShopEvents::follow_clock() {
   if (std::exchange(final_minute_, pool_.synced_final_minute()) != pool_.synced_final_minute())
     forget_unpaid(final_minute_);
   const Minute before = std::exchange(clock_, now);
-  if (now == before) return;
+  if (std::exchange(lacks_ledger_, ledger_.is_lacking()) == ledger_.is_lacking() && now == before) return;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
-         return record.sale &&
-                (state_of(record, now) == PaymentState::kExpired) != (record.sale->told() == Told::kExpired);
+         if (!record.sale) return false;
+         const Told told = record.sale->told();
+         return to_be_told(state_of(record, now, lacks_ledger_), told == Told::kCovered, told) != told;
        }))
     changed(id);
   // The clock was wrong, and the pool may have brought entries back.
@@ -491,7 +494,7 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
       telling.told = Told::kOpen;
       tell(telling, {.type = EventType::kUnsettled, .id = record.id});
     }
-    const Told truth = to_be_told(state_of(record, clock_), is_covered, telling.told);
+    const Told truth = to_be_told(state_of(record, clock_, lacks_ledger_), is_covered, telling.told);
     while (const auto type = next_event(telling, truth, rivals)) {
       Event event{.type = *type, .id = record.id};
       if (type == EventType::kConflict) event.others = rivals;

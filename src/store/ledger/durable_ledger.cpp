@@ -40,6 +40,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   strays_.forget_beyond(options_.most_strays);
   while (sweep_strays()) continue;
   pool_.restored_all(*this);
+  if (incomplete_.newest() != 0) pool_.doubt_set_aside();
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) { strays_.add(id.fingerprint(), height); });
 }
@@ -60,6 +61,11 @@ Placement DurableLedger::place(const Block& block) const {
 std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
   const BlockHeader* header = recent_.at(height);
   return header != nullptr ? header->hash : std::nullopt;
+}
+
+bool DurableLedger::lists_one_block(std::uint64_t height) const {
+  const BlockHeader* header = recent_.at(height);
+  return header != nullptr && header->since.value_or(height - 1) == height - 1;
 }
 
 std::uint64_t DurableLedger::mark_at(std::uint64_t height) const {
@@ -410,8 +416,12 @@ std::optional<Block> DurableLedger::take_piece() {
   if (piece.partial) {
     wake_();
   } else {
-    // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
-    if (!block.complete) keep_block_for(block.height, pool_.latest_expiry());
+    if (!block.complete) {
+      // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
+      keep_block_for(block.height, pool_.latest_expiry());
+      pool_.doubt_all_expired();
+      pool_.doubt_set_aside();
+    }
     height_ = block.height;
     incoming_.reset();
   }

@@ -61,6 +61,7 @@ struct LedgerOptions {
   std::function<void(const MissedPayment&)> crowded_out = [](const MissedPayment&) {};
   // The blocks from this height on are kept for `read_missed`.
   std::function<std::uint64_t()> lowest_unread = [] { return UINT64_MAX; };
+  bool is_needed = false;  // as `StoreOptions::needs_ledger`
 };
 
 struct BlockMark {
@@ -93,6 +94,10 @@ class DurableLedger final : public Ledger {
   bool confirmed(const TxId& id) const override { return height_of(id) != 0; }
   // Of the block by which that holds, or 0.
   std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }
+  // Whether the node needs one and has none, as after a reset. Its accounts of zeros then prove nothing.
+  bool is_lacking() const { return options_.is_needed && height_ == 0; }
+  // Whether what was listed at this height is known to be of that very block, and not of those before it.
+  bool lists_one_block(std::uint64_t height) const;
   // Whether it has forgotten no id that a block has confirmed since this minute.
   bool remembers_since(Minute minute) const {
     return crowded_at_ < minute && pool_.minute() < minute + kKeptMinutes;

@@ -236,6 +236,22 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
   }
 }
 
+void DurablePool::doubt_all_expired() {
+  expired_.doubt_all();
+  doubted_through_ = std::max(doubted_through_, expired_through());
+}
+
+bool DurablePool::is_doubtful(const PoolIndex::Row& expired) const {
+  return expired.fate() == Fate::kDeferred
+             ? expired.expiry <= set_aside_doubted_through_
+             : expired.fate() == Fate::kOpen && expired.expiry <= doubted_through_;
+}
+
+void DurablePool::swept(const PoolIndex::Row& row) {
+  is_doubtful(row) ? expired_.add_doubtful(row.id, /*delivered=*/true, row.expiry)
+                   : expired_.add(row.id, row.fate(), /*delivered=*/true, row.expiry);
+}
+
 Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
   const Minute expiry = index_.claim(id, height);
   if (expiry != 0 && listener_ != nullptr) listener_->confirmed(id, height);
@@ -481,7 +497,10 @@ TxHistory DurablePool::history(const TxId& id) const {
   const auto position = find(id);
   if (!position && files_.lost_rows()) return {.state = State::kUnreadable};
   if (!position) {
-    const auto fate = expired_.find(id.fingerprint(), index_.fate_if_leaving(id.fingerprint()));
+    const auto leaving = index_.fate_if_leaving(id.fingerprint());
+    const auto fate =
+        expired_.find(id.fingerprint(), leaving,
+                      leaving && is_doubtful(index_.stored_at(index_.find_stored(id.fingerprint()).value())));
     // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.
     if (gone_through() > minute()) return {.fate = fate.value_or(Fate::kOpen)};
     return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};

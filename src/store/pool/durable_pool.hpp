@@ -165,6 +165,10 @@ class DurablePool final : public Pool {
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
   void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
+  // Nor any that has expired so far,
+  void doubt_all_expired();
+  // nor any present entry that is set aside when it expires.
+  void doubt_set_aside() { set_aside_doubted_through_ = latest_expiry(); }
   // It is to know nothing more of these, which have expired.
   void forget_expired_ids(std::span<const Fingerprint> ids) {
     expired_.doubt(ids, ExpiredIds::kFate | ExpiredIds::kDelivered);
@@ -246,6 +250,8 @@ class DurablePool final : public Pool {
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
+  bool is_doubtful(const PoolIndex::Row& expired) const;
+  void swept(const PoolIndex::Row& row);
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
@@ -262,6 +268,8 @@ class DurablePool final : public Pool {
   Minute kept_from_ = ~Minute{0};
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;
+  Minute doubted_through_ = 0;  // these two are expiries
+  Minute set_aside_doubted_through_ = 0;
   // Until the first expiry: of those that the listener may have missed, the ones that it does not follow.
   std::vector<Fingerprint> unfollowed_;
   // The index has half of each id. A hash of the whole, for the newest entries, spares `find` their bodies.
@@ -272,8 +280,8 @@ class DurablePool final : public Pool {
   SegmentIndexes files_;
   std::optional<Segment> filing_;  // its index is being written, until `filed_`
   std::atomic<bool> filed_ = false;
-  PoolIndex index_{[this](const PoolIndex::Row& row) { expired_.add(row.id, row.fate(), true, row.expiry); },
-                   files_.key(), [this](Position position) { return files_.row(position); }};
+  PoolIndex index_{std::bind_front(&DurablePool::swept, this), files_.key(),
+                   [this](Position position) { return files_.row(position); }};
   DroppedIds dropped_ids_{most_set_aside_};
   std::optional<Dropping> dropping_;
   PoolLog log_;

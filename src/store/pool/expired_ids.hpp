@@ -1,6 +1,7 @@
 // The ids that expired most recently, with their fates, so that the API can say what became of those that
 // have no record. The lack of a fate proves nothing after a restart or a rollback, since the ledger may have
-// lost or undone its note of it. Such an id is *doubtful*, and nothing is said of it.
+// lost or undone its note of it. Nor does it after an incomplete snapshot. Such an id is *doubtful*, and
+// nothing is said of it.
 //
 // A ring of twelve bytes each, 1.5 MiB when full, searched from end to end: only a wallet's question or a gap
 // reads it. Eight bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
@@ -50,10 +51,10 @@ class ExpiredIds {
 
   // `hidden` is its fate in the pool's index, if that still has it. An id may have been added more than
   // once. A confirmation outranks all else, then a replacement, and then a doubt.
-  std::optional<Fate> find(Fingerprint id, std::optional<Fate> hidden = std::nullopt) const {
+  std::optional<Fate> find(Fingerprint id, std::optional<Fate> hidden = std::nullopt,
+                           bool doubtful = false) const {
     const std::uint64_t key = key_of(id);
     std::optional<Fate> found = hidden;
-    bool doubtful = false;
     for (const std::uint64_t entry : ids_) {
       const std::uint64_t rest = entry ^ key;
       if (rest >> kFateBits != 0) continue;
@@ -71,6 +72,10 @@ class ExpiredIds {
     for (std::uint64_t& entry : ids_) {
       if (keys.contains(entry >> kFateBits << kFateBits)) entry = (entry & ~lost) | kDoubtful;
     }
+  }
+
+  void doubt_all() {
+    for (std::uint64_t& entry : ids_) entry |= kDoubtful;
   }
 
   // What an earlier run deleted is added with its header, which is kept until `doubt_recovered`.

@@ -56,6 +56,7 @@ struct TxHistory {
     kSyncing,  // in the pool, and on no page yet
     kSeen,
     kExpired,     // it has a record, or is one of the last 131,072 to expire in the pool
+    kUndecided,   // it has a record and has expired, and a block that the node lacks may have confirmed it
     kUnreadable,  // the pool may have it in a file that is damaged
   };
   State state = State::kUnknown;

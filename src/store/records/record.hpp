@@ -34,7 +34,7 @@ struct Settlement {
 };
 
 // What a shop's events so far say of a payment. These numbers are on disk.
-enum class Told : std::uint8_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
+enum class Told : std::uint8_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired, kUnknown };
 
 // What one stream has been told of a sale. It goes to disk as it is.
 struct Telling {
@@ -118,16 +118,20 @@ enum class PaymentState : std::uint8_t {
   kSeen,
   kConfirmed,
   kReplaced,
-  kExpired,
-  kUnvouched,  // it was confirmed before a reset of the ledger, and the new blocks say nothing of it
+  kExpired,    // and the ledger shows that its nonce is unspent
+  kUnknown,    // it has expired, and a block that the node lacks may have confirmed it
+  kUnvouched,  // the same, since one did so long before a reset of the ledger
 };
 
-inline PaymentState state_of(const PaymentRecord& record, Minute now) {
+inline PaymentState state_of(const PaymentRecord& record, Minute now, bool lacks_ledger = false) {
   if (record.is_confirmed())
     return record.settlement.height != 0 ? PaymentState::kConfirmed : PaymentState::kUnvouched;
   if (record.settlement.kind == Settlement::Kind::kReplaced) return PaymentState::kReplaced;
-  if (record.expiry <= now)
-    return record.settlement.confirmed_at != 0 ? PaymentState::kUnvouched : PaymentState::kExpired;
+  if (record.expiry <= now) {
+    if (record.settlement.confirmed_at != 0) return PaymentState::kUnvouched;
+    const bool is_unspent = record.settlement.kind == Settlement::Kind::kNone && !lacks_ledger;
+    return is_unspent ? PaymentState::kExpired : PaymentState::kUnknown;
+  }
   const bool witnessed =
       record.own ? record.own->witnessed && !record.set_aside : !record.sale || !record.sale->unwitnessed;
   return witnessed ? PaymentState::kSeen : PaymentState::kRelaying;

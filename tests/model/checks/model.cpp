@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using Verdict = ToldLedger::Verdict;
 
-constexpr std::array<std::string_view, 6> kStateNames{"seen",     "relaying", "confirmed",
-                                                      "replaced", "expired",  "unknown"};
+constexpr std::array<std::string_view, 7> kStateNames{"seen",    "relaying", "confirmed", "replaced",
+                                                      "expired", "absent",   "unknown"};
 
 std::uint64_t total_cost(const std::vector<const Payment*>& payments) {
   std::uint64_t total = 0;
@@ -72,7 +72,7 @@ void Model::observe() {
     }
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
-    history.could_be |= states(payment);
+    history.could_be |= states(payment) | unvouched(payment);
     const Post* post = ledger.listing(payment);
     if (post == nullptr) continue;
     history.could_be_in.emplace(post->height, post->hash());
@@ -133,7 +133,9 @@ std::vector<const Payment*> Model::unsettled_with(const Payment& payment) const 
 }
 
 States Model::states(const Payment& payment) const {
-  const States unsettled = (may_be_live(payment) ? kSeen : 0) | (may_be_expired(payment) ? kExpired : 0);
+  const bool is_unspent = ledger.verdict(payment) == Verdict::kNone && ledger.tip().height > 0;
+  const State lapsed = is_unspent ? kExpired : kUndecided;
+  const States unsettled = (may_be_live(payment) ? kSeen : 0) | (may_be_expired(payment) ? lapsed : 0);
   switch (ledger.verdict(payment)) {
     case Verdict::kNone:
       break;
@@ -147,6 +149,11 @@ States Model::states(const Payment& payment) const {
       if (confirmed_rival(*this, payment) != nullptr) return kReplaced | unsettled;
   }
   return unsettled;
+}
+
+// Excuse: a payment that was confirmed before a reset may stay `unknown` once it has expired (api.md).
+States Model::unvouched(const Payment& payment) const {
+  return (of(payment).before_reset & kConfirmed) != 0 && may_be_expired(payment) ? kUndecided : 0;
 }
 
 bool Model::may_be_expired(const Payment& payment) const {

@@ -20,7 +20,8 @@ enum State : std::uint8_t {
   kConfirmed = 4,
   kReplaced = 8,
   kExpired = 16,
-  kUnknown = 32
+  kUnknown = 32,   // 404, or no event
+  kUndecided = 64  // the state or the event `unknown`
 };
 using States = unsigned;
 State parse_state(std::string_view name);
@@ -73,6 +74,8 @@ struct Model {
 
   // Of a payment that the node holds. `kSeen` stands for both open states.
   States states(const Payment& payment) const;
+  // `kUndecided` if a reset may have left it so, and otherwise nothing.
+  States unvouched(const Payment& payment) const;
   bool may_be_expired(const Payment& payment) const;
   bool is_in_pool(const Payment& payment) const { return of(payment).seq != 0 && !may_be_expired(payment); }
   // Whether the node must still have its record, as an own payment, or as that or a sale.

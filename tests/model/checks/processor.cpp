@@ -93,7 +93,8 @@ State Processor::state_of(const SignedPayment& payment) const {
       wrong("seen is not a sale's first, or comes twice", &payment);
     if (event.at("payee").as_string() != payee_key(payment.payee)) wrong("another payee", &payment);
     if (type == "seen" || type == "unsettled") state = kSeen;
-    if (type == "confirmed" || type == "replaced" || type == "expired") state = parse_state(type);
+    if (type == "confirmed" || type == "replaced" || type == "expired" || type == "unknown")
+      state = parse_state(type);
   }
   return state;
 }

@@ -89,7 +89,7 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
   } else if (type == "unsettled") {
     if (sale.state == kSeen || (history.could_be & ~sale.state) == 0) wrong("a false unsettled", &payment);
     sale = {.state = kSeen, .due = true, .conflicts = sale.conflicts};
-  } else if (type == "confirmed" || type == "replaced" || type == "expired") {
+  } else if (type == "confirmed" || type == "replaced" || type == "expired" || type == "unknown") {
     const State state = parse_state(type);
     if ((history.could_be & state) == 0) wrong("a false " + names_of(state), &payment);
     if ((sale.state & (kConfirmed | kReplaced | state)) != 0 && (history.could_be & ~sale.state) == 0)
@@ -152,9 +152,9 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
 
 States Shop::allowed_states(const Payment& payment) const {
   const History& history = model_.of(payment);
-  States allowed = model_.states(payment);
+  States allowed = model_.states(payment) | model_.unvouched(payment);
   // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (shops.md).
-  if (history.may_be_unfollowed) allowed |= kExpired | kReplaced;
+  if (history.may_be_unfollowed) allowed |= kExpired | kReplaced | kUndecided;
   // Excuse: after a reset, nothing more is said of an old `confirmed` (shops.md).
   if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
   return allowed;

@@ -26,10 +26,6 @@ class ToldLedger {
     if (!listed_[payment.number]) return nullptr;
     return &*std::ranges::find_if(posts_, [&](const Post& post) { return post.listed[payment.number]; });
   }
-  bool lists_at(const Payment& payment, std::uint64_t height) const {
-    return std::ranges::any_of(
-        posts_, [&](const Post& post) { return post.height == height && post.listed[payment.number]; });
-  }
   Verdict verdict(const Payment& payment) const {
     if (listed_[payment.number]) return Verdict::kConfirmed;
     const auto spent = std::ranges::partition_point(

@@ -128,12 +128,10 @@ States Wallet::allowed_states(const Payment& payment) const {
   // (api.md).
   if (allowed == kReplaced && may_be_expired && history.expired_unsettled && !history.called_replaced)
     allowed |= kExpired;
-  // Excuse: after a reset, nothing more is said of old payments (shops.md).
-  if (may_be_expired) allowed |= history.before_reset;
+  allowed |= model_.unvouched(payment);
   // Excuse: a node forgets an untracked payment after its expiry (api.md), and need not know one that it
   // never kept.
-  if ((may_be_expired && (!model_.is_tracked(payment) || history.before_reset != 0)) ||
-      (!history.kept() && allowed != kConfirmed))
+  if ((may_be_expired && !model_.is_tracked(payment)) || (!history.kept() && allowed != kConfirmed))
     allowed |= kUnknown;
   return allowed;
 }
@@ -159,7 +157,7 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
         fmt::format("It is p{}.", payment.number));
   }
   said = {state, true_date()};
-  model_.of(payment).called_expired |= state == kExpired;
+  model_.of(payment).called_expired |= state == kExpired || state == kUndecided;
   model_.of(payment).called_replaced |= state == kReplaced;
   if (answer.status == 200) check_details(payment, answer.body);
 }
@@ -174,13 +172,12 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   if (!covered && answer.at("covered_for_ms") != 0) wrong("a count without cover");
 
   const Post* listing = model_.ledger.listing(payment);
-  if (const auto* height = answer.if_contains("height");
-      listing != nullptr && height != nullptr && *height != listing->height) {
-    // Excuse: a node that has lost track of the block may name a snapshot that lists it again (api.md).
-    if (!model_.may_be_expired(payment) ||
-        !model_.ledger.lists_at(payment, height->to_number<std::uint64_t>()))
-      wrong("another block's height");
-  }
+  const auto* height = answer.if_contains("height");
+  const bool is_exact =
+      listing != nullptr && listing->since.value_or(listing->height - 1) == listing->height - 1;
+  if (height != nullptr && (!is_exact || *height != listing->height)) wrong("another block's height");
+  // Excuse: `height` is left out once the node has lost track of the block (api.md).
+  if (height == nullptr && is_exact && !model_.may_be_expired(payment)) wrong("no height");
 
   PaymentSet named;
   for (const auto& id : answer.at("conflicts").as_array()) {

@@ -7,8 +7,9 @@ NEVER = float("inf")
 SETTLING = 8  # Seconds of blocks in which a node that started with a wrong clock learns the time.
 LAG = 5  # Seconds for which a busy recorder may leave a change unread.
 MOVES = {"seen": {None}, "covered": {"open"}, "uncovered": {"covered"},
-         "confirmed": {"open", "covered", "expired"}, "replaced": {"open", "covered", "expired"},
-         "expired": {"open", "covered"}, "unsettled": {"confirmed", "replaced", "expired"}}
+         "confirmed": {"open", "covered", "expired", "unknown"}, "replaced": {"open", "covered", "expired", "unknown"},
+         "expired": {"open", "covered", "unknown"}, "unknown": {"open", "covered", "expired"},
+         "unsettled": {"confirmed", "replaced", "expired", "unknown"}}
 OPEN = {"seen": "open", "relaying": "open", "uncovered": "open", "unsettled": "open"}
 
 
@@ -59,10 +60,11 @@ class Judge:
         return error if told < SETTLING else 0
 
     def may_say(self, tx, a, b):
-        """The verdicts, with `expired` where an open payment may or must be so."""
+        """The verdicts, with `expired` or `unknown` where an open payment may or must be so."""
         verdicts, error = self.verdicts(tx, a, b), self.clock_error(a)
         if "open" in verdicts and tx.expiry * 60 <= self.time(b) + max(error, 0) + 5:
-            verdicts.add("expired")
+            for view in self.held_views(a, b):
+                verdicts.add("expired" if view.steps and not self.r.chain.spend(tx, view)[0] else "unknown")
             if tx.expiry * 60 < self.time(a) + min(error, 0) - 5:
                 verdicts.remove("open")
         return verdicts
@@ -82,7 +84,7 @@ class Judge:
             if (expired or self.clock_error(asked) > 0) and id not in known:
                 allowed |= {"expired", "not-found"}
             if self.clock_error(asked) > 3600 and self.was_confirmed_before_a_reset(tx, asked):
-                allowed.add("not-found")  # By that clock, the confirmation is too old to be taken back.
+                allowed.add("unknown")  # By that clock, the confirmation is too old to be taken back.
             if state == "relaying" and self.was_only_in_the_old_outbox(tx, listed, asked, answered):
                 allowed.add("open")
             if state in ("not-found", "queue-full"):

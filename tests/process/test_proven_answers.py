@@ -1,0 +1,100 @@
+"""A node says `expired`, names a block or reports a gap only by what it has stored, never by what it lacks."""
+
+import pytest
+
+from nodes import wait_for
+from payments import Wallet, tx_id
+from raw_peer import plant
+from test_clock_jumps import WallClock
+
+CHAIN = ["--ledger", "chain", "--block-timeout", 600]
+SHOP = bytes([7]) * 32
+
+
+@pytest.fixture
+def clock(tmp_path):
+    return WallClock(tmp_path / "clock")
+
+
+def pass_minutes(node, clock, minutes):
+    """By the wall clock and by the blocks."""
+    clock.set(clock.true_minute + minutes)
+    for _ in range(3):
+        node.take_block(node.status()["chain"]["height"] + 1, time=(clock.true_minute + minutes) * 60)
+
+
+def reset_ledger(node):
+    node.stop()
+    for file in node.data.glob("ledger-*"):
+        file.unlink()
+    node.start()
+
+
+def events(node):
+    return node.get(f"/v1/events?payee={SHOP.hex()}")["events"]
+
+
+def told(node, sale):
+    return [event["type"] for event in events(node) if event.get("id") == tx_id(sale)]
+
+
+@pytest.fixture
+def paying(network, clock):
+    """A node with an own payment, a sale, a stranger's payment and a second sale, and the first three's accounts."""
+    node, payers = network.public(flags=CHAIN, env=clock.env), [Wallet() for _ in range(4)]
+    node.take_block(1, accounts=[payer.account(10**6) for payer in payers], time=clock.true_minute * 60)
+    pass_minutes(node, clock, 0)
+    events(node)
+    payments = [payer.pay(payee, minutes=7) for payer, payee in zip(payers, [bytes(32), SHOP] * 2, strict=True)]
+    plant(node, payments)
+    node.accept(payments[:1])
+    return node, payments, [payer.account(10**5, 1) for payer in payers[:3]]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_payment_that_skipped_blocks_may_have_made_is_not_called_expired(paying, clock, is_late, restarts):
+    node, (own, sale, strangers, unpaid), spent = paying
+    pass_minutes(node, clock, minutes := 9 if is_late else 0)
+    node.take_block(900, accounts=spent, snapshot=True, since=800, time=(clock.true_minute + minutes) * 60)
+    if restarts:
+        node.stop()
+        node.start()
+    pass_minutes(node, clock, 9)
+    wait_for(lambda: (told(node, sale)[-1], told(node, unpaid)[-1]) == ("unknown", "expired"), "the expiry")
+    assert [node.state(each) for each in (own, sale, strangers, unpaid)] == ["unknown", "unknown", None, "expired"]
+    assert is_late or "expired" not in told(node, sale)
+    node.take_block(999, [own, sale], snapshot=True, since=0, time=(clock.true_minute + 9) * 60)
+    wait_for(lambda: told(node, sale)[-2:] == ["unknown", "confirmed"], "the confirmation")
+    assert node.state(own) == "confirmed"
+
+
+@pytest.mark.parametrize("minutes", [9, 80])
+def test_a_reset_of_the_ledger_leaves_a_confirmed_payment_known_and_not_expired(paying, clock, minutes):
+    node, (own, sale, strangers, unpaid), spent = paying
+    node.take_block(5, [own, sale, strangers], spent, time=clock.true_minute * 60)
+    pass_minutes(node, clock, minutes)
+    wait_for(lambda: told(node, sale)[-1] == "confirmed" and node.state(unpaid) == "expired", "the expiry")
+    reset_ledger(node)
+    assert [node.state(each) for each in (own, sale, strangers)] == ["unknown", "unknown", None]
+    node.take_block(9, [own, sale, strangers], spent, snapshot=True, since=0, time=(clock.true_minute + minutes) * 60)
+    wait_for(lambda: told(node, unpaid)[-1] == "expired", "the new ledger's word")
+    assert node.state(own) == "confirmed" and "expired" not in told(node, sale)
+
+
+def test_a_snapshot_is_named_as_a_payments_block_only_if_it_lists_one_block(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    payments = plant(node, wallet.pay_many(2))
+    node.take_block(2, payments[:1], [wallet.account(10**5, 1)])
+    reset_ledger(node)
+    node.take_block(9, payments[:1], [wallet.account(10**5, 1)], snapshot=True, since=0)
+    node.take_block(20, payments[1:], [wallet.account(10**4, 2)], snapshot=True, since=19)
+    answers = [node.get(f"/v1/transactions/{tx_id(each)}") for each in payments]
+    assert [(each["state"], each.get("height")) for each in answers] == [("confirmed", None), ("confirmed", 20)]
+
+
+def test_a_payment_that_is_too_old_to_send_may_have_been_made(lone, wallet):
+    answers = [lone.submit(wallet.pay(minutes=minutes)).body for minutes in (-100, 2, 100)]
+    assert [(each["code"], each.get("outcome")) for each in answers] == [
+        ("bad-expiry", "unknown"), ("bad-expiry", "unknown"), ("bad-expiry", None)]
