@@ -116,6 +116,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A node with no ledger said `ready`](ready-without-a-ledger.md)
 - [A wallet was judged by the balance at a fork](unfunded-at-the-fork.md)
 - [A funded payment was refused as `unfunded`](unfunded-before-review.md)
 - [A wallet was judged by the first blocks of a new branch](unfunded-within-a-branch.md)

@@ -38,18 +38,6 @@ def test_a_node_that_is_a_block_behind_calls_no_funded_payer_unfunded(network, w
     demand(code(final), "acknowledged", refused_for_good="unfunded")
 
 
-@fails_by("false_ready")
-def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
-    hub = network.public(flags=CHAIN)
-    hub.take_block(1, accounts=[wallet.account(10**6)])
-    plant(hub, wallet.pay_many(5))
-    node = network.public(hub, flags=CHAIN)
-    with suppress(AssertionError):
-        node.wait_ready()
-    assert not node.pool()
-    demand(node.status()["ready"], False, false_ready=True)
-
-
 @fails_by("forgotten")
 def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path):
     node = network.public(flags=CHAIN, env=troubled(tmp_path, "pool-"))

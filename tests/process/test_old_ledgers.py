@@ -1,9 +1,12 @@
 """A node gives no final refusal by a ledger that may be old, and says what its other refusals rest on."""
 
+import time
+
 import pytest
 
 from nodes import wait_for
 from payments import Wallet
+from raw_peer import plant
 
 CHAIN = ["--ledger", "chain"]
 
@@ -78,3 +81,22 @@ def test_a_load_balancer_can_demand_a_node_that_is_watching(network):
     assert readiness("?watching=true").status == 200
     node.take_block(2, catching_up=True)
     assert (readiness("").status, readiness("?watching=true").status) == (200, 503)
+
+
+def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
+    hub = network.public(flags=CHAIN)
+    hub.take_block(1, accounts=[wallet.account(10**6)])
+    payments = plant(hub, wallet.pay_many(5))
+    node = network.public(hub, flags=CHAIN)
+
+    def reason():
+        answer = node.request("GET", "/readyz")
+        assert answer.status == 503 and not node.status()["ready"]
+        return answer.body["detail"]
+
+    started = time.monotonic()
+    wait_for(lambda: "no block" in reason(), "the node to meet the payments")
+    wait_for(lambda: reason() and time.monotonic() - started > node.status()["behind_ms"] / 1000 + 1, "a later tally")
+    reason()
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    node.wait_ready().wait_holds(payments)
