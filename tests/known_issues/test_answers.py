@@ -29,15 +29,6 @@ def starts(node, complaint):
     return node.process is not None
 
 
-@fails_by("refused_for_good")
-def test_a_node_that_is_a_block_behind_calls_no_funded_payer_unfunded(network, wallet):
-    hub, home = network.watching_pair()
-    hub.take_block(2, accounts=[wallet.account(10**6)])
-    [payment] = plant(hub, [wallet.pay()])
-    final = wait_for(lambda: (answer := home.submit(payment)).status != 503 and answer, "a final answer")
-    demand(code(final), "acknowledged", refused_for_good="unfunded")
-
-
 @fails_by("forgotten")
 def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path):
     node = network.public(flags=CHAIN, env=troubled(tmp_path, "pool-"))

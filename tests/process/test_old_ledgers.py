@@ -1,5 +1,6 @@
 """A node gives no final refusal by a ledger that may be old, and says what its other refusals rest on."""
 
+import json
 import time
 
 import pytest
@@ -100,3 +101,36 @@ def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(ne
     reason()
     node.take_block(1, accounts=[wallet.account(10**6)])
     node.wait_ready().wait_holds(payments)
+
+
+def test_a_node_below_the_height_that_the_wallet_knows_calls_no_payer_unfunded(network, wallet):
+    node, payment = network.public(flags=CHAIN), wallet.pay()
+    node.take_block(1)
+
+    def submit(height):
+        return node.request("POST", f"/v1/transactions?min_height={height}", payment,
+                            {"Content-Type": "application/octet-stream"})
+
+    assert [outcome(submit(height)) for height in (1, 2, "x")] == [
+        (422, "unfunded", 1), (503, "ledger-behind", 1), (400, "bad-request", None)]
+    batch = node.request("POST", "/v1/transactions/batch?min_height=2", json.dumps({"transactions": [payment.hex()]}),
+                         {"Content-Type": "application/json"})
+    assert batch.body["results"][0]["code"] == "ledger-behind"
+    node.take_block(2, accounts=[wallet.account(10**6)])
+    assert submit(3).status == 202
+
+
+def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for_it(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, accounts=[wallet.account(1400)])
+    plant(node, [wallet.pay(nonce=nonce, amount=400) for nonce in (2, 3)])
+    lower = [wallet.pay(nonce=nonce, amount=400) for nonce in (0, 1)]
+    assert outcome(node.submit(lower[1]))[:2] == (503, "queue-full")
+    for hopeless in wallet.pay(nonce=4, amount=400), wallet.pay(nonce=0, amount=1101):
+        assert outcome(node.submit(hopeless)) == (422, "unfunded", 1)
+    assert [node.submit(payment).status for payment in lower] == [202, 202]
+
+    def best():
+        return [entry["id"] for entry in node.get("/v1/pool/best?max_bytes=9999")["entries"]]
+
+    wait_for(lambda: best() == list(map(tx_id, lower)), "both to be fit for a block")

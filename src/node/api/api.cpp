@@ -84,10 +84,10 @@ const std::vector<Route>& routes() {
   using Request = const HttpRequest&;
   static const std::vector<Route> kRoutes{
       {.path = "/v1/transactions",
-       .parameters = {"replace"},
+       .parameters = {"replace", "min_height"},
        .post = [](Api& api, Request request) { return api.submissions.prepare(request); }},
       {.path = kBatch,
-       .parameters = {"replace"},
+       .parameters = {"replace", "min_height"},
        .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
       {.path = kLookup, .post = [](Api& api, Request request) { return api.lists.prepare_lookup(request); }},
       {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},

@@ -59,7 +59,7 @@ HttpResponse batch_results(const std::vector<std::string>& results) {
 
 struct Batches::Batch {
   Transactions transactions;
-  Intent intent;
+  SubmissionQuery query;
   HttpReply reply;
   Time arrived;
   std::vector<std::string> results = std::vector<std::string>(transactions.size());  // as JSON
@@ -83,13 +83,13 @@ PreparedRequest Batches::prepare(const HttpRequest& request) {
   if (unanswered_ >= kMostUnanswered)
     return tl::unexpected(
         HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
-  const auto intent = Submissions::intent_of(request);
-  if (!intent) return tl::unexpected(intent.error().response());
+  const auto query = SubmissionQuery::parse(request);
+  if (!query) return tl::unexpected(query.error().response());
   auto transactions = parse_batch(chain_, request.take_body());
   if (!transactions) return tl::unexpected(std::move(transactions.error()));
   if (transactions->empty()) return tl::unexpected(batch_results({}));
   const std::size_t ahead = unanswered_.fetch_add(transactions->size());
-  return [this, ahead, batch = std::make_shared<Batch>(Batch{std::move(*transactions), *intent})](
+  return [this, ahead, batch = std::make_shared<Batch>(Batch{std::move(*transactions), *query})](
              const HttpRequest&, HttpReply reply) { enqueue(batch, ahead, std::move(reply)); };
 }
 
@@ -127,7 +127,7 @@ void Batches::check_next_part() {
   for (std::size_t& index = batch->begun; index < end; ++index) {
     Listed& listed = batch->transactions[index];
     listed ? part.push_back({std::move(*listed), batch->arrived,
-                             std::bind_front(&Batch::answer, batch, index), batch->intent})
+                             std::bind_front(&Batch::answer, batch, index), batch->query})
            : batch->answer(index, unreadable(index, listed.error()));
   }
   submissions_.check(std::move(part), parts_);

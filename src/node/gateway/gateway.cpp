@@ -132,7 +132,7 @@ PreparedRequest Gateway::route(const HttpRequest& request) {
   if (known && request.method == "OPTIONS") return tl::unexpected(preflight_answer());
   if (!known || (pays ? request.method != "POST" : request.method != "GET" && request.method != "HEAD"))
     return tl::unexpected(HttpResponse::problem(404, "not-found", "A gateway has no such request."));
-  static constexpr std::array<std::string_view, 1> kOfPayments{"replace"};
+  static constexpr std::array<std::string_view, 2> kOfPayments{"replace", "min_height"};
   std::span<const std::string_view> parameters;
   if (pays) parameters = kOfPayments;
   if (list) parameters = PrefixQuery::parameters(*list);
