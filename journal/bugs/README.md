@@ -195,6 +195,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The disk was full, slow or damaged
 
+- [A crash erased the rival for which a wallet had got `409`](conflict-with-an-unsynced-rival.md)
 - [Confirmed payments could fill the disk that the pool had left free](confirmed-fill-the-disk.md)
 - [Expired entries filled the disk](expired-entries-fill-the-disk.md)
 - [The outbox could fill the disk that the pool had left free](outbox-fills-the-disk.md)

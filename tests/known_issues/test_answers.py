@@ -7,10 +7,9 @@ import pytest
 
 from nodes import wait_for
 from payments import tx_id
-from raw_peer import RawPeer, plant
+from raw_peer import plant
 from runs import demand, fails_by
 from socks_proxies import Microsocks
-from test_disk_trouble import troubled
 from test_watches import WATCH, change, read
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
@@ -27,25 +26,6 @@ def starts(node, complaint):
     except AssertionError:
         assert node.wait_exit() > 0 and complaint in node.log.read_text()
     return node.process is not None
-
-
-@fails_by("forgotten")
-def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path):
-    node = network.public(flags=CHAIN, env=troubled(tmp_path, "pool-"))
-    node.take_block(1, accounts=[wallet.account(10**6)])
-    plant(node, [wallet.pay()])
-    (hangs := tmp_path / "disk.hangs").touch()
-    peer = RawPeer(node)
-    with peer.socket:
-        peer.fluff([wallet.pay()])
-        wait_for((tmp_path / "disk.waits").exists, "a sync to hang")
-        peer.fluff([rival := wallet.pay(nonce=2)])
-        wait_for(lambda: node.status()["pool"]["transactions"] == 3, "the rival")
-    answer = node.submit(wallet.pay(nonce=2, amount=2))
-    node.kill()
-    hangs.unlink()
-    assert answer.status in (409, 503)
-    demand(answer.status == 409 and tx_id(rival) not in node.start().pool_ids(), False, forgotten=True)
 
 
 @fails_by("told_twice")

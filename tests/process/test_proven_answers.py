@@ -4,8 +4,9 @@ import pytest
 
 from nodes import wait_for
 from payments import Wallet, tx_id
-from raw_peer import plant
+from raw_peer import RawPeer, plant
 from test_clock_jumps import WallClock
+from test_disk_trouble import troubled
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 SHOP = bytes([7]) * 32
@@ -98,3 +99,21 @@ def test_a_payment_that_is_too_old_to_send_may_have_been_made(lone, wallet):
     answers = [lone.submit(wallet.pay(minutes=minutes)).body for minutes in (-100, 2, 100)]
     assert [(each["code"], each.get("outcome")) for each in answers] == [
         ("bad-expiry", "unknown"), ("bad-expiry", "unknown"), ("bad-expiry", None)]
+
+
+def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path):
+    node = network.public(flags=CHAIN, env=troubled(tmp_path, "pool-"))
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    plant(node, [wallet.pay()])
+    (hangs := tmp_path / "disk.hangs").touch()
+    peer = RawPeer(node)
+    with peer.socket:
+        peer.fluff([wallet.pay()])
+        wait_for((tmp_path / "disk.waits").exists, "a sync to hang")
+        peer.fluff([rival := wallet.pay(nonce=2)])
+        wait_for(lambda: node.status()["pool"]["transactions"] == 3, "the rival")
+    answer = node.submit(wallet.pay(nonce=2, amount=2))
+    node.kill()
+    hangs.unlink()
+    assert answer.status in (409, 503)
+    assert answer.status == 503 or tx_id(rival) in node.start().pool_ids()

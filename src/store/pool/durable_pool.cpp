@@ -509,7 +509,11 @@ TxHistory DurablePool::history(const TxId& id) const {
                     .fate = index_.at(*position).fate()};
   if (history.fate == Fate::kConfirmed) history.height = height_at(*position);
   history.raw = body(*position);
-  if (history.raw) history.conflicts = conflicting_ids(*history.raw);
+  if (!history.raw) return history;
+  for (const Rival& rival : rivals(history.raw->header())) {
+    history.conflicts.push_back(rival.transaction.id());
+    if (rival.position >= synced()) history.state = State::kSyncing;
+  }
   return history;
 }
 

@@ -53,7 +53,7 @@ struct TxHistory {
     kUnknown,
     kSaving,   // an own payment that is not on disk yet
     kOwn,      // one that is, and that no peer has shown
-    kSyncing,  // in the pool, and on no page yet
+    kSyncing,  // in the pool, and it or a rival is on no page yet
     kSeen,
     kExpired,     // it has a record, or is one of the last 131,072 to expire in the pool
     kUndecided,   // it has a record and has expired, and a block that the node lacks may have confirmed it
