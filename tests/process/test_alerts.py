@@ -42,14 +42,16 @@ def test_a_shop_hears_of_a_second_spend_that_pays_somebody_else_once_and_whereve
     with stream(lone, TO_SHOP) as events:
         plant(lone, [paid])
         assert brief(take(events, 1)) == [flagged(paid)]
-        plant(lone, [early, *others, stolen, too_late, *twins, last])
-        live = take(events, 5)
+        plant(lone, [early, *others, stolen])
+        live = take(events, 1)
+        plant(lone, [too_late, *twins, last])
+        live += take(events, 4)
     assert [entry["id"] for entry in live] == list(map(tx_id, [stolen, too_late, *twins, last]))
     assert brief(live[:2]) == [flagged(stolen, paid), flagged(too_late, early)]
 
     lone.kill()
     page = lone.start().get("/v1/pool" + TO_SHOP)["entries"]
-    expected = [(paid, stolen), (stolen, paid), (too_late, early), twins, twins[::-1], [last]]
+    expected = [(paid, stolen), (early, too_late), (stolen, paid), (too_late, early), twins, twins[::-1], [last]]
     assert brief(page) == [flagged(*one) for one in expected]
     for index, entry in enumerate(page[:-1], 1):
         with stream(lone, TO_SHOP, {"Last-Event-ID": str(entry["seq"])}) as events:
@@ -133,12 +135,3 @@ def test_the_wallet_pays_the_least_fee_of_a_filling_pool(network, command):
     plant(node, filler.pay_many(268, size=1000))
     least = node.status()["min_fee"]
     assert least > 1 and json.loads(command(node, "pay", SHOP.hex(), 1, "--json").stdout)["fee"] == 163 * least
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_a_reader_from_the_start_gets_a_rival_that_came_before_the_sale(lone, wallet):
-    rival, sale = plant(lone, [wallet.pay(nonce=0), wallet.pay(payee=SHOP, nonce=0)])
-    listed = [entry["id"] for entry in lone.get("/v1/pool" + TO_SHOP)["entries"]]
-    if listed == [tx_id(sale)]:
-        pytest.fail("only the sale is listed")
-    assert listed == [tx_id(rival), tx_id(sale)]

@@ -123,7 +123,10 @@ def _latecomers(record, history, last):
 
 
 def shops(record, history):
-    """A shop reads just the payments to it and later spends of their nonces, once each, naming the earlier spends."""
+    """A shop reads just the payments to it and their rivals, once each, naming the earlier spends.
+
+    It may have passed a rival before the payment came.
+    """
     chain = record.chain
     for last in _last_readings(record):
         earlier, expected = collections.defaultdict(list), {}
@@ -133,19 +136,22 @@ def shops(record, history):
             if any(chain.payments[tx].payee == chain.shop for tx in [*spends, entry.tx]):
                 expected[entry.seq, entry.tx] = set(spends)
             spends.append(entry.tx)
+        sold = {chain.payments[tx].spend for _, tx in expected}
+        allowed = {(entry.seq, entry.tx) for entry in [*last.entries, *late]
+                   if entry.tx in chain.payments and chain.payments[entry.tx].spend in sold}
         for how in ("stream", "pages"):
             read = chain.shops[last.node, how]
             for _, tx in expected.keys() - {one[:2] for one in [*read, *late]}:  # It may have read before they came.
                 yield Violation("shop-gap", last.node, tx, last.opened, how)
             for previous, sale in zip([None, *read], read):
-                if sale[:2] not in expected or (previous and previous.seq >= sale.seq):
+                if sale[:2] not in allowed or (previous and previous.seq >= sale.seq):
                     yield Violation("shop-surplus", last.node, sale.tx, sale.shown, f"{how}, seq {sale.seq}")
                     continue
                 spend = chain.payments[sale.tx].spend
                 pooled = set(earlier[spend])
                 if record.disturbed(last.node, sale.shown, sale.shown + 1):  # A rival may not have been synced yet.
                     pooled |= _spends(chain, set(sale.conflicts))[spend]
-                if not expected[sale[:2]] <= set(sale.conflicts) <= pooled - {sale.tx}:
+                if not expected.get(sale[:2], set()) <= set(sale.conflicts) <= pooled - {sale.tx}:
                     yield Violation("unflagged", last.node, sale.tx, sale.shown, f"{how}: {sale.conflicts}")
 
 

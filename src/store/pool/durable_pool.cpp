@@ -464,7 +464,7 @@ std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter&
   if (contested(position)) {
     for (const Rival& rival : rivals(entry.raw.header())) {
       entry.conflicts.push_back(rival.transaction.id());
-      wanted |= rival.position < position && chain_.recipient(rival.transaction.raw()) == filter.payee;
+      wanted |= rival.position < synced() && chain_.recipient(rival.transaction.raw()) == filter.payee;
     }
   }
   return wanted ? std::optional(std::move(entry)) : std::nullopt;

@@ -94,7 +94,7 @@ Position PoolIndex::next_match(Position from, Position to, const PoolFilter& fil
   const Minute left_out = filter.hidden ? gone_through_ : hidden_through_;
   const auto matches = [&](const Row& row) {
     return (!filter.payee || row.payee_tag == tag || row.rival_tag == tag ||
-            row.rival_tag == kEarlierRivals) &&
+            (row.contested() && row.rival_tag < kLeastPayeeTag)) &&
            row.present && row.expiry > left_out && (filter.settled || row.fate() == Fate::kOpen);
   };
   for (Position position = std::max(from, filter.hidden ? first_chunk_ * kChunkSize : begin_);
@@ -199,10 +199,8 @@ void PoolIndex::add_spend(Position position, Row& row) {
   const std::vector<Position> others = spends(row.spend_tag);
   for (const Position other : others) {
     Row& rival = *warm_row(other);
-    // Only a row that is thawed can be the earlier one.
-    if (other > position || !rival.contested())
-      rival.rival_tag = other > position ? kEarlierRivals : kLaterRivals;
-    row.rival_tag = others.size() == 1 ? rival.payee_tag : std::uint8_t{kEarlierRivals};
+    rival.rival_tag = others.size() == 1 ? row.payee_tag : std::uint8_t{kAnyRivals};
+    row.rival_tag = others.size() == 1 ? rival.payee_tag : std::uint8_t{kAnyRivals};
   }
   if (others.size() >= kMostSpends) {
     const Position soonest =

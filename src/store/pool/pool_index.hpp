@@ -195,8 +195,9 @@ class PoolIndex {
   static constexpr std::size_t kChunkSize = 1024;
   static constexpr Minute kNoExpiry = ~Minute{0};
   static const Row kAbsent;
-  // An entry's rival tag is one of these, or else the payee tag of the one earlier spend of its key.
-  enum : std::uint8_t { kNoRival, kLaterRivals, kEarlierRivals, kLeastPayeeTag };
+  // An entry's rival tag is one of these, or else the payee tag of the one other spend of its key. In the
+  // segments' indexes, 1 is `kAnyRivals` too.
+  enum : std::uint8_t { kNoRival = 0, kAnyRivals = 2, kLeastPayeeTag = 3 };
 
   // Where a position's row is. `kCold` and above also give its height, from the chunk's `least_height` on.
   using Mark = std::uint16_t;

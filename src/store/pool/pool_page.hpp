@@ -16,8 +16,8 @@ struct Delivery {
 };
 
 struct PoolFilter {
-  // Only payments to this key, and alerts: later rivals of such a payment, whomever they pay. A
-  // rival that came first is no entry of its own, since the payment's `conflicts` name it from the start.
+  // Only payments to this key, and alerts: the rivals of such a payment, whomever they pay. A reader
+  // that passed a rival before the payment came finds it in the payment's `conflicts`.
   std::optional<Recipient> payee;
   bool settled = false;  // whether entries that the chain has settled show too
   // Whether entries that only one clock calls expired show too.
