@@ -448,6 +448,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A reader took a page or a cursor for more than it said
 
+- [A sale that changed between two pages was told twice](told-twice-from-a-height.md)
 - [A `confirmed` from half a backlog outlived a change of nodes](confirmed-outlived-its-node.md)
 - [A stream of the pool lost its epoch when it resumed](event-source-lost-its-epoch.md)
 - [shop.mjs saved no first cursor, and misread a price](javascript-shop-first-cursor-and-prices.md)

@@ -28,22 +28,6 @@ def starts(node, complaint):
     return node.process is not None
 
 
-@fails_by("told_twice")
-def test_a_sale_that_changes_between_two_pages_from_a_height_is_told_once(network, wallet):
-    node = network.public()
-    change(node, add=[SHOP])
-    node.take_block(1)
-    sales = plant(node, [wallet.pay(SHOP) for _ in range(3)])
-    wait_for(lambda: len(read(node)[0]) == 4, "the events")
-    page = node.get(f"{WATCH}/events?from_height=1&limit=2")
-    node.take_block(2, sales)
-    wait_for(lambda: len(read(node)[0]) == 7, "the events")
-    events = page["events"] + read(node, f"after={page['next_after']}")[0]
-    seen = [event["id"] for event in events if event["type"] == "seen"]
-    assert set(seen) == set(map(tx_id, sales))
-    demand(len(seen) > len(sales), False, told_twice=True)
-
-
 @fails_by("impostor")
 def test_another_node_that_answers_in_place_of_the_trusted_first_hop_gets_no_payment(network, wallet):
     trusted = network.public()

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from nodes import wait_for
+from payments import tx_id
 from raw_peer import plant
 from test_disk_trouble import troubled
 from test_watches import ONE, THREE, TWO, WATCH, block, change, hears, read
@@ -86,3 +87,17 @@ def test_the_last_confirmed_names_the_block_that_stands(lone, wallet, events):
     lone.kill()
     block(lone.start(), "c9", "a1", paid, snapshot=True, since=0)
     wait_for_blocks("a2", "unsettled", "b2", "unsettled", "c9")
+
+
+def test_a_sale_that_changes_between_two_pages_from_a_height_is_told_once(network, wallet):
+    node = network.public()
+    change(node, add=[ONE])
+    node.take_block(1)
+    sales = plant(node, [wallet.pay(ONE) for _ in range(3)])
+    wait_for(lambda: len(read(node)[0]) == 4, "the events")
+    page = node.get(f"{WATCH}/events?from_height=1&limit=2")
+    node.take_block(2, sales)
+    wait_for(lambda: len(read(node)[0]) == 7, "the events")
+    events = page["events"] + read(node, f"after={page['next_after']}")[0]
+    seen = [event["id"] for event in events if event["type"] == "seen"]
+    assert sorted(seen) == sorted(map(tx_id, sales))

@@ -59,8 +59,9 @@ EventWalk::EventWalk(store::ShopEvents& events, StreamNumber stream, std::option
   if (height && !goes_on()) {
     seek(*height);
     if (place && !gap_) gap_.emplace();
+    place_.listed_at = log_.last_seq(stream_);
     list_open();
-  } else if (place_.open < place_.cut && goes_on()) {
+  } else if (place_.cut != 0 && place_.open <= place_.cut && goes_on()) {
     list_open();
   }
 }
@@ -93,11 +94,14 @@ void EventWalk::seek(std::uint64_t height) {
 }
 
 void EventWalk::list_open() {
+  const auto rest = history(place_.retold != 0 ? place_.open : 0);
+  // If its events have been deleted meanwhile, it may have been.
+  is_half_shown_ = !rest.empty() && (rest.back().second ? rest.back().second->event.previous == place_.retold
+                                                        : rest.back().first > place_.retold);
   open_ = events_.last_events_of_open_sales(stream_);
   std::erase_if(open_, [&](std::uint64_t seq) { return seq <= place_.open || seq > place_.cut; });
   std::ranges::sort(open_, std::greater{});
-  place_.listed_at = log_.last_seq(stream_);
-  if (open_.empty()) place_.open = place_.cut;
+  if (log_.last_seq(stream_) > place_.listed_at) changed_through_ = log_.last_seq(stream_);
   rests_on_ = log_.end();
 }
 
@@ -117,32 +121,48 @@ EventWalk::Outcome EventWalk::advance(std::size_t most, const Show& show) {
     show(tl::unexpected(*std::exchange(gap_, std::nullopt)));
     return Outcome::kMore;
   }
-  return open_.empty() ? show_later(most, show) : show_open(most, show);
+  if (is_half_shown_ && !finish_open(most, show)) return Outcome::kMore;
+  if (place_.after.seq < changed_through_) {
+    const Outcome outcome = show_later(std::min(most, changed_through_ - place_.after.seq), show);
+    return outcome == Outcome::kAtEnd && place_.after.seq < changed_through_ ? Outcome::kWaits
+                                                                             : Outcome::kMore;
+  }
+  while (!open_.empty()) {
+    if (most == 0) return Outcome::kMore;
+    place_.open = open_.back();
+    open_.pop_back();
+    if (!finish_open(most, show)) return Outcome::kMore;
+  }
+  if (place_.cut != 0) place_.open = place_.cut + 1;
+  return show_later(most, show);
 }
 
-EventWalk::Outcome EventWalk::show_open(std::size_t most, const Show& show) {
-  for (; !open_.empty(); open_.pop_back()) {
-    for (const auto steps = history(open_.back()); const auto& [seq, step] : steps | std::views::reverse) {
-      if (most-- == 0) return Outcome::kMore;
-      place_.retold = seq != open_.back() ? seq : 0;
-      if (seq == open_.back()) place_.open = open_.size() > 1 ? seq : place_.cut;
-      show(step);
-    }
+bool EventWalk::finish_open(std::size_t& most, const Show& show) {
+  is_half_shown_ = true;
+  for (const auto steps = history(place_.open); const auto& [seq, step] : steps | std::views::reverse) {
+    if (most == 0) return false;
+    --most;
+    place_.retold = seq != place_.open ? seq : 0;
+    show(step);
   }
-  return Outcome::kMore;
+  is_half_shown_ = false;
+  return true;
 }
 
 EventWalk::Outcome EventWalk::show_later(std::size_t most, const Show& show) {
   EventPage page = log_.page(stream_, place_.after, most);
   if (page.gap != EventPage::Gap::kNone) {
     place_ = {page.start};
+    open_.clear();
+    changed_through_ = 0;
     gap_ = gap_before(page);
     return Outcome::kMore;
   }
   for (LoggedEvent& next : page.events) {
     auto earlier = history(next.event.previous <= place_.cut ? next.event.previous : 0);
     // Then it was in the list.
-    if (!earlier.empty() && next.cursor.seq > place_.listed_at && leaves_it_open(earlier.front().second))
+    if (!earlier.empty() && next.cursor.seq > place_.listed_at && next.event.previous <= place_.open &&
+        leaves_it_open(earlier.front().second))
       earlier.clear();
     for (const auto& [seq, step] : earlier | std::views::reverse) {
       if (most-- == 0) return Outcome::kMore;

@@ -5,6 +5,9 @@
 //   1. the earlier events of each payment that is open, and has had none since the cut; and then
 //   2. every event after the cut. Before a payment's first, its earlier ones are *retold*.
 //
+// Each page lists the open payments afresh, and so lacks those that have changed since the last. It therefore
+// shows all events up to its own list before it goes on with that. So each payment is told once.
+//
 // A payment's events are linked, so the work is in proportion to what is shown, however old a payment is. The
 // cursor holds all that must be remembered, so a walk goes on through pages and restarts.
 #pragma once
@@ -17,9 +20,9 @@ struct WalkPlace {
   Cursor after;
   // These are 0 unless the walk began from a height. Each is a `seq`.
   std::uint64_t cut = 0;
-  std::uint64_t listed_at = 0;  // the stream's end when the open payments were listed
-  std::uint64_t open = 0;       // the last event of the last of those that was shown; at their end, the cut
-  std::uint64_t retold = 0;     // the last event that was shown of the next payment
+  std::uint64_t listed_at = 0;  // the stream's end when the open payments were first listed
+  std::uint64_t open = 0;       // the last event of the last one begun; at their end, past the cut
+  std::uint64_t retold = 0;     // the last event that was shown of a payment that is not finished
   store::KeyChange keys;        // the watch's last, if no event up to `after` shows it
 
   static std::optional<WalkPlace> parse(std::string_view text);
@@ -54,7 +57,8 @@ class EventWalk {
  private:
   void seek(std::uint64_t height);
   void list_open();
-  Outcome show_open(std::size_t most, const Show& show);
+  // Shows the rest of the payment at `place_.open`, and returns whether `most` was enough.
+  bool finish_open(std::size_t& most, const Show& show);
   Outcome show_later(std::size_t most, const Show& show);
   // The payment's events up to this one that have not been shown, the newest first.
   std::vector<std::pair<std::uint64_t, Step>> history(std::uint64_t seq) const;
@@ -63,9 +67,11 @@ class EventWalk {
   const store::EventLog& log_;
   StreamNumber stream_;
   WalkPlace place_;
-  std::optional<ReadersGap> gap_;    // to be shown first
-  std::vector<std::uint64_t> open_;  // the last event of each, the newest first
-  store::Place rests_on_;            // no crash can change the cut or that list, once this is synced
+  std::optional<ReadersGap> gap_;      // to be shown first
+  std::vector<std::uint64_t> open_;    // the last event of each, the newest first
+  std::uint64_t changed_through_ = 0;  // the stream's end at that list, if it has grown since the first
+  bool is_half_shown_ = false;         // the payment at `place_.open`
+  store::Place rests_on_;              // no crash can change the cut or that list, once this is synced
 };
 
 }  // namespace larkspur

@@ -65,21 +65,12 @@ void Processor::read_all(TestedNode& node) {
 }
 
 boost::json::array Processor::events_of(const Walk& walk, const SignedPayment& payment) const {
-  const auto has_changed = [&] {
-    return std::ranges::any_of(all_.events | std::views::drop(walk.events_before),
-                               [&](const boost::json::value& event) {
-                                 const auto* id = event.as_object().if_contains("id");
-                                 return id != nullptr && id->as_string() == payment.id;
-                               });
-  };
   boost::json::array found;
   for (const boost::json::value& event : walk.events) {
     const auto* id = event.as_object().if_contains("id");
     if (id == nullptr || id->as_string() != payment.id ||
         event.at("seq").to_number<std::size_t>() > all_.events.size())
       continue;
-    // Excuse: a payment that changes between two pages may be told twice (many-keys.md).
-    if (event.at("type") == "seen" && walk.limit < Walk().limit && has_changed()) found.clear();
     found.emplace_back(event).as_object().erase("cursor");
   }
   return found;
