@@ -116,6 +116,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
 - [A node with no ledger said `ready`](ready-without-a-ledger.md)
 - [A wallet was judged by the balance at a fork](unfunded-at-the-fork.md)

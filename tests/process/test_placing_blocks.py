@@ -170,3 +170,14 @@ def test_a_poster_that_closes_its_side_after_each_post_can_drop_blocks(lone):
         with closing(sent(lone, block)) as link:
             link.shutdown(socket.SHUT_WR)
             assert link.recv(12) == b"HTTP/1.1 204"
+
+
+def test_a_post_that_stalls_half_sent_ends_watching_until_it_is_taken(network):
+    _, node = network.watching_pair()
+    body = json.dumps({"height": 2}).ljust(100_000).encode()
+    with closing(connect(node.api)) as link:
+        link.sendall(head_of_post(node, len(body)) + body[:10])
+        wait_for(lambda: not node.status()["watching"], "the node to stop watching", seconds=30)
+        link.sendall(body[10:])
+        assert link.recv(12) == b"HTTP/1.1 204"
+    wait_for(lambda: node.status()["watching"], "the node to watch again")

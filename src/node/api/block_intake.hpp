@@ -58,7 +58,7 @@ class BlockIntake {
 
   // For `Api::prepare`. The caller has borne the chain's token.
   PreparedRequest prepare(const HttpRequest& request);
-  // The chain's software began a post, which was refused or broke off before it could have its turn.
+  // The chain's software began a post, which was refused, broke off or stalled before its turn.
   void post_missed();
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();

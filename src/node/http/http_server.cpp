@@ -43,6 +43,8 @@ constexpr Duration kWriteTimeout = 60s;
 // Closing a socket with unread input resets it, and the client may then lose our answer.
 constexpr Duration kLinger = 2s;
 constexpr Duration kSweepEvery = 1s;
+// So `Hooks::unhandled` is heeded within 5 s.
+constexpr Duration kStalledAfter = 5s - kSweepEvery;
 constexpr Duration kSweepWhileStopping = 5ms;
 constexpr Duration kLongestStop = 2s;
 // Only an answer that the kernel's buffer has no room for takes that long.
@@ -102,6 +104,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     server_.pace_listener();
   }
 
+  void note_if_stalled(Time now) {
+    if (if_unhandled_ && now - head_came_at_ >= kStalledAfter) note_unhandled();
+  }
   bool overdue(Time now) const { return now > deadline_; }
   // Nothing is read during a stream, and a quiet one would notice only at its second heartbeat.
   bool is_deserted_stream() {
@@ -296,6 +301,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     auto head = read_head(parser_->get());
     if (const auto& unhandled = server_.hooks_.unhandled)
       if_unhandled_ = head ? unhandled(*head) : unhandled(what_was_asked(parser_->get()));
+    if (if_unhandled_) head_came_at_ = monotonic_time();
     if (!head) return std::move(head.error());
     request_ = std::move(*head);
     chunks_allowed_ = !request_.is_http_1_0;
@@ -462,6 +468,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   HttpRequest request_;  // its head, until the body has come
   std::string headers_;
   std::function<void()> if_unhandled_;
+  Time head_came_at_;            // of that request
   Answerer::Exchange exchange_;  // until the answerer has given all of the answer
   bool in_pieces_ = false;       // it has given a head, and not yet the last piece
   HttpResponse response_;
@@ -564,6 +571,7 @@ void HttpServer::sweep() {
   for (Connections* list : all()) {
     for (auto next = list->begin(); next != list->end();) {
       const ConnectionPtr connection = *next++;
+      connection->note_if_stalled(now);
       const bool in_the_way = stopped_ && (now > stop_by_ || !connection->is_owed_an_answer(now));
       if (in_the_way || connection->overdue(now) || connection->is_deserted_stream()) connection->close();
     }

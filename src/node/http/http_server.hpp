@@ -56,8 +56,8 @@ class HttpServer {
     // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
     std::function<std::string(const HttpRequest& head)> headers;
     std::optional<OpenToAnybody> open{};
-    // What the node's loop must do, if anything, should this request be refused or break off before its
-    // handler has it. That is on its way to the loop before any answer leaves.
+    // What the node's loop must do, if anything, should this request be refused, break off or take 5 s
+    // before its handler has it. That is on its way to the loop before any answer leaves.
     std::function<std::function<void()>(const HttpRequest& head)> unhandled{};
   };
 
