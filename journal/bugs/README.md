@@ -164,6 +164,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The search for missed sales gave up too soon, or too late
 
+- [A late block was a gap, though the node had had its payments](gap-for-an-expired-payment.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)

@@ -112,6 +112,7 @@ struct Store::Parts final : store::PoolListener {
     settlements.appended(transaction.header());
     events.appended(transaction);
   }
+  void left_unconfirmed(Fingerprint id, Minute expiry) override { events.note_passed(id, expiry); }
   void changed(Fingerprint id) override {
     settlements.entry_changed(id);
     record_changed(id);

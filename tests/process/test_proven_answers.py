@@ -117,3 +117,22 @@ def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path
     hangs.unlink()
     assert answer.status in (409, 503)
     assert answer.status == 503 or tx_id(rival) in node.start().pool_ids()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_late_block_of_payments_to_others_gives_a_shop_no_gap(network, wallet, clock, restarts):
+    hub = network.public(flags=CHAIN, env=clock.env)
+    node = network.public(hub, flags=CHAIN, env=clock.env)
+    for each in hub, node:
+        each.take_block(1, accounts=[wallet.account(10**6)], time=clock.true_minute * 60)
+    events(node)
+    paid, nobodys = plant(node, [wallet.pay(minutes=7)]), Wallet().pay()
+    for each in hub, node:
+        pass_minutes(each, clock, 9)
+    wait_for(lambda: not node.pool() and not hub.pool(), "the payment to be deleted")
+    if restarts:
+        node.stop()
+        node.start()
+    node.wait_ready().take_block(5, [*paid, nobodys], [wallet.account(10**5, 1)], time=(clock.true_minute + 9) * 60)
+    gaps = wait_for(lambda: [event["ids"] for event in events(node) if event["type"] == "gap"], "the gap", 60)
+    assert gaps == [[tx_id(nobodys)]]

@@ -135,6 +135,26 @@ void expect_knows_all(const NaiveShop& shop, Life& life, const std::vector<Trans
   }
 }
 
+TEST(ShopEvents, ALateBlockConfirmsASaleThatAFloodCrowdedOut) {
+  const auto sale = [](std::uint64_t serial) { return make({.serial = serial, .expiry = 10, .payee = 1}); };
+  FragileFolder folder;
+  Life life(folder, /*kept_bytes=*/1 << 30);
+  const StreamNumber stream = life.events.follow(kShop);
+  for (std::uint64_t serial = 0; serial <= PaymentRecords::kMostExpired; ++serial)
+    life.pool.append(sale(serial), false);
+  for (const Minute minute : {0, 10, 12}) {
+    life.pool.expire(life.minute = minute);
+    while (!life.catch_up()) ASSERT_FALSE(life.failure);
+  }
+  ASSERT_TRUE(eventually([&] { return life.update(), life.state(sale(0).id()) == "unknown"; }));
+  life.confirm(sale(0).id());
+  life.events.missed(1, sale(0).id());
+  const std::uint64_t last = life.events.log().last_seq(stream);
+  ASSERT_TRUE(life.catch_up());
+  ASSERT_EQ(life.events.log().last_seq(stream), last + 1);
+  EXPECT_EQ(life.events.log().at(stream, last + 1)->event.type, kConfirmed);
+}
+
 TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
   bool deleted_any = false;
   for (std::uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {

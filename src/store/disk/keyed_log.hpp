@@ -24,7 +24,7 @@
 namespace larkspur::store {
 
 // These numbers are on disk.
-enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kSale, kStream, kEvent, kMissed, kKeys };
+enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kSale, kStream, kEvent, kMissed, kKeys, kPassed };
 
 // It goes to disk as it is, before the item's value.
 struct ItemHead {

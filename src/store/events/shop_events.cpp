@@ -49,6 +49,9 @@ ShopEvents::ShopEvents(const Chain& chain, PaymentRecords& records, Settlements&
       log_(chain, records, options_.kept_bytes) {}
 
 void ShopEvents::recovered(Position position, const Transaction& transaction, PoolLog::Age age) {
+  if (age != PoolLog::Age::kLive && transaction.expiry() >= log_.notes().logged_before && follows_any() &&
+      !follows(transaction))
+    unnoted_.emplace_back(transaction.id().fingerprint(), transaction.expiry());
   if (position < log_.notes().looked_through) return;
   ++looked_at_;
   if (age != PoolLog::Age::kLive && transaction.expiry() <= log_.notes().forgotten_through) return;
@@ -86,6 +89,7 @@ void ShopEvents::start() {
   if (notes != log_.notes()) log_.set_notes(notes, /*at_once=*/true);
   const bool must_flush = note_delivered(ledger_.missed()) || log_.notes() != found;
   report_snapshot();
+  for (const auto& [id, expiry] : std::exchange(unnoted_, {})) note_passed(id, expiry);
   if (notes.unscanned_through > pool_.gone_through()) search_.want_all();
   for (StreamNumber stream = 0; stream < log_.stream_count(); ++stream) {
     if (log_.head(stream).searching) searching_[stream] = search_.wanted();
@@ -171,6 +175,14 @@ void ShopEvents::appended(const Transaction& transaction) {
   const std::uint64_t height = ledger_.height_of(transaction.id());
   if (height != 0) search_.note_confirmed(transaction.expiry(), height);
   note_sale(transaction.raw(), Settlement::Kind::kNone, /*may_be_confirmed=*/height != 0);
+  if (height != 0) note_passed(transaction.id().fingerprint(), transaction.expiry());
+}
+
+// It only spares shops a gap, so it must not take the room of their sales.
+void ShopEvents::note_passed(Fingerprint id, Minute expiry) {
+  if (!follows_any() || !pool_.takes_confirmed()) return;
+  if (const PaymentRecord* record = records_.active(id); record != nullptr && record->sale) return;
+  records_.shop_log().put({.id = id, .kind = ItemKind::kPassed, .pinned = false}, bytes_of(expiry));
 }
 
 void ShopEvents::tell(Telling& telling, Event event) {
@@ -337,15 +349,38 @@ bool ShopEvents::is_news(const MissedPayment& missed) const {
          !log.get(ItemKind::kMissed, {missed.height, ledger_.mark_at(missed.height)});
 }
 
+std::optional<Minute> ShopEvents::recall(const TxId& id) {
+  const auto known = records_.find(id.fingerprint());
+  const auto body = known && !known->sale ? records_.body(*known) : std::nullopt;
+  if (known && (known->sale || (body && !follows(*body)))) return known->expiry;
+  if (body && body->expiry() > log_.notes().forgotten_through) {
+    note_late_sale(body->raw());
+    return body->expiry();
+  }
+  const KeyedLog& log = records_.shop_log();
+  const auto forgotten = log.get(ItemKind::kSale, id.fingerprint());
+  if (!forgotten) {
+    const auto passed = known ? std::nullopt : log.get(ItemKind::kPassed, id.fingerprint());
+    return passed ? std::optional(passed->as<Minute>()) : std::nullopt;
+  }
+  // After that time its shop may have forgotten it too.
+  if (forgotten->expiry + EventLog::kMinutesFollowed <= final_minute_ || !ledger_.confirmed(id))
+    return std::nullopt;
+  const PaymentRecord sale = records_.decode(*forgotten).value();
+  PaymentRecord record = known ? *known : settlements_.new_record(sale.header());
+  record.sale = sale.sale;
+  records_.update(record);
+  changed(id.fingerprint());
+  return record.expiry;
+}
+
 void ShopEvents::report_gaps() {
   for (const MissedPayment& had : pool_.remove_delivered(missed_)) note_expired(had);
   std::map<std::uint64_t, Event> gaps;
   for (const MissedPayment& missed : std::exchange(missed_, {})) {
     if (!is_news(missed)) continue;
-    const auto record = records_.find(missed.id.fingerprint());
-    const auto body = record && !record->sale ? records_.body(*record) : std::nullopt;
-    if (record && (record->sale || (body && !follows(*body)))) {
-      note_expired({missed.height, missed.id, record->expiry});
+    if (const auto expiry = recall(missed.id)) {
+      note_expired({missed.height, missed.id, *expiry});
       continue;
     }
     const Event empty{.type = EventType::kGap, .stream = kEveryStream, .height = missed.height};
@@ -388,7 +423,7 @@ void ShopEvents::update(const IsCovered& covered) {
     EventLog::Notes notes = log_.notes();
     pool_.keep_records_from(notes.logged_before);
     notes.looked_through = pool_.end();
-    notes.logged_before = pool_.gone_through() + 1;
+    if (!pool_.sweeping()) notes.logged_before = pool_.gone_through() + 1;
     notes.had_ledger = ledger_.oldest_kept() ? 1 : 0;
     if (notes.had_ledger != 0 && notes.reset_through == UINT64_MAX) notes.reset_through = ledger_.height();
     notes.unscanned_through = search_.idle() ? hidden_from_scans_ : UINT32_MAX;

@@ -7,6 +7,9 @@
 // crash hid is found by the same comparison as any other. If the pool has deleted such an entry meanwhile, as
 // it must on a full disk, then its confirmation is a gap.
 //
+// A block may name a payment after the pool has deleted it. So the log also notes the id of each other
+// payment that expired unconfirmed, or came after its block. Those notes go with the oldest events.
+//
 // A sale stays with the streams that have reported it, even if a watch drops its key. A watch answers
 // for a key only since it has had it. So a late key is a gap, unless the pool still had all that was
 // confirmed.
@@ -79,6 +82,8 @@ class ShopEvents {
   void recovered(Position position, const Transaction& transaction, PoolLog::Age age);
   void appended(const Transaction& transaction);
   bool may_have_missed(Fingerprint id, Minute expiry) const;
+  // The pool has had this payment, and the ledger's record of a block may not show that.
+  void note_passed(Fingerprint id, Minute expiry);
   // It is reported like any other sale, and is no gap.
   void confirmed_after_drop(const Transaction& transaction);
   void confirmed_without_room(const Transaction& transaction);
@@ -123,6 +128,8 @@ class ShopEvents {
   bool is_noted(const MissedPayment& missed) const;
   void note_no_news(Fingerprint key, std::uint64_t height);
   bool is_news(const MissedPayment& missed) const;
+  // Its expiry, if the logs show whom it paid. A sale that was crowded out of memory is followed again.
+  std::optional<Minute> recall(const TxId& id);
   void report_gaps();
   void report_snapshot();
   // If it is not, it is compared again when it next could be.
@@ -147,6 +154,8 @@ class ShopEvents {
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
   std::vector<MissedPayment> missed_;
+  std::vector<std::pair<Fingerprint, Minute>>
+      unnoted_;                                      // until `start`: a crash kept these from `note_passed`
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   std::set<std::uint64_t> long_gaps_;                // the heights that have had one in this run
   Position looked_at_ = 0;        // how many entries the start found from `looked_through` on

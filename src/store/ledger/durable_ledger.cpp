@@ -41,6 +41,9 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   while (sweep_strays()) continue;
   pool_.restored_all(*this);
   if (incomplete_.newest() != 0) pool_.doubt_set_aside();
+  std::erase_if(unnoted_, [&](const FateRecord& latecomer) { return came_late(latecomer.id); });
+  if (auto notes = std::exchange(unnoted_, {}); !notes.empty() && pool_.takes_confirmed())
+    write({.later = std::move(notes)}, nullptr);
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) { strays_.add(id.fingerprint(), height); });
 }
@@ -131,6 +134,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt;
     const Minute expiry = position ? entry_at(pool_, *position).expiry : one.expiry;
     if (position) keep_block_for(record.height, expiry);
+    if (position) unnoted_.push_back({id, expiry, Fate::kConfirmed});
     if (expiry != FateRecord::kUnknownExpiry) soonest = std::min(soonest, expiry);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);

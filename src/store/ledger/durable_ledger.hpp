@@ -217,6 +217,7 @@ class DurableLedger final : public Ledger {
   std::map<Minute, std::uint64_t> recovered_expiries_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
   std::set<Fingerprint> unreported_;  // during recovery: latecomers, as in `DurablePool::is_unreported`
+  std::vector<FateRecord> unnoted_;   // likewise: those whose notes a crash may have cost
   using Latecomers = ShardedMap<Fingerprint, bool, FreshHasher>;
   Latecomers came_late_;
   Latecomers came_late_before_;  // `came_late_since_`

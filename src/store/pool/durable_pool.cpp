@@ -250,6 +250,7 @@ bool DurablePool::is_doubtful(const PoolIndex::Row& expired) const {
 void DurablePool::swept(const PoolIndex::Row& row) {
   is_doubtful(row) ? expired_.add_doubtful(row.id, /*delivered=*/true, row.expiry)
                    : expired_.add(row.id, row.fate(), /*delivered=*/true, row.expiry);
+  if (listener_ != nullptr && row.fate() != Fate::kConfirmed) listener_->left_unconfirmed(row.id, row.expiry);
 }
 
 Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {

@@ -38,6 +38,8 @@ class PoolListener {
   virtual bool needs_bodies(Position /*end*/, bool /*some_expired*/) const { return true; }
   virtual void recovered_all(Position end) = 0;
   virtual void appended(const Transaction& transaction) = 0;
+  // It has expired for good, and no block had confirmed it.
+  virtual void left_unconfirmed(Fingerprint id, Minute expiry) = 0;
   // Whether it would have had to report that.
   virtual bool follows(const Transaction& transaction) const = 0;
   // Whether this may have expired from the pool before what the listener had to say of it was on disk.
@@ -134,6 +136,7 @@ class DurablePool final : public Pool {
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
+  bool sweeping() const { return index_.sweeping(); }
   // Takes a step towards `most_expired`, `most_set_aside` and `warm_segments`. Call it after fates have
   // changed, and after each `wake`.
   void limit_set_aside();

@@ -84,10 +84,7 @@ void Model::observe() {
 void Model::tell(const Post& post) {
   for (const Payment& payment : payments) {
     History& history = of(payment);
-    if (ledger.listing(payment) == nullptr) {
-      history.listed_at = true_date();
-      history.listed_late = may_be_expired(payment);
-    }
+    if (ledger.listing(payment) == nullptr) history.listed_at = true_date();
     if (post.listed[payment.number] && !history.first_listed_at) history.first_listed_at = true_date();
   }
   ledger.add(post);

@@ -45,8 +45,7 @@ struct History {
   bool called_replaced = false;    // under that verdict
   Duration aside_at{};             // when the pool last may have set it aside
   std::optional<Duration> first_listed_at;
-  Duration listed_at{};      // when the node was told so, if it is confirmed
-  bool listed_late = false;  // it may have seemed expired then
+  Duration listed_at{};  // when the node was told so, if it is confirmed
   States before_reset = 0;
 
   std::set<std::uint64_t> gap_was_allowed;  // at these heights

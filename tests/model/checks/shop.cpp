@@ -135,11 +135,10 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
   if (history.could_be_in.empty() && payment.payee == payee_)
     wrong("a gap for what no block lists", &payment);
   // Excuse: a block that comes over two hours after the expiry; or one that lists an expired payment to
-  // others, after a reset or a restart (shops.md).
+  // others, after a reset or if that expired before the key came (shops.md).
   const bool forgotten =
       history.may_be_unfollowed ||
-      (history.may_be_deleted &&
-       (was_reset_ || (!history.reported && model_.started_at > *history.given_at && history.listed_late)));
+      (history.may_be_deleted && (was_reset_ || (!history.reported && payment.expiry <= key_came_by_)));
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
   // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
