@@ -116,6 +116,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
 - [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
 - [A node with no ledger said `ready`](ready-without-a-ledger.md)

@@ -27,6 +27,20 @@ bool frees_its_payer(const Terms& terms, const InFlight& in_flight, const Pendin
   return bytes <= pending.cap() && pending.verdict(terms) == SpendVerdict::kTake;
 }
 
+// Whether the balance pays for it together with the lower nonces.
+bool affords_with_lower(const Terms& terms, const InFlight& in_flight, const PendingSpends& pending) {
+  std::map<std::uint64_t, Coins> dearest;  // of each lower nonce
+  const auto count = [&](const Spend& spend) {
+    if (spend.nonce >= pending.next_nonce() && spend.nonce < terms.nonce)
+      dearest[spend.nonce] = std::max<Coins>(dearest[spend.nonce], spend.cost);
+  };
+  for (const auto& [nonce, entry] : pending.spends().entries()) count(entry.spend);
+  for (const auto& [nonce, header] : in_flight) count(Terms::of(header));
+  Coins cost = terms.cost;
+  for (const auto& [nonce, each] : dearest) cost += each;
+  return cost <= pending.balance();
+}
+
 }  // namespace
 
 AccountPolicy::AccountPolicy(const Context& context)
@@ -150,20 +164,11 @@ SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_
 
 SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight,
                                      const PendingSpends& pending) {
-  const SpendVerdict found = room_for_all(terms, in_flight, pending);
-  if (found == SpendVerdict::kOverCap && frees_its_payer(terms, in_flight, pending))
-    return SpendVerdict::kTake;
-  if (found != SpendVerdict::kUnfunded) return found;
-  std::map<std::uint64_t, Coins> dearest;  // of each lower nonce
-  const auto count = [&](const Spend& spend) {
-    if (spend.nonce >= pending.next_nonce() && spend.nonce < terms.nonce)
-      dearest[spend.nonce] = std::max<Coins>(dearest[spend.nonce], spend.cost);
-  };
-  for (const auto& [nonce, entry] : pending.spends().entries()) count(entry.spend);
-  for (const auto& [nonce, header] : in_flight) count(Terms::of(header));
-  Coins cost = terms.cost;
-  for (const auto& [nonce, each] : dearest) cost += each;
-  return cost > pending.balance() ? found : SpendVerdict::kOverCap;
+  SpendVerdict found = room_for_all(terms, in_flight, pending);
+  if (found == SpendVerdict::kUnfunded && affords_with_lower(terms, in_flight, pending))
+    found = SpendVerdict::kOverCap;
+  return found == SpendVerdict::kOverCap && frees_its_payer(terms, in_flight, pending) ? SpendVerdict::kTake
+                                                                                       : found;
 }
 
 SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_flight) const {

@@ -104,6 +104,7 @@ class AccountPolicy final : public Policy {
   // It must fit its payer's limits together with the pool's spends and those in flight. A nonce that the
   // chain has spent is a conflict, and a payer at its cap finds the queue full. So does one that lacks
   // money only for its higher nonces: it may have signed those on a block that the ledger has yet to get.
+  // But neither is refused the payment that its higher nonces wait for.
   std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const override;
   // It needs twice the fee of the one other spend of its nonce. Any that the node knows of counts as a
   // second: set aside, turned away, or only just expired. If it knows none, this is a payment like any other.

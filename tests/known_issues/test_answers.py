@@ -49,14 +49,6 @@ def test_a_funded_payer_can_have_two_thousand_payments_in_an_empty_pool(network,
     demand(answers - {"acknowledged"}, set(), refused_needlessly={"queue-full"})
 
 
-@fails_by("refused_needlessly")
-def test_a_payer_whose_higher_nonces_use_up_its_balance_can_send_the_lowest(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(1, accounts=[wallet.account(2000)])
-    plant(node, [wallet.pay(nonce=nonce, amount=700) for nonce in (1, 2)])
-    demand(code(node.submit(wallet.pay(nonce=0, amount=700))), "acknowledged", refused_needlessly="queue-full")
-
-
 @fails_by("no_start")
 def test_a_replaced_payment_stops_no_start_without_the_send_proxy(network, wallet, tmp_path):
     hub, proxy = network.public(flags=CHAIN), Microsocks(tmp_path / "proxy.log")

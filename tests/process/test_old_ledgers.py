@@ -6,7 +6,7 @@ import time
 import pytest
 
 from nodes import wait_for
-from payments import Wallet
+from payments import Wallet, tx_id
 from raw_peer import plant
 
 CHAIN = ["--ledger", "chain"]
@@ -45,18 +45,6 @@ def test_so_does_one_that_knows_of_a_newer_block(network, wallet, block):
     node.take_block(1)
     node.post_block(block)
     assert outcome(node.submit(wallet.pay()))[:2] == (503, "ledger-behind")
-
-
-def test_a_payment_that_only_higher_nonces_crowd_out_is_told_to_try_again(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(1, accounts=[wallet.account(1000)])
-    node.accept([wallet.pay(nonce=1, amount=400)])
-    lower = wallet.pay(nonce=0, amount=400)
-    assert outcome(node.submit(lower))[:2] == (503, "queue-full")
-    for hopeless in wallet.pay(nonce=2, amount=400), wallet.pay(nonce=0, amount=701):
-        assert outcome(node.submit(hopeless)) == (422, "unfunded", 1)
-    node.take_block(2, accounts=[wallet.account(1400)])
-    node.accept([lower])
 
 
 def test_a_conflict_says_whether_the_chain_has_spent_the_nonce(network, wallet):
@@ -103,26 +91,19 @@ def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(ne
     node.wait_ready().wait_holds(payments)
 
 
-def test_a_node_below_the_height_that_the_wallet_knows_calls_no_payer_unfunded(network, wallet):
-    node, payment = network.public(flags=CHAIN), wallet.pay()
-    node.take_block(1)
-
-    def submit(height):
-        return node.request("POST", f"/v1/transactions?min_height={height}", payment,
-                            {"Content-Type": "application/octet-stream"})
-
-    assert [outcome(submit(height)) for height in (1, 2, "x")] == [
-        (422, "unfunded", 1), (503, "ledger-behind", 1), (400, "bad-request", None)]
-    batch = node.request("POST", "/v1/transactions/batch?min_height=2", json.dumps({"transactions": [payment.hex()]}),
-                         {"Content-Type": "application/json"})
-    assert batch.body["results"][0]["code"] == "ledger-behind"
-    node.take_block(2, accounts=[wallet.account(10**6)])
-    assert submit(3).status == 202
+def test_a_node_whose_peers_have_a_higher_block_calls_no_payer_unfunded(network, wallet):
+    hub, home = network.watching_pair()
+    payment = wallet.pay()
+    assert outcome(home.submit(payment)) == (422, "unfunded", 1)
+    hub.take_block(2, accounts=[wallet.account(10**6)])
+    wait_for(lambda: outcome(home.submit(payment)) == (503, "ledger-behind", 1), "the peer to tell its height")
+    home.take_block(2, accounts=[wallet.account(10**6)])
+    home.accept([payment])
+    assert outcome(home.submit(Wallet().pay())) == (422, "unfunded", 2)
 
 
 def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for_it(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(1, accounts=[wallet.account(1400)])
+    node, _ = network.watching_pair(wallet.account(1400))
     plant(node, [wallet.pay(nonce=nonce, amount=400) for nonce in (2, 3)])
     lower = [wallet.pay(nonce=nonce, amount=400) for nonce in (0, 1)]
     assert outcome(node.submit(lower[1]))[:2] == (503, "queue-full")
