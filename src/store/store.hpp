@@ -139,7 +139,8 @@ class Store {
   store::Placement place_block(const Block& block);
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
-  // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last.
+  // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last. If that
+  // is a repeat, give it to this.
   void save_part(Block part);
   // The ledger takes it once it is synced. Its height is above the ledger's.
   void save_block(Block block);

@@ -84,3 +84,11 @@ def test_one_damaged_byte_in_the_ledger_or_the_events_stops_no_start(network, wa
     content[len(content) // 3] ^= 1
     file.write_bytes(content)
     demand(starts(node, file.name), True, no_start=False)
+
+
+@fails_by("joined")
+def test_the_parts_of_a_snapshot_that_was_given_up_join_no_other(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True)
+    node.take_block(9, snapshot=True, since=0)
+    demand(node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"], 0, joined=500)

@@ -99,16 +99,6 @@ def test_it_also_mends_a_ledger_that_came_from_such_a_snapshot_of_the_same_block
         assert balance(node, wallet) == stated
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_it_takes_in_no_part_of_the_wrong_snapshot_that_it_replaces(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True, **named("09"))
-    node.take_block(9, snapshot=True, since=0, **named("09"))
-    node.take_block(9, snapshot=True, since=0, **named("09", "00"))
-    if balance(node, wallet) == 500:
-        pytest.fail("an account that only the wrong snapshot listed keeps its balance")
-
-
 def refused_at_its_head(length, more=""):
     def post(node):
         with closing(connect(node.api)) as link:
@@ -181,3 +171,26 @@ def test_a_post_that_stalls_half_sent_ends_watching_until_it_is_taken(network):
         link.sendall(body[10:])
         assert link.recv(12) == b"HTTP/1.1 204"
     wait_for(lambda: node.status()["watching"], "the node to watch again")
+
+
+@pytest.mark.parametrize("crash", [False, True])
+@pytest.mark.parametrize("parent", [None, "00"])
+def test_a_snapshot_takes_in_no_part_of_the_wrong_one_that_it_replaces(network, wallet, parent, crash):
+    node, other = network.public(flags=CHAIN), Wallet()
+
+    def post(parts, parent="00"):
+        for index, accounts in enumerate(parts, 1):
+            node.take_block(9, accounts=accounts, snapshot=True, since=0, more=index < len(parts), **named("09", parent))
+            if crash:
+                node.kill()
+                node.start()
+        return balance(node, wallet), balance(node, other)
+
+    for _ in range(2):
+        assert post([[wallet.account(500)], []], parent) == (500, 0)
+    if parent is None:
+        assert post([[]]) == (0, 0)
+    for _ in range(3):
+        assert post([[other.account(7)], []]) == (0, 7)
+    assert post([[]]) == (0, 7), "its last part alone is a repeat"
+    assert len(list(node.data.glob("ledger-part-*"))) <= 4

@@ -139,8 +139,9 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
     if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - posts_.front().came_at);
     hear_time_(time, !answer && !behind);
   }
-  if (answer) return finish(std::move(*answer));
+  if (answer && (answer->status != 204 || !posted->block.since)) return finish(std::move(*answer));
   saving_ = Saving{};
+  if (answer) return store_.save_part(std::move(posted->block));
   if (placement.after != height) dropped_height_ = height;
   if (placement.after != height || monotonic_time() < branch_goes_on_until_) {
     branch_goes_on_until_ = kNever;

@@ -54,7 +54,7 @@ DurableLedger::~DurableLedger() {
 }
 
 Placement DurableLedger::place(const Block& block) const {
-  const Placement placement = recent_.place(block, height_);
+  const Placement placement = recent_.place(block, height_, parts_.contents_before(block));
   const bool is_kept = placement.kind == Placement::Kind::kNew ||
                        (placement.kind == Placement::Kind::kRepeat && block.partial);
   const bool too_large = is_kept && !parts_.fits(block);
@@ -344,12 +344,15 @@ void DurableLedger::make_room() {
 }
 
 void DurableLedger::save_part(Block part) {
-  enqueue(parts_.keep(std::move(part)));
+  enqueue(part.partial ? parts_.keep(std::move(part)) : parts_.end(part));
   wake_();
 }
 
 void DurableLedger::save(Block block) {
-  record_ = {.header = BlockHeader::of(block, height_)};
+  enqueue(parts_.end(block));
+  BlockHeader header = BlockHeader::of(block, height_);
+  header.contents += parts_.contents_before(block);
+  record_ = {.header = header};
   block.history = record_->history = height_ == 0 && block.height > 1 && pool_.minute() < new_until_;
   block.complete = !record_->is_incomplete();
   end_at_last_block_ = pool_.end();

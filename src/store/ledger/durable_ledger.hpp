@@ -145,7 +145,8 @@ class DurableLedger final : public Ledger {
   void stop_being_new() { new_until_ = 0; }
   // Deletes the old blocks, which otherwise waits for a new one. Not while it is `busy`.
   void make_room();
-  // Keeps a part of a snapshot that is not the last. Nothing of it shows yet.
+  // Keeps a part of a snapshot that is not the last. Nothing of it shows yet. The last part of a block
+  // that the ledger has already only ends the others.
   void save_part(Block part);
   // Its height is above the ledger's. A snapshot is joined with its earlier parts.
   void save(Block block);

@@ -20,13 +20,15 @@ bool may_follow(const Block& block, std::uint64_t height, const BlockHeader* tip
   return !block.parent && !(block.since && tip->parent);
 }
 
-bool is_same(const Block& block, const BlockHeader& known) {
+bool is_same(const Block& block, const BlockHeader& known, std::uint64_t earlier_parts) {
   if (block.hash && known.hash) return block.hash == known.hash;
   // A snapshot stands for the block at its height, though it lists more.
   const bool skips = known.height > known.previous_height + 1;
   if (!block.since && !known.hash && (skips || (known.is_snapshot() && !block.hash))) return true;
   if (block.parent && known.parent && block.parent != known.parent) return false;
-  return block.partial ? known.is_snapshot() : checksum_of(block) == known.contents;
+  if (block.partial) return known.is_snapshot();
+  const std::uint64_t contents = checksum_of(block);
+  return contents + earlier_parts == known.contents || contents == known.contents;
 }
 
 }  // namespace
@@ -73,13 +75,14 @@ bool RecentBlocks::starts_over(const Block& block) const {
   return block.height == 1 && first.hash && !(first.height == 1 && block.parent && first.parent);
 }
 
-Placement RecentBlocks::place(const Block& block, std::uint64_t height) const {
+Placement RecentBlocks::place(const Block& block, std::uint64_t height, std::uint64_t earlier_parts) const {
   if (block.height > kMaxHeight) return {Kind::kWrongHeight};
   const bool snapshot = block.since.has_value();
   const BlockHeader* rival = at(block.height);
-  if (rival != nullptr && is_same(block, *rival)) {
-    const bool mends = builds_on_nothing(block) && !block.partial &&
-                       (rival->parent != block.parent || rival->contents != checksum_of(block));
+  if (rival != nullptr && is_same(block, *rival, earlier_parts)) {
+    const bool mends =
+        builds_on_nothing(block) && !block.partial &&
+        (rival->parent != block.parent || rival->contents != checksum_of(block) + earlier_parts);
     if (!mends) return {Kind::kRepeat};
     return starts_over(block) ? Placement{Kind::kNew, 0, block.height < height}
                               : Placement{Kind::kUnknownParent};

@@ -24,7 +24,7 @@ std::uint64_t checksum_of(const Block& block);
 struct BlockHeader {
   std::uint64_t height = 0;
   std::uint64_t previous_height = 0;  // the ledger's, before it: one less, unless it skips heights
-  std::uint64_t contents = 0;         // its checksum, or that of its last part
+  std::uint64_t contents = 0;         // its checksum; format 3 has that of its last part
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
   std::optional<std::uint64_t> since;
@@ -69,7 +69,8 @@ class RecentBlocks {
   };
 
   // `height` is the ledger's. A snapshot may skip heights, and each of its parts is placed like the whole.
-  Placement place(const Block& block, std::uint64_t height) const;
+  // `earlier_parts` is their checksum.
+  Placement place(const Block& block, std::uint64_t height, std::uint64_t earlier_parts = 0) const;
   const std::deque<Entry>& all() const { return blocks_; }
   const BlockHeader* at(std::uint64_t height) const;
 

@@ -1,6 +1,9 @@
 #include "store/ledger/snapshot_parts.hpp"
 
+#include <xxhash.h>
+
 #include <ranges>
+#include <set>
 
 #include "store/disk/numbered_name.hpp"
 #include "store/ledger/ledger_files.hpp"
@@ -23,11 +26,25 @@ void append_part(Folder& folder, const std::string& name, Block& whole) {
   std::ranges::copy(part.accounts, std::back_inserter(whole.accounts));
 }
 
+// The newest of these labels that ends parts with this base, or else `rend`.
+auto last_end(const auto& labels, std::uint64_t base) {
+  return std::find_if(labels.rbegin(), labels.rend(), [&](const auto& each) {
+    return each.second.ends != 0 && (base == 0 || each.second.base == base);
+  });
+}
+
+bool is_ended(const auto& labels, const auto& part) {
+  const auto end = last_end(labels, part.second.base);
+  return end != labels.rend() && end->first >= part.first;
+}
+
 }  // namespace
 
 SnapshotParts::Label SnapshotParts::Label::of(const Block& part) {
-  return {part.height, part.hash.value_or(BlockHash{}), checksum_of(part), part.confirmed.size(),
-          part.accounts.size()};
+  const Bytes base = encode_fields(part.parent, part.since);
+  return {part.height,          part.hash.value_or(BlockHash{}),
+          checksum_of(part),    part.confirmed.size(),
+          part.accounts.size(), XXH3_64bits(base.data(), base.size()) | 1};
 }
 
 SnapshotParts::SnapshotParts(Folder& folder) : folder_(folder) {
@@ -39,14 +56,16 @@ SnapshotParts::SnapshotParts(Folder& folder) : folder_(folder) {
       continue;
     }
     with_remedy([&] {
-      const Bytes label = RecordFile::read(*folder.open(name), name, RecordFile::kHeaderSize, sizeof(Label));
-      labels_[*number] = load<Label>(label, 0);
+      auto label = RecordFile::try_read(*folder.open(name), name, RecordFile::kHeaderSize);
+      if (!label) throw Damage(name, "it has no label");
+      label->resize(sizeof(Label));
+      labels_[*number] = load<Label>(*label, 0);
     });
     next_number_ = std::max(next_number_, *number + 1);
   }
 }
 
-SnapshotParts::Labels SnapshotParts::siblings_of(const Block& part) const {
+SnapshotParts::Labels SnapshotParts::of_same_block(const Block& part) const {
   Labels siblings;
   if (!part.since) return siblings;
   for (const auto& [number, label] : labels_) {
@@ -54,6 +73,37 @@ SnapshotParts::Labels SnapshotParts::siblings_of(const Block& part) const {
       siblings.emplace(number, label);
   }
   return siblings;
+}
+
+SnapshotParts::Labels SnapshotParts::siblings_of(const Block& part) const {
+  const Labels all = of_same_block(part);
+  if (all.empty()) return {};
+  const Label own = Label::of(part);
+  const auto open_or_ended_from = [&](std::uint64_t first) {
+    Labels found;
+    std::set<std::uint64_t> contents;
+    for (const auto& each : all) {
+      const auto& [number, label] = each;
+      const bool is_recalled = number >= first && (label.base == 0 || label.base == own.base);
+      if (label.ends == 0 && (is_recalled || !is_ended(all, each)) && contents.insert(label.contents).second)
+        found.insert(each);
+    }
+    return found;
+  };
+  if (const auto end = last_end(all, own.base); end != all.rend()) {
+    Labels with_ended = open_or_ended_from(end->first - end->second.ends);
+    std::uint64_t rest = own.contents;
+    for (const auto& [number, label] : with_ended)
+      rest += number > end->first && label.base == own.base ? label.contents : 0;
+    if (rest == end->second.contents) return with_ended;
+  }
+  return open_or_ended_from(next_number_);
+}
+
+std::uint64_t SnapshotParts::contents_before(const Block& last) const {
+  std::uint64_t sum = 0;
+  for (const auto& [number, label] : siblings_of(last)) sum += label.contents;
+  return sum;
 }
 
 std::pair<std::size_t, std::size_t> SnapshotParts::size_with(const Block& part) const {
@@ -70,15 +120,40 @@ bool SnapshotParts::fits(const Block& part) const {
          std::ranges::count(siblings | std::views::values, Label::of(part)) > 0;
 }
 
-SnapshotParts::Work SnapshotParts::keep(Block part) {
-  const Label label = Label::of(part);
-  if (std::ranges::count(labels_ | std::views::values, label) > 0) return {};
+SnapshotParts::Work SnapshotParts::write(const Label& label, Block part) {
   labels_[next_number_] = label;
   return [&folder = folder_, name = kPartName.of(next_number_++), label, part = std::move(part)] {
     RecordFile file = RecordFile::draft(folder, name);
     file.add(bytes_of(label), {});
     file.add(encode_fields(part.confirmed, part.accounts), {});
     file.sync();
+  };
+}
+
+SnapshotParts::Work SnapshotParts::keep(Block part) {
+  const Label label = Label::of(part);
+  const Labels all = of_same_block(part);
+  const auto is_kept = [&](const auto& each) { return each.second == label && !is_ended(all, each); };
+  return std::ranges::any_of(all, is_kept) ? Work() : write(label, std::move(part));
+}
+
+SnapshotParts::Work SnapshotParts::end(const Block& last) {
+  const Labels all = of_same_block(last);
+  if (all.empty()) return {};
+  Label label = Label::of(last);
+  const auto has_its_base = [&](const auto& each) {
+    return each.second.base == 0 || each.second.base == label.base;
+  };
+  if (std::ranges::none_of(all, [&](const auto& each) { return has_its_base(each) && !is_ended(all, each); }))
+    return {};
+  const Labels siblings = siblings_of(last);
+  label.ends = next_number_ - siblings.begin()->first;
+  const Work tidy = remove([&](const auto& each) {
+    return all.contains(each.first) && has_its_base(each) && !siblings.contains(each.first);
+  });
+  return [note = write(label, {}), tidy] {
+    note();
+    if (tidy) tidy();
   };
 }
 
@@ -97,10 +172,14 @@ SnapshotParts::Work SnapshotParts::join(Block& last) const {
 }
 
 SnapshotParts::Work SnapshotParts::remove_below(std::uint64_t height) {
+  return remove([&](const auto& each) { return each.second.height < height; });
+}
+
+SnapshotParts::Work SnapshotParts::remove(const std::function<bool(const Labels::value_type&)>& is_useless) {
   std::vector<std::string> names;
   std::erase_if(labels_, [&](const auto& each) {
-    if (each.second.height < height) names.push_back(kPartName.of(each.first));
-    return each.second.height < height;
+    if (is_useless(each)) names.push_back(kPartName.of(each.first));
+    return is_useless(each);
   });
   if (names.empty()) return {};
   return [&folder = folder_, names = std::move(names)] {

@@ -5,11 +5,14 @@
 // come between two parts removes it: not a crash, another block or another snapshot. It stays until the
 // ledger can take no block of its height any more.
 //
-// Parts belong together if they have one height, and no two have different hashes. All such parts speak of
-// the same block, so joining too many does no harm. The last one gives `since` and `parent`. Of two entries
-// for an account, the later counts. A part that is there already is not kept again.
+// Parts belong together if they have one height, and no two have different hashes. The last one gives `since`
+// and `parent`. Of two entries for an account, the later counts. A part that comes twice counts once.
 //
-//   ledger-part-N   two records: the part's `Label`, and its ids and accounts. N counts up.
+// The chain may correct a snapshot by another of the same block. So a last part *ends* the earlier ones with
+// its `parent` and `since`. They then join only a repeat of it, which may itself be split.
+//
+//   ledger-part-N   two records: the part's `Label`, and its ids and accounts. N counts up. A last part
+//                   has a file only if it ends others, and its lists are left empty.
 #pragma once
 
 #include <functional>
@@ -34,8 +37,11 @@ class SnapshotParts {
   bool fits(const Block& part) const;
   // How many ids and accounts it has, with its earlier parts.
   std::pair<std::size_t, std::size_t> size_with(const Block& part) const;
-  // These three return nothing if there is nothing to do.
+  // The checksum of the parts that it would be joined with.
+  std::uint64_t contents_before(const Block& last) const;
+  // These four return nothing if there is nothing to do.
   Work keep(Block part);
+  Work end(const Block& last);
   // Puts the earlier parts' ids and accounts in front of its own. Leave it alone until the work is done.
   Work join(Block& last) const;
   Work remove_below(std::uint64_t height);
@@ -47,13 +53,20 @@ class SnapshotParts {
     std::uint64_t contents = 0;
     std::uint64_t ids = 0;
     std::uint64_t accounts = 0;
+    // Format 3 lacks the rest.
+    std::uint64_t base = 0;  // a checksum of `parent` and `since`
+    std::uint64_t ends = 0;  // in a last part: how many numbers back its first one lies
 
     static Label of(const Block& part);
     bool operator==(const Label&) const = default;
   };
   using Labels = std::map<std::uint64_t, Label>;  // by the file's number
 
+  Labels of_same_block(const Block& part) const;
+  // The earlier parts that it would be joined with, were it the last.
   Labels siblings_of(const Block& part) const;
+  Work write(const Label& label, Block part);
+  Work remove(const std::function<bool(const Labels::value_type&)>& is_useless);
 
   Folder& folder_;
   Labels labels_;
