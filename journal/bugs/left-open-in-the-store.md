@@ -34,7 +34,3 @@ Only the peers' clocks could tell the two apart, and no message carries those. T
 **A pool that has lost entries stays closed until they have expired, and for good if both manifests are lost.** Three cures were weighed. A new epoch would let it open at once, but a reader that gives no `epoch` would then
 be shown an id twice, and refusing such readers breaks them. The wall clock could bound the closing, but a slow one would open the pool too soon. So would running time, if the lost entries came under a fast clock.
 Each trades a stall for a wrong answer, so none was built.
-
-**An upgrade keeps a `confirmed` that `3fb37f5` gave by missing a fork.** That release took a snapshot with an unknown parent on top of its blocks. So a snapshot that went on from them, and one of another branch,
-leave the same bytes, and two hours later not even those. The upgrade could withdraw every earlier `confirmed` only by resetting the ledger of each node that ever took a snapshot. Such a node refuses all payers until its chain posts another.
-An operator who knows of such a fork can [reset the ledger](../../docs/chains/blocks.md#reorganisations).

@@ -91,15 +91,21 @@ def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(ne
     node.wait_ready().wait_holds(payments)
 
 
-def test_a_node_whose_peers_have_a_higher_block_calls_no_payer_unfunded(network, wallet):
-    hub, home = network.watching_pair()
-    payment = wallet.pay()
-    assert outcome(home.submit(payment)) == (422, "unfunded", 1)
-    hub.take_block(2, accounts=[wallet.account(10**6)])
-    wait_for(lambda: outcome(home.submit(payment)) == (503, "ledger-behind", 1), "the peer to tell its height")
-    home.take_block(2, accounts=[wallet.account(10**6)])
-    home.accept([payment])
-    assert outcome(home.submit(Wallet().pay())) == (422, "unfunded", 2)
+def test_a_node_below_the_height_that_the_wallet_knows_calls_no_payer_unfunded(network, wallet):
+    node, payment = network.public(flags=CHAIN), wallet.pay()
+    node.take_block(1)
+
+    def submit(height):
+        return node.request("POST", f"/v1/transactions?min_height={height}", payment,
+                            {"Content-Type": "application/octet-stream"})
+
+    assert [outcome(submit(height)) for height in (1, 2, "x")] == [
+        (422, "unfunded", 1), (503, "ledger-behind", 1), (400, "bad-request", None)]
+    batch = node.request("POST", "/v1/transactions/batch?min_height=2", json.dumps({"transactions": [payment.hex()]}),
+                         {"Content-Type": "application/json"})
+    assert batch.body["results"][0]["code"] == "ledger-behind"
+    node.take_block(2, accounts=[wallet.account(10**6)])
+    assert submit(3).status == 202
 
 
 def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for_it(network, wallet):
