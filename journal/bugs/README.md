@@ -351,6 +351,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A seed that lost power in mid-answer is taken for busy](seed-taken-for-busy.md)
 - [One name without an answer kept a node from all its named peers](dead-name.md)
 - [A partition never healed if each network group had nodes on both sides](partition-among-few-groups.md)
+- [A network in one /16 fell into islands](one-link-in-one-group.md)
 
 ## Tor was slow, or its recipients were few or false
 

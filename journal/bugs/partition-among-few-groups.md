@@ -10,6 +10,6 @@
 
 Filling free slots from one group was rejected. An attacker with one /16 could then have most of a node's peers.
 
-**Cost.** Up to 16 more addresses are redialled, for three days. In a single group each node still has one outbound peer, so a node that leaves for good can split such a network.
+**Cost.** Up to 16 more addresses are redialled, for three days. In a single group each node still had one outbound peer, which [split such networks](one-link-in-one-group.md).
 
 **Test.** `OutboundSelector.AmongFewGroupsItGoesBackToItsPeersHoweverManyOfTheirGroupsStoodIn`.

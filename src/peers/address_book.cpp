@@ -23,6 +23,13 @@ auto at_rank(Entries& entries, Rank rank) {
   return place != entries.end() && place->rank == rank ? place : entries.end();
 }
 
+Rank hash_under(const AddressBook::Key& key, const NetAddress& address) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof address>>(address);
+  std::array<std::uint8_t, sizeof(Rank)> hash{};
+  crypto_shorthash(hash.data(), bytes.data(), bytes.size(), key.data());
+  return std::bit_cast<Rank>(hash);
+}
+
 }  // namespace
 
 AddressBook::AddressBook(const Key& key, std::size_t capacity)
@@ -33,10 +40,46 @@ AddressBook::Key AddressBook::draw_key(Random& random) {
 }
 
 Rank AddressBook::rank_under(const Key& key, const NetAddress& address) {
-  const auto group = std::bit_cast<std::array<std::uint8_t, sizeof address>>(network_group(address));
-  std::array<std::uint8_t, sizeof(Rank)> hash{};
-  crypto_shorthash(hash.data(), group.data(), group.size(), key.data());
-  return std::bit_cast<Rank>(hash);
+  return hash_under(key, network_group(address));
+}
+
+Rank AddressBook::spare_rank(const NetAddress& address) const {
+  return kBestSpare | hash_under(key_, machine_of(address));
+}
+
+bool AddressBook::is_spare(const NetAddress& address) const {
+  if (tried_.empty() || tried_.back().rank < kBestSpare) return false;
+  const auto entry = at_rank(tried_, spare_rank(address));
+  return entry != tried_.end() && entry->address == address;
+}
+
+bool AddressBook::wants_spares() const {
+  std::size_t groups_up = 0;
+  for (const TriedAddress& entry : tried_) {
+    if (entry.rank >= kBestSpare) break;
+    if (entry.state == TriedAddress::State::kUp && ++groups_up == kFewestLinks) return false;
+  }
+  return true;
+}
+
+Rank AddressBook::place_of(const NetAddress& address) const {
+  if (is_spare(address)) return spare_rank(address);
+  const Rank group = rank_of(address);
+  const auto holder = at_rank(tried_, group);
+  const bool is_held = holder != tried_.end() && holder->address != address &&
+                       holder->state != TriedAddress::State::kDown &&
+                       std::ranges::count(seniors_, address, &TriedAddress::address) == 0;
+  return is_held && wants_spares() ? spare_rank(address) : group;
+}
+
+void AddressBook::erase_new(const NetAddress& address) {
+  for (const Rank rank : {rank_of(address), spare_rank(address)}) {
+    for (Bucket& bucket : buckets_) {
+      const auto candidate = at_rank(bucket.addresses, rank);
+      if (candidate != bucket.addresses.end() && candidate->address == address)
+        bucket.addresses.erase(candidate);
+    }
+  }
 }
 
 AddressBook::Bucket* AddressBook::bucket_of(Rank source) {
@@ -48,7 +91,7 @@ std::size_t AddressBook::groups_known(std::size_t most) const {
   std::vector<Rank> ranks;
   const auto count = [&](const auto& entries) {
     for (auto each = entries.begin(); each != entries.end() && ranks.size() < most; ++each) {
-      if (std::ranges::count(ranks, each->rank) == 0) ranks.push_back(each->rank);
+      if (each->rank < kBestSpare && std::ranges::count(ranks, each->rank) == 0) ranks.push_back(each->rank);
     }
   };
   count(tried_);
@@ -62,6 +105,7 @@ std::size_t AddressBook::groups_known(std::size_t most) const {
 
 bool AddressBook::is_news(Time now, const NewAddress& candidate) const {
   if (scope_of(candidate.address) == Scope::kNowhere || banned_.has(now, candidate.address)) return false;
+  if (is_spare(candidate.address)) return false;
   const auto holder = at_rank(tried_, candidate.rank);
   return holder == tried_.end() ||
          (holder->state == TriedAddress::State::kDown && holder->address != candidate.address);
@@ -81,7 +125,7 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   std::vector<NewAddress> heard;
   heard.reserve(addresses.size());
   for (const NetAddress& address : addresses) {
-    if (may_share(address, source)) heard.push_back({rank_of(address), address});
+    if (may_share(address, source)) heard.push_back({place_of(address), address});
   }
   if (heard.empty()) return;
   if (Bucket* known = bucket_of(rank_of(source))) {
@@ -93,7 +137,8 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   Bucket& bucket = buckets_.back();
   add(now, bucket, heard, capacity_ / 2);
   // An answer is in random order.
-  for (const NewAddress& each : std::span(heard).first(std::min(heard.size(), kFallbacks))) {
+  for (NewAddress each : std::span(heard).first(std::min(heard.size(), kFallbacks))) {
+    if (each.rank >= kBestSpare) each.rank = rank_of(each.address);
     // One for each group, or a liar could name 32 ports of a victim and have each dialled again and again.
     if (const auto known = std::ranges::find(bucket.fallbacks, each.rank, &Fallback::rank);
         known != bucket.fallbacks.end()) {
@@ -141,7 +186,7 @@ void AddressBook::hear_caller(Time now, const NetAddress& caller, NetAddress cla
       (!std::exchange(entry->called, true) || entry->tried_at + kFalseLocalCallerIgnored < now)) {
     entry->tried_at = kLongAgo;
   }
-  add(now, buckets_.front(), {{rank_of(claimed), claimed}}, capacity_);
+  add(now, buckets_.front(), {{place_of(claimed), claimed}}, capacity_);
 }
 
 void AddressBook::charge(Time now, Rank source) {
@@ -149,12 +194,7 @@ void AddressBook::charge(Time now, Rank source) {
 }
 
 void AddressBook::disprove(Time now, const NetAddress& address, std::optional<Rank> source) {
-  const Rank rank = rank_of(address);
-  for (Bucket& bucket : buckets_) {
-    const auto candidate = at_rank(bucket.addresses, rank);
-    if (candidate != bucket.addresses.end() && candidate->address == address)
-      bucket.addresses.erase(candidate);
-  }
+  erase_new(address);
   if (source != kCallers) return;
   const bool global = scope_of(address) == Scope::kGlobal;
   false_callers_.ban(network_group(address), now + (global ? kFalseCallerIgnored : kFalseLocalCallerIgnored));
@@ -163,7 +203,8 @@ void AddressBook::disprove(Time now, const NetAddress& address, std::optional<Ra
 TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optional<Rank> source) {
   if (Bucket* bucket = source ? bucket_of(*source) : nullptr) bucket->credit.refund(2);
   change_fallbacks(address, [](Fallback& fallback) { fallback.dials = 0; });
-  const Rank rank = rank_of(address);
+  erase_new(address);
+  const Rank rank = place_of(address);
   for (Bucket& bucket : buckets_) {
     if (const auto candidate = at_rank(bucket.addresses, rank); candidate != bucket.addresses.end()) {
       bucket.addresses.erase(candidate);
@@ -177,7 +218,8 @@ TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optio
       // The later ones only stood in for it.
       const auto is_of_group = [&](const TriedAddress& each) { return each.rank == rank; };
       seniors_.erase(std::remove_if(senior, seniors_.end(), is_of_group), seniors_.end());
-    } else if (entry != tried_.end() && entry->anchor && !banned_.has(now, entry->address)) {
+    } else if (entry != tried_.end() && entry->anchor && rank < kBestSpare &&
+               !banned_.has(now, entry->address)) {
       add_senior(*entry);
     }
     if (entry == tried_.end() && tried_.size() >= capacity_) {
@@ -207,7 +249,7 @@ void AddressBook::make_way_for(const NetAddress& senior) {
 }
 
 TriedAddress* AddressBook::find(const NetAddress& address) {
-  const auto entry = at_rank(tried_, rank_of(address));
+  const auto entry = at_rank(tried_, place_of(address));
   if (entry != tried_.end() && entry->address == address) return &*entry;
   const auto senior = std::ranges::find(seniors_, address, &TriedAddress::address);
   return senior != seniors_.end() ? &*senior : nullptr;

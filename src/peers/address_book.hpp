@@ -9,6 +9,9 @@
 // replaced by another in its group. But an anchor that was replaced while it was down is kept as a *senior*,
 // and may take its group back. Among few groups, nothing else would join the sides of a partition again.
 //
+// One link each does not hold a network together. So while under `kFewestLinks` groups are up, other machines
+// of a group are kept too, as *spares*. Each has a rank of its own, which is worse than that of any group.
+//
 // New addresses are kept in a bucket for their source's group, so false ones crowd out only that source's
 // own. Dialling a new address costs its source one credit, and a true one earns two. So a liar soon costs us
 // only four dials a minute. Only nodes that we dialled get a bucket. A *caller*, which dialled us, can name
@@ -29,6 +32,9 @@ namespace larkspur {
 
 using Rank = std::uint64_t;
 inline constexpr Rank kWorstRank = ~Rank{0};
+inline constexpr Rank kBestSpare = kWorstRank << 32;
+// Spares fill this many slots at most. A random network with three links from each node does not fall apart.
+inline constexpr std::size_t kFewestLinks = 3;
 
 struct TriedAddress {
   enum class State : std::uint8_t { kUp, kFull, kDown };
@@ -77,6 +83,7 @@ class AddressBook {
   const Key& key() const { return key_; }
   static Key draw_key(Random& random);
   static Rank rank_under(const Key& key, const NetAddress& address);
+  // That of its group, even if it is a spare.
   Rank rank_of(const NetAddress& address) const { return rank_under(key_, address); }
 
   void hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses);
@@ -94,7 +101,7 @@ class AddressBook {
   // The three steps of dialling a new address. An address that answers has proved it, whoever told of it.
   void charge(Time now, Rank source);
   void disprove(Time now, const NetAddress& address, std::optional<Rank> source);
-  // Nothing if it is banned, or another address holds its group.
+  // Nothing if it is banned, or another address holds its group and no spare is wanted.
   TriedAddress* prove(Time now, const NetAddress& address, std::optional<Rank> source);
 
   // By rank.
@@ -119,6 +126,12 @@ class AddressBook {
 
  private:
   Bucket* bucket_of(Rank source);
+  Rank spare_rank(const NetAddress& address) const;
+  bool is_spare(const NetAddress& address) const;
+  bool wants_spares() const;
+  // The rank under which the address is kept, or would be.
+  Rank place_of(const NetAddress& address) const;
+  void erase_new(const NetAddress& address);
   void add(Time now, Bucket& bucket, const std::vector<NewAddress>& heard, std::size_t most);
   template <typename Change>
   void change_fallbacks(const NetAddress& address, Change change);

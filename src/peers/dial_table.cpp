@@ -1,5 +1,9 @@
 #include "peers/dial_table.hpp"
 
+#include <set>
+
+#include "peers/network_group.hpp"
+
 namespace larkspur {
 
 DialTicket DialTable::add(const DialAttempt& attempt) {
@@ -23,6 +27,14 @@ void DialTable::make_link(Time now, DialTicket ticket, DialAttempt attempt) {
 
 std::size_t DialTable::count(DialAttempt::Kind kind) const {
   return std::ranges::count(attempts_, kind, &DialAttempt::kind);
+}
+
+std::size_t DialTable::repeated_groups() const {
+  std::set<NetAddress> groups;
+  for (const DialAttempt& attempt : attempts_) {
+    if (attempt.kind == DialAttempt::Kind::kLink) groups.insert(network_group(attempt.address));
+  }
+  return links_ - groups.size();
 }
 
 bool DialTable::is_dialling(Rank rank) const {

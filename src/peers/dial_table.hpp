@@ -51,6 +51,9 @@ class DialTable {
   void set_replaceable(std::size_t links) { replaceable_ = links; }
   std::size_t replaceable() const { return std::min(replaceable_, links_); }
   bool under_half_full() const { return 2 * (links_ - replaceable()) < slots_; }
+  bool needs_spares() const { return links_ - replaceable() < kFewestLinks; }
+  // How many links lead to a network group to which an earlier one leads.
+  std::size_t repeated_groups() const;
   std::size_t dials() const { return attempts_.size() - count(DialAttempt::Kind::kFree) - links_; }
   std::size_t count(DialAttempt::Kind kind) const;
   bool is_dialling(Rank rank) const;

@@ -74,7 +74,9 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
   const DialTable& table = search.table;
   if (table.slots() == 0) return std::nullopt;
   const std::size_t free = table.slots() - table.links() + table.replaceable();
-  const Rank bar = free > 0 ? kWorstRank : table.worst_standing();
+  const Rank bar = free == 0              ? table.worst_standing()
+                   : table.needs_spares() ? kWorstRank
+                                          : std::max(kBestSpare, table.worst_standing());
   for (const TriedAddress& senior : search.book.seniors()) {
     if (table.standing(senior.rank) <= bar && !table.is_dialling(senior.address) &&
         search.has_come(std::max(retry_at(senior, table), senior.replaced_at + kReplacedWait)))

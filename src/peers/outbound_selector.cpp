@@ -152,10 +152,13 @@ OutboundSelector::Outcome OutboundSelector::answered(Time now, DialTicket ticket
   return outcome;
 }
 
-OutboundSelector::Outcome OutboundSelector::link(Time now, DialTicket ticket, const DialAttempt& attempt,
+OutboundSelector::Outcome OutboundSelector::link(Time now, DialTicket ticket, DialAttempt attempt,
                                                  TriedAddress& entry) {
+  attempt.rank = entry.rank;  // it may have become a spare during the dial, or taken its group
   Outcome outcome{.linked = true, .displaced = table_.link_of(attempt.rank)};
-  if (!outcome.displaced && table_.full()) {
+  const bool spare_too_many = !table_.needs_spares() &&
+                              std::max(table_.standing(attempt.rank), table_.worst_standing()) >= kBestSpare;
+  if (!outcome.displaced && (table_.full() || spare_too_many)) {
     if (table_.worst_standing() < table_.standing(attempt.rank)) return {};
     outcome.displaced = table_.worst_link();
   }

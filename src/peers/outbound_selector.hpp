@@ -77,7 +77,7 @@ class OutboundSelector {
 
  private:
   DialAttempt finish(Time now, DialTicket ticket);
-  Outcome link(Time now, DialTicket ticket, const DialAttempt& attempt, TriedAddress& entry);
+  Outcome link(Time now, DialTicket ticket, DialAttempt attempt, TriedAddress& entry);
   void mark_down(Time now, const NetAddress& address, bool for_good);
   void limit_missing_anchors();
 

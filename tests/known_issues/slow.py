@@ -92,7 +92,7 @@ def test_a_shop_that_was_away_for_minutes_sees_its_sales_in_time():
     soak("absence", 15013, "S8 missed-sale")
 
 
-@fails_by("BUG")
+# Fixed. It needs addresses of its own.
 def test_a_peer_that_returns_wiped_takes_nobody_off_the_network():
     in_own_network = ["unshare", "--map-root-user", "--net", sys.executable, "-B"]
     run([*in_own_network, "tests/known_issues/scripts/wiped_peer_returns.py"], "(BUG)")

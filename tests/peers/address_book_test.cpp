@@ -87,11 +87,23 @@ TEST(AddressServer, NamesNoCallerAndNoNodeThatIsDownThoughItKnowsOfNoneThatIsUp)
 
 TEST(AddressBook, ATriedAddressHoldsItsGroupUntilItIsDown) {
   AddressBook book({5}, kCapacity);
-  book.prove(kNow, in_group(1, 1), std::nullopt);
+  for (unsigned group = 1; group <= kFewestLinks; ++group) book.prove(kNow, in_group(group, 1), std::nullopt);
   EXPECT_EQ(book.prove(kNow, in_group(1, 2), std::nullopt), nullptr);
   book.find(in_group(1, 1))->state = TriedAddress::State::kDown;
   EXPECT_NE(book.prove(kNow, in_group(1, 2), std::nullopt), nullptr);
-  EXPECT_EQ(book.tried().size(), 1);
+  EXPECT_EQ(book.tried().size(), kFewestLinks);
+}
+
+TEST(AddressBook, AmongFewGroupsEachOtherMachineIsOneSpareThatRanksBehindEveryGroup) {
+  AddressBook book({5}, kCapacity);
+  book.prove(kNow, in_group(1, 1), std::nullopt);
+  NetAddress spare = in_group(1, 2);
+  ASSERT_NE(book.prove(kNow, spare, std::nullopt), nullptr);
+  book.prove(kNow, in_group(2), std::nullopt);
+  EXPECT_EQ(book.tried().back().address, spare);
+  EXPECT_EQ(book.groups_known(8), 2);
+  ++spare.port;
+  EXPECT_EQ(book.prove(kNow, spare, std::nullopt), nullptr);
 }
 
 TEST(AddressBook, AFullBookKeepsItsAnchors) {

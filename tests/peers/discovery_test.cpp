@@ -466,6 +466,23 @@ TEST(Discovery, ACrowdOfMachinesPushesOutNoPeerThatReturns) {
   EXPECT_TRUE(outlasts_a_crowd(node, in_group(0)));
 }
 
+TEST(Discovery, ThreePeersOfOneGroupAreNotHalfOfTheSixGroupsThatItKnows) {
+  SavedBook book = book_of(1);
+  for (const std::uint8_t machine : {2, 3}) book.entries.push_back({in_group(5000, machine)});
+  for (unsigned group = 0; group < 5; ++group)
+    book.entries.push_back({in_group(6000 + group), SavedBook::Role::kFallback});
+  const Now now;
+  FakeRelay relay;
+  Discovery discovery(now.time, relay, {}, book, {1});
+  for (unsigned peer = 0; peer < 3; ++peer) {
+    const Dial dial = discovery.poll_dial(now.time).value();
+    discovery.connected(now, static_cast<PeerId>(peer), {.remote = dial.address, .ticket = dial.ticket});
+    discovery.receive(now, static_cast<PeerId>(peer), wire::Addresses{Kind::kWelcome});
+    EXPECT_LT(2 * relay.peers.size(), relay.expected);
+  }
+  EXPECT_EQ(relay.peers.size(), 3);
+}
+
 TEST(Discovery, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
   SavedBook book = book_of(1);
   for (unsigned group = 0; group < 7; ++group)

@@ -61,27 +61,5 @@ TEST(KnownIssue, DeadAddressesStopCountingThoughTheNodeRestartsDaily) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expected_after_a_week(7), 1U), "expected_after_a_week");
 }
 
-// With one outbound peer each, any node that leaves for good can split such a network.
-TEST(KnownIssue, ANodeHasTwoOutboundPeersThoughAllPublicNodesShareOneGroup) {
-  const auto peers_among = [](unsigned groups) {
-    SavedBook book;
-    for (unsigned host = 0; host < 8; ++host)
-      book.entries.push_back({in_group(5000 + host % groups, 1 + host)});
-    ExpectingRelay relay;
-    Now now;
-    Discovery discovery(now.time, relay, {}, book, {1});
-    int peers = 0;
-    for (int next_peer = 0; now.time < Time{} + 1min; now.time += 1s) {
-      while (const auto dial = discovery.poll_dial(now.time)) {
-        answer_dial(discovery, now, *dial, next_peer++);
-        peers += dial->visit ? 0 : 1;
-      }
-    }
-    return peers;
-  };
-  ASSERT_GE(peers_among(8), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(peers_among(1), 2), "peers_among");
-}
-
 }  // namespace
 }  // namespace larkspur

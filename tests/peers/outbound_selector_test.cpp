@@ -119,6 +119,28 @@ TEST(OutboundSelector, LinksToOneAddressOfAGroupAtMost) {
   EXPECT_EQ(world.links.size(), 3);
 }
 
+TEST(OutboundSelector, InOneGroupItHasThreePeersAndTheSparesGiveWayToOtherGroups) {
+  World world(1, true);
+  for (std::uint8_t machine = 2; machine < 100; ++machine) world.up.insert(in_group(0, machine));
+  world.run(1min);
+  const auto before = world.peers();
+  EXPECT_EQ(before.size(), 3);
+  world.restart();
+  world.run(2s);
+  EXPECT_EQ(world.peers(), before);
+  world.up.insert({in_group(1), in_group(2)});
+  world.run(10min);
+  EXPECT_THAT(world.peers(), testing::ElementsAre(in_group(0), in_group(1), in_group(2)));
+}
+
+TEST(OutboundSelector, InOneGroupItFindsPeersThoughItsSeedIsFull) {
+  World world(1);
+  world.full = world.up;
+  for (std::uint8_t machine = 2; machine < 10; ++machine) world.up.insert(in_group(0, machine));
+  world.run(5s);
+  EXPECT_EQ(world.links.size(), 3);
+}
+
 TEST(OutboundSelector, AfterARestartItReturnsToTheSamePeersWithoutItsSeed) {
   World world(200);
   world.run(1min);
@@ -167,7 +189,9 @@ TEST(OutboundSelector, AmongFewGroupsItGoesBackToItsPeersHoweverManyOfTheirGroup
     EXPECT_EQ(world.peers(), stand_ins);
     world.full.clear();
     world.run(9s);
-    EXPECT_EQ(world.peers(), before);
+    auto kept = before;
+    if (groups < kFewestLinks) kept.insert(stand_ins.begin(), stand_ins.end());
+    EXPECT_EQ(world.peers(), kept);
     EXPECT_TRUE(world.selector->book().seniors().empty());
   }
 }

@@ -1,6 +1,6 @@
 """Five public nodes share a network group. One stops, is wiped, and joins again by the node that used to dial it.
 
-That node drops its working peer for the old one, and the two are an island. Run it in a network namespace of its own.
+That node must not become an island with it. Run it in a network namespace of its own.
 """
 
 import shutil
@@ -35,11 +35,11 @@ with tempfile.TemporaryDirectory() as folder, closing(Network(Path(folder))) as 
         network.public(listen=f"44.1.{index}.1:7400", flags=["--seed-node", f"44.1.{seed}.1:7400"])
         time.sleep(1.5)
     first, _, _, wiped, dialler = network.nodes
-    wait_for(lambda: dials(dialler) == [wiped.listen], "the first link")
+    wait_for(lambda: wiped.listen in dials(dialler), "the first link")
     dialler.stop()
     dialler.flags += ["--seed-node", first.listen]
     dialler.start()
-    wait_for(lambda: dials(dialler) == [wiped.listen], "the same link")
+    wait_for(lambda: wiped.listen in dials(dialler), "the same link")
     wiped.stop()
     wait_for(lambda: dials(dialler) not in ([], [wiped.listen]), "another peer")
     assert crosses(first, dialler)
