@@ -219,6 +219,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A power cut in the first start could leave a token of zeros](token-of-zeros.md)
 - [One block with a wild `time` kept all later blocks on a busy chain](wild-time-kept-every-block.md)
 - [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
+- [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
+- [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
 
 ## One version misread another's data
 
@@ -367,6 +369,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A slow spell overruns a Tor that is near its limit](slow-spell-near-the-limit.md)
 - [A stranger could keep a new sender behind Tor to its seeds](short-answers-kept-a-sender-to-its-seeds.md)
 - [A lying seed and a round of bad exits chose nearly all of a sender's recipients](two-liars-filled-the-list.md)
+- [A start without the proxy stranded a payment, or was refused for a replaced one](proxied-payment-stranded.md)
 
 ## A wallet or a client concluded too much
 
@@ -490,6 +493,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node whose disk hung neither exited nor heeded SIGTERM](hung-disk-outlasted-the-stop.md)
 - [A node whose `--connect` list repeated a peer never watched](repeated-connect-never-watched.md)
 - [On a machine that had ever slept, a node with a watch spun](timer-spun-after-a-suspend.md)
+- [A node whose event loop waited for the disk ignored SIGTERM](stalled-read-ignored-sigterm.md)
 
 ## The lab or a test was wrong
 

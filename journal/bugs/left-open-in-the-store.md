@@ -31,9 +31,7 @@ The argument leaves one thing open. The pool closes all minutes up to the latest
 A clock that was right and is now behind shows the same times as one that was ahead and is now right. In the second case the payments must be sent, and a loss is worse than a leak.
 Only the peers' clocks could tell the two apart, and no message carries those. That cure was not built.
 
-**A pool that has lost entries stays closed until they have expired, and for good if both manifests are lost.** Three cures were weighed. A new epoch would let it open at once, but a reader that gives no `epoch` would then
-be shown an id twice, and refusing such readers breaks them. The wall clock could bound the closing, but a slow one would open the pool too soon. So would running time, if the lost entries came under a fast clock.
-Each trades a stall for a wrong answer, so none was built.
+**A pool that had lost entries stayed closed.** [That is cured](damaged-pool-stayed-closed.md).
 
 **An upgrade keeps a `confirmed` that `3fb37f5` gave by missing a fork.** That release took a snapshot with an unknown parent on top of its blocks. So a snapshot that went on from them, and one of another branch,
 leave the same bytes, and two hours later not even those. The upgrade could withdraw every earlier `confirmed` only by resetting the ledger of each node that ever took a snapshot. Such a node refuses all payers until its chain posts another.

@@ -16,7 +16,7 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/line_log.hpp"
 #include "node/service/link_log.hpp"
-#include "node/service/stop_deadline.hpp"
+#include "node/service/stop_signals.hpp"
 #include "node/service/systemd.hpp"
 #include "program/roomy_heap.hpp"
 #include "program/version.hpp"
@@ -39,7 +39,6 @@ constexpr std::size_t kCoverageChangesAtOnce = 16'384;
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 constexpr Duration kLongestTurnOfBlock = std::chrono::milliseconds(20);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
-constexpr std::array kStopSignals{SIGTERM, SIGINT};
 
 std::size_t hops_to_draw(const NodeConfig& config) {
   return config.discovers() && config.quiet_hops.empty() ? Discovery::hops_among(config.outbound) : 0;
@@ -94,7 +93,7 @@ class Node {
              {},
              FeedReaders(descriptors_.readers)},
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
-        clock_log_(io, relay_, store.pool()),
+        clock_log_(io, relay_),
         line_log_(io, relay_),
         events_alarm_(
             io, [this] { store_.wake(); }, system_monotonic_time),
@@ -178,6 +177,7 @@ class Node {
       store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     api_.watches.store_changed();
+    if (news.withheld > 0) log_withheld(news.withheld);
     if (news.loss) log_event(spdlog::level::err, "outbox-damaged", {}, *news.loss);
     if (!news.failure) return (news.taken && news.taken->partial) || (news.undone && news.undone->partial);
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
@@ -379,15 +379,8 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   options.pool_is_shown = config.settings.takes_guests;
   options.most_expired = config.settings.pool_bytes;
   if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
-  options.pool_repaired = [](std::string_view damage) {
-    log_event(
-        spdlog::level::err, "pool-repaired", {},
-        fmt::format("{}. The pool keeps what can be read. If it has lost entries, it takes no more until "
-                    "they have expired, so that none is shown twice. Suspect the disk",
-                    damage));
-  };
-  options.lost_in_upgrade = [](std::string_view loss) {
-    log_event(spdlog::level::err, "outbox-damaged", {}, loss);
+  options.repaired = [](std::string_view event, std::string_view sentence) {
+    log_event(spdlog::level::err, event, {}, sentence);
   };
   const RoomyHeap heap;
   auto store = Store::open(*config.chain, options);
@@ -406,11 +399,10 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
 std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
                                   const NodeDriver& drive = {}) {
   set_up_process();
-  StopDeadline deadline;
 
   // The store's threads and the workers post to it, but only this one waits on its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
-  asio::signal_set signals(io);
+  std::optional<StopSignals> signals;  // it outlives the store, whose threads may hang
   asio::signal_set hangups(io, SIGHUP);
   shrug_off(hangups);
 
@@ -436,26 +428,14 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   running = &node;
   const std::shared_ptr<void> until_it_goes(nullptr, [&](void*) { running = nullptr; });
   if (drive) return drive(node.doors()), node.outcome();
-  for (const int number : kStopSignals) signals.add(number);
-  const std::shared_ptr<void> until_the_loop_ends(nullptr, [&](void*) {
-    signals.clear();  // nobody would hear of one now, so it ends the process
-    deadline.start();
-  });
+  signals.emplace(io, [&] { node.stop(); });
+  const std::shared_ptr<void> until_the_loop_ends(nullptr, [](void*) { StopSignals::begin_stop(); });
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
-  bool stopping = false;
-  signals.async_wait([&](boost::system::error_code, int) {
-    stopping = true;
-    log_event(spdlog::level::info, "stopping", {}, "stopping");
-    notify_systemd("STOPPING=1");
-    signals.clear();  // a second one ends the process at once, should the disk hang
-    deadline.start();
-    node.stop();
-  });
   try {
     io.run();
   } catch (const std::exception& error) {
-    if (stopping || !node.outcome()) throw;
+    if (StopSignals::heard() || !node.outcome()) throw;
     log_exception("this run, and starts again from its disk", error);
     return std::nullopt;
   }
@@ -468,7 +448,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   while (true) {
     const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
     // A start may take long, or hang with the disk. It can be given up at any point.
-    for (const int number : kStopSignals) std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
+    for (const int number : StopSignals::kNumbers) std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
     if (auto outcome = serve_once(program, config)) return std::move(*outcome);
     std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);

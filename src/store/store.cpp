@@ -8,32 +8,10 @@
 #include "store/ledger/durable_ledger.hpp"
 #include "store/ledger/missed_queue.hpp"
 #include "store/migrations/migrations.hpp"
-#include "store/pool/pool_repair.hpp"
 #include "store/records/outbox.hpp"
-#include "tx/validity.hpp"
+#include "store/repairs.hpp"
 
 namespace larkspur {
-
-namespace {
-
-// Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
-void rescue_own(const Chain& chain, store::Folder& folder, const StoreOptions& options,
-                std::span<const store::StrayEntry> strays) {
-  store::Alarm alarm([] {});
-  store::PaymentRecords records(chain, folder, alarm, {.monotonic = options.monotonic});
-  for (const store::StrayEntry& stray : strays) {
-    const auto payment = stray.own ? validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX})
-                                   : tl::unexpected(Invalid{});
-    if (!payment) continue;
-    store::PaymentRecord record =
-        records.find(payment->id().fingerprint()).value_or(store::PaymentRecord::unjudged(payment->header()));
-    if (!std::exchange(record.own, store::PaymentRecord::Own{.in_outbox = true}))
-      records.update(record, *payment);
-  }
-  records.own_log().flush();
-}
-
-}  // namespace
 
 std::int64_t system_wall_ms() {
   using namespace std::chrono;
@@ -155,23 +133,10 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
   } catch (const store::DiskError& error) {
     return tl::unexpected<std::string>(error.what());
   }
-  const auto start = [&] { return std::unique_ptr<Store>(new Store(chain, std::move(folder), options)); };
   try {
-    if (const auto loss = store::migrate(chain, *folder)) options.lost_in_upgrade(*loss);
-    try {
-      return start();
-    } catch (const store::DamagedPool& damage) {
-      folder = store::open_data_folder(options.folder);
-      store::repair_pool(chain, *folder, static_cast<Minute>(options.wall_ms() / 60'000),
-                         [&](auto strays) { rescue_own(chain, *folder, options, strays); });
-      options.pool_repaired(damage.what());
-      return start();
-    }
-  } catch (const store::DamagedPool& damage) {
-    return tl::unexpected(
-        fmt::format("in {}: {}. Removing every pool-* file lets the node start and refill its pool from its "
-                    "peers, but the pool's readers must then start again from seq 1",
-                    options.folder.string(), damage.what()));
+    if (const auto loss = store::migrate(chain, *folder)) options.repaired("outbox-damaged", *loss);
+    return store::start_with_repairs(
+        chain, std::move(folder), [&] { return store::open_data_folder(options.folder); }, options);
   } catch (const store::DiskError& error) {
     return tl::unexpected(fmt::format("in {}: {}", options.folder.string(), error.what()));
   }
@@ -191,6 +156,7 @@ Recovered Store::recovered() {
           parts_->ledger.take_missed(), parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true)};
 }
 std::vector<Transaction> Store::proxied_outbox() const { return parts_->outbox->payments(/*proxied=*/true); }
+std::vector<Minute> Store::needing_proxy() const { return parts_->outbox->needing_proxy(); }
 void Store::set_outbox_proxied(bool proxied) { parts_->outbox->set_proxied(proxied); }
 
 void Store::save(const Transaction& transaction) { parts_->outbox->save(transaction); }
@@ -287,6 +253,7 @@ StoreNews Store::poll(bool reviewing) {
   news.saved_for_guests = std::move(kept.saved_for_guests);
   news.returned_for_guests = std::move(kept.returned_for_guests);
   news.given_up = std::move(kept.given_up);
+  news.withheld = kept.withheld;
   news.failure = parts.alarm.take();
   if (parts.reported_loss != parts.records.own_log().loss()) news.loss = parts.reported_loss = loss();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
@@ -307,6 +274,7 @@ store::DetachedBodies Store::detach(std::span<const Position> positions) const {
   return parts_->pool.detach(positions);
 }
 
+std::uint64_t Store::seq_base() const { return parts_->pool.seq_base(); }
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
 TxHistory Store::history(const TxId& id) const {

@@ -7,8 +7,7 @@
 //
 // The first disk error is final: nothing is retried, and `poll` reports it once. The shell must then refuse
 // wallets and should stop soon, since new pool entries are no longer kept. Damage to anything that was once
-// synced is such an error too, and at start-up it makes `open` fail. The outbox and the pool are mended
-// instead, since nobody else may have what is left in them.
+// synced is such an error too, but for damage to the outbox. The next `open` mends it.
 #pragma once
 
 #include <filesystem>
@@ -58,10 +57,9 @@ struct StoreOptions {
   // Memory forgets most of the confirmed entries, but for those in this many of the newest files. Set it only
   // if the policy holds senders to their accounts: pool_index.hpp.
   std::size_t warm_segments = SIZE_MAX;
-  // Called by `open` with what was damaged, if it had to mend the pool: pool_repair.hpp.
-  std::function<void(std::string_view)> pool_repaired = [](std::string_view) {};
-  // Likewise, if an older version had left own payments damaged.
-  std::function<void(std::string_view)> lost_in_upgrade = [](std::string_view) {};
+  // Called by `open` for what it has found damaged, with an event and a sentence for the log: repairs.hpp.
+  std::function<void(std::string_view, std::string_view)> repaired = [](std::string_view, std::string_view) {
+  };
 };
 
 struct StoreNews {
@@ -77,6 +75,7 @@ struct StoreNews {
   std::vector<Transaction> returned_for_guests{};  // for `Relay::restore_for_guest`
   std::vector<TxId> given_up{};                    // for `Relay::give_up`
   std::optional<std::string> loss{};               // as `Store::loss`, if it has been found since
+  std::size_t withheld = 0;  // payments that have come to need a send proxy, though the node has none
 };
 
 class Store {
@@ -103,7 +102,9 @@ class Store {
   // The payments that may leave only through a send proxy. `recovered` leaves them out, and the pool treats
   // them as anybody's.
   std::vector<Transaction> proxied_outbox() const;
-  // While this is set, that holds for all that are in the outbox or join it.
+  // As `Outbox::needing_proxy`.
+  std::vector<Minute> needing_proxy() const;
+  // While this is set, all that are in the outbox or join it are meant for a send proxy.
   void set_outbox_proxied(bool proxied);
 
   // A hint that a wallet's payment is about to be judged and saved.
@@ -164,6 +165,8 @@ class Store {
   void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;
+  // To be added to each `seq` that a reader is shown. One that gives a lower `seq` must start again.
+  std::uint64_t seq_base() const;
   // Of those that are present, each under its index here. It must not outlive the store.
   store::DetachedBodies detach(std::span<const Position> positions) const;
   // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever

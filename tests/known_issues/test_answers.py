@@ -1,6 +1,5 @@
 """Answers of a real node that are wrong, or that refuse a valid payment. docs/known-issues.md describes them."""
 
-import signal
 from contextlib import suppress
 
 import pytest
@@ -9,7 +8,6 @@ from nodes import wait_for
 from payments import tx_id
 from raw_peer import RawPeer, plant
 from runs import demand, fails_by
-from socks_proxies import Microsocks
 from test_clock_jumps import WallClock
 from test_disk_trouble import troubled
 from test_watches import WATCH, change, read
@@ -32,14 +30,6 @@ def pass_minutes(node, clock, minutes):
     clock.set(clock.true_minute + minutes)
     for _ in range(3):
         node.take_block(node.status()["chain"]["height"] + 1, time=(clock.true_minute + minutes) * 60)
-
-
-def starts(node, complaint):
-    try:
-        node.start()
-    except AssertionError:
-        assert node.wait_exit() > 0 and complaint in node.log.read_text()
-    return node.process is not None
 
 
 def reset_ledger(node):
@@ -193,40 +183,3 @@ def test_a_payer_whose_higher_nonces_use_up_its_balance_can_send_the_lowest(netw
     node.take_block(1, accounts=[wallet.account(2000)])
     plant(node, [wallet.pay(nonce=nonce, amount=700) for nonce in (1, 2)])
     demand(code(node.submit(wallet.pay(nonce=0, amount=700))), "acknowledged", refused_needlessly="queue-full")
-
-
-@fails_by("no_start")
-def test_a_replaced_payment_stops_no_start_without_the_send_proxy(network, wallet, tmp_path):
-    hub, proxy = network.public(flags=CHAIN), Microsocks(tmp_path / "proxy.log")
-    proxy.start()
-    try:
-        sender = network.home(hub, flags=[*CHAIN, "--send-proxy", proxy.address])
-        for node in hub, sender:
-            node.take_block(1, accounts=[wallet.account(10**6)])
-        sender.wait_ready()
-        proxy.process.send_signal(signal.SIGSTOP)
-        [payment] = sender.accept([wallet.pay()])
-    finally:
-        proxy.stop()
-    sender.take_block(2, [wallet.pay(nonce=0, amount=7)], [wallet.account(10**5, 1)])
-    wait_for(lambda: sender.state(payment) == "replaced", "the payment to be replaced")
-    sender.stop()
-    del sender.flags[-2:]
-    demand(starts(sender, "have not been seen yet"), True, no_start=False)
-
-
-@fails_by("no_start")
-@pytest.mark.parametrize("files", ["ledger-blocks-", "events-"])
-def test_one_damaged_byte_in_the_ledger_or_the_events_stops_no_start(network, wallet, files):
-    node = network.public(flags=CHAIN)
-    change(node, add=[SHOP])
-    node.take_block(1, accounts=[wallet.account(10**6)])
-    for nonce in range(10):
-        node.take_block(nonce + 2, plant(node, [wallet.pay(SHOP)]), [wallet.account(10**6, nonce + 1)])
-        read(node)
-    node.stop()
-    file = max(node.data.glob(f"{files}*"), key=lambda each: each.stat().st_size)
-    content = bytearray(file.read_bytes())
-    content[len(content) // 3] ^= 1
-    file.write_bytes(content)
-    demand(starts(node, file.name), True, no_start=False)

@@ -178,17 +178,6 @@ def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_if_repl
     assert tx_id(outbid) not in other.pool_ids()  # the confirmed one may, since the chain may drop its block
 
 
-def test_a_damaged_ledger_stops_the_node_and_says_what_to_do(lone, wallet):
-    lone.take_block(1, [wallet.pay()], [wallet.account(5)])
-    lone.stop()
-    next(lone.data.glob("ledger-blocks-*")).unlink()
-    with pytest.raises(AssertionError, match="ledger-blocks-0+ is damaged.*Removing every ledger-"):
-        lone.start()
-    lone.wait_exit()
-    (lone.data / "ledger-accounts").unlink()
-    assert height(lone.start()) == 0
-
-
 def test_with_the_chains_ledger_a_payer_must_be_funded_and_pay_for_each_byte(network, wallet):
     node = network.public(flags=CHAIN)
     assert (node.status()["min_fee"], node.status()["chain"]) == (1, {"ledger": "chain", "height": 0})

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from nodes import Node, larkspur, preloading, wait_for
-from payments import ids
+from payments import ids, tx_id
 from raw_peer import RawPeer, plant
 
 FIRST_SEGMENT = "pool-segment-" + 20 * "0"
@@ -181,21 +181,17 @@ def test_a_node_mends_a_damaged_pool_shows_no_seq_or_id_twice_and_sends_its_outb
     home.kill()
 
     damage(home.data / name)
-    readable = b"".join(path.read_bytes() for path in home.data.glob("pool-segment-*"))
     hub.start(), home.start()
     hub.wait_holds(own)
     assert f"{name} is damaged" in home.log.read_text()
+    home.wait_holds(payments + own + home.accept([wallet.pay()]))
+    after = home.pool()
+    assert len(after) == len(payments + own) + 1
     if name == FIRST_SEGMENT and damage is not flip_a_bit:
-        wait_logged(home, "damage has cost the pool entries")
-        assert home.submit(wallet.pay()).body["code"] == "pool-full"
-        home.stop()
-        assert home.start().status()["closed_minutes"] > 60
-        assert home.pool_ids() == ids(payment for payment in payments if payment in readable)
-        assert home.pool() == before[: len(home.pool())]
+        assert after[0]["seq"] > before[-1]["seq"]
+        assert home.request("GET", f"/v1/pool?after={before[-1]['seq']}").body["code"] == "unknown-cursor"
     else:
-        home.wait_holds(payments + own)
-        after = home.pool()
-        assert after[: len(before)] == before and len(after) == len(payments + own)
+        assert after[: len(before)] == before
 
 
 def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_out(pair, wallet):
@@ -218,41 +214,22 @@ def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_
     hub.wait_holds(own)
 
 
-def test_following_the_advice_on_a_pool_beyond_repair_refills_it_and_keeps_the_outbox(pair, wallet):
+@pytest.mark.parametrize("segment_too", [False, True])
+def test_a_pool_without_either_manifest_is_refilled_and_keeps_the_outbox(pair, wallet, segment_too):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(50)))
     hub.stop()
     payments += home.accept(wallet.pay_many(5))
     home.kill()
 
-    (home.data / FIRST_SEGMENT).unlink()
+    if segment_too:
+        (home.data / FIRST_SEGMENT).unlink()
     for name in "pool-manifest", "pool-spare-manifest":
-        flip_a_bit(home.data / name)
-    assert "Removing every pool-* file" in start_in_vain(home)
-    for path in home.data.glob("pool-*"):
-        path.unlink()
+        (flip_a_bit if segment_too else Path.unlink)(home.data / name)
     for node in hub.start(), home.start():
         node.wait_holds(payments)
-
-
-def test_a_pool_without_either_manifest_stays_closed_until_it_is_removed_but_own_payments_leave(pair, wallet):
-    hub, home = pair
-    home.wait_holds(payments := plant(hub, wallet.pay_many(5)))
-    hub.stop()
-    payments += home.accept(wallet.pay_many(5))
-    home.kill()
-
-    for name in "pool-manifest", "pool-spare-manifest":
-        (home.data / name).unlink()
-    hub.start(), home.start()
-    hub.wait_holds(payments)
-    wait_logged(home, "closed for good. Stop the node and remove its pool-* files")
-    assert home.status()["closed_minutes"] > 1_000_000 and not home.status()["ready"]
-    assert home.submit(wallet.pay()).body["code"] == "pool-full"
-    home.stop()
-    for path in home.data.glob("pool-*"):
-        path.unlink()
-    home.start().wait_ready().wait_holds(payments)
+    hub.wait_holds(home.wait_ready().accept([wallet.pay()]))
+    assert home.request("GET", "/v1/pool?after=50").body["code"] == "unknown-cursor"
 
 
 @pytest.mark.parametrize("name", [FIRST_OUTBOX, FIRST_SEGMENT])
@@ -305,6 +282,20 @@ def test_a_node_whose_disk_has_failed_ends_though_another_sync_hangs(network, wa
         node.process.terminate()
     assert node.process.wait(60) == (-signal.SIGTERM if signalled else 1)
     node.wait_exit()
+
+
+def test_a_node_whose_event_loop_waits_for_a_read_heeds_sigterm(network, wallet, tmp_path):
+    node = network.public(env=troubled(tmp_path, "pool"))
+    [payment] = plant(node, [wallet.pay()])
+    node.stop(), node.start()  # with no bodies in memory
+    (tmp_path / "disk.stalls").touch()
+    with node.connection() as connection:
+        connection.request("GET", f"/v1/transactions/{tx_id(payment)}")
+        wait_for((tmp_path / "disk.waits").exists, "the read to hang")
+        node.process.terminate()
+        assert node.process.wait(60) == 1
+    node.wait_exit()
+    assert "the stop takes too long" in node.log.read_text()
 
 
 def test_a_start_that_waits_for_the_disk_heeds_sigterm(tmp_path):

@@ -106,6 +106,46 @@ def test_without_the_option_a_node_will_not_start_until_its_proxied_payments_hav
     hub.wait_holds(sender.start().accept(wallet.pay_many(3)))
 
 
+def test_proxied_payments_that_every_pool_has_lost_are_not_stranded_by_a_start_without_it(hub, sender, wallet):
+    sender.wait_holds(payments := hub.accept(wallet.pay_many(3)))
+    sender.accept(payments)  # like those that came back some seconds ago, they are in no outbox
+    for node in sender, hub:
+        node.stop()
+        for path in node.data.glob("pool-*"):
+            path.unlink()
+    proxied, sender.flags = sender.flags, ["--connect", hub.listen]
+    with pytest.raises(AssertionError, match="must not leave by a direct link"):
+        sender.start()
+    sender.flags = proxied
+    hub.start(), sender.start()
+    hub.wait_holds(payments)
+
+
+def test_a_replaced_payment_stops_no_start_without_the_proxy_and_a_fork_is_logged(network, proxy, wallet):
+    def block(node, name, parent, nonce):
+        node.take_block(int(name[1]), [], [wallet.account(10**6, nonce)], hash=name.zfill(64), parent=parent.zfill(64))
+
+    proxy.start()
+    hub = network.public(flags=["--ledger", "chain"])
+    sender = network.home(hub, flags=["--ledger", "chain", "--send-proxy", proxy.address])
+    block(hub, "a1", "0", 0), block(sender, "a1", "0", 0)
+    [payment] = acknowledge_unsent(sender.wait_ready(), proxy, [wallet.pay()])
+    block(sender, "a2", "a1", 1)
+    wait_for(lambda: sender.state(payment) == "replaced", "the payment to be replaced")
+    sender.stop()
+    proxied, sender.flags = sender.flags, sender.flags[:-2]
+    assert "must be sent again" not in sender.start().wait_ready().log.read_text()
+
+    block(sender, "b2", "a1", 0)
+    wait_for(lambda: "must be sent again" in sender.log.read_text(), "the log to say so")
+    assert sender.state(payment) == "relaying"
+    sender.stop()
+    assert not hub.pool()
+    sender.flags = proxied
+    proxy.start(), sender.start()
+    hub.wait_holds([payment])
+
+
 def test_payments_that_were_waiting_for_peers_go_by_the_proxy_once_there_is_one(network, hub, proxy, wallet):
     sender = network.home()
     waiting = sender.accept(wallet.pay_many(3))

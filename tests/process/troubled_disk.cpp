@@ -4,7 +4,9 @@
 // than that cue. If $TROUBLED_FILES is set, or the cue holds a word, only files whose names start with it are
 // troubled.
 //
-// A sync that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
+// Reads hang while $TROUBLED_DISK.stalls exists.
+//
+// A call that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -32,14 +34,14 @@ bool is_older_than(const char* suffix, int descriptor) {
          std::filesystem::last_write_time(std::string(std::getenv("TROUBLED_DISK")) + suffix);
 }
 
-void hang(int descriptor) {
+void hang(const char* cue, int descriptor) {
   const std::string stem = std::getenv("TROUBLED_DISK");
   close(creat((stem + ".waits").c_str(), 0600));
-  while (asked_to(".hangs", descriptor) && unlink((stem + ".passes").c_str()) != 0) usleep(10'000);
+  while (asked_to(cue, descriptor) && unlink((stem + ".passes").c_str()) != 0) usleep(10'000);
 }
 
 int sync_with_trouble(long call, int descriptor) {
-  if (asked_to(".hangs", descriptor)) hang(descriptor);
+  if (asked_to(".hangs", descriptor)) hang(".hangs", descriptor);
   if (!asked_to(".fails", descriptor)) return static_cast<int>(syscall(call, descriptor));
   errno = EIO;
   return -1;
@@ -51,6 +53,7 @@ extern "C" int fsync(int descriptor) { return sync_with_trouble(SYS_fsync, descr
 extern "C" int fdatasync(int descriptor) { return sync_with_trouble(SYS_fdatasync, descriptor); }
 
 extern "C" ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
+  if (asked_to(".stalls", descriptor)) hang(".stalls", descriptor);
   if (offset >= 512 || !asked_to(".unreadable", descriptor) || !is_older_than(".unreadable", descriptor))
     return syscall(SYS_pread64, descriptor, bytes, count, offset);
   errno = EIO;

@@ -105,19 +105,20 @@ async def damage(draw):
                 await node.start()
         except RuntimeError:
             counts["refused"] += 1
-            if name not in (log := (node.home / "log").read_text()):
-                flag("O4", f"refused without the file's name: {case}: {log[-300:]}")
+            flag("O4", f"it does not start: {case}: {(node.home / 'log').read_text()[-300:]}")
             continue
         counts["started"] += 1
         await asyncio.sleep(0.3)
         known = [(await node.call(f"/v1/transactions/{tx.id}"))[0] == 200 for tx in own]
         await node.submit(*txs, *own)
         after, seqs = await stream(node), {id: seq for seq, id in before.items()}
-        if any(before.get(seq, id) != id or seqs.get(id, seq) != seq for seq, id in after.items()):
+        told = {(await node.call(f"/v1/pool?after={seq}"))[0] for seq in (min(before), max(before))} == {409}
+        if any(before.get(seq, id) != id or (seqs.get(id, seq) != seq and not told) for seq, id in after.items()):
             flag("O4", f"a seq changed its meaning: {case}")
         if any(events.get(e["cursor"], said := (e["type"], e.get("id"))) != said for e in await node.events(shop)):
             flag("S14", f"a cursor changed its meaning: {case}")
-        if (await node.get(f"/v1/accounts/{keys[0].hex}")).get("next_nonce") != 5:
+        reset = how != "flip" and any(e.get("reason") == "ledger-reset" for e in await node.events(shop))
+        if (await node.get("/v1/status"))["chain"]["height"] if reset else (await node.get(f"/v1/accounts/{keys[0].hex}")).get("next_nonce") != 5:
             flag("O4", f"a block is lost: {case}")
         if not all(known):
             flag("B1", f"{known.count(False)} acknowledged payments are unknown: {case}")

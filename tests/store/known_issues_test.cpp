@@ -4,7 +4,6 @@
 
 #include "relay/admission/agreed_clock.hpp"
 #include "store/migrations/old_ledger.hpp"
-#include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 #include "tests/store/running_pool.hpp"
@@ -54,15 +53,6 @@ TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   DroppedIds after_restart(0);
   after_restart.recover(notes, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
-}
-
-TEST(KnownIssue, APoolThatHasLostEntriesTakesNewOnesAtOnce) {
-  FragileFolder folder;
-  RunningPool(folder).pool.append(make({.expiry = 60}), false);
-  folder.remove(Segment{}.file_name());
-  repair_pool(larkspur_chain(), folder, 0, [](auto) {});
-  const RunningPool node(folder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.pool.lost_through(), 0U), "lost_through");
 }
 
 // The snapshot is of another branch, on which nothing has spent the payment's nonce.

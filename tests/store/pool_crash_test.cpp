@@ -190,7 +190,7 @@ TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
   std::mt19937_64 random(1);
   {
     RunningPool node(folder);
-    const std::size_t before = folder.syncs() + 4;  // for the two manifests, and their names
+    const std::size_t before = folder.syncs();
     node.pool.append(make({1}), false);
     ASSERT_TRUE(node.settle());
     ASSERT_TRUE(eventually([&] { return folder.syncs() == before + 2; }));
@@ -199,8 +199,6 @@ TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
   folder.tamper(Segment{0}.file_name(), [](Bytes& bytes) { bytes.back() ^= 1; });
   EXPECT_THAT([&] { RunningPool{folder}; }, testing::ThrowsMessage<DiskError>(HasSubstr("is damaged")));
 }
-
-constexpr Minute kRepairedAt = 50;
 
 void copy_files(FragileFolder& from, FragileFolder& to) {
   for (const std::string& name : from.list()) {
@@ -216,7 +214,7 @@ void repair_if_damaged(Folder& folder, std::set<TxId>& rescued) {
   try {
     RunningPool{folder};
   } catch (const DamagedPool&) {
-    repair_pool(larkspur_chain(), folder, kRepairedAt, [&](std::span<const StrayEntry> strays) {
+    repair_pool(larkspur_chain(), folder, [&](std::span<const StrayEntry> strays) {
       for (const StrayEntry& stray : strays) rescued.insert(stray.raw.id());
     });
   }
@@ -232,7 +230,7 @@ std::size_t left_after_repair(FragileFolder& folder, std::set<TxId> left = {}) {
     EXPECT_EQ(delivery.raw.id(), make({delivery.seq - 1}).id());
     left.insert(delivery.raw.id());
   }
-  EXPECT_EQ(node.pool.lost_through() >= ExpiryRange::from_peer(0).latest, node.pool.count() < kUsed);
+  EXPECT_EQ(node.pool.seq_base() > node.pool.end(), node.pool.count() < kUsed);
   return left.size();
 }
 
@@ -339,7 +337,7 @@ TEST_F(PoolDamage, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntri
       if (spare_too) copy.remove(kSpare);
       std::set<TxId> rescued;
       repair_if_damaged(copy, rescued);
-      EXPECT_EQ(RunningPool(copy).pool.lost_through(), spare_too ? kClosedForGood : 100U) << first;
+      EXPECT_GE(RunningPool(copy).pool.seq_base(), kLeastLeapOfSeq) << first;
     }
   }
 }
@@ -364,67 +362,34 @@ TEST(PoolPage, SaysWhereToReadAgainForWhatAWrongClockHasSetAside) {
   EXPECT_EQ(node.pool.page({hidden}).read_again_after, std::nullopt) << "it is gone for good";
 }
 
-// The lost entry came in minute 90, and the repair's clock says another.
-Minute lost_through_after_repair(Minute repaired_at, bool manifest_too) {
+TEST(PoolRepair, EachLossMovesTheSeqsBeyondAllThatWereShownAndNothingElseMovesThem) {
   FragileFolder folder;
-  {
-    RunningPool node(folder);
-    node.wall_ms = 90 * 60'000;
-    node.pool.append(make({.expiry = 120}), false);
-  }
-  folder.remove(Segment{0}.file_name());
-  if (manifest_too) folder.remove("pool-manifest");
-  repair_pool(larkspur_chain(), folder, repaired_at, [](auto) {});
-  return RunningPool(folder).pool.lost_through();
-}
-
-TEST(PoolRepair, ByAFastClockClosesThePoolNoLongerThanAnyOther) {
-  for (const bool manifest_too : {false, true})
-    EXPECT_LE(lost_through_after_repair(500'000, manifest_too), 160U);
-}
-
-TEST(PoolRepair, ByASlowClockStillKeepsOutWhatWasLost) {
-  for (const bool manifest_too : {false, true}) EXPECT_GE(lost_through_after_repair(0, manifest_too), 120U);
-}
-
-TEST(PoolRepair, WithNeitherManifestAndASlowClockStillKeepsOutWhatWasLost) {
-  FragileFolder folder;
-  {
-    RunningPool node(folder);
-    for (std::uint64_t serial = 0; serial < 7; ++serial) node.pool.append(make({serial, 60}), false);
-    node.wall_ms = 90 * 60'000;
-    node.pool.append(make({7, 120}), false);
-  }
-  for (const std::string& name : folder.list()) {
-    if (name != Segment{0}.file_name()) folder.remove(name);
-  }
-  repair_pool(larkspur_chain(), folder, 0, [](auto) {});
-  RunningPool(folder).pool.expire(500'000);
-  EXPECT_EQ(RunningPool(folder).pool.lost_through(), kClosedForGood);
-}
-
-TEST(PoolRepair, KeepsOutAllThatWasShownWheneverThePowerFailedBeforeTheDamage) {
-  for (std::size_t point = 0; point < 120; ++point) {
-    FragileFolder folder;
-    std::mt19937_64 random(point);
-    Minute shown = 0;
+  std::uint64_t base = 0;
+  for (Minute round = 1; round <= 3; ++round) {
+    std::uint64_t shown = 0;
     {
-      RunningPool node(folder, 600);
-      folder.fail_after(point);
-      for (Minute expiry = 100; expiry < 105 && !node.alarm.raised(); ++expiry) {
-        node.pool.append(make({expiry, expiry}), false);
-        node.settle();
-        if (node.pool.synced() == node.pool.end()) shown = expiry;
-      }
+      RunningPool node(folder);
+      node.pool.expire(200 * round);  // with the last gap
+      node.pool.append(make({round, 200 * round + 30}), false);
+      shown = base + node.pool.end();
     }
-    folder.lose_power(random);
-    folder.repair();
-    for (const std::string& name : folder.list()) {
-      if (name != (point % 2 == 0 ? kSpare : "pool-manifest")) folder.remove(name);
-    }
-    repair_pool(larkspur_chain(), folder, 0, [](auto) {});
-    EXPECT_GE(RunningPool(folder).pool.lost_through(), shown) << point;
+    EXPECT_EQ(RunningPool(folder).pool.seq_base(), base);
+    folder.remove(PoolManifest::recover(folder).segments.back().file_name());
+    EXPECT_TRUE(repair_pool(larkspur_chain(), folder, [](auto) {}));
+    base = RunningPool(folder).pool.seq_base();
+    EXPECT_GT(base, shown);
   }
+}
+
+TEST_F(PoolDamage, APoolThatAnOlderVersionClosedForGoodGetsNewSeqsAndKeepsThem) {
+  RecordFile file = RecordFile::draft(folder, Segment{0}.file_name());
+  const DroppedSpends lost{.range = {.expiry = INT32_MAX}};
+  add_gap(file, 7, {&lost, 1});
+  file.sync();
+  EXPECT_EQ(RunningPool(folder).pool.seq_base(), kLeastLeapOfSeq);
+  RunningPool(folder).pool.expire(500);
+  EXPECT_FALSE(folder.open(Segment{0}.file_name()));
+  EXPECT_EQ(RunningPool(folder).pool.seq_base(), kLeastLeapOfSeq);
 }
 
 TEST(RecordFile, OutlivesATornMarkAFailedSyncAndAnotherTornMark) {

@@ -59,7 +59,7 @@ class PoolFeed::Reader final : public FeedReader {
     return Next::kLater;
   }
 
-  std::string next_after() const override { return std::to_string(query_.after); }
+  std::string next_after() const override { return std::to_string(base_ + query_.after); }
   void add_epoch(std::string& out) const {
     if (query_.epoch) out += fmt::format(R"(,"epoch":"{}")", feed_.epochs_.current());
   }
@@ -70,9 +70,9 @@ class PoolFeed::Reader final : public FeedReader {
   }
 
   void add_entry(const PageEntry& entry, std::string& out) {
-    begin_item(id_prefix_ + std::to_string(entry.seq), out);
-    out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), entry.seq, entry.raw.id().hex(),
-                       entry.at_ms);
+    begin_item(id_prefix_ + std::to_string(base_ + entry.seq), out);
+    out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), base_ + entry.seq,
+                       entry.raw.id().hex(), entry.at_ms);
     if (query_.feed.settled || entry.hidden) {
       const bool expired = entry.hidden && !is_settled(entry.fate);
       out.append(R"(,"state":")").append(expired ? "expired" : state_name(entry.fate)) += '"';
@@ -86,17 +86,23 @@ class PoolFeed::Reader final : public FeedReader {
   }
 
   PoolFeed& feed_;
-  PoolQuery query_;  // its `after` moves on
+  PoolQuery query_;  // its `after` is without the base, and moves on
+  std::uint64_t base_ = feed_.store_.seq_base();
   std::string id_prefix_ = live() && query_.epoch ? feed_.epochs_.current() + "-" : "";
   std::optional<std::uint64_t> read_again_after_;
   Position end_when_asked_ = feed_.store_.pool().end();
 };
 
 HttpResponse PoolFeed::answer(const HttpRequest& request, FeedReaders& readers) {
-  const auto query = parse_query(request);
+  auto query = parse_query(request);
   if (!query) return query.error().response();
   const std::string epoch = query->epoch.value_or("");
-  if (!epoch.empty() && query->after > 0 && !epochs_.continues(epoch, query->after)) {
+  const std::uint64_t base = query->after > 0 ? store_.seq_base() : 0;
+  const bool is_from_before_a_loss =
+      base > 0 && (query->after < base || query->after > base + store_.pool().end());
+  query->after -= std::min(base, query->after);
+  if (is_from_before_a_loss ||
+      (!epoch.empty() && query->after > 0 && !epochs_.continues(epoch, query->after))) {
     return HttpResponse::problem(409, "unknown-cursor",
                                  "This is not the pool that you were reading. Start again with no `after`, "
                                  "and skip the ids that you know.");

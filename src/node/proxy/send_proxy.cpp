@@ -92,16 +92,23 @@ std::optional<std::string> SendProxy::problem() const {
                      why);
 }
 
+void log_withheld(std::size_t count) {
+  log_event(
+      spdlog::level::err, "payments-withheld", {},
+      fmt::format("payments that were acknowledged under --send-proxy must be sent again ({} of them), and "
+                  "must not leave by a direct link. Start with --send-proxy again",
+                  count));
+}
+
 tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store) {
   if (!config.send_proxy) {
     const Minute now = read_clocks().minute;
     std::size_t lapsed = 0;
     std::size_t unsent = 0;
     Minute last_expiry = now;
-    for (const Transaction& payment : store.proxied_outbox()) {
-      if (store.pool().find(payment.id())) continue;
-      ++(payment.expiry() <= now ? lapsed : unsent);
-      last_expiry = std::max(last_expiry, payment.expiry());
+    for (const Minute expiry : store.needing_proxy()) {
+      ++(expiry <= now ? lapsed : unsent);
+      last_expiry = std::max(last_expiry, expiry);
     }
     if (unsent > 0) {
       return tl::unexpected(fmt::format(

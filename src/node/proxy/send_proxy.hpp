@@ -49,5 +49,7 @@ class SendProxy {
 // proxy. Without `--send-proxy`, it fails while such a payment is still to be sent. Those that seem expired
 // are kept and not sent, since the clock may be wrong. The error is a sentence for the operator.
 tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store);
+// For those that come to need the proxy later, by a fork or because the pool has dropped them.
+void log_withheld(std::size_t count);
 
 }  // namespace larkspur

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "node/service/logging.hpp"
-#include "store/pool/pool_repair.hpp"
 
 namespace larkspur {
 namespace {
@@ -12,8 +11,8 @@ constexpr Duration kCompareClocksEvery = 1s;
 
 }  // namespace
 
-ClockLog::ClockLog(boost::asio::io_context& io, const Relay& relay, const Pool& pool)
-    : relay_(relay), pool_(pool), alarm_(io, [this] { look(); }) {
+ClockLog::ClockLog(boost::asio::io_context& io, const Relay& relay)
+    : relay_(relay), alarm_(io, [this] { look(); }) {
   alarm_.ring_by(monotonic_time());
 }
 
@@ -36,15 +35,8 @@ void ClockLog::look() {
   if (std::exchange(closed_, minutes > 0) == (minutes > 0)) return;
   if (!closed_)
     return log_event(spdlog::level::info, "pool-reopened", {}, "the pool takes all payments again");
-  if (pool_.lost_through() == store::kClosedForGood) {
-    return log_event(spdlog::level::err, "pool-closed", {{"minutes", minutes}},
-                     "not ready: the pool has lost both its manifests, so it is closed for good. Stop the "
-                     "node and remove its pool-* files, after which the pool's readers must start again "
-                     "from seq 1");
-  }
   log_event(spdlog::level::err, "pool-closed", {{"minutes", minutes}},
-            fmt::format("not ready: the clock is behind, or was ahead, or damage has cost the pool entries, "
-                        "so it can't take payments that "
+            fmt::format("not ready: the clock is behind, or was ahead, so it can't take payments that "
                         "expire in the next {} minutes. If the clock is wrong, put it right. If it is right, "
                         "wait that long; or stop the node and remove its pool-* files, after which the "
                         "pool's readers must start again from seq 1",

@@ -9,14 +9,13 @@ namespace larkspur {
 
 class ClockLog {
  public:
-  ClockLog(boost::asio::io_context& io, const Relay& relay, const Pool& pool);
+  ClockLog(boost::asio::io_context& io, const Relay& relay);
 
  private:
   void look();
   void compare_with_chain(Now now);
 
   const Relay& relay_;
-  const Pool& pool_;
   Alarm alarm_;
   bool overruled_ = false;
   bool closed_ = false;

@@ -5,11 +5,14 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
+
+#include "store/disk/disk.hpp"
 
 namespace larkspur::store {
 
@@ -22,6 +25,7 @@ class Alarm {
       const std::lock_guard lock(mutex_);
       if (raised_.exchange(true)) return;
       unreported_ = why;
+      cause_ = std::current_exception();
     }
     wake_();
   }
@@ -34,11 +38,19 @@ class Alarm {
     return std::exchange(unreported_, std::nullopt);
   }
 
+  // The same, as the exception that was being handled when it was raised, if any was.
+  void throw_if_raised() {
+    const auto why = take();
+    if (why && cause_) std::rethrow_exception(cause_);
+    if (why) throw DiskError(*why);
+  }
+
  private:
   std::function<void()> wake_;
   std::mutex mutex_;
   std::atomic<bool> raised_ = false;
   std::optional<std::string> unreported_;
+  std::exception_ptr cause_;
 };
 
 }  // namespace larkspur::store

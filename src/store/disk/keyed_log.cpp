@@ -24,6 +24,16 @@ std::vector<NumberedName> names_of(const KeyedLog::Options& options) {
   return names;
 }
 
+// Nothing unless an intact record can be read there. Without an offset it is the index, which lies at the
+// mark.
+std::optional<Bytes> try_read(File& file, const std::string& name, std::optional<std::size_t> offset) {
+  try {
+    return RecordFile::try_read(file, name, offset ? *offset : RecordFile::synced_length(file, name));
+  } catch (const Unreadable&) {
+    return std::nullopt;
+  }
+}
+
 // A read error may pass, so it proves no loss.
 void demand_one_readable(Folder& folder, const std::string& name, const std::string& copy) {
   const auto read_whole = [&](const std::string& which) {
@@ -55,6 +65,7 @@ KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
   try {
     for (const auto& [number, file] : files_) recover(number);
   } catch (const Damage& damage) {
+    if (!is_mirrored()) throw DamagedLog(damage.what());
     throw DiskError(fmt::format("{}. {}", damage.what(), options_.advice));
   }
 }
@@ -187,7 +198,7 @@ std::vector<Item> KeyedLog::take_pinned(ItemKind kind) {
   for (const Place place : places) {
     if (auto item = read(place)) items.push_back(std::move(*item));
   }
-  if (const auto failure = alarm_.take()) throw DiskError(*failure);
+  alarm_.throw_if_raised();
   return items;
 }
 
@@ -223,16 +234,6 @@ std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) 
   return std::nullopt;
 }
 
-std::optional<Bytes> KeyedLog::try_read(File& file, const std::string& name,
-                                        std::optional<std::size_t> offset) const {
-  try {
-    return RecordFile::try_read(file, name, offset ? *offset : RecordFile::synced_length(file, name));
-  } catch (const Unreadable&) {
-    if (!is_mirrored()) throw;
-    return std::nullopt;
-  }
-}
-
 std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   if (!is_synced(place)) {
     const auto sealed =
@@ -249,11 +250,16 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
     auto item = file ? try_read(*file, name, place.offset) : std::nullopt;
     if (item && is_item(*item)) return item;
   }
+  const std::string name = names_.front().of(place.file);
   const std::string damage =
-      fmt::format("{} is damaged: the synced record at byte {} is cut short or altered. {}",
-                  names_.front().of(place.file), place.offset, options_.advice);
-  if (!is_mirrored()) throw DiskError(damage);
-  if (!std::exchange(summed.is_known_damaged, true)) loss_ = damage;
+      fmt::format("{} is damaged: the synced record at byte {} is unreadable", name, place.offset);
+  if (!is_mirrored()) {
+    // Without its index, the next start reads the whole file and finds the damage.
+    const auto file = folder_.open(name);
+    if (file && file->size() > summed.bytes) file->truncate(summed.bytes);
+    throw DamagedLog(damage);
+  }
+  if (!std::exchange(summed.is_known_damaged, true)) loss_ = fmt::format("{}. {}", damage, options_.advice);
   return std::nullopt;
 }
 
@@ -322,7 +328,7 @@ void KeyedLog::flush() {
   seal();
   write(/*urgent=*/true);
   writer_.flush();
-  if (const auto failure = alarm_.take()) throw DiskError(*failure);
+  alarm_.throw_if_raised();
 }
 
 }  // namespace larkspur::store

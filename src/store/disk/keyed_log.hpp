@@ -55,6 +55,12 @@ struct Item : ItemHead {
   }
 };
 
+// A plain log is damaged.
+class DamagedLog : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 class KeyedLog {
  public:
   struct Options {
@@ -63,7 +69,7 @@ class KeyedLog {
     std::size_t file_bytes = std::size_t{32} << 20;  // a file takes no more batches beyond this
     std::size_t largest_value = 0;                   // if it is mirrored
     std::function<void()> wake = [] {};              // as for `LogWriter`
-    std::string_view advice{};                       // for the operator, after damage
+    std::string_view advice{};                       // for the operator, if a mirrored one is damaged
   };
   struct Summary {
     std::uint64_t height = 0;  // the highest of its items
@@ -159,8 +165,6 @@ class KeyedLog {
   // Returns whether it is news.
   bool note(std::uint32_t number, std::size_t offset, ByteView item);
   Bytes close(std::uint32_t number);
-  // Nothing unless an intact record is there. Without an offset it is the index, which lies at the mark.
-  std::optional<Bytes> try_read(File& file, const std::string& name, std::optional<std::size_t> offset) const;
   std::optional<Bytes> read_bytes(Place place) const;
 
   Folder& folder_;

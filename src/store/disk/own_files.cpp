@@ -17,12 +17,25 @@ bool is_of_pool_or_ledger(std::string_view name) {
                    name);
 }
 
+bool is_of_todays_format(std::string_view name) {
+  return is_of_pool_or_ledger(name) ||
+         is_in_any({{"outbox-", 10}, {"outbox-copy-", 10}, {"events-", 10}}, name);
+}
+
 }  // namespace
 
 bool is_data_file(std::string_view name) {
-  const bool is_old = name == "outbox" || is_in_any({{"events-"}, {"acknowledged-", 15}}, name);
-  return is_old || is_of_pool_or_ledger(name) ||
-         is_in_any({{"outbox-", 10}, {"outbox-copy-", 10}, {"events-", 10}}, name);
+  return is_of_todays_format(name) || name == "outbox" ||
+         is_in_any({{"events-"}, {"acknowledged-", 15}}, name);
+}
+
+std::vector<std::string> data_files(Folder& folder, std::string_view prefix) {
+  std::vector<std::string> names = folder.list();
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.starts_with(prefix) || !is_of_todays_format(name);
+  });
+  std::ranges::sort(names);
+  return names;
 }
 
 void remove_dead_drafts(Folder& folder) {

@@ -229,6 +229,25 @@ RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& na
   return remains;
 }
 
+bool RecordFile::correct(Folder& folder, const std::string& name) {
+  const auto file = folder.open(name);
+  Bytes contents = file ? read_what_remains(*file) : Bytes();
+  const std::uint64_t stamp = stamp_of(name);
+  const std::size_t synced = std::min(newest_mark(contents, stamp), contents.size());
+  bool corrected = false;
+  for (std::size_t at = kHeaderSize; at < synced;) {
+    const std::span rest = std::span(contents).subspan(at);
+    const bool is_wrong = !open_record(rest, stamp + at);
+    if (is_wrong && !correct_one_byte(rest, stamp + at)) break;
+    const std::size_t size = kRecordOverhead + load<std::uint32_t>(rest, kChecksumSize);
+    if (is_wrong) file->write(at, rest.first(size));
+    corrected |= is_wrong;
+    at += size;
+  }
+  if (corrected) file->sync();
+  return corrected;
+}
+
 Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {
   Bytes record = file.read(offset, kRecordOverhead + payload_size);
   const auto payload = open_record(record, stamp_of(name) + offset);

@@ -69,6 +69,9 @@ class RecordFile {
   // For a file in which the order of records matters. It changes nothing. A file that is missing has no
   // remains.
   static Remains remains_of(Folder& folder, const std::string& name);
+  // Puts right, in place, the small records that have one wrong byte, up to any worse damage. Returns whether
+  // there were any.
+  static bool correct(Folder& folder, const std::string& name);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
   // The same, whatever its size. Nothing unless an intact record begins there.

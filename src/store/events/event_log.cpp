@@ -109,9 +109,7 @@ EventLog::EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept
       std::ranges::any_of(lists, is_lost, FollowedKeys::stream_of) ||
       !records_.select(has_lost_stream).empty() ||
       (notes_.oldest_file != 0 && log_.files().begin()->first > notes_.oldest_file))
-    throw DiskError(
-        "an events-* file is missing. Removing the others lets the node start, and shops are then told of a "
-        "gap");
+    throw DamagedLog("an events-* file is missing");
   for (const Item& item : heads) {
     const auto number = static_cast<StreamNumber>(item.id.low);
     stream_of(number) = {item.as_padded<StreamHead>()};

@@ -21,13 +21,17 @@ void add_accounts(RecordFile& file, const LedgerHead& head, std::span<const Acco
 
 }  // namespace
 
+DamagedLedger::DamagedLedger(const Damage& damage)
+    : DiskError(std::string(damage.what()) +
+                ". Removing every ledger-* file lets the node start, but the chain must then send it "
+                "every block again, or a snapshot, and until then settled payments show as unsettled"),
+      cause(damage) {}
+
 void with_remedy(const std::function<void()>& read) {
   try {
     read();
   } catch (const Damage& damage) {
-    throw DiskError(std::string(damage.what()) +
-                    ". Removing every ledger-* file lets the node start, but the chain must then send it "
-                    "every block again, or a snapshot, and until then settled payments show as unsettled");
+    throw DamagedLedger(damage);
   }
 }
 

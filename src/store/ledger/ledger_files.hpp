@@ -29,7 +29,14 @@ namespace larkspur::store {
 
 using Accounts = FlatTable<Sender, PolicyData, FreshHasher>;
 
-// Runs `read`. If that finds damage, the error says what an operator can do.
+// Its message also says what an operator can do, for when no repair follows.
+struct DamagedLedger : DiskError {
+  explicit DamagedLedger(const Damage& damage);
+
+  Damage cause;
+};
+
+// Runs `read`, and throws that if it finds damage.
 void with_remedy(const std::function<void()>& read);
 
 struct LedgerHead {

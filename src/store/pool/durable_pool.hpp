@@ -112,7 +112,7 @@ class DurablePool final : public Pool {
   bool may_have_dropped(const Header& header) const override {
     return Pool::may_have_dropped(header) && dropped_ids_.may_have(header);
   }
-  Minute lost_through() const override { return log_.lost_through(); }
+  std::uint64_t seq_base() const { return log_.seq_base(); }
 
   void confirmed_after_drop(const Transaction& transaction) override {
     if (listener_ != nullptr) listener_->confirmed_after_drop(transaction);

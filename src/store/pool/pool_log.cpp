@@ -34,11 +34,6 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
       if (use) note_expiry(segment, (use_[segment.first] = std::move(*use)).live.rbegin()->first);
       if (!use) last = recover(segment, is_full ? now : 0, visit);
     }
-    if (!manifest_.expires_by) {
-      manifest_.expires_by = latest_expiry_;
-      for (const auto& [first, expiry] : dropped_through_)
-        expires_by(first) = std::max(expires_by(first), static_cast<Minute>(expiry));
-    }
     manifest_.remove_other_segments(folder);
     if (is_full) make_room(now);
     recovered_expiry_ = manifest_.expired_through;
@@ -101,12 +96,8 @@ void PoolLog::make_room(Minute now) {
 }
 
 std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own, bool again, bool backlog) {
-  if (open_segment_bytes_ >= options_.segment_bytes) start_segment();
-  const Minute expiry = raw.header().expiry;
-  // It allows for all that the clock now would, so the manifest is seldom written for this alone.
-  if (Minute& latest = expires_by(manifest_.segments.back().first); expiry > latest || latest == 0) {
-    latest = std::max(expiry,
-                      ExpiryRange::from_peer(std::min(expiry, static_cast<Minute>(at_ms / 60'000))).latest);
+  if (open_segment_bytes_ >= options_.segment_bytes) {
+    start_segment();
     writer_->enqueue(manifest_);
   }
   note_expiry(manifest_.segments.back(), raw.header().expiry);
@@ -132,12 +123,7 @@ std::optional<std::int64_t> PoolLog::unsynced_since_ms() const {
   return recent_[recent_.size() - unsynced].at_ms;
 }
 
-Minute& PoolLog::expires_by(Position first) { return manifest_.expires_by.value()[first]; }
-
 void PoolLog::start_segment() {
-  const Position closed = manifest_.segments.back().first;
-  const auto latest = latest_expiry_.find(closed);
-  expires_by(closed) = latest == latest_expiry_.end() ? 0 : latest->second;
   manifest_.segments.push_back({end(), end()});
   open_segment_bytes_ = RecordFile::kHeaderSize;
 }
@@ -241,9 +227,7 @@ void PoolLog::release(Minute expired_through, Minute minute) {
 }
 
 void PoolLog::count_expired() {
-  const auto is_gone = [&](const auto& each) { return !has({each.first}); };
-  std::erase_if(use_, is_gone);
-  std::erase_if(manifest_.expires_by.value(), is_gone);
+  std::erase_if(use_, [&](const auto& each) { return !has({each.first}); });
   dead_bytes_ = 0;
   for (auto& [first, use] : use_) {
     use.expire(manifest_.expired_through);
@@ -281,10 +265,10 @@ std::optional<Segment> PoolLog::rewritable(Position position) {
 
 void PoolLog::note_dropped(const Segment& segment, const DroppedSpends& spends) {
   if (spends.are_lost()) {
-    lost_through_ = std::max(lost_through_, static_cast<Minute>(spends.range.expiry));
-  } else {
-    dropped_[spends.sender].add(spends.range);
+    manifest_.seq_base = std::max(manifest_.seq_base, kLeastLeapOfSeq);
+    return;
   }
+  dropped_[spends.sender].add(spends.range);
   std::uint64_t& through = dropped_through_[segment.first];
   through = std::max(through, spends.range.expiry);
 }

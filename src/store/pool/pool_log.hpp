@@ -112,8 +112,7 @@ class PoolLog {
   // Once a rewrite is on disk, where its entries now lie. Until this call, `read` takes their old offsets.
   std::vector<std::pair<Position, std::size_t>> poll_moved();
   const DroppedRange* dropped(const Sender& sender) const;
-  // As `Pool::lost_through`.
-  Minute lost_through() const { return lost_through_; }
+  std::uint64_t seq_base() const { return manifest_.seq_base; }
 
  private:
   const Segment& segment_of(Position position) const;
@@ -121,7 +120,6 @@ class PoolLog {
   void count_expired();
   RecordFile recover(Segment& segment, Minute expire_through, const Visitor& visit);
   void make_room(Minute now);
-  Minute& expires_by(Position first);
   void start_segment();
   void forget_old_bodies();
   File& reader(const Segment& segment) const;
@@ -132,7 +130,6 @@ class PoolLog {
   PoolLogOptions options_;
   PoolManifest manifest_;
   Minute recovered_expiry_ = 0;
-  Minute lost_through_ = 0;
   bool clock_changed_ = false;
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`

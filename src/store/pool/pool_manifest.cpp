@@ -16,20 +16,20 @@ constexpr std::string_view kExpiredMark = ".expired-";
 constexpr NumberedName kSegmentName{"pool-segment-", 20};
 
 // Its first record is `expired_through`, the segments, and then the clock's memory if there is one: twice its
-// minute, plus one if it is dated. The second is each segment's `expires_by`.
+// minute, plus one if it is dated. The second is empty, or `seq_base` and a zero byte. Older versions wrote
+// another there, whose size is even.
 using Records = std::vector<Bytes>;
 
 Records encode_manifest(const PoolManifest& manifest) {
-  Records records(manifest.expires_by ? 2 : 1);
+  Records records(2);
   const auto put = [](Bytes& record, const auto& value) {
     std::ranges::copy(bytes_of(value), std::back_inserter(record));
   };
   put(records[0], manifest.expired_through);
-  for (const Segment& segment : manifest.segments) {
-    put(records[0], segment);
-    if (!manifest.expires_by) continue;
-    const auto found = manifest.expires_by->find(segment.first);
-    put(records[1], found == manifest.expires_by->end() ? Minute{0} : found->second);
+  for (const Segment& segment : manifest.segments) put(records[0], segment);
+  if (manifest.seq_base != 0) {
+    put(records[1], manifest.seq_base);
+    records[1].push_back(0);
   }
   if (manifest.clock.minute != 0)
     put(records[0], Minute{2 * manifest.clock.minute + (manifest.clock.dated ? 1 : 0)});
@@ -48,11 +48,8 @@ PoolManifest decode_manifest(const Records& records) {
     const auto clock = load<Minute>(record, record.size() - sizeof(Minute));
     manifest.clock = {clock / 2, clock % 2 == 1};
   }
-  if (records.size() < 2 || records[1].size() != manifest.segments.size() * sizeof(Minute)) return manifest;
-  manifest.expires_by.emplace();
-  for (std::size_t index = 0; index < manifest.segments.size(); ++index)
-    manifest.expires_by->emplace(manifest.segments[index].first,
-                                 load<Minute>(records[1], index * sizeof(Minute)));
+  if (records.size() > 1 && records[1].size() == sizeof manifest.seq_base + 1)
+    manifest.seq_base = load<std::uint64_t>(records[1], 0);
   return manifest;
 }
 
@@ -138,7 +135,6 @@ PoolManifest PoolManifest::recover(Folder& folder) {
   if (folder.open(kSpareName) || has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
   PoolManifest{}.remove_other_segments(folder);  // an operator may have left the indexes of a removed pool
   PoolManifest manifest{.segments = {Segment{}}};
-  manifest.expires_by.emplace();
   RecordFile::draft(folder, manifest.segments.back().file_name()).sync();
   // In this order, a spare with no manifest is always damage.
   for (const char* name : {kFileName, kSpareName}) write_records(folder, name, encode_manifest(manifest));

@@ -7,8 +7,6 @@
 // has expired and gives the new horizon. It is then emptied, which makes the room.
 #pragma once
 
-#include <map>
-
 #include "larkspur/pool.hpp"
 #include "store/disk/disk.hpp"
 #include "store/disk/numbered_name.hpp"
@@ -33,10 +31,9 @@ struct PoolManifest {
   // In order. The last is open, and is there even when it is empty: that is how positions outlive entries.
   // On disk its `end` means nothing.
   std::vector<Segment> segments;
-  // By a segment's first position: none of its entries expires later. It is on disk before they are, so a
-  // repair needs no clock to say when what is lost has expired. It is unknown for a manifest that was lost.
-  std::optional<std::map<Position, Minute>> expires_by;
   ClockMemory clock;
+  // Readers are shown each `seq` with this added. It leaps whenever entries are lost: pool_repair.hpp.
+  std::uint64_t seq_base = 0;
 
   // Starts a new pool if the folder has none.
   static PoolManifest recover(Folder& folder);

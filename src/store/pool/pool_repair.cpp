@@ -1,6 +1,6 @@
 #include "store/pool/pool_repair.hpp"
 
-#include <ranges>
+#include <sodium.h>
 
 #include "store/pool/pool_log.hpp"
 
@@ -19,45 +19,36 @@ Position positions_in(const std::vector<Bytes>& records) {
   return notes.end;
 }
 
-// The latest minute in which any of these entries came.
-std::optional<Minute> last_arrival(const std::vector<Bytes>& records) {
-  std::optional<Minute> last;
-  for (const Bytes& record : records) {
-    if (!is_entry(record)) continue;
-    last = std::max(last.value_or(0), static_cast<Minute>(at_ms_of(load<Stamp>(record, 0)) / 60'000));
-  }
-  return last;
-}
+enum class SegmentEnd : std::uint8_t { kKnown, kAtMost, kOpen };
 
-enum class SegmentEnd : std::uint8_t { kKnown, kAtMost, kOpen, kLastFound };
-
-// Takes the segments from the last to the first, since what is lost came before any entry that follows it.
 struct Repair {
   // Gives the segment its right `end`, and a file with that many positions.
   void mend(Segment& segment, SegmentEnd end);
   void rescue_strays(const std::vector<Bytes>& records) const;
+  void note_loss();
 
   const Chain& chain;
   Folder& folder;
   const std::function<void(std::span<const StrayEntry>)>& rescue;
-  const std::optional<std::map<Position, Minute>>& expires_by;
-  Minute came_by;  // no entry of the segments that are yet to be mended came later
+  PoolManifest manifest;
+  bool has_manifest = true;  // and not only the segments' names
+  bool has_lost = false;
 };
+
+void Repair::note_loss() {
+  if (std::exchange(has_lost, true)) return;
+  std::uint64_t chance = 0;
+  randombytes_buf(&chance, sizeof chance);
+  manifest.seq_base += manifest.segments.back().first + kLeastLeapOfSeq + chance % kLeastLeapOfSeq;
+  // Without one, a repair that is cut short is done again, loss and all.
+  if (has_manifest) manifest.commit(folder);
+}
 
 void Repair::mend(Segment& segment, SegmentEnd end) {
   RecordFile::Remains remains = RecordFile::remains_of(folder, segment.file_name());
   const Position head = positions_in(remains.head);
   const Position tail = positions_in(remains.tail);
-  // Later segments may be lost, and nothing says so.
-  const bool is_last_found = end == SegmentEnd::kLastFound;
-  if (is_last_found) {
-    remains.whole = remains.one_record_lost = false;
-    end = SegmentEnd::kOpen;
-  }
   const Position room = end == SegmentEnd::kOpen ? kBeyondAnySegment : segment.end - segment.first;
-  came_by = last_arrival(remains.tail).value_or(came_by);
-  const Minute lost_came_by = std::max(came_by, last_arrival(remains.head).value_or(0));
-  came_by = last_arrival(remains.head).value_or(came_by);
 
   Position lost = 0;
   if (end == SegmentEnd::kKnown && head + tail <= room) {
@@ -77,12 +68,11 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
   }
 
   rescue_strays(remains.strays);
+  if (!all_there) note_loss();
   segment.remove_index(folder);
   RecordFile file = RecordFile::draft(folder, segment.file_name());
   for (const Bytes& record : remains.head) file.add(record, {});
-  const Minute unnoted = is_last_found ? kClosedForGood : ExpiryRange::from_peer(lost_came_by).latest;
-  const DroppedSpends note = DroppedSpends::lost(expires_by ? expires_by->at(segment.first) : unnoted);
-  if (!all_there) add_gap(file, lost, {&note, 1});
+  if (lost > 0) add_gap(file, lost, {});
   for (const Bytes& record : remains.tail) file.add(record, {});
   file.sync();
 }
@@ -97,24 +87,24 @@ void Repair::rescue_strays(const std::vector<Bytes>& records) const {
 
 }  // namespace
 
-void repair_pool(const Chain& chain, Folder& folder, Minute now,
+bool repair_pool(const Chain& chain, Folder& folder,
                  const std::function<void(std::span<const StrayEntry>)>& rescue) {
-  PoolManifest manifest;
-  SegmentEnd closed = SegmentEnd::kKnown;
+  Repair repair{chain, folder, rescue, {}};
+  PoolManifest& manifest = repair.manifest;
   try {
     manifest = PoolManifest::recover(folder);
   } catch (const Damage& damage) {
     const auto spare = PoolManifest::from_spare(folder);
-    // A read error may pass, and a pool that has lost both manifests is closed for good.
+    // A read error in two files at once is more likely to pass than to be damage.
     if (!spare && dynamic_cast<const Unreadable*>(&damage) != nullptr) throw;
     manifest = spare ? *spare : PoolManifest::from_names(folder);
-    if (!spare) closed = SegmentEnd::kAtMost;
-    if (manifest.segments.empty()) return;  // nothing says which positions were used
+    if (manifest.segments.empty()) manifest.segments.emplace_back();
+    repair.has_manifest = spare.has_value();
+    if (!spare) repair.note_loss();
   }
-  Repair repair{chain, folder, rescue, manifest.expires_by, now};
-  const SegmentEnd open = closed == SegmentEnd::kKnown ? SegmentEnd::kOpen : SegmentEnd::kLastFound;
-  for (Segment& segment : manifest.segments | std::views::reverse)
-    repair.mend(segment, &segment == &manifest.segments.back() ? open : closed);
+  const SegmentEnd closed = repair.has_manifest ? SegmentEnd::kKnown : SegmentEnd::kAtMost;
+  for (Segment& segment : manifest.segments)
+    repair.mend(segment, &segment == &manifest.segments.back() ? SegmentEnd::kOpen : closed);
   // An open segment has no gap, or `kBeyondAnySegment` would not be. Without the manifest, nothing says that
   // the last one to be found was the open one.
   if (const Segment last = manifest.segments.back(); last.first != last.end) {
@@ -123,6 +113,7 @@ void repair_pool(const Chain& chain, Folder& folder, Minute now,
     RecordFile::draft(folder, manifest.segments.back().file_name()).sync();
   }
   manifest.commit(folder);
+  return repair.has_lost;
 }
 
 }  // namespace larkspur::store

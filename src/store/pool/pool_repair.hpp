@@ -5,13 +5,12 @@
 // Otherwise a segment keeps its records up to its first damage, and those after its last if their positions
 // can be worked out. The rest becomes a gap. A lost manifest is made anew from its spare.
 //
-// No id is delivered twice either. Nothing says which ids a gap stands for, so it notes the latest expiry
-// that they can have had: `Pool::lost_through`. The manifest has that, so no clock is needed. It closes the
-// pool for up to 70 minutes.
+// Nothing says which ids a gap stands for, and peers will bring them again. No reader may take those for new.
+// So before a gap is written, the manifest's `seq_base` leaps beyond every `seq` that was ever shown. A
+// reader that goes on from one of those is told to start again.
 //
-// If the spare is lost too, only the segments' names are left. Whole segments may then be missing unseen, so
-// the pool is closed until the operator removes it. Only the clock could say when they expire, and it may be
-// wrong.
+// If the spare is lost too, only the segments' names are left, and whole segments may be missing unseen. The
+// last base is unknown then, which is why a leap is random.
 #pragma once
 
 #include <functional>
@@ -21,8 +20,8 @@
 
 namespace larkspur::store {
 
-// A `Pool::lost_through` that no clock reaches.
-inline constexpr Minute kClosedForGood = INT32_MAX;
+// Over three years of entries, at 10,000 a second. JavaScript's numbers have room for 4,000 leaps.
+inline constexpr std::uint64_t kLeastLeapOfSeq = std::uint64_t{1} << 40;
 
 // The pool's files are damaged, and `repair_pool` may help.
 class DamagedPool : public DiskError {
@@ -38,8 +37,8 @@ struct StrayEntry {
 };
 
 // No pool may be open on the folder. `rescue` is given the strays before any leaves the disk. After a crash,
-// the pool is either mended or still found damaged.
-void repair_pool(const Chain& chain, Folder& folder, Minute now,
+// the pool is either mended or still found damaged. Returns whether it may have lost entries.
+bool repair_pool(const Chain& chain, Folder& folder,
                  const std::function<void(std::span<const StrayEntry>)>& rescue);
 
 }  // namespace larkspur::store

@@ -40,7 +40,7 @@ struct DroppedSpends {
   Sender sender{};
   DroppedRange range;
 
-  static DroppedSpends lost(Minute through) { return {.range = {.expiry = through}}; }
+  // An older version's repair noted a loss like this, and left `seq_base` alone.
   bool are_lost() const { return range.lowest > range.highest; }
 };
 

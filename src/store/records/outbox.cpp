@@ -5,6 +5,8 @@ namespace {
 
 bool is_in_outbox(const PaymentRecord& record) { return record.own && record.own->in_outbox; }
 
+bool is_spent(const PaymentRecord& record) { return record.settlement.kind >= Settlement::Kind::kUnknown; }
+
 // Of a payment that is in the pool. A gateway may have put a guest's there itself.
 bool came_from_a_peer(const PaymentRecord& record) {
   return record.own ? !record.own->hosted || record.own->witnessed
@@ -48,6 +50,16 @@ std::vector<Transaction> Outbox::payments(bool proxied, bool for_guests) const {
   }
   std::ranges::sort(found, {}, &Transaction::id);
   return found;
+}
+
+std::vector<Minute> Outbox::needing_proxy() const {
+  std::vector<Minute> expiries;
+  for (const Fingerprint id : records_.select([&](const PaymentRecord& each) {
+         return each.own && each.own->proxied && !is_spent(each) && !pool_.find(each.id.fingerprint()) &&
+                (each.own->in_outbox || each.expiry > pool_.minute());
+       }))
+    expiries.push_back(records_.active(id)->expiry);
+  return expiries;
 }
 
 void Outbox::set_proxied(bool proxied) {
@@ -196,7 +208,7 @@ void Outbox::look_again(Fingerprint id) {
 
 void Outbox::look_at(Fingerprint id, News& news) {
   const PaymentRecord* found = records_.active(id);
-  if (found == nullptr || !found->own || found->settlement.kind >= Settlement::Kind::kUnknown) return;
+  if (found == nullptr || !found->own || is_spent(*found)) return;
   PaymentRecord record = *found;
   PaymentRecord::Own own = record.own.value();
   const auto position = pool_.find(id);
@@ -204,6 +216,7 @@ void Outbox::look_at(Fingerprint id, News& news) {
   const Minute now = pool_.minute();
   if (record.expiry <= now) return;
   if (position && !own.proxied) pool_.mark_own(*position);
+  news.withheld += own.proxied && !proxied_ && !position ? 1 : 0;
   own.witnessed &= position.has_value();
   record.set_aside = fate == Fate::kDeferred;
   const bool wanted = !own.in_outbox && !position;

@@ -46,6 +46,7 @@ class Outbox final : private PoolOwner {
     std::vector<TxId> saved_for_guests;
     std::vector<Transaction> returned_for_guests;
     std::vector<TxId> given_up;  // while they were still being sent
+    std::size_t withheld = 0;    // they have come to need a send proxy, and the node has none
   };
 
   // Call before anything is set aside in the pool. It calls `wake` when `poll` has work.
@@ -54,6 +55,9 @@ class Outbox final : private PoolOwner {
 
   // Those that may leave only through a send proxy, or the others.
   std::vector<Transaction> payments(bool proxied, bool for_guests = false) const;
+  // The expiries of the payments that only a send proxy can get out: no block has settled them, and the pool
+  // lacks them. They need not have been returned yet.
+  std::vector<Minute> needing_proxy() const;
   // Whether the node has a send proxy. If so, all that the outbox holds or is given is meant for it.
   void set_proxied(bool proxied);
   void remember_routes(RouteMemory routes);

@@ -74,12 +74,8 @@ PaymentRecords::PaymentRecords(const Chain& chain, Folder& folder, Alarm& alarm,
            .largest_value = std::max(kLargestOutboxNotes, sizeof(OwnValue) + chain.traits().max_size),
            .wake = options.wake,
            .advice = "Wallets must send again any payment that the node no longer knows. Suspect the disk"}),
-      shop_log_(
-          folder, alarm,
-          {.name = "events-",
-           .file_bytes = options.shop_file_bytes,
-           .wake = options.wake,
-           .advice = "Removing every events-* file lets the node start, and shops are then told of a gap"}),
+      shop_log_(folder, alarm,
+                {.name = "events-", .file_bytes = options.shop_file_bytes, .wake = options.wake}),
       running_(folder, own_log_, options.monotonic) {
   for (const Item& item : own_log_.take_pinned(ItemKind::kNotes)) recover_notes(item);
   for (const Item& item : own_log_.take_pinned(ItemKind::kOwn)) recover(item);

@@ -1,0 +1,25 @@
+// Starts a store on files that may be damaged. A node that won't start would keep its acknowledged payments
+// from the network, and nothing else in its folder is worth that.
+//
+// A record of up to 4 KiB with one wrong byte is put right, wherever it is. Worse damage costs:
+//
+//   the pool     the entries that it hit: pool_repair.hpp.
+//   the ledger   all its blocks and accounts, since any that were left would give wrong verdicts. That is a
+//                reset: the next block is refused, the chain posts a snapshot, and shops get a gap.
+//   the events   all streams and watches. Nothing says what a lost record was, and a watch that lacked a key
+//                would miss sales in silence. Each cursor is then unknown, which is a gap too.
+//
+// A read error may pass, so the last two are given up only if a second attempt meets the same. After a crash
+// in a repair, the files are either mended or still found damaged.
+#pragma once
+
+#include "store/store.hpp"
+
+namespace larkspur::store {
+
+// A start that fails lets go of its folder, so `reopen` gives that again. It throws `DiskError`.
+std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
+                                          const std::function<std::unique_ptr<Folder>()>& reopen,
+                                          const StoreOptions& options);
+
+}  // namespace larkspur::store

@@ -1,0 +1,117 @@
+"""A node starts whatever is damaged, and tells everybody what that has cost: src/store/repairs.hpp."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from nodes import wait_for
+from payments import ids, tx_id
+from raw_peer import plant
+from test_disk_trouble import FIRST_SEGMENT, cut_short, flip_a_bit, troubled
+from test_watches import WATCH, block, change, read
+
+CHAIN = ["--ledger", "chain", "--block-timeout", 600]
+SHOP = bytes([7]) * 32
+
+
+def refusal(answer):
+    return answer.status, answer.body["code"]
+
+
+@pytest.fixture
+def shop(network, wallet, tmp_path):
+    """A stopped node with six confirmed sales, and an own payment that has not got out."""
+    node = network.public(flags=CHAIN, env=troubled(tmp_path, "none"))
+    change(node, add=[SHOP])
+    node.cursor = node.get(f"/v1/events?payee={SHOP.hex()}")["next_after"]
+    block(node, "a1", "0", accounts=[wallet.account(10**6)])
+    node.sales = plant(node, wallet.pay_many(6, payee=SHOP))
+    for nonce, sale in enumerate(node.sales, 1):
+        block(node, f"a{nonce + 1}", f"a{nonce}", sale, accounts=[wallet.account(10**6, nonce)])
+    wait_for(lambda: sum(event["type"] == "confirmed" for event in read(node)[0]) == 6, "the events")
+    node.events, node.own = read(node)[0], node.accept([wallet.pay()])
+    node.stop()
+    return node
+
+
+def largest(node, files):
+    return max(node.data.glob(f"{files}*"), key=lambda each: each.stat().st_size)
+
+
+def spoil_a_sector(path):
+    os.utime(path, (0, 0))
+    (path.parents[1] / "disk.unreadable").write_text(path.name)
+
+
+def test_one_damaged_byte_in_the_ledger_or_the_events_costs_nothing(shop):
+    for files in "ledger-accounts", "ledger-blocks-", "events-":
+        flip_a_bit(path := largest(shop, files))
+        assert read(shop.start())[0] == shop.events
+        assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
+        shop.stop()
+        assert f"{path.name} is damaged" in shop.log.read_text()
+
+
+@pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
+@pytest.mark.parametrize("files", ["ledger-accounts", "ledger-blocks-"])
+def test_a_ledger_beyond_repair_is_reset_and_the_chain_wallets_and_shops_are_told(network, shop, wallet, files, damage):
+    damage(largest(shop, files))
+    assert "The ledger is reset" in shop.start().log.read_text()
+    assert "ledger-reset" in [event.get("reason") for event in read(shop)[0]]
+    assert refusal(shop.submit(wallet.pay())) == (503, "ledger-behind")
+    following = {"height": 8, "hash": "a8".zfill(64), "parent": "a7".zfill(64)}
+    assert refusal(answer := shop.post_block(following)) == (409, "unknown-parent") and answer.body["height"] == 0
+
+    peer = network.home(shop, flags=CHAIN)
+    for node in shop, peer:
+        block(node, "a7", "0", *shop.sales, accounts=[wallet.account(10**6, 6)], snapshot=True, since=0)
+    assert set(map(shop.state, shop.sales)) == {"confirmed"}
+    peer.wait_holds(shop.own)
+
+
+@pytest.mark.parametrize("damage", [cut_short, spoil_a_sector])
+def test_events_beyond_repair_are_given_up_and_each_reader_is_told(shop, damage):
+    damage(largest(shop, "events-"))
+    assert "events and watches are given up" in shop.start().log.read_text()
+    assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.state(shop.own[0]) == "relaying"
+    assert shop.get(f"/v1/events?payee={SHOP.hex()}&after={shop.cursor}")["events"][0]["reason"] == "unknown-cursor"
+    assert shop.request("GET", f"{WATCH}/events").status == 404
+    change(shop, add=[SHOP])
+    assert read(shop, f"after={shop.events[-1]['cursor']}")[0][0]["reason"] == "unknown-cursor"
+    assert read(shop, "from_height=1")[0][0]["reason"] == "late-watch"
+
+
+def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):
+    hub, home = pair
+    home.wait_holds(payments := plant(hub, wallet.pay_many(20)))
+    stale = []
+    for lost in [FIRST_SEGMENT], ["pool-manifest", "pool-spare-manifest"]:
+        epoch = home.get("/v1/pool?epoch=")["epoch"]
+        stale += [f"after={entry['seq']}{more}" for entry in home.pool() for more in ("", f"&epoch={epoch}")]
+        home.stop()
+        for name in lost:
+            cut_short(home.data / name)
+        payments += home.start().wait_ready().accept([wallet.pay()])
+        home.wait_holds(payments)
+        assert {refusal(home.request("GET", f"/v1/pool?{query}")) for query in stale} == {(409, "unknown-cursor")}
+
+        first = home.get("/v1/pool?limit=3&epoch=")
+        home.kill()
+        rest = home.start().get(f"/v1/pool?after={first['next_after']}&epoch={first['epoch']}")
+        assert sorted(entry["id"] for entry in first["entries"] + rest["entries"]) == sorted(ids(payments))
+
+
+def test_a_sale_that_the_pool_has_lost_and_got_again_is_seen_once(pair, wallet):
+    hub, home = pair
+    change(home, add=[SHOP])
+    home.wait_holds(sales := plant(hub, wallet.pay_many(4, payee=SHOP)))
+    home.take_block(1, sales[:2])
+    wait_for(lambda: sum(event["type"] == "confirmed" for event in read(home)[0]) == 2, "the events")
+    home.stop()
+    (home.data / FIRST_SEGMENT).unlink()
+    sales += plant(hub, [wallet.pay(SHOP)])
+    home.start()
+    wait_for(lambda: len(home.get("/v1/pool?settled=true")["entries"]) == 5, "the pool to be whole")
+    told = sorted((event["type"], event.get("id")) for event in read(home)[0][1:])
+    assert told == sorted([("seen", tx_id(sale)) for sale in sales] + [("confirmed", tx_id(it)) for it in sales[:2]])

@@ -1,0 +1,154 @@
+#include "store/repairs.hpp"
+
+#include "store/disk/own_files.hpp"
+#include "tests/store/busy_shop.hpp"
+#include "tests/store/fragile_folder.hpp"
+
+namespace larkspur::store {
+namespace {
+
+// A shop's node with a watch, some confirmed sales and an own payment that has not got out.
+class DamagedShop {
+ public:
+  static constexpr std::uint64_t kBlocks = 9;
+
+  // Each run leaves a file of events.
+  DamagedShop() {
+    for (std::uint64_t height = 1; height <= kBlocks;) {
+      RunningStore node(folder, {.segment_bytes = 1000}, 0);
+      node.events.change_watch("orders", {payee(), key_of(height)}, {}, /*fresh=*/true);
+      for (const std::uint64_t last = height + 2; height <= last; ++height) {
+        node.pool.append(make({height}), false);
+        node.take({.height = height,
+                   .confirmed = {make({height}).id()},
+                   .accounts = {{key_of(height), Account{.next_nonce = height}}}});
+      }
+      if (height > kBlocks) node.store.save(own());
+      EXPECT_TRUE(eventually([&] {
+        node.poll();
+        node.store.update_events([](const TxId&) { return false; });
+        return node.events.up_to_date();
+      }));
+    }
+  }
+
+  void start() {
+    const auto borrow = [this] { return std::make_unique<BorrowedFolder>(folder); };
+    start_with_repairs(
+        larkspur_chain(), borrow(), borrow,
+        {.wall_ms = [] { return 0; },
+         .repaired = [this](std::string_view event, std::string_view) { logged.emplace(event); }});
+  }
+
+  void expect_all_or_a_reported_loss() {
+    RunningStore node(folder, {}, 0);
+    EXPECT_EQ(std::ranges::count(node.store.recovered().outbox, own().id(), &Transaction::id), 1);
+
+    const bool has_ledger = !logged.contains("ledger-lost");
+    EXPECT_EQ(node.ledger.height(), has_ledger ? kBlocks : 0);
+    EXPECT_EQ(node.ledger.accounts_in_memory(), has_ledger ? kBlocks : 0);
+
+    const auto watch = node.events.log().find_watch("orders");
+    EXPECT_NE(watch.has_value(), logged.contains("events-lost"));
+    EXPECT_EQ(node.events.log().keys().size(), watch ? 4U : 0U);
+    if (watch) {
+      EXPECT_GE(node.events.page(*watch, {}, SIZE_MAX).events.size(), 1 + 2 * kBlocks);
+    }
+
+    const Page page = node.store.page({.filter = {.settled = true}});
+    for (const PageEntry& entry : page.entries) EXPECT_EQ(entry.raw.id(), make({entry.seq}).id());
+    EXPECT_TRUE(page.entries.size() == kBlocks || node.store.seq_base() > 0);
+  }
+
+  FragileFolder folder;
+  std::set<std::string> logged;
+
+ private:
+  static Recipient key_of(std::uint64_t height) { return {200, static_cast<std::uint8_t>(height)}; }
+  static Recipient payee() { return larkspur_chain().recipient(own().raw()).value_or(Recipient{}); }
+  static Transaction own() { return make({100}); }
+};
+
+TEST(Repairs, OneWrongByteAnywhereLosesNothing) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    DamagedShop shop;
+    const std::vector<std::string> names = data_files(shop.folder, "");
+    const std::string& name = names[seed % names.size()];
+    SCOPED_TRACE(testing::Message() << name << ", seed " << seed);
+    shop.folder.tamper(name, [&](Bytes& bytes) { bytes[random() % bytes.size()] ^= 1 + random() % 255; });
+    shop.start();
+    shop.expect_all_or_a_reported_loss();
+    EXPECT_FALSE(shop.logged.contains("ledger-lost") || shop.logged.contains("events-lost"));
+    EXPECT_EQ(RunningStore(shop.folder, {}, 0).store.seq_base(), 0U);
+  }
+}
+
+TEST(Repairs, AfterAnyDamageAndAPowerCutInTheRepairEachPartIsWholeOrReportedLost) {
+  std::set<std::string> logged;
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    DamagedShop shop;
+    for (const std::string& name : data_files(shop.folder, "")) {
+      if (random() % 6 != 0 || name.starts_with("outbox-copy-")) continue;
+      shop.folder.tamper(name, [&](Bytes& bytes) {
+        const std::size_t at = random() % bytes.size();
+        std::fill_n(&bytes[at], std::min<std::size_t>(bytes.size() - at, random() % 100), 0xee);
+        if (random() % 3 == 0) bytes.resize(at);
+      });
+    }
+    shop.folder.fail_after(random() % 40);
+    try {
+      shop.start();
+    } catch (const DiskError&) {
+      shop.folder.lose_power(random);
+    }
+    shop.folder.repair();
+    shop.start();
+    shop.expect_all_or_a_reported_loss();
+    logged.merge(shop.logged);
+  }
+  for (const char* event : {"pool-repaired", "ledger-lost", "events-lost"})
+    EXPECT_TRUE(logged.contains(event));
+}
+
+TEST(Repairs, DamageThatOnlyARunningNodeReadsStopsItOnceAndNoMore) {
+  DamagedShop shop;
+  const auto reads_all = [&] {
+    BusyShop node(shop.folder, kPlentyKept);
+    const std::size_t read = node.events.page(0, {}, SIZE_MAX).events.size();
+    node.poll();
+    return read > 200 && !node.failure;
+  };
+  {
+    BusyShop node(shop.folder, 400'000);
+    for (std::uint64_t serial = 200; serial < 400; ++serial) {
+      node.pool.append(make({serial}), false);
+      ASSERT_TRUE(serial % 100 != 99 || node.catch_up());
+    }
+  }
+  shop.folder.tamper("events-0000000004", [](Bytes& bytes) { bytes.at(2000) ^= 1; });
+  shop.start();
+  ASSERT_FALSE(reads_all()) << "a start reads only the index of a full file";
+  shop.start();
+  EXPECT_TRUE(reads_all());
+}
+
+TEST(Repairs, AnOperatorsFilesWithTheNamesOfEventsCostNothing) {
+  for (const std::size_t size : {0, 100}) {
+    DamagedShop shop;
+    const std::array names{"events-2026010112", "events-2026010113"};
+    for (const char* name : names) shop.folder.create(name)->write(0, Bytes(size, 'x'));
+    EXPECT_THROW(shop.start(), DiskError);
+    for (const char* name : names) {
+      EXPECT_EQ(shop.folder.open(name)->size(), size);
+      shop.folder.remove(name);
+    }
+    shop.expect_all_or_a_reported_loss();
+    EXPECT_TRUE(shop.logged.empty());
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::store
