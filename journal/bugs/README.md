@@ -339,6 +339,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
+- [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
 ## A node lost its peers, or could not find others
 

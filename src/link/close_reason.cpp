@@ -32,6 +32,8 @@ std::string_view describe(CloseReason reason) {
       return "it shares no version of the protocol with us";
     case CloseReason::kOtherNetwork:
       return "it is on another network";
+    case CloseReason::kImpostor:
+      return "it does not have the key that is pinned for it";
     case CloseReason::kBadFrame:
       return "a frame was corrupt";
     case CloseReason::kBadMessage:

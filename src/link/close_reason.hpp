@@ -24,6 +24,7 @@ enum class CloseReason : std::uint8_t {
   kNotLarkspur,
   kOtherVersion,
   kOtherNetwork,
+  kImpostor,
   kBadFrame,
   kBadMessage,
   kOversizedOutput,

@@ -51,6 +51,8 @@ struct LinkOptions {
   // If the endpoint is this or stands in front of it: its dials are made too, with these as its seeds.
   Discovery* discovery = nullptr;
   std::vector<Address> seeds;
+  PinnedKeys pinned_keys;              // for any dial to those addresses
+  std::optional<LinkKeyPair> own_key;  // for callers that have pinned it
   std::optional<boost::asio::ip::address> dial_from;
   std::size_t max_inbound = 120;
   // Of inbound connections. One more pushes one out (peers/crowding.hpp), so idle sockets can't keep honest

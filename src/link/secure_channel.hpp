@@ -8,10 +8,14 @@
 // keyed with crypto_kx's session key. So if a greeting is rewritten in transit, to force an old version for
 // example, no frame opens.
 //
-// Keys are never used twice, and nobody is authenticated. So there is no identity to recognise a node by. An
-// attacker who sits on the path from the first byte can be the peer, as any stranger can.
+// Those keys are never used twice, and authenticate nobody. So there is no identity to recognise a node by.
+// An attacker who sits on the path from the first byte can be the peer, as any stranger can.
 //
-// A peer can make it cost one key exchange, and then work in proportion to the bytes that it sends.
+// But a dialler that has *pinned* the listener's lasting key begins with "LSK". As in Noise's pattern NK, a
+// second exchange, between its fresh key and that one, then goes into both streams' keys. The listener's
+// header is followed by a proof (32) that it has them. The lasting key is never sent.
+//
+// A peer can make it cost two key exchanges, and then work in proportion to the bytes that it sends.
 #pragma once
 
 #include <sodium.h>
@@ -19,17 +23,24 @@
 
 #include "larkspur/chain.hpp"
 #include "larkspur/protocol/codec.hpp"
+#include "link/link_key.hpp"
 
 namespace larkspur {
 
 class SecureChannel {
  public:
   enum class Role : std::uint8_t { kDialler, kListener };
-  enum class Error : std::uint8_t { kNotLarkspur, kOtherVersion, kOtherNetwork, kBadKey };
-  using Key = std::array<std::uint8_t, crypto_kx_PUBLICKEYBYTES>;
+  enum class Error : std::uint8_t { kNotLarkspur, kOtherVersion, kOtherNetwork, kBadKey, kImpostor };
+  using Key = LinkKey;
+  // Both may be null, and must outlast the handshake.
+  struct LastingKeys {
+    const LinkKey* pinned;   // for a dialler: the far end must prove that it has this
+    const LinkKeyPair* own;  // for a listener
+  };
 
   // Appends the greeting to `out`.
-  SecureChannel(Role role, NetworkName network, Bytes& out, wire::VersionRange versions = wire::kVersions);
+  SecureChannel(Role role, NetworkName network, Bytes& out, wire::VersionRange versions = wire::kVersions,
+                LastingKeys lasting = {});
   SecureChannel(const SecureChannel&) = delete;
   SecureChannel& operator=(const SecureChannel&) = delete;
   ~SecureChannel();
@@ -52,8 +63,11 @@ class SecureChannel {
 
  private:
   enum class Stage : std::uint8_t { kAwaitingGreeting, kAwaitingHeader, kEstablished };
+  using Protocol = std::array<std::uint8_t, 3>;
+  static constexpr Protocol kWithAnybody{'L', 'S', 'P'};
+  static constexpr Protocol kWithPinned{'L', 'S', 'K'};
   struct Greeting {
-    std::array<std::uint8_t, 3> protocol{'L', 'S', 'P'};
+    Protocol protocol = kWithAnybody;
     wire::VersionRange versions;
     NetworkName network{};
     Key key{};
@@ -63,11 +77,13 @@ class SecureChannel {
   bool agree_on_keys(Bytes& out);
 
   Role role_;
+  LastingKeys lasting_;
   Stage stage_ = Stage::kAwaitingGreeting;
   wire::Version version_ = 0;
   Greeting ours_;
   Greeting theirs_;
   Key secret_{};  // the exchange's secret key, and then the receiving stream's until its header comes
+  Key awaited_proof_{};
   crypto_secretstream_xchacha20poly1305_state sending_{};
   crypto_secretstream_xchacha20poly1305_state receiving_{};
 };

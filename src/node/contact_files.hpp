@@ -16,6 +16,8 @@ inline constexpr const char* kListenAddressFile = "listen.address";
 inline constexpr const char* kPublicApiAddressFile = "public-api.address";
 inline constexpr const char* kApiTokenFile = "api.token";
 inline constexpr const char* kChainTokenFile = "chain.token";
+inline constexpr const char* kLinkSecretFile = "link.secret";
+inline constexpr const char* kLinkKeyFile = "link.pub";
 
 // Each holds one line. It appears whole or not at all, and only its owner may read it.
 tl::expected<void, std::string> write_line(const std::filesystem::path& file, std::string_view line);

@@ -44,6 +44,16 @@ std::size_t hops_to_draw(const NodeConfig& config) {
   return config.discovers() && config.quiet_hops.empty() ? Discovery::hops_among(config.outbound) : 0;
 }
 
+// Only callers that have pinned the key need it, so a node that can't have it still starts.
+std::optional<LinkKeyPair> load_link_key(const NodeConfig& config) {
+  if (!config.listen) return std::nullopt;
+  const auto pair = load_or_make_token(config.data / kLinkSecretFile).map(LinkKeyPair::from_secret);
+  const Outcome published = pair.and_then(
+      [&](const LinkKeyPair& own) { return write_line(config.data / kLinkKeyFile, to_hex(own.key)); });
+  if (!published) spdlog::error(published.error());
+  return pair ? std::optional(*pair) : std::nullopt;
+}
+
 class Node {
  public:
   Node(asio::io_context& io, const NodeProgram& program, const NodeConfig& config, Store& store,
@@ -218,6 +228,8 @@ class Node {
             .quiet_hops = config_.quiet_hops,
             .discovery = &discovery_,
             .seeds = config_.dialled_seeds(),
+            .pinned_keys = config_.pinned_keys,
+            .own_key = load_link_key(config_),
             .dial_from = config_.dial_from,
             .max_inbound = Discovery::most_connections(config_.max_inbound),
             .max_handshakes = descriptors_.handshakes,

@@ -156,18 +156,6 @@ def test_a_sale_that_changes_between_two_pages_from_a_height_is_told_once(networ
     demand(len(seen) > len(sales), False, told_twice=True)
 
 
-@fails_by("impostor")
-def test_another_node_that_answers_in_place_of_the_trusted_first_hop_gets_no_payment(network, wallet):
-    trusted = network.public()
-    sender = network.home(trusted, flags=["--first-hop", trusted.listen]).wait_ready()
-    trusted.stop()
-    impostor, payment = network.public(listen=trusted.listen), wallet.pay()
-    wait_for(lambda: sender.submit(payment).status == 202, "the acknowledgement")
-    with suppress(AssertionError):
-        impostor.wait_holds([payment])
-    demand(impostor.pool_ids(), set(), impostor={tx_id(payment)})
-
-
 @fails_by("refused_needlessly")
 def test_a_funded_payer_can_have_two_thousand_payments_in_an_empty_pool(network, wallet):
     node = network.public(flags=CHAIN)

@@ -11,8 +11,9 @@ using Role = SecureChannel::Role;
 using Error = SecureChannel::Error;
 
 struct Side {
-  Side(Role role, Network network, wire::VersionRange versions = wire::kVersions)
-      : channel(role, larkspur_chain(network).traits().network, sent, versions) {}
+  Side(Role role, Network network, wire::VersionRange versions = wire::kVersions,
+       SecureChannel::LastingKeys lasting = {})
+      : channel(role, larkspur_chain(network).traits().network, sent, versions, lasting) {}
 
   // Reads what the other side has sent, up to `end`.
   tl::expected<std::size_t, Error> hear(const Side& other, std::size_t end = SIZE_MAX) {
@@ -69,6 +70,50 @@ TEST(SecureChannel, ShakesHandsOneByteAtATime) {
     ASSERT_TRUE(pair.listener.hear(pair.dialler, end) && pair.dialler.hear(pair.listener, end));
   }
   EXPECT_EQ(pair.listener.open(pair.dialler.frame(kMessage)), kMessage);
+}
+
+struct PinnedPair {
+  explicit PinnedPair(std::string_view listeners_secret) : held(LinkKeyPair::from_secret(listeners_secret)) {
+    held.key = pinned;  // an impostor may know that much
+  }
+  LinkKey pinned = LinkKeyPair::from_secret("right").key;
+  LinkKeyPair held;
+  Side dialler{Role::kDialler, Network::kTest, wire::kVersions, {.pinned = &pinned}};
+  Side listener{Role::kListener, Network::kTest, wire::kVersions, {.own = &held}};
+};
+
+TEST(SecureChannel, APinnedKeyIsProvedAndNeverSent) {
+  PinnedPair pair("right");
+  for (std::size_t end = 1; end <= wire::kHandshakeSize + sizeof(LinkKey); ++end) {
+    EXPECT_FALSE(pair.dialler.channel.established());
+    ASSERT_TRUE(pair.listener.hear(pair.dialler, end) && pair.dialler.hear(pair.listener, end));
+  }
+  EXPECT_EQ(pair.listener.open(pair.dialler.frame(kMessage)), kMessage);
+  EXPECT_EQ(pair.dialler.open(pair.listener.frame(kMessage)), kMessage);
+  for (const Side* side : {&pair.dialler, &pair.listener})
+    EXPECT_TRUE(std::ranges::search(side->sent, pair.pinned).empty());
+}
+
+TEST(SecureChannel, AnImpostorIsNoticedAndCannotReadWhatWasSentBeforeThat) {
+  PinnedPair pair("wrong");
+  ASSERT_TRUE(pair.dialler.hear(pair.listener) && pair.listener.hear(pair.dialler));
+  EXPECT_EQ(pair.listener.open(pair.dialler.frame(kMessage)), std::nullopt);
+  EXPECT_EQ(pair.dialler.hear(pair.listener), tl::unexpected(Error::kImpostor));
+  EXPECT_FALSE(pair.dialler.channel.established());
+}
+
+TEST(SecureChannel, NobodyOnThePathCanBorrowTheProofOrRemoveThePin) {
+  PinnedPair borrowed("right");
+  const Side middle(Role::kListener, Network::kTest);
+  ASSERT_TRUE(borrowed.listener.hear(borrowed.dialler));
+  std::ranges::copy(middle.sent, borrowed.listener.sent.begin());
+  EXPECT_EQ(borrowed.dialler.hear(borrowed.listener), tl::unexpected(Error::kImpostor));
+
+  PinnedPair unpinned("right");
+  unpinned.dialler.sent[2] = 'P';
+  ASSERT_TRUE(unpinned.listener.hear(unpinned.dialler));
+  unpinned.listener.channel.seal(Bytes(100), unpinned.listener.sent);
+  EXPECT_EQ(unpinned.dialler.hear(unpinned.listener), tl::unexpected(Error::kImpostor));
 }
 
 TEST(SecureChannel, SaysWhatIsWrongWithAGreeting) {

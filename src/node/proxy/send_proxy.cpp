@@ -41,6 +41,7 @@ SendProxy::SendProxy(boost::asio::io_context& io, const NodeConfig& config, cons
                changed();
              }),
       test_alarm_(io, [this] { test(); }) {
+  visits_.pin(config.pinned_keys);
   if (const auto own = config.advertise ? config.advertise : config.listen; own && own->literal())
     payments_.advertise(net_address(*own->literal()));
   boost::asio::io_context first_test;

@@ -39,9 +39,23 @@ Outcome set_peer(std::optional<Address>& address, Text text) {
   });
 }
 
-Outcome add_peer(std::vector<Address>& peers, Text text) {
+// For a node that the operator names. Its key and an @ may come first.
+Outcome set_named(NodeConfig& config, std::optional<Address>& address, Text text) {
+  const std::size_t mark = text.find('@');
+  if (mark == std::string::npos) return set_peer(address, text);
+  const auto key = TxId::parse(text.substr(0, mark));
+  if (!key)
+    return tl::unexpected(
+        fmt::format("'{}' needs the 64 hex digits of that node's link.pub before its @", text));
+  return set_peer(address, text.substr(mark + 1)).and_then([&]() -> Outcome {
+    if (config.pinned_keys.emplace(address->text(), key->bytes).first->second == key->bytes) return {};
+    return tl::unexpected(fmt::format("{} is given with two different keys", address->text()));
+  });
+}
+
+Outcome add_peer(NodeConfig& config, std::vector<Address>& peers, Text text) {
   std::optional<Address> peer;
-  return set_peer(peer, text).map([&] {
+  return set_named(config, peer, text).map([&] {
     if (std::ranges::count(peers, *peer) == 0) peers.push_back(*peer);
   });
 }
@@ -147,12 +161,12 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
       {"listen", Kind::kText, "HOST:PORT", "Accept peers here; without it, a home node",
        [](NodeConfig& config, Text text) { return set_address(config.listen, text); }},
       {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for backups",
-       [](NodeConfig& config, Text text) { return add_peer(config.connect, text); }},
+       [](NodeConfig& config, Text text) { return add_peer(config, config.connect, text); }},
       {"seed_node", Kind::kList, "HOST:PORT",
        "Discover the network from here; repeat it for more. Ignored with --connect",
-       [](NodeConfig& config, Text text) { return add_peer(config.seeds, text); }},
+       [](NodeConfig& config, Text text) { return add_peer(config, config.seeds, text); }},
       {"first_hop", Kind::kText, "HOST:PORT", "A public node that you trust; own payments leave by it first",
-       [](NodeConfig& config, Text text) { return set_peer(config.first_hop, text); }},
+       [](NodeConfig& config, Text text) { return set_named(config, config.first_hop, text); }},
       {"send_proxy", Kind::kText, "HOST:PORT",
        "Own payments leave only through this SOCKS5 proxy, such as Tor",
        [](NodeConfig& config, Text text) { return set_proxy(config.send_proxy, text); }},
@@ -184,7 +198,7 @@ std::vector<NodeOption> further_options() {
        [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
       {"quiet_hop", Kind::kList, "HOST:PORT",
        "Keep a quiet link here for own payments, and draw no hops; give two",
-       [](NodeConfig& config, Text text) { return add_peer(config.quiet_hops, text); }},
+       [](NodeConfig& config, Text text) { return add_peer(config, config.quiet_hops, text); }},
       {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
        [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
       {"signature_threads", Kind::kNumber, "N",
@@ -197,7 +211,7 @@ std::vector<NodeOption> further_options() {
       {"log_level", Kind::kText, "LEVEL", "debug, info (the default), warning or error", set_log_level},
       {"dial_as_inbound", Kind::kList, "HOST:PORT",
        "Test networks only: an extra link, dialled but treated as inbound",
-       [](NodeConfig& config, Text text) { return add_peer(config.dial_as_inbound, text); }},
+       [](NodeConfig& config, Text text) { return add_peer(config, config.dial_as_inbound, text); }},
   };
 }
 

@@ -5,6 +5,7 @@
 
 #include "larkspur/node.hpp"
 #include "link/address.hpp"
+#include "link/link_key.hpp"
 #include "node/service/logging.hpp"
 #include "relay/boundary/protocol_keys.hpp"
 
@@ -41,6 +42,7 @@ struct NodeConfig {
   // the default that it replaces.
   std::vector<Address> connect;
   std::vector<Address> seeds;
+  PinnedKeys pinned_keys;  // of the nodes that were named as KEY@HOST:PORT
   // Own payments leave by this node first. That avoids the one chance in ten that the first hop is a spy, if
   // a tenth of public nodes spy. The gain was not measured. Off, since only the operator knows whom to trust.
   // Turn it on if you run a public node, or trust one. journal/readable-first-hop.md

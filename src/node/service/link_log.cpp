@@ -35,6 +35,7 @@ std::string_view kind_of(CloseReason why) {
     case CloseReason::kNotLarkspur:
     case CloseReason::kOtherVersion:
     case CloseReason::kOtherNetwork:
+    case CloseReason::kImpostor:
     case CloseReason::kOversizedOutput:
     case CloseReason::kException:
       return "incompatible";
