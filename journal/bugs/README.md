@@ -306,6 +306,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stranger could cause work that no budget paid for](unpaid-work.md)
 - [A peer could multiply the search for own payments](timed-search.md)
 - [Attacks that had only been admitted](admitted-attacks.md)
+- [Two attacks that had only been read are real, and open](attacks-that-were-only-read.md)
 
 ## A sender waited too long, or sent too often
 

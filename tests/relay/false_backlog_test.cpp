@@ -1,4 +1,6 @@
 // A peer that answers every catch-up with new transactions, to make a node believe that it has a backlog.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -54,6 +56,18 @@ TEST_F(FalseBacklog, StrangersCannotKeepANodeWithoutOutboundPeersFromBeingReady)
   network.scripts(node, kInbound, 10);  // these never answer a catch-up
   EXPECT_EQ(supply(network.script(node, kInbound), 30), 0);
   EXPECT_EQ(kept_from_peers(), 0);
+}
+
+using KnownIssueOfABacklog = FalseBacklog;
+
+TEST_F(KnownIssueOfABacklog, AStrangersEndlessSupplyLeavesANodeWithoutOutboundPeersReady) {
+  for (int honest = 0; honest < 3; ++honest) network.dial(network.add(home()), node);
+  network.scripts(node, kInbound, 10);  // these never answer a catch-up
+  network.run(2 * kSettle);
+  ASSERT_TRUE(network.status(node).ready);
+  const int unready = supply(network.script(node, kInbound), 300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unready, 0), "unready");
+  EXPECT_TRUE(network.status(shop).ready);
 }
 
 TEST_F(FalseBacklog, NorCanStrangersThatAnswerAndThenFallSilentAltogether) {

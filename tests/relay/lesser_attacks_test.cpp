@@ -271,6 +271,39 @@ TEST(LesserAttack, RefundsForBodiesThatNeverComeLetNoPeerCostTwoGigabytesADay) {
   EXPECT_LT(traitor.back.bytes, 2'000'000'000 / (24h / 2min));
 }
 
+// The leaf holds two spends of each nonce, and a cheat keeps giving each of its peers two others.
+TEST(KnownIssue, ACheatsThirdSpendsAtMostPeersLetNoneCostTwoGigabytesADay) {
+  TestNetwork network;
+  TestNode& leaf = network.add(chained(home()));
+  std::vector<TestLink*> feeds;
+  while (feeds.size() < 8) feeds.push_back(&network.dial(leaf, network.add(chained(listening()))));
+  const auto received = [&] {
+    std::size_t bytes = 0;
+    for (const TestLink* feed : feeds) bytes += feed->back.bytes;
+    return bytes;
+  };
+  std::size_t before = 0;
+  for (std::uint64_t payer = 1; payer <= 30; ++payer) {
+    if (payer == 21) before = received();
+    network.settle(leaf, funding(payer, kRich));
+    const auto pairs = [&](std::uint64_t memo, std::size_t size) {
+      std::vector<RawTx> all;
+      for (std::uint64_t each = 0; each < 60; ++each)
+        all.push_back(make(
+            {.nonce = each / 2, .memo = 2 * memo + each % 2, .size = size, .payer = payer, .fee = 2000}));
+      return all;
+    };
+    network.inject(leaf, pairs(0, 200));
+    for (std::size_t peer = 0; peer < feeds.size(); ++peer) {
+      network.settle(*feeds[peer]->far, funding(payer, kRich));
+      network.inject(*feeds[peer]->far, pairs(peer + 1, layout::kMaxSize));
+    }
+    network.run(1s);
+  }
+  const std::size_t each = (received() - before) / feeds.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(each, 2'000'000'000 / (24h / 10s)), "each");
+}
+
 TEST(LesserAttack, AStemThatManyLinksReplayIsDeliveredOnceAndThenPassedOnNoMore) {
   Star star(listening());
   const RawTx raw = payment(1);
