@@ -12,8 +12,9 @@ The cause of that one death is still unknown. Two silent ways were left. The han
 
 ## Fix
 
-The handler has a stack of its own, and is set for every signal that would end the node. `SIGKILL` still leaves no line, and nor does an overflow on a thread other than the event loop's.
+The handler has a stack of its own, and is set for every signal that would end the node. `SIGKILL` still leaves no line.
+The workers, the HTTP threads and the disk's threads later got such a stack too. The threads that parse a block or read lists of bodies have none.
 
 ## Test
 
-`LastWordsDeathTest.AnOverflowOfTheStackLeavesALine` and `LastWordsDeathTest.SoDoesASignalThatWasMeantForAnotherProgram`.
+`LastWordsDeathTest.AnOverflowOfTheStackLeavesALine`, `LastWordsDeathTest.SoDoesOneOnAnotherThread` and `LastWordsDeathTest.SoDoesASignalThatWasMeantForAnotherProgram`.

@@ -6,7 +6,7 @@
 
 **Cause.** [The limit on a stop](hung-disk-outlasted-the-stop.md) began when the event loop heard the signal.
 
-**Fix.** A thread of its own hears the signals and counts the 20 s. A second signal ends the process at once.
+**Fix.** A thread of its own hears the signals and counts the 20 s. A second signal ends the process at once. That thread logs while the loop runs, so the log now has a lock.
 
 **Cost.** One more thread, which sleeps.
 

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "program/signal_stack.hpp"
 #include "tx/check_group.hpp"
 
 namespace larkspur {
@@ -143,6 +144,7 @@ void WorkerPool::dismiss(const ClientPtr& client) {
 
 void WorkerPool::work() {
   pthread_setname_np(pthread_self(), "worker");
+  const SignalStack spare;
   for (auto jobs = take(); !jobs.empty(); jobs = take()) {
     carry_out(jobs);
     finish(std::move(jobs));

@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 
+#include "node/http/loop_thread.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -26,6 +28,16 @@ void overflow_the_stack() {
 
 TEST(LastWordsDeathTest, AnOverflowOfTheStackLeavesALine) {
   EXPECT_DEATH((log_fatal_signals(), overflow_the_stack()), "dies of SIGSEGV|Sanitizer: stack-overflow");
+}
+
+TEST(LastWordsDeathTest, SoDoesOneOnAnotherThread) {
+  const auto overflow_elsewhere = [] {
+    boost::asio::io_context loop;
+    boost::asio::post(loop, overflow_the_stack);
+    const LoopThread thread(loop, loop, "deep");
+    std::this_thread::sleep_for(std::chrono::minutes(1));
+  };
+  EXPECT_DEATH((log_fatal_signals(), overflow_elsewhere()), "dies of SIGSEGV|Sanitizer: stack-overflow");
 }
 
 TEST(LastWordsDeathTest, SoDoesASignalThatWasMeantForAnotherProgram) {

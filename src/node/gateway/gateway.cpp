@@ -116,7 +116,7 @@ HttpServer::Hooks Gateway::hooks() {
 
 PreparedRequest Gateway::prepare(const HttpRequest& request) {
   if (request.forwarded && !request.trusted && !std::exchange(suspects_proxy_, true))
-    boost::asio::post(io_, warn_of_untrusted_proxy);  // only the node's loop may log
+    warn_of_untrusted_proxy();
   const Duration wait =
       limits_.admit(monotonic_time(), request.caller, list_at(request.path) ? kRequestsInAList : 1);
   ++(wait == Duration{} ? served_ : limited_);

@@ -8,6 +8,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 
+#include "program/signal_stack.hpp"
+
 namespace larkspur {
 
 class LoopThread {
@@ -16,6 +18,7 @@ class LoopThread {
   LoopThread(boost::asio::io_context& loop, boost::asio::io_context& main, const char* name)
       : loop_(loop), thread_([&loop, &main, name] {
           pthread_setname_np(pthread_self(), name);
+          const SignalStack spare;
           const auto keeps_running = boost::asio::make_work_guard(loop);
           try {
             loop.run();

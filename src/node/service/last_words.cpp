@@ -8,6 +8,8 @@
 #include <cstring>
 #include <vector>
 
+#include "program/signal_stack.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -22,19 +24,10 @@ void say_and_die(int number) {
   std::raise(number);
 }
 
-// A thread that has overflowed its stack has no room there for the handler. A sanitizer brings its own.
-void provide_spare_stack() {
-  static std::array<char, 64 << 10> memory;
-  stack_t stack{};
-  if (::sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_DISABLE) == 0) return;
-  stack = {.ss_sp = memory.data(), .ss_size = memory.size()};
-  ::sigaltstack(&stack, nullptr);
-}
-
 }  // namespace
 
 void log_fatal_signals() {
-  provide_spare_stack();
+  static const SignalStack kSpare;
   // All that end a process, but for those that `serve` handles or ignores.
   std::vector numbers{SIGABRT, SIGALRM,   SIGBUS, SIGFPE,  SIGILL,  SIGIO,   SIGPROF,   SIGPWR, SIGQUIT,
                       SIGSEGV, SIGSTKFLT, SIGSYS, SIGTRAP, SIGUSR1, SIGUSR2, SIGVTALRM, SIGXCPU};

@@ -5,15 +5,15 @@
 // earlier lines are stuck. Beyond `kMostStuckBytes` of those, new ones are left out.
 #pragma once
 
-#include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
 
 #include <chrono>
 #include <memory>
+#include <mutex>
 
 namespace larkspur {
 
-class LogWriter final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+class LogWriter final : public spdlog::sinks::base_sink<std::mutex> {
  public:
   static constexpr std::chrono::milliseconds kPatience{100};
   static constexpr std::chrono::seconds kPatienceAtExit{2};

@@ -53,7 +53,7 @@ class ForPrograms final : public spdlog::formatter {
 }  // namespace
 
 void start_logging(const LogOptions& options) {
-  spdlog::set_default_logger(::isatty(STDERR_FILENO) != 0 ? spdlog::stderr_color_st("node")
+  spdlog::set_default_logger(::isatty(STDERR_FILENO) != 0 ? spdlog::stderr_color_mt("node")
                                                           : spdlog::create<LogWriter>("node", STDERR_FILENO));
   if (const bool journal = logs_to_journal(); journal || options.json) {
     spdlog::set_formatter(std::make_unique<ForPrograms>(options.json, journal));

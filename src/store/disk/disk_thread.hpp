@@ -5,6 +5,7 @@
 #include <condition_variable>
 #include <thread>
 
+#include "program/signal_stack.hpp"
 #include "store/disk/alarm.hpp"
 #include "store/disk/disk.hpp"
 
@@ -58,6 +59,7 @@ class DiskThread {
 
  private:
   void run() {
+    const SignalStack spare;
     try {
       while (do_next_group()) continue;
     } catch (const DiskError& error) {
