@@ -306,6 +306,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stranger could cause work that no budget paid for](unpaid-work.md)
 - [A peer could multiply the search for own payments](timed-search.md)
 - [Attacks that had only been admitted](admitted-attacks.md)
+- [Two attacks that had only been read are real, and open](attacks-that-were-only-read.md)
 
 ## A sender waited too long, or sent too often
 
@@ -339,6 +340,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
+- [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
 ## A node lost its peers, or could not find others
 
