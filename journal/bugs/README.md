@@ -226,6 +226,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A power cut in the first start could leave a token of zeros](token-of-zeros.md)
 - [One block with a wild `time` kept all later blocks on a busy chain](wild-time-kept-every-block.md)
 - [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
+- [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
+- [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
 
 ## One version misread another's data
 
@@ -312,6 +314,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stranger could cause work that no budget paid for](unpaid-work.md)
 - [A peer could multiply the search for own payments](timed-search.md)
 - [Attacks that had only been admitted](admitted-attacks.md)
+- [Two attacks that had only been read are real, and open](attacks-that-were-only-read.md)
 
 ## A sender waited too long, or sent too often
 
@@ -345,6 +348,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
+- [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
 ## A node lost its peers, or could not find others
 
@@ -359,6 +363,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A seed that lost power in mid-answer is taken for busy](seed-taken-for-busy.md)
 - [One name without an answer kept a node from all its named peers](dead-name.md)
 - [A partition never healed if each network group had nodes on both sides](partition-among-few-groups.md)
+- [A network in one /16 fell into islands](one-link-in-one-group.md)
 
 ## Tor was slow, or its recipients were few or false
 
@@ -375,6 +380,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A slow spell overruns a Tor that is near its limit](slow-spell-near-the-limit.md)
 - [A stranger could keep a new sender behind Tor to its seeds](short-answers-kept-a-sender-to-its-seeds.md)
 - [A lying seed and a round of bad exits chose nearly all of a sender's recipients](two-liars-filled-the-list.md)
+- [A start without the proxy stranded a payment, or was refused for a replaced one](proxied-payment-stranded.md)
 
 ## A wallet or a client concluded too much
 
@@ -499,6 +505,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node whose disk hung neither exited nor heeded SIGTERM](hung-disk-outlasted-the-stop.md)
 - [A node whose `--connect` list repeated a peer never watched](repeated-connect-never-watched.md)
 - [On a machine that had ever slept, a node with a watch spun](timer-spun-after-a-suspend.md)
+- [A node whose event loop waited for the disk ignored SIGTERM](stalled-read-ignored-sigterm.md)
 
 ## The lab or a test was wrong
 

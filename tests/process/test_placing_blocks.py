@@ -180,7 +180,8 @@ def test_a_snapshot_takes_in_no_part_of_the_wrong_one_that_it_replaces(network, 
 
     def post(parts, parent="00"):
         for index, accounts in enumerate(parts, 1):
-            node.take_block(9, accounts=accounts, snapshot=True, since=0, more=index < len(parts), **named("09", parent))
+            more = index < len(parts)
+            node.take_block(9, accounts=accounts, snapshot=True, since=0, more=more, **named("09", parent))
             if crash:
                 node.kill()
                 node.start()
