@@ -10,8 +10,6 @@ def code(answer):
     return answer.body.get("code", "acknowledged")
 
 
-
-
 @fails_by("refused_needlessly")
 def test_a_funded_payer_can_have_two_thousand_payments_in_an_empty_pool(network, wallet):
     node = network.public(flags=CHAIN)
