@@ -30,7 +30,7 @@ These were settled by argument and by the existing tests. The losers were not bu
 | `again` beside an unfinished order | It resumes only what `again` made. | If it always made a new order, its own retry would pay twice. |
 | A nonce that a `409` shows to be taken | Nothing is saved. `pending_nonce` says the same, for just as long as it is true. | The command line's note outlived the rival. |
 
-The second row leaves a wrong answer. If the payment expired, and another copy of the key spent its nonce, the id is called paid. So it is if the own gateway overstates the nonce. Only a chain's history could tell.
+The second row left a wrong answer, and [was undone](bugs/forgotten-order-called-paid.md): rule 5 now holds alone.
 
 One try failed. The command line first checked funds itself at its own node too. It then said `ledger-behind` at a node that had every block but no peers, where the node rightly says `unfunded`. It now leaves that to the node.
 
@@ -45,4 +45,4 @@ It has lost requests and answers, kills at each sync, two callers, bumps, cancel
 | These rules | 10 to 69 | 3 of 180, all of seed 15. That was the model's fault: its payee took an equal order's payment for this one's. |
 | `ad674401` | 1000 to 1333, which were fresh | 0 of 1,002 |
 
-Its liar never lies about an account, and its rival strikes only during a call. So it does not reach the wrong answer above. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).
+Its liar never lies about an account. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).

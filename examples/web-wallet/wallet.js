@@ -74,15 +74,24 @@ async function pay(terms) {
   } catch (error) {
     say(error.mayTravel ? `${error.message}. It may still be paid, so don't pay in any other way. Reload to finish it.` : error.message);
     if (error instanceof NotPaid) unanswered.delete(termsOf(terms));
-    if (error instanceof InDoubt) await offerToGiveUp(error);
+    if (error instanceof InDoubt) await askWhatThePayeeSays(error);
   }
   find("#pay button").disabled = false;
 }
 
-async function offerToGiveUp({ id, message }) {
+async function askWhatThePayeeSays({ id, message }) {
   say(message);
-  const isUnfinished = (await wallet.unfinished()).some((payment) => payment.id === id);
-  if (isUnfinished && confirm(`${message}. Give it up?`)) await wallet.giveUp(id).catch((error) => say(error.message));
+  const left = (await wallet.unfinished()).find((payment) => payment.id === id);
+  if (!left) return;
+  try {
+    if (confirm(`${message}. Give it up?`)) return await wallet.giveUp(id);
+    if (!confirm("Has the payee got it?")) return;
+    await wallet.markPaid(id);
+    unanswered.delete(termsOf(left));
+    say("It is noted as paid.");
+  } catch (error) {
+    say(error.message);
+  }
 }
 
 async function finishEarlierPayments() {

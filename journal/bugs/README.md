@@ -395,6 +395,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The clients signed a spent nonce at a node that was catching up](spent-nonce-signed-again.md)
 - [A gateway with a stale ledger made wallets call a funded payer unfunded](stale-gateway-said-unfunded.md)
 - [A bump that could not be afforded used up the one replacement](unaffordable-bump.md)
+- [An old order was called paid because its nonce was spent](forgotten-order-called-paid.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -409,6 +410,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A retry paid an order that had been cancelled](retry-undid-a-cancellation.md)
 - [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
 - [Six faults in the first orders with ids](first-order-ids.md)
+- [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -430,6 +432,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After its gateway restarted, a wallet gave its payments to the stand-in too](restart-showed-payments-to-the-stand-in.md)
 - [A seed that was given by name counted as two gateways](seed-counted-as-two-gateways.md)
 - [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
+- [One gateway could show a payment to the wallet as confirmed](arrival-confirmed-by-one-gateway.md)
 
 ## A client's waits or bounds were wrong
 

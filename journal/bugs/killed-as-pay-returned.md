@@ -1,19 +1,33 @@
 # A program that died as `pay` returned paid twice
 
-**Found by.** An outside check of the wallets at `a106f72f`.
+**Found by.** An outside check of the wallets at `a106f72f`. One at `1e7d734a` saw the same moment in the command line.
 
 **How it showed.** After a kill or a disk error at the call's last sync, the same call paid again.
 
 **Cause.** The book said "finished" before the caller knew.
 
-**Fix.** An order may have its caller's id, which is paid once whatever the book says of the telling. Without an id, an error at the last save is raised only if the next call would still find the order unfinished. The command line's exit status follows the same rule.
+**Fix.** An order may have its caller's id, which is paid once whatever the book says of the telling. An error at the last save is raised only if the next call would still find the order unfinished.
 
-Nothing but an id cures the kill. Take the last write before the return. A program that dies just after it leaves the same disk as one that went on. The first one's retry and the second one's new order are the same call, and need opposite answers.
-Writing the note after the return, at the next call or at exit, only swaps the harm: a real second order is taken for the first, and is reported though never paid. Dropping the last sync narrows the moment and keeps it.
-Refusing every equal order until the first has expired fails for a later retry. So the test passes an id when it kills. Without one, the check's case still pays twice at a kill in the last sync.
+Without an id, one note can't do. A program that dies just after the last write leaves the same disk as one that went on. The first one's retry and the second one's new order are the same call, and need opposite answers.
+So there are two notes, one before the return and one after it. With neither, an equal call is a retry. With both, it is a new order. With only the first, the wallet refuses it and lists the order as unfinished.
+Programs were always told to pass that list back when they start, so they go on by themselves.
 
-**Cost.** Each id stays in the book.
+| wallet | the second note |
+| --- | --- |
+| The command line | The line `reported`, after `printed`. It is the last act, and losing it only causes a refusal, so it has no sync. |
+| Python | The removal of an empty file. A thread does it after a second, or at a clean exit once `stdout` is flushed. The file is locked meanwhile, so other programs can tell a caller that lives from one that died. |
+| TypeScript | A save from a timer, which can fire only after the caller has run. The call keeps its turn until then. |
 
-**Test.** `test_a_kill_at_any_sync…` and `test_a_disk_error_is_raised_only…`.
+| what else was weighed | why not |
+| --- | --- |
+| Taking the equal call for the retry | A real second order would be reported, and never paid. |
+| Waiting for a later call or the exit | A service that is killed days later, even by `SIGTERM`, could not pay next week's equal order. |
+| Refusing only once | A loop of retries would pay twice. |
+| Refusing every equal order without `again` | It stops programs that follow the last release's guide. |
+| A second note in Python's book | It needs the book's lock at the exit, and another program may hold that for minutes. |
 
-A second reader named two cures that would change the call, and that nobody has tried: refusing an equal order for good unless it has `again`, or a further call that acknowledges the result. So it stays among the known issues.
+A caller that dies after the second note has had its answer. If it had not saved that, only an id helps: the wallet can't see the caller's disk. For the command line, that includes the microseconds between its last write and its exit.
+
+**Cost.** Each id stays in the book. Without one, TypeScript saves once more, as it does for every order in a browser. A program that dies within the moment, but has had its answer, gets a needless refusal.
+
+**Test.** `test_a_kill_at_any_sync…`, `TestAProgramsEnd`, `test_an_order_whose_page_died…` and `test_a_disk_error_is_raised_only…`. The model now kills calls without ids at every sync.

@@ -178,6 +178,10 @@ class CommandLine {
     command.add_option("--give-up", pay_.give_up, "Pay anew, if the node can't tell how this payment ended")
         ->type_name("ID")
         ->check(kHexKey);
+    command.add_option("--was-paid", pay_.was_paid, "Or note that the payee has got that payment")
+        ->type_name("ID")
+        ->check(kHexKey)
+        ->excludes("--give-up");
     command.add_flag("--again", pay_.again, "Without --order: pay an equal order a second time");
     command.add_flag("--wait", pay_.wait, "Then wait until it has reached a peer");
   }

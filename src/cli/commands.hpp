@@ -26,7 +26,8 @@ struct PayRequest {
   Minute expires_in = 20;
   // Frees a command that is stuck on an old payment. That gain was not measured. Off, since the old one may
   // have been paid. Use it once the payee says that it was not. journal/bugs/spent-nonce-called-paid.md
-  std::string give_up;  // the id of an unfinished payment whose end the node can't tell
+  std::string give_up;   // the id of an unfinished payment whose end the node can't tell
+  std::string was_paid;  // likewise, if the payee says that it was
   // Lets an order without an id be repeated at once. Off, since that is mostly an attempt to hurry the first
   // payment. Turn it on when two payments are meant. journal/bugs/edited-wallet-paid-twice.md
   bool again = false;

@@ -300,6 +300,20 @@ void GatewayBackend::ask_others(const TxId& id,
   }
 }
 
+bool GatewayBackend::is_seconded(const TxId& id, std::string_view state) const {
+  if (quorum() == 1) return true;
+  const Quote own = own_.value();
+  const auto listing =
+      first_listing(checkers().empty() ? carriers_from(own.from + 1) : checkers(), id, own.prefix_bits);
+  return listing && listing->state == state;
+}
+
+bool GatewayBackend::is_plainly_confirmed(const RawTx& payment) {
+  if (!own_ || payment.header().expiry <= read_clocks().minute) return false;
+  const auto own = first_listing({own_->from}, payment.id(), kWholeIdBits);
+  return own && own->state == "confirmed" && is_seconded(payment.id(), own->state);
+}
+
 tl::expected<std::string, ApiError> GatewayBackend::state_of(const TxId& id) {
   const auto own = own_gateway().and_then(
       [&](const Address&) { return first_listing({own_.value().from}, id, kWholeIdBits); });

@@ -12,6 +12,7 @@
 //   gateways, the second has to do both.
 // - A fee above the chain's least, and a payment's state, take the word of two gateways. So does "out", when
 //   no checker says it: a carrier may have been given the bytes, by this command or an earlier one.
+// - An arrival is called settled only if a checker says the same. It is `seen` on the own gateway's word.
 // - No answer, a 429 and a list that is cut are no word. The next gateway is asked, or a longer prefix.
 //
 // A hostile gateway can cost one `ApiClient`'s timeout and one bounded answer for each request.
@@ -37,6 +38,9 @@ class GatewayBackend final : public WalletBackend {
   std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
   // What two gateways agree on. It fails if too few answer.
   tl::expected<std::string, ApiError> state_of(const TxId& id) override;
+  bool is_plainly_confirmed(const RawTx& payment) override;
+  // Whether a checker, under the usual prefix, gives it the state that the own gateway just has.
+  bool is_seconded(const TxId& id, std::string_view state) const;
 
   Network network() const { return network_; }
   // It stays the same until a request to it has failed. A stand-in serves for a short while at a time.

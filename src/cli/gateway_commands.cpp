@@ -63,6 +63,7 @@ class IncomingPayments {
       std::erase_if(shown_, [&](const auto& each) { return each.second + kLateBlocks < now; });
     cursor_ = text(page.at("next_after"));
     std::erase_if(cursor_, [](char letter) { return letter <= ' ' || letter > '~'; });
+    is_in_step_ = true;
     for (const boost::json::value& entry : page.at("entries").as_array()) {
       take_entry(entry);
       if (shown_count_ == count_) return true;
@@ -79,7 +80,9 @@ class IncomingPayments {
     if (!shown_.emplace(payment.id(), header.expiry).second) return;
     ++shown_count_;
     const std::string said = text(entry.at("state"));
-    const std::string state = said == "confirmed" || said == "replaced" ? said : "seen";
+    const bool is_settled = said == "confirmed" || said == "replaced";
+    is_in_step_ = is_in_step_ && (!is_settled || gateways_.is_seconded(payment.id(), said));
+    const std::string state = is_settled && is_in_step_ ? said : "seen";
     show(context_,
          {{"id", payment.id().hex()},
           {"state", state},
@@ -100,6 +103,7 @@ class IncomingPayments {
   std::optional<std::uint64_t> count_;
   std::string cursor_;
   bool is_first_ = true;
+  bool is_in_step_ = true;  // the checker, on this page. One that is down would hold up each entry.
   Minute heard_at_ = read_clocks().minute;
   std::map<TxId, Minute> shown_;  // with their expiries, since a gateway that restarts lists them again
   std::uint64_t shown_count_ = 0;

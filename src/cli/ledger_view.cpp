@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "chain/spends_by_nonce.hpp"
 #include "link/clock.hpp"
 
@@ -28,6 +30,11 @@ bool LedgerView::is_holder(const NonceUse& use) const {
 bool LedgerView::may_give_up(const NonceUse& use) const {
   if (terms_.chained && !is_spent(use)) return is_dead(use);
   return backend_.is_trusted() ? is_spent(use) || use.expiry <= terms_.minute : is_over(use);
+}
+
+bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
+  const NonceUse& use = order.newest();
+  return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced && is_holder(use);
 }
 
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
@@ -67,6 +74,22 @@ Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, c
   order.outcome = outcome;
   order.outcome_of = payment.id().hex();
   return wallet_.add(note_line(outcome, payment));
+}
+
+Outcome LedgerView::save_confirmations(std::string_view but_order) {
+  std::string lines;
+  for (const WalletOrder& order : book_.orders | std::views::reverse) {
+    const NonceUse& use = order.newest();
+    const bool is_wanted = (order.is_named() || !order.reported) && order.id != but_order &&
+                           order.outcome == WalletLine::Kind::kUnsettled && !use.is_cancelled();
+    if (!is_wanted || !is_spent(use) || !is_holder(use)) continue;
+    const std::vector<RawTx> spends = use.spends();
+    const auto confirmed =
+        std::ranges::find_if(spends, [&](const RawTx& each) { return backend_.is_plainly_confirmed(each); });
+    if (confirmed == spends.end()) break;  // older ones are even less likely to be known
+    lines += note_line(WalletLine::Kind::kConfirmed, *confirmed);
+  }
+  return lines.empty() ? Outcome() : wallet_.add(lines);
 }
 
 Outcome LedgerView::check_acceptable(const Payment& payment) const {

@@ -40,12 +40,16 @@ class LedgerView {
   }
   // Through gateways, only the wallet's own clock can end a payment.
   bool may_give_up(const NonceUse& use) const;
+  // It has ended, and nothing shows that a block did not take it.
+  bool may_be_forgotten(const WalletOrder& order) const;
   // A payment is dead by this machine's clock, which may be ahead.
   Outcome check_clock(const NonceUse& dead) const;
 
   // Asks about the order's payments, until one is confirmed. Nodes soon forget, so its outcome is saved.
   tl::expected<States, std::string> update_outcome(WalletOrder& order);
   Outcome save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment);
+  // Of earlier orders that a command may name again, while nodes still know.
+  Outcome save_confirmations(std::string_view but_order);
 
   // A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
   Outcome check_acceptable(const Payment& payment) const;

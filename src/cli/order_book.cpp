@@ -31,7 +31,8 @@ class BookReader {
       for (NonceUse& each : uses_) each.given_up |= each.order == named->order;
     } else if (line.kind == kReported) {
       orders_[named->order].reported = true;
-      orders_[named->order].last_reported = line.id;
+    } else if (line.kind == kPrinted) {
+      orders_[named->order].printed = true;
     } else {
       orders_[named->order].outcome = line.kind;
       orders_[named->order].outcome_of = line.id;

@@ -16,8 +16,8 @@ struct WalletOrder {
   std::string id;                    // its caller's, or else its first payment's
   std::optional<OrderCall> call{};   // none if an older program made it
   std::vector<NonceUse> attempts{};  // at least one, and the oldest first
-  bool reported = false;             // a command has printed its payment. Nobody may have read that.
-  std::string last_reported{};       // that payment's id, or its start
+  bool printed = false;              // a command came close to succeeding with it, and may have
+  bool reported = false;             // one has
   // What was last seen of it: `kConfirmed`, `kReplaced`, `kWithdrawn` or `kUnsettled`.
   WalletLine::Kind outcome = WalletLine::Kind::kUnsettled;
   std::string outcome_of{};  // that payment's id

@@ -13,7 +13,12 @@ bool has_terms_of(const PayRequest& request, const RawTx& payment) {
          std::ranges::equal(memo_in(payment), Bytes(request.memo.begin(), request.memo.end()));
 }
 
-const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& equal) {
+const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& equal,
+                                const LedgerView& ledger) {
+  const auto paid = TxId::parse(request.was_paid);
+  for (const WalletOrder* order : paid ? equal : EqualOrders()) {
+    if (std::ranges::count(order->payments(), *paid, &RawTx::id) > 0) return order;
+  }
   const auto given_up = TxId::parse(request.give_up);
   for (const WalletOrder* order : given_up ? equal : EqualOrders()) {
     for (const NonceUse& use : order->attempts) {
@@ -26,10 +31,12 @@ const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& eq
       if (order->is_unfinished() && !order->is_named() && may_be_again(order) == again) return order;
     }
   }
-  // The retry of a command whose order has been cancelled since.
+  // The retry of a command whose order has been cancelled since. A script that always gives --again has no
+  // other way to say that an order is new, so for it that ends.
   const WalletOrder* last = equal.empty() ? nullptr : equal.back();
   const bool is_retry = last != nullptr && !last->reported && !last->newest().given_up && !last->is_named();
-  return is_retry && (may_be_again(last) || !request.again) ? last : nullptr;
+  return is_retry && (!request.again || (may_be_again(last) && !ledger.is_over(last->newest()))) ? last
+                                                                                                 : nullptr;
 }
 
 Outcome check_no_repeat(const PayRequest& request, const WalletOrder& last, WalletBackend& backend) {
@@ -78,7 +85,14 @@ tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& req
     if (!use.given_up && !ledger.is_over(use) && (last == nullptr || last->newest().nonce <= use.nonce))
       last = &order;
   }
-  const WalletOrder* resumed = find_resumed(request, equal);
+  const WalletOrder* resumed = find_resumed(request, equal, ledger);
+  if (resumed != nullptr && resumed->printed && resumed->is_unfinished() && !resumed->newest().given_up &&
+      request.give_up.empty() && request.was_paid.empty()) {
+    return tl::unexpected(fmt::format(
+        "an equal command was cut off just as it succeeded, so this one may be its retry or a new order. "
+        "Finish that one first, by adding --order {}",
+        resumed->id));
+  }
   if (resumed != nullptr || last == nullptr || request.again) return resumed;
   return check_no_repeat(request, *last, backend).map([&] { return resumed; });
 }

@@ -2,7 +2,8 @@
 //
 // A command first finds the order that it means. It sends that order's payment again, or reports how it
 // ended. It signs only for a new order, for one that the chain shows to have expired unpaid, or for one that
-// the user gives up.
+// the user gives up. It is paid only if its payment was seen to be confirmed: anything may have spent a
+// nonce.
 #include <fmt/format.h>
 
 #include <thread>
@@ -40,15 +41,31 @@ class Paying {
   Outcome run() {
     const auto meant = choose_order(request_, ledger_, backend_);
     if (!meant) return signed_nothing(meant.error());
+    if (*meant == nullptr && !request_.was_paid.empty()) return not_its_payment();
     if (*meant == nullptr) return pay_anew();
     order_ = **meant;
     resumed_ = true;
-    return resume();
+    return request_.was_paid.empty() ? resume() : take_payees_word();
   }
 
  private:
   static Outcome signed_nothing(const std::string& why) {
     return tl::unexpected(why + "\nThis command has signed nothing.");
+  }
+
+  static Outcome not_its_payment() { return signed_nothing("--was-paid names no payment of this order."); }
+
+  Outcome take_payees_word() {
+    const std::vector<RawTx> payments = order_->payments();
+    const auto named = std::ranges::find(payments, TxId::parse(request_.was_paid).value(), &RawTx::id);
+    if (named == payments.end() || !have_same_terms(*named, order_->payment())) return not_its_payment();
+    if (const auto states = ledger_.update_outcome(*order_); !states) return signed_nothing(states.error());
+    if (order_->confirmed()) return look_back();
+    if (!ledger_.may_be_forgotten(*order_))
+      return signed_nothing("that payment is not in doubt, or is known not to have paid its order.");
+    return ledger_.save_outcome(*order_, WalletLine::Kind::kConfirmed, *named).and_then([&] {
+      return report(*named, "the payee has got it", false);
+    });
   }
 
   // No refusal is final now, since an earlier try may have got through.
@@ -81,9 +98,6 @@ class Paying {
     if (const auto paid = order_->confirmed()) return report({*paid, "confirmed"});
     if (ledger_.is_dead(use)) return revive();
     if (use.given_up) return pay_anew();
-    if (!is_giving_up() && was_paid_and_forgotten(*states))
-      return report(newest.id().hex() == order_->last_reported ? newest : order_->payment(),
-                    "an earlier command sent it, and the chain has spent its nonce", false);
     const std::string& state = states->at(newest.id());
     if (state == "replaced")
       return in_doubt(
@@ -92,26 +106,15 @@ class Paying {
     if (ledger_.is_spent(use) && (state == "seen" || state == "relaying") && !ledger_.is_over(use))
       return unfinished("the payment's nonce is said to be spent, and it is not yet known on what.", newest);
     if (ledger_.is_spent(use))
-      return in_doubt("the chain has spent the payment's nonce, but the node can't say on what.");
+      return in_doubt(
+          "it is unknown whether this was paid: the chain has spent the payment's nonce, but the node can't "
+          "say on what.");
     if (ledger_.may_give_up(use))
       return in_doubt("the payment has expired, and this node has no chain to say whether it was made.");
     if (use.is_cancelled())
       return unfinished(
           "a cancellation was signed, but is not confirmed. `larkspur wallet cancel` finishes that.", newest);
     return report({newest, "expired"});
-  }
-
-  // It was on its way, its nonce is spent, and the wallet has signed nothing else that could have spent it.
-  bool was_paid_and_forgotten(const LedgerView::States& states) const {
-    const NonceUse& use = order_->newest();
-    for (const WalletOrder& order : ledger_.book().orders) {
-      for (const NonceUse& other : order.attempts) {
-        if (other.nonce == use.nonce && (order.id != order_->id || other.is_cancelled())) return false;
-      }
-    }
-    return order_->reported && order_->outcome == WalletLine::Kind::kUnsettled && ledger_.is_holder(use) &&
-           ledger_.is_spent(use) && use.expiry <= terms_.minute &&
-           std::ranges::all_of(states, [](const auto& each) { return each.second == "unknown"; });
   }
 
   // It has expired unpaid. With the same nonce, no branch can confirm two attempts, whatever the clocks say.
@@ -156,9 +159,11 @@ class Paying {
       return unfinished(std::string(why) + (backend_.is_trusted() ? "" : more), payment);
     }
     if (!is_giving_up()) {
-      return tl::unexpected(
-          fmt::format("{}\nAsk the payee. To make a new payment all the same, add --give-up {}", why,
-                      payment.id().hex()));
+      return tl::unexpected(fmt::format(
+          "{}\nAsk the payee. {}To make a new payment all the same, add --give-up {}", why,
+          ledger_.may_be_forgotten(*order_) ? "If it was paid, add --was-paid and the id that the payee has. "
+                                            : "",
+          payment.id().hex()));
     }
     if (Outcome saved = wallet_.add(note_line(WalletLine::Kind::kGivenUp, payment)); !saved) return saved;
     if (order_->newest().is_cancelled() && !request_.order.empty()) return cancelled();
@@ -263,13 +268,19 @@ class Paying {
                      fee_of(payment), name(terms_.nonces.network), where, id));
     if (std::ferror(stdout) != 0) return unfinished("cannot print the result", payment);
     if (Outcome seen = request_.wait && in_flight ? wait_until_seen(payment) : Outcome(); !seen) return seen;
+    if (const Outcome saved = ledger_.save_confirmations(order_id()); !saved)
+      return unfinished(saved.error(), payment);
     return mark_reported(payment);
   }
 
   // The exit status agrees with the file. Or the next command would take a retry for a new order, or the
-  // reverse.
+  // reverse. A kill during a sync would part them, so without an id that sync only says that the end is near.
   Outcome mark_reported(const RawTx& payment) {
-    const Outcome marked = wallet_.add(note_line(WalletLine::Kind::kReported, payment));
+    const bool has_id = !request_.order.empty();
+    const Outcome marked =
+        (has_id ? Outcome() : wallet_.add(note_line(WalletLine::Kind::kPrinted, payment))).and_then([&] {
+          return wallet_.add(note_line(WalletLine::Kind::kReported, payment), has_id);
+        });
     if (marked) return {};
     const OrderBook book = OrderBook::read(wallet_.lines_after_failure(), terms_.nonces.network);
     const WalletOrder* order = book.find(order_id().empty() ? payment.id().hex() : order_id());

@@ -156,10 +156,6 @@ class Replacing {
       return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
                                         sent.state == "replaced" ? "replaced" : "expired"));
     }
-    if (purpose_ == Purpose::kBump && order.reported) {
-      const Outcome noted = wallet_.add(note_line(WalletLine::Kind::kReported, both.replacement));
-      if (!noted) return in_doubt(noted.error(), both);
-    }
     const auto suggested = terms_.fees.at("suggested").to_number<std::uint64_t>();
     for (const auto& [nonce, use] : ledger_.book().holders) {
       if (nonce < terms_.nonces.next_nonce || nonce >= both.payment.header().conflict_key || !use.payment)

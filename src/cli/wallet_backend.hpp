@@ -44,6 +44,8 @@ class WalletBackend {
   virtual std::optional<Unsent> submit(const RawTx& payment, Submission kind) = 0;
   // `unknown` if no such payment is known.
   virtual tl::expected<std::string, ApiError> state_of(const TxId& id) = 0;
+  // One cheap try, which shows nobody more than paying did.
+  virtual bool is_plainly_confirmed(const RawTx& payment) { return state_of(payment.id()) == "confirmed"; }
   // What may keep an acknowledged payment from leaving, after a line break. Empty if nothing is known.
   virtual std::string why_held_up() { return ""; }
 };

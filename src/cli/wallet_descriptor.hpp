@@ -34,9 +34,9 @@ class WalletDescriptor {
            ::pwrite(number_, text.data(), text.size(), static_cast<off_t>(offset)) == std::ssize(text) &&
            sync();
   }
-  bool append(std::string_view text) const {
+  bool append(std::string_view text, bool syncs = true) const {
     return ::fcntl(number_, F_SETFL, O_APPEND) == 0 &&
-           ::write(number_, text.data(), text.size()) == std::ssize(text) && sync();
+           ::write(number_, text.data(), text.size()) == std::ssize(text) && (!syncs || sync());
   }
 
  private:

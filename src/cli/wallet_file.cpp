@@ -113,11 +113,11 @@ tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file)
   return wallet;
 }
 
-tl::expected<void, std::string> LockedWallet::add(const std::string& line) {
+tl::expected<void, std::string> LockedWallet::add(const std::string& line, bool syncs) {
   for (bool is_there = false; !is_there;) {
     errno = ENOSPC;  // a short write sets none
     if (is_old_ && !shut_out_older_programs()) return cannot("update", file_);
-    torn_ = !out_->append(torn_ ? '\n' + line : line);
+    torn_ = !out_->append(torn_ ? '\n' + line : line, syncs);
     if (torn_) return cannot("update", file_);
     if (out_->is_at(file_)) {
       text_ += line;

@@ -25,6 +25,7 @@ struct FirstWord {
 constexpr auto kFirstWords = std::to_array<FirstWord>({{"order", Kind::kUsed},
                                                        {"used-nonce", Kind::kUsed},
                                                        {"replacement", Kind::kReplacement},
+                                                       {"printed", Kind::kPrinted},
                                                        {"reported", Kind::kReported},
                                                        {"free-nonce", Kind::kFree},
                                                        {"given-up", Kind::kGivenUp},

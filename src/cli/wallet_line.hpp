@@ -4,7 +4,8 @@
 //       This payment was signed with nonce N, and may have been sent. ORDER is its order's id in hex, or `-`
 //       for the payment's own. HOW is `once` or `again`, FEES is --fee/--max-fee, and CHECK hashes the three.
 //   replacement N EXPIRY HEX .  so was this bump or cancellation of it
-//   reported N ID .             a command has printed it
+//   printed N ID .              a command without --order has printed it, and is about to succeed
+//   reported N ID .             a command has succeeded with it. After `printed`, this is not synced.
 //   free-nonce N ID .           the node refused it for good, and it never travelled
 //   given-up N ID .             its order may have another nonce
 //   confirmed N ID .            what was last seen of its order. Or `replaced`, or `unsettled` after a
@@ -38,6 +39,7 @@ struct WalletLine {
     kNothing,
     kUsed,
     kReplacement,
+    kPrinted,
     kReported,
     kFree,
     kGivenUp,

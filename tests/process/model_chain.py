@@ -96,6 +96,8 @@ class ModelServer(ThreadingHTTPServer):
 
     def heal(self):
         self.is_down = self.loses_payments = self.loses_answers = self.swallows = self.is_older = False
+        self.says_unknown = False  # in place of 404, once it has forgotten an own payment
+        self.doubts = ()  # the kinds of request that get 503
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
         self.calls_all = None  # the state that it gives to all that it knows of
@@ -120,6 +122,8 @@ class ModelServer(ThreadingHTTPServer):
         if self.busy_for:
             self.busy_for -= 1
             return refusal(429, "rate-limited")
+        if path[0] in self.doubts:
+            return refusal(503, "ledger-behind")
         if not payment:
             return getattr(self, f"_get_{path[0]}")(path[-1], query)
         status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
@@ -170,6 +174,7 @@ class ModelServer(ThreadingHTTPServer):
 
     def _get_transactions(self, payment_id, _):
         state = self._state(payment_id)
+        state = state or (self.says_unknown and payment_id in self.chain.out and "unknown")
         return (200, {"id": payment_id, "state": state, "conflicts": []}) if state else refusal(404, "not-found")
 
     def _get_payments(self, _, query):

@@ -348,6 +348,23 @@ def a_watcher_shows_each_sound_payment_once_through_a_restart_and_tells_only_its
     assert [gateway for gateway in scene.all if gateway.asked("payments")] == [scene.own]
 
 
+@case(alone=False, with_the_checker=True)
+def a_watcher_says_confirmed_only_on_two_gateways_word(scene, is_true):
+    payment, honestly = Wallet().pay(scene.public), scene.own.answer_payments
+
+    def calls_it_confirmed(*asked):
+        status, page = honestly(*asked)
+        return status, page | {"entries": [entry | {"state": "confirmed"} for entry in page["entries"]]}
+
+    scene.own.more_entries, scene.own.answer_payments = [payment], calls_it_confirmed
+    if is_true:
+        scene.network.confirm(tx_id(payment))
+    watching = scene.start("watch")
+    [shown] = wait_for(lambda: watching.having("id"), "the payment")
+    assert shown["state"] == ("confirmed" if is_true else "seen")
+    assert all(query["matches"] >= 100 for query in scene.checker.asked("ids")) and not scene.stand_in.asked("ids")
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_light_wallet_passes_every_case(kind, installed, tmp_path):  # noqa: F811
     def failure_of(name):

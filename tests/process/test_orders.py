@@ -11,10 +11,11 @@ import pytest
 
 from light_wallets import KINDS, SHOP
 from model_chain import FUNDS, Signed
+from nodes import wait_for
 from old_wallets import WALLETS
 from payments import tx_id
 from test_clients import installed  # noqa: F401
-from wallet_stage import SEED, Stage, payment_to_give_up
+from wallet_stage import SEED, Stage, order_to_finish, payment_to_give_up
 
 
 def only(name, *values):
@@ -41,11 +42,13 @@ def test_an_id_is_paid_once_however_late_it_is_repeated_and_never_with_other_ter
     first, second = stage.paid(25, order="Rent, May"), stage.paid(25, order="rent, may")
     assert first != second and stage.paid(25, order="Rent, May", again=True) == first
     stage.chain.block()
+    stage.paid(39)  # which sees the two confirmed
+    stage.chain.block()
     stage.let_minutes_pass(1000)
     stage.paid(40)
     assert [stage.paid(25, order=name) for name in ("Rent, May", "rent, may")] == [first, second]
     assert "another payee, amount or memo" in stage.pay(26, order="Rent, May").said
-    assert len(stage.chain.posted) == 3
+    assert len(stage.chain.posted) == 4
 
 
 @only("gateways", 0)
@@ -56,6 +59,56 @@ def test_a_kill_at_any_sync_leaves_an_id_paid_once(stage):
         stage.paid(100 + sync, order=f"bill-{sync}")
         stage.chain.block()
         assert stage.chain.times_paid(100 + sync) == 1
+
+
+@only("gateways", 0)
+@only("again", False, True)
+def test_a_kill_at_any_sync_leaves_an_order_without_an_id_paid_once(stage, again):
+    doubts = 0
+    for sync in range(1, 8):
+        result = stage.pay(100 + sync, again=again, die_at_sync=sync)
+        stage.chain.block()
+        result = result if result.id else stage.pay(100 + sync, again=again)
+        if not result.id:
+            doubts += 1
+            assert stage.pay(100 + sync, again=again) == result
+            stage.paid(100 + sync, order=order_to_finish(result.said))
+        stage.chain.block()
+        assert stage.chain.times_paid(100 + sync) == 1
+        stage.paid(100 + sync, again=again)
+        stage.chain.block()
+        assert stage.chain.times_paid(100 + sync) == 2
+        if doubts:
+            break
+    assert doubts
+
+
+@only("gateways", 0)
+@only("kind", "python", "typescript")
+class TestAProgramsEnd:
+    def test_an_order_whose_program_died_as_pay_returned_is_listed_as_unfinished(self, stage, kind):
+        assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
+        stage.chain.block()
+        assert stage.call("start_twice")[0] == 2 * list(stage.chain.posted) and stage.call("unfinished")[0] == []
+
+    @only("end", "exit", "pay")
+    def test_a_clean_exit_or_a_further_call_shows_that_it_had_the_answer(self, stage, end):
+        assert stage.call("pay_and", end, SHOP, 25, again=True)[0]
+        assert stage.call("unfinished")[0] == [] and len(stage.chain.posted) == 1 + (end == "pay")
+
+    def test_so_does_running_on(self, stage):
+        def is_heard():
+            text, marks = stage.wallet.file.read_text(), stage.wallet.file.parent.glob("*.returning")
+            return json.loads(text)["signed"][0]["finished"] and "unheard" not in text and not list(marks)
+
+        def started(process):
+            stage.wait_for_posts(1)
+            wait_for(is_heard, "the wallet to note that its caller has run on")
+            process.kill()
+
+        first = stage.call("pay_and", "linger", SHOP, 25, started=started)[0]["id"]
+        stage.chain.block()
+        assert stage.paid(25) != first
 
 
 def test_an_expired_payment_is_no_success_and_is_signed_again_with_its_nonce(stage):
@@ -79,13 +132,32 @@ def test_a_finished_id_whose_nonce_went_to_another_order_is_not_called_paid(stag
 
 @only("gateways", 3)
 @only("is_lost", False, True)
-def test_a_forgotten_order_gives_the_payment_that_a_call_last_returned(stage, is_lost):
+def test_a_forgotten_order_is_paid_only_by_the_version_that_its_payee_names(stage, is_lost):
     stage.paid(25, order="rent")
     stage.set_all(loses_payments=is_lost)
     stage.call("bump", *stage.chain.posted)
-    stage.chain.block()
+    stage.chain.block(lambda rivals: rivals[0])
     stage.let_minutes_pass(30)
-    assert stage.paid(25, order="rent") == stage.chain.confirmed[0].id
+    assert "unknown whether" in stage.pay(25, order="rent").said
+    paid = stage.chain.confirmed[0].id
+    assert stage.paid(25, order="rent", was_paid=paid) == paid == stage.paid(25, order="rent")
+
+
+@only("says_unknown", False, True)
+def test_an_id_whose_nonce_another_copy_spent_long_ago_is_not_called_paid(stage, says_unknown):
+    first = stage.paid(25, order="rent")
+    stage.let_minutes_pass(200)
+    stage.chain.spend_elsewhere()
+    stage.set_all(says_unknown=says_unknown)
+    assert payment_to_give_up(stage.pay(25, order="rent").said) == first and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+def test_no_word_of_the_payees_makes_a_live_or_dead_payment_count_as_confirmed(stage):
+    first = stage.paid(25, order="rent")
+    for minutes in 0, 27:
+        stage.let_minutes_pass(minutes)
+        assert "not in doubt" in stage.pay(25, order="rent", was_paid=first).said
 
 
 @only("gateways", 3)
@@ -184,6 +256,14 @@ def test_a_cancelled_order_stays_cancelled(stage, order):
         stage.let_minutes_pass(minutes)
         assert "was cancelled" in stage.pay(25, order=order).said
     assert stage.paid(25, again=True) and stage.chain.nonces_signed(25) == {0, 1}
+
+
+@only("gateways", 0)
+def test_a_program_that_always_sets_again_can_pay_the_terms_of_a_cancelled_order(stage):
+    assert stage.cancel(stage.fail_to_pay(25, again=True)).id
+    assert "was cancelled" in stage.pay(25, again=True).said
+    stage.let_minutes_pass(27)
+    assert stage.chain.posted[stage.paid(25, again=True)].nonce == 1
 
 
 @only("gateways", 0)
@@ -297,33 +377,3 @@ class TestPythonClient:
             stage.chain.block()
             stage.paid(25)
         assert stage.chain.nonces_signed(25) == {0}
-
-
-class StillOpen(Exception):
-    """A bug of docs/known-issues.md has shown."""
-
-
-@pytest.mark.xfail(raises=StillOpen, strict=True, reason="a known issue")
-class TestKnownIssue:
-    @only("gateways", 0)
-    @only("kind", "python", "typescript")
-    def test_a_client_that_dies_as_it_returns_pays_once_without_an_id(self, stage, kind):
-        assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
-        stage.chain.block()
-        if stage.chain.posted[stage.paid(25)].nonce > 0:
-            raise StillOpen
-
-    @only("gateways", 3)
-    def test_an_id_whose_nonce_another_copy_spent_long_ago_is_not_called_paid(self, stage):
-        stage.paid(25, order="rent")
-        stage.let_minutes_pass(200)
-        stage.chain.spend_elsewhere()
-        if stage.pay(25, order="rent").id:
-            raise StillOpen
-
-    @only("gateways", 0)
-    def test_a_program_that_always_sets_again_can_pay_the_terms_of_a_cancelled_order(self, stage):
-        assert stage.cancel(stage.fail_to_pay(25, again=True)).id
-        stage.let_minutes_pass(200)
-        if "was cancelled" in stage.pay(25, again=True).said:
-            raise StillOpen

@@ -76,7 +76,7 @@ def test_a_closed_stream_never_writes_into_the_wallet(payer, lone, closed):
     leave_unfinished(payer, lone)
     result = payer.run(lone, 25, before=redirected(closed))
     assert result.returncode == (0 if closed == "2>&-" else 1)
-    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"order", "reported"}
+    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"order", "printed", "reported"}
 
 
 @pytest.mark.parametrize("confirmed", [False, True])

@@ -58,6 +58,14 @@ def test_an_order_outlasts_a_crash_that_loses_the_last_writes_to_local_storage(s
     assert answer_of(page).startswith("Sent") and list(page.rows()) == list(stage.chain.posted)
 
 
+def test_an_order_whose_page_died_as_it_was_answered_is_shown_after_a_reload(stage, page, browser):
+    browser.evaluate("void (setTimeout = ((later) => (act, ms) => ms && later(act, ms))(setTimeout))")  # its last step
+    enter(page, 25)
+    stage.chain.block()
+    browser.driver.refresh()
+    assert answer_of(page).startswith("Sent") and list(page.rows()) == list(stage.chain.posted)
+
+
 def test_tabs_that_load_together_and_the_one_that_failed_pay_each_order_once(stage, page, browser):
     for amount in 25, 26, 27:
         leave_unfinished_but_confirmed(stage, page, amount)

@@ -4,7 +4,7 @@ A case is a user who pays, retries, bumps and cancels while things go wrong. The
 
 - No order is signed with two nonces unless it was given up, so no branch can confirm it twice.
 - No nonce has three live spends, or live spends of two orders.
-- Each success was true when it was given.
+- Each success was true when it was given, of the very payment that it names.
 - Once the faults end, retries and the wallet's own advice finish each order.
 
 An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms.
@@ -21,7 +21,7 @@ from pathlib import Path
 
 from light_wallets import KINDS
 from test_clients import install
-from wallet_stage import Stage, payment_to_give_up
+from wallet_stage import Stage, order_to_finish, payment_to_give_up
 
 
 @dataclass(eq=False)
@@ -40,7 +40,7 @@ class Case:
 
     def play(self):
         calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
-        events = [self.block] * 3 + [self.wait] * 2 + [self.fork, self.chain.lose_pool]
+        events = [self.block] * 3 + [self.wait] * 2 + [self.fork, self.chain.lose_pool, self.other_copy]
         for step in range(10):
             (self.random.choice(calls) if step else self.new_order)(**self.fault())
             self.stage.heal()
@@ -55,6 +55,7 @@ class Case:
         stage, pick, chain = self.stage, self.random.choice, self.chain
         place, has_gateways = self.random.randrange(len(stage.servers)), len(stage.servers) > 1
         name = pick(["none"] * 3 + ["answers", "answers", "payments", "kill", "kill", "stale", "rival", "one", "one"])
+        stage.set_all(says_unknown=pick([False, True]))
         changes = {}
         if name in ("answers", "payments"):
             stage.set_all(**{f"loses_{name}": True})
@@ -69,12 +70,12 @@ class Case:
                 chain.after_post = lambda payment, is_new: is_new and payment.nonce == nonce and chain.spend_elsewhere()
         elif name == "one":
             lies = [{"swallows": True, "calls_all": state} for state in ("seen", "confirmed", "replaced", "unknown")]
-            changes = pick([{"is_down": True}, {"busy_for": pick([2, 50])}] + lies * has_gateways)
+            doubts = {"doubts": pick([["transactions"], ["ids"], ["accounts"]])}
+            changes = pick([{"is_down": True}, {"busy_for": pick([2, 50])}, doubts] + lies * has_gateways)
             stage.set_all(whole_from=pick([0, 2]))
             stage.servers[0].loses_payments = has_gateways and pick([False, True])
         vars(stage.servers[place]).update(changes)
-        # Without an id, no wallet can tell a retry from a new order once it has saved that the call succeeds.
-        options = {"die_at_sync": self.random.randint(1, 5 if self.has_ids else 2)} if name == "kill" else {}
+        options = {"die_at_sync": self.random.randint(1, 6)} if name == "kill" else {}
         self.log.append(f"fault: {name} {options or ''} {changes and (place, changes) or ''}")
         return options
 
@@ -92,7 +93,7 @@ class Case:
         return self.random.choice([each for each in self.orders if each.id or not each.payment] or [self.add_order()])
 
     def retry(self, **options):
-        self.pay(self.any_order(), **options if self.has_ids else {})
+        self.pay(self.any_order(), **options)
 
     def two_at_once(self, **_):
         first = self.any_order()
@@ -101,9 +102,11 @@ class Case:
 
     def pay(self, order, **options):
         result = self.stage.pay(order.amount, order=order.id, **options)
+        if left := order_to_finish(result.said):
+            result = self.stage.pay(order.amount, **options | {"order": left})
         self.log.append(f"pay {order.amount} {order.id} {options or ''}: {result}")
         if result.id:
-            self.check_success(result.id, order.amount, order)
+            self.check_success(result.id, order.amount)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
             order.payment = result.id
         return result
@@ -135,6 +138,11 @@ class Case:
         if self.chain.confirmed and self.chain.confirmed[-1].id:
             self.chain.confirmed.pop()
 
+    def other_copy(self):
+        """Once all that the wallet has signed has expired, a copy of it spends the next nonce."""
+        self.stage.let_minutes_pass(self.random.choice([27, 120]))
+        self.chain.spend_elsewhere()
+
     def wait(self):
         self.stage.let_minutes_pass(self.random.choice([3, 17, 22, 22, 27, 27, 120]))
 
@@ -144,10 +152,10 @@ class Case:
         spent = [(each.nonce, each.amount) for each in self.chain.confirmed if each.id not in twins]
         return (payment.nonce, payment.amount) in spent
 
-    def check_success(self, payment_id, amount, order=None):
+    def check_success(self, payment_id, amount):
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
-            is_paid = self.is_paid(payment, order)
+            is_paid = payment in self.chain.confirmed
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
 
     def check_signatures(self):
@@ -175,6 +183,8 @@ class Case:
                 if doubtful and not (lost and self.is_paid(lost, order)):
                     order.give_ups += 1
                     self.pay(order, give_up=doubtful)
+                elif doubtful:
+                    self.pay(order, was_paid=self.chain.confirmed[lost.nonce].id)
                 self.chain.block()
             self.check_signatures()
             self.stage.let_minutes_pass(30)

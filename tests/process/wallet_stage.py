@@ -62,7 +62,9 @@ class Stage(ExitStack):
             started(process)
             printed, said = process.communicate(timeout=150)
         assert process.returncode in (0, -9) or (process.returncode == 1 and "larkspur: " in said), said
-        return json.loads(printed) if process.returncode == 0 else {}, said
+        # A script goes by the command's status. A client's program has its answer once the call has returned.
+        has_answer = process.returncode == 0 or (printed and self.wallet.kind != "command-line")
+        return json.loads(printed) if has_answer else {}, said
 
     def pay(self, amount, payee=SHOP, **options):
         paid, said = self.call("pay", payee, amount, **options)
@@ -93,6 +95,11 @@ class Stage(ExitStack):
         cancelled, said = self.call("cancel", payment_id, started=started, **options)
         self.heal()
         return Result(cancelled.get("id"), said)
+
+
+def order_to_finish(said):
+    """Its id, if the wallet can't tell whether a call is its retry."""
+    return "its retry" in said and re.findall(r"[0-9a-f]{64}", said)[-1]
 
 
 def payment_to_give_up(said):

@@ -215,19 +215,25 @@ class Gateways:
         (self._known_out.add if state in OUT else self._known_out.discard)(payment_id)
         return state
 
+    def is_plainly_confirmed(self, payment_id: str) -> bool:
+        """Whether two gateways say so at once. Unlike `state`, it shows them no more than paying did."""
+        own = self._own()[0]
+        state = _listing(own, payment_id, WHOLE_ID_BITS)
+        return state == "confirmed" and self._is_seconded(own, payment_id, "confirmed")
+
     def incoming(
         self, payee: str, on_retry: Callable[[Exception], None] = lambda why: None
     ) -> Iterator[dict[str, Any]]:
         """For ever: `{"type": "arrived", "payment", "state"}` once for each of the pool's payments to this key.
 
-        All but its signature is one gateway's word. `{"type": "gap"}` says that some may have been missed.
+        `seen` is one gateway's word, and any other state two's. `{"type": "gap"}` says that some may have been missed.
         """
         payee, after, began_at, is_first = _hex_key(payee), "", time.time(), True
         shown: dict[str, Payment] = {}  # a gateway that restarts lists them again
         while True:
             asked_at = time.monotonic()
             try:
-                page = self._ask_own(lambda own: own.payments(payee, after))
+                own, page = self._ask_own(lambda gateway: (gateway, gateway.payments(payee, after)))
             except (Refused, TimedOut) as why:
                 if isinstance(why, Refused) and why.code != "stale-cursor":
                     raise
@@ -241,16 +247,25 @@ class Gateways:
             after, is_first = page.next_after, False
             oldest = this_minute() - LATE_BLOCK_MINUTES
             shown = {payment.id: payment for payment in shown.values() if payment.expiry >= oldest}
+            is_in_step = True  # or a checker that is down would hold up each of them
             for payment, state in page.payments:
                 if payment.id not in shown and payment.network == self._network and payment.expiry >= oldest:
                     shown[payment.id] = payment
-                    yield {"type": "arrived", "payment": payment, "state": state}
+                    is_in_step = is_in_step and (state == "seen" or self._is_seconded(own, payment.id, state))
+                    yield {"type": "arrived", "payment": payment, "state": state if is_in_step else "seen"}
             if not page.more:
                 _sleep_until(asked_at + RETRY_SECONDS)
 
     def _carriers_after(self, own: Gateway) -> list[Gateway]:
         stand_in = self._carriers.index(own) + 1
         return self._carriers[stand_in:]
+
+    def _is_seconded(self, own: Gateway, payment_id: str, state: str) -> bool:
+        """Whether a checker gives it that state too, under the usual prefix."""
+        with suppress(TimedOut):
+            others, bits = self._checkers or self._carriers_after(own), self._own()[1]["prefix_bits"]
+            return self._quorum == 1 or _first_answer(others, lambda each: each.listing(payment_id, bits))[1] == state
+        return False
 
     def _quote(self, gateway: Gateway) -> dict[str, Any]:
         fees = gateway.fees()

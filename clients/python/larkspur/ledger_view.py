@@ -2,7 +2,7 @@
 
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
-from .orders import Spend
+from .orders import REPLACED, Spend
 from .payment import Payment, this_minute
 from .sending import HELD, is_trusted, send
 from .wallet_book import Book
@@ -20,7 +20,7 @@ class LedgerView:
         self.is_watching = bool(self._account.get("watching"))
 
     def is_holder(self, spend: Spend) -> bool:
-        return self._holders[spend.nonce] is spend
+        return self._holders.get(spend.nonce) is spend
 
     def is_spent(self, spend: Spend) -> bool:
         return spend.nonce < self.next_nonce
@@ -40,6 +40,11 @@ class LedgerView:
         if is_trusted(self._backend):
             return self.is_spent(spend) or spend.expiry <= self.minute
         return spend.is_over(self.minute)
+
+    def may_be_forgotten(self, spend: Spend) -> bool:
+        """Whether it has ended, and nothing shows that a block did not take it."""
+        is_unpaid = self.is_dead(spend) or spend.order.outcome == REPLACED or not self.is_holder(spend)
+        return self.may_give_up(spend) and not is_unpaid
 
     def check_clock(self, dead: Spend) -> None:
         for payment in dead.payments:

@@ -1,12 +1,25 @@
-"""What has become of an order that has nothing to send."""
+"""What has become of an order that has nothing to send.
+
+It is paid only if its payment was seen to be confirmed. A spent nonce shows nothing: anything may have spent it.
+"""
 
 from .backend import Backend
 from .errors import InDoubt, NotPaid, TimedOut
 from .ledger_view import LedgerView
 from .orders import REPLACED, WITHDRAWN, Order, terms_of
 from .payment import Payment
-from .sending import HELD, judge
+from .sending import HELD, is_plainly_confirmed, judge
 from .wallet_book import Book
+
+
+def note_confirmations(backend: Backend, book: Book, ledger: LedgerView) -> None:
+    """Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them."""
+    for spend in reversed(book.spends):
+        is_wanted = spend.order.id and not spend.order.outcome and not spend.is_cancelled
+        if is_wanted and ledger.is_spent(spend) and ledger.is_holder(spend):
+            spend.order.outcome = next((it.id for it in spend.payments if is_plainly_confirmed(backend, it)), None)
+            if not spend.order.outcome:
+                return  # older ones are even less likely to be known
 
 
 class OrderFate:
@@ -44,29 +57,15 @@ class OrderFate:
             raise NotPaid(f"payment {first} was cancelled. To pay after all, make a new order")
         if is_dead or spend.given_up:
             return None
-        if self._was_paid_and_forgotten():
-            return spend.newest if spend.bumped else spend.payment
         if ledger.is_spent(spend) and self._states[spend.newest.id] in HELD and not spend.is_over(ledger.minute):
             raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")
         if ledger.may_give_up(spend):
-            raise InDoubt(first, "can no longer be made, but may have been. Ask the payee, and then call give_up")
+            advice = "Ask the payee, and then call mark_paid or give_up"
+            raise InDoubt(first, f"can no longer be made, and it is unknown whether it was. {advice}")
         if spend.is_cancelled:
             raise InDoubt(first, "is being cancelled; finish that first")
         judge(spend.newest, self._states[spend.newest.id])
         raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
-
-    def _was_paid_and_forgotten(self) -> bool:
-        """It was on its way, its nonce is spent, and the wallet has signed nothing else that could have spent it."""
-        spend = self._spend
-        rivals = (each for each in self._book.spends if each.nonce == spend.nonce)
-        return (
-            self._order.finished
-            and self._order.outcome is None
-            and self._ledger.is_spent(spend)
-            and spend.expiry <= self._ledger.minute
-            and set(self._states.values()) == {"unknown"}
-            and all(each.order is self._order and not each.is_cancelled for each in rivals)
-        )
 
     def _note(self, outcome: str | None) -> None:
         if self._order.outcome != outcome:

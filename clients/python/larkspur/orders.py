@@ -20,9 +20,11 @@ class Order:
     again: bool = False
     """A call with `again` made it, so such a call may be its retry."""
     finished: bool = False
-    """A call has come to the point of returning it. Its caller may have died there."""
+    """A call has come to the point of returning it."""
     outcome: str | None = None
     """The id that the chain was last seen to confirm, or REPLACED, or WITHDRAWN if its cancellation expired too."""
+    may_be_unheard: bool = False
+    """It is finished, but its program died about then. handover.py keeps that."""
 
 
 @dataclass(eq=False)
@@ -34,8 +36,6 @@ class Spend:
     replacement: Payment | None = None
     """Its bump, or what cancels it."""
     given_up: bool = False
-    bumped: bool = False
-    """A call has returned its bump."""
 
     @property
     def nonce(self) -> int:

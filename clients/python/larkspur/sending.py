@@ -4,6 +4,7 @@ from contextlib import suppress
 
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused
+from .gateways import Gateways
 from .node import Node
 from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
 
@@ -13,6 +14,17 @@ HELD = "relaying", "seen"
 def is_trusted(backend: Backend) -> bool:
     """If not, any answer may be a lie, and whatever was submitted may come out at any time until it expires."""
     return isinstance(backend, Node)
+
+
+def is_plainly_confirmed(backend: Backend, payment: Payment) -> bool:
+    """One cheap try, for which no call should wait or fail."""
+    with suppress(LarkspurError):
+        if isinstance(backend, Node):
+            return backend.request("GET", f"/v1/transactions/{payment.id}", timeout=0).get("state") == "confirmed"
+        if isinstance(backend, Gateways):
+            return payment.expiry > this_minute() and backend.is_plainly_confirmed(payment.id)
+        return backend.state(payment.id) == "confirmed"
+    return False
 
 
 def send(backend: Backend, payment: Payment, *, replace: bool, is_new: bool = False) -> str:

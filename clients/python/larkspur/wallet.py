@@ -13,7 +13,7 @@ from . import doubt, fees
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
 from .ledger_view import LedgerView
-from .order_fate import OrderFate
+from .order_fate import OrderFate, note_confirmations
 from .orders import REPLACED, Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
 from .sending import judge, send
@@ -37,7 +37,8 @@ class Wallet:
         """Returns the payment once it is confirmed or on its way. After an error or a crash, make the same call again.
 
         `order` is your own id for it, which is paid once however often the call is made. Without one, it raises InDoubt
-        while an equal order's payment is not yet confirmed. `again` then says that two are meant.
+        while an equal order's payment is not yet confirmed. `again` then says that two are meant. It also raises that
+        if a program died just as an equal call returned, until you have passed back what `unfinished` lists.
         """
         if order is not None and not (isinstance(order, str) and 0 < len(order.encode()) <= LONGEST_ORDER_ID):
             raise ValueError(f"order must be a string of 1 to {LONGEST_ORDER_ID} bytes")
@@ -47,7 +48,7 @@ class Wallet:
             meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
             is_new = not book.spends_of(meant)
             try:
-                payment = self._carry_out(book, meant)
+                payment = self._carry_out(book, ledger := self._ledger(book), meant)
             except NotPaid:
                 self._listed.discard(meant.id)
                 raise
@@ -56,8 +57,10 @@ class Wallet:
                 raise
             if is_new:
                 meant.id = order
-            self._note_returned(book, book.newest_spends()[meant], payment)
-            self._finish(book, meant)
+            if not meant.finished or meant.may_be_unheard:
+                note_confirmations(self._backend, book, ledger)
+                book.finish(meant, may_be_unheard=not book.is_named(meant))
+            self._listed.discard(meant.id)
             return payment
 
     def unfinished(self) -> list[Payment]:
@@ -83,16 +86,27 @@ class Wallet:
                 if not ledger.is_spent(spend):
                     ledger.check_clock(spend)
                 spend.given_up = True
-            order.finished = True
-            book.save()
+            book.finish(order)
+            self._listed.discard(order.id)
+
+    def mark_paid(self, payment_id: str) -> None:
+        """Ends the doubt about an order whose payee has got this payment. `pay` then returns it."""
+        with self._open() as book:
+            spend, ledger = self._find(book, payment_id), self._ledger(book)
+            order, named = spend.order, next(it for it in spend.payments if it.id == payment_id.strip().lower())
+            known = OrderFate(self._backend, book, ledger, order).confirmed
+            newest = book.spends_of(order)[-1]
+            if terms_of(known or named) != order.terms or not (known or ledger.may_be_forgotten(newest)):
+                raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
+            order.outcome = (known or named).id
+            book.finish(order)
             self._listed.discard(order.id)
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
         """Pays the same order with the same nonce, and a higher fee."""
         with self._open() as book:
             spend = self._replaceable(book, payment_id)
-            self._note_returned(book, spend, self._replace(book, spend, spend.payment, fee))
-            return spend.newest
+            return self._replace(book, spend, spend.payment, fee)
 
     def cancel(self, payment_id: str, fee: int | None = None) -> Payment:
         """Returns only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile."""
@@ -130,9 +144,15 @@ class Wallet:
         equal = [spend for order, spend in book.newest_spends().items() if order.terms == terms]
         unfinished = book.unfinished() + [spend for spend in equal if spend.given_up and not spend.is_cancelled]
         left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
-        cancelled = [spend.order for spend in equal[-1:] if not spend.order.finished]
+        # A program that always sets `again` has no other way to say that an order is new.
+        recent = [spend for spend in equal[-1:] if not (again and spend.is_over(this_minute()))]
+        cancelled = [spend.order for spend in recent if not spend.order.finished]
         for order in sorted(left, key=lambda each: each.again) + cancelled:
             if (order.again or not again) and (order.id in self._listed or not book.is_named(order)):
+                if order.may_be_unheard and order.id not in self._listed:
+                    why = "is for an equal order, whose program died as `pay` returned. This may be its retry or not"
+                    advice = f"so first finish the order {order.id}, which `unfinished` lists"
+                    raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")
                 return order
         live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
         last = max(live, key=lambda spend: spend.nonce, default=None)
@@ -144,8 +164,8 @@ class Wallet:
         ids = [payment.id for spend in reversed(book.spends_of(order)) for payment in spend.payments]
         return order.outcome in ids or any(self._backend.state(each) == "confirmed" for each in ids)
 
-    def _carry_out(self, book: Book, order: Order) -> Payment:
-        ledger, spend = self._ledger(book), book.newest_spends().get(order)
+    def _carry_out(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
+        spend = book.newest_spends().get(order)
         if spend and ledger.is_open(spend) and not spend.is_cancelled and not spend.given_up:
             ledger.clear_the_way(spend.nonce)
             payment, state = ledger.send_again(spend)
@@ -185,23 +205,6 @@ class Wallet:
                 book.spends.pop()
                 book.save()
             raise
-
-    @staticmethod
-    def _note_returned(book: Book, spend: Spend, payment: Payment) -> None:
-        if payment == spend.replacement and not spend.bumped:
-            spend.bumped = True
-            book.save()
-
-    def _finish(self, book: Book, order: Order) -> None:
-        """An error invites a retry, so there is none once the next call would find the order finished."""
-        if not order.finished:
-            order.finished = True
-            try:
-                book.save()
-            except OSError:
-                if not book.is_saved():
-                    raise
-        self._listed.discard(order.id)
 
     @staticmethod
     def _find(book: Book, payment_id: str) -> Spend:

@@ -9,10 +9,11 @@ import json
 import os
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
+from .handover import Handover
 from .orders import WITHDRAWN, Order, Spend, Terms, terms_of
 from .payment import Payment, this_minute
 
@@ -48,7 +49,7 @@ def _read(saved: dict[str, Any]) -> Iterator[Spend]:
         order = Order(terms_of(payment), each["order"], each["again"], each["finished"], each["outcome"])
         order = order if order.id is None else orders.setdefault(order.id, order)
         replacement = each["replacement"] and Payment.from_hex(each["replacement"])
-        yield Spend(order, payment, replacement, each["given_up"], each.get("bumped") is True)
+        yield Spend(order, payment, replacement, each["given_up"])
 
 
 class Book:
@@ -68,6 +69,10 @@ class Book:
             raise ValueError(
                 f"cannot read {file}: {why!r}. Without it the wallet could pay twice, so mend it"
             ) from None
+        unnamed = {None, *(spend.payment.id for spend in self.spends)}
+        for order, spend in self.newest_spends().items():
+            if order.finished and order.id in unnamed and Handover(file, spend.payment.id).was_cut_short():
+                order.id, order.may_be_unheard = order.id or spend.payment.id, True
 
     def spends_of(self, order: Order) -> list[Spend]:
         return [spend for spend in self.spends if spend.order is order]
@@ -85,11 +90,12 @@ class Book:
         return {spend.nonce: spend for spend in self.spends}
 
     def unfinished(self) -> list[Spend]:
-        """The newest of each order that is neither finished nor cancelled."""
+        """The newest of each order that is not cancelled, and whose caller may have had no answer."""
         return [
             spend
             for order, spend in self.newest_spends().items()
-            if not order.finished and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
+            if (not order.finished or order.may_be_unheard)
+            and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
         ]
 
     def prune(self, next_nonce: int, minute: int) -> None:
@@ -110,9 +116,18 @@ class Book:
         os.replace(f"{self._file}.new", self._file)
         _sync_folder(self._file.parent)
 
-    def is_saved(self) -> bool:
-        """Whether the next call will read this, even if `save` has failed."""
-        return self._file.read_text() == self._text()
+    def finish(self, order: Order, may_be_unheard: bool = False) -> None:
+        """A call's last step. An error invites a retry, so there is none once the next call would find it finished."""
+        handover = Handover(self._file, self.spends_of(order)[-1].payment.id)
+        with handover.around_last_save() if may_be_unheard else nullcontext():
+            order.finished = True
+            try:
+                self.save()
+            except OSError:
+                if self._file.read_text() != self._text():
+                    raise
+        if not may_be_unheard:
+            handover.end()
 
     def _text(self) -> str:
         signed = [
@@ -124,7 +139,6 @@ class Book:
                 "payment": spend.payment.hex,
                 "replacement": spend.replacement and spend.replacement.hex,
                 "given_up": spend.given_up,
-                "bumped": spend.bumped,
             }
             for spend in self.spends
         ]

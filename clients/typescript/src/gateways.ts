@@ -205,38 +205,47 @@ export class Gateways implements Backend {
     return state;
   }
 
+  /** Whether two gateways say so at once. Unlike `state`, it shows them no more than paying did. */
+  async isPlainlyConfirmed(id: string): Promise<boolean> {
+    const [own] = await this.#own();
+    return (await listing(own, id, WHOLE_ID_BITS)) === "confirmed" && (await this.#isSeconded(own, id, "confirmed"));
+  }
+
   /**
    * For ever: each payment to this key once, from the oldest in the pool.
-   * Its signature is checked, and the rest is one gateway's word.
+   * Its signature is checked. `seen` is one gateway's word, and any other state two's.
    */
   async *incoming(payee: string, watching: Watching = {}): AsyncGenerator<Incoming> {
     const shown = new Map<string, number>(); // with their expiries, since a gateway that restarts lists them again
-    for await (const page of this.#pages(bytesToHex(keyBytes("payee", payee)), watching)) {
+    for await (const [own, page] of this.#pages(bytesToHex(keyBytes("payee", payee)), watching)) {
       if (page.gap) yield { type: "gap" };
       const oldest = thisMinute() - LATE_BLOCK_MINUTES;
       for (const [id, expiry] of shown) if (expiry < oldest) shown.delete(id);
+      let isInStep = true; // or a checker that is down would hold up each of them
       for (const { payment, state } of page.payments) {
         if (shown.has(payment.id) || payment.network !== this.#network || payment.expiry < oldest) continue;
         shown.set(payment.id, payment.expiry);
-        yield { type: "arrived", payment, state };
+        isInStep &&= state === "seen" || (await this.#isSeconded(own, payment.id, state));
+        yield { type: "arrived", payment, state: isInStep ? state : "seen" };
       }
     }
   }
 
-  async *#pages(payee: string, { signal, onRetry }: Watching): AsyncGenerator<Page> {
+  async *#pages(payee: string, { signal, onRetry }: Watching): AsyncGenerator<readonly [Gateway, Page]> {
     const beganAt = Date.now();
     for (let [after, isFirst] = ["", true]; ; ) {
       const askedAt = performance.now();
-      const page = await this.#askOwn((own) => own.payments(payee, after, signal)).catch((why: unknown) => {
+      const answer = await this.#askOwn(async (own) => [own, await own.payments(payee, after, signal)] as const).catch((why: unknown) => {
         if (why instanceof Refused && why.code === "stale-cursor") after = "";
         else if (!(why instanceof TimedOut)) throw why;
         onRetry?.(why);
       });
-      if (page) {
+      const page = answer?.[1];
+      if (answer && page) {
         // A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
         page.gap ||= !after && (!isFirst || Date.now() >= beganAt + LATE_START_MS);
         [after, isFirst] = [page.nextAfter, false];
-        yield page;
+        yield answer;
       }
       if (!page?.more) await sleepUntil(askedAt + RETRY_MS, signal);
     }
@@ -244,6 +253,14 @@ export class Gateways implements Backend {
 
   #carriersAfter(own: Gateway): Gateway[] {
     return this.#carriers.slice(this.#carriers.indexOf(own) + 1);
+  }
+
+  /** Whether a checker gives it that state too, under the usual prefix. */
+  async #isSeconded(own: Gateway, id: string, state: State): Promise<boolean> {
+    if (this.#quorum === 1) return true;
+    const others = this.#checkers.length > 0 ? this.#checkers : this.#carriersAfter(own);
+    const answer = await this.#own().then(([, fees]) => firstAnswer(others, (other) => other.listing(id, fees.prefix_bits))).catch(silence);
+    return answer?.[1] === state;
   }
 
   #firstQuote(gateways: Gateway[], options = {}): Promise<[Gateway, Quote]> {

@@ -2,7 +2,7 @@
 import type { Account } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
-import type { Spend } from "./orders.js";
+import { REPLACED, type Spend } from "./orders.js";
 import { type Payment, thisMinute } from "./payment.js";
 import { isHeld, isTrusted, send } from "./sending.js";
 import type { Book } from "./wallet_book.js";
@@ -53,6 +53,11 @@ export class LedgerView {
   mayGiveUp(spend: Spend): boolean {
     if (this.hasChain && !this.isSpent(spend)) return this.isDead(spend);
     return isTrusted(this.backend) ? this.isSpent(spend) || spend.expiry <= this.minute : spend.isOver(this.minute);
+  }
+
+  /** Whether it has ended, and nothing shows that a block did not take it. */
+  mayBeForgotten(spend: Spend): boolean {
+    return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED && this.isHolder(spend);
   }
 
   async checkClock(dead: Spend): Promise<void> {

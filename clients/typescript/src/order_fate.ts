@@ -1,10 +1,22 @@
 // What has become of an order that has nothing to send.
+//
+// It is paid only if its payment was seen to be confirmed. A spent nonce shows nothing: anything may have spent it.
 import type { State } from "./backend.js";
 import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
 import { haveSameTerms, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
 import type { Payment } from "./payment.js";
-import { isHeld, judge } from "./sending.js";
+import { isHeld, isPlainlyConfirmed, judge } from "./sending.js";
+
+/** Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them. */
+export async function noteConfirmations(ledger: LedgerView): Promise<void> {
+  for (const spend of [...ledger.book.spends].reverse()) {
+    const { order } = spend;
+    if (!order.id || order.outcome || spend.isCancelled || !ledger.isSpent(spend) || !ledger.isHolder(spend)) continue;
+    for (const payment of spend.payments) order.outcome ??= (await isPlainlyConfirmed(ledger.backend, payment)) ? payment.id : null;
+    if (!order.outcome) return; // older ones are even less likely to be known
+  }
+}
 
 export class OrderFate {
   readonly #payments: Payment[];
@@ -38,11 +50,10 @@ export class OrderFate {
       throw new NotPaid(`payment ${first} was cancelled. To pay after all, make a new order`);
     }
     if (isDead || spend.givenUp) return undefined;
-    if (this.#wasPaidAndForgotten()) return spend.bumped ? spend.newest : spend.payment;
     if (ledger.isSpent(spend) && isHeld(state) && !spend.isOver(ledger.minute)) {
       throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);
     }
-    if (ledger.mayGiveUp(spend)) throw new InDoubt(first, "can no longer be made, but may have been. Ask the payee, and then call giveUp");
+    if (ledger.mayGiveUp(spend)) throw new InDoubt(first, "can no longer be made, and it is unknown whether it was. Ask the payee, and then call markPaid or giveUp");
     if (spend.isCancelled) throw new InDoubt(first, "is being cancelled; finish that first");
     judge(spend.newest, state);
     throw new InDoubt(first, "may have been confirmed, since its nonce is said to be spent");
@@ -57,14 +68,6 @@ export class OrderFate {
     if (this.#states.get((noted ?? spend.newest).id) === "replaced") return REPLACED;
     const isUndone = ledger.isWatching && !ledger.isSpent(spend); // by a reorganisation
     return noted && (isUndone || !ledger.isHolder(spend)) ? null : spend.order.outcome;
-  }
-
-  /** It was on its way, its nonce is spent, and the wallet has signed nothing else that could have spent it. */
-  #wasPaidAndForgotten(): boolean {
-    const { spend, ledger } = this;
-    const isAlone = ledger.book.spends.every((each) => each.nonce !== spend.nonce || (each.order === spend.order && !each.isCancelled));
-    const isForgotten = spend.expiry <= ledger.minute && [...this.#states.values()].every((state) => state === "unknown");
-    return spend.order.finished && spend.order.outcome === null && ledger.isSpent(spend) && isForgotten && isAlone;
   }
 
   async #note(outcome: string | null): Promise<void> {

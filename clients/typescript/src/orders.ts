@@ -15,8 +15,10 @@ export interface OrderRecord {
   id: string | null;
   /** A call with `again` made it, so such a call may be its retry. */
   readonly again: boolean;
-  /** A call has come to the point of returning it. Its caller may have died there. */
+  /** A call has come to the point of returning it. */
   finished: boolean;
+  /** It is finished, but its program may have died before it heard so. */
+  mayBeUnheard?: boolean;
   /** The id that the chain was last seen to confirm, or REPLACED, or WITHDRAWN if its cancellation expired too. */
   outcome: string | null;
 }
@@ -29,8 +31,6 @@ export class Spend {
     /** Its bump, or what cancels it. */
     public replacement?: Payment,
     public givenUp = false,
-    /** A call has returned its bump. */
-    public bumped = false,
   ) {}
 
   get nonce(): bigint {

@@ -1,6 +1,7 @@
 // Sends a payment that may have been sent before, and judges whether it is on its way.
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, Refused } from "./errors.js";
+import { Gateways } from "./gateways.js";
 import { LarkspurNode } from "./node.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 
@@ -22,6 +23,18 @@ function stateIfAny(backend: Backend, payment: Payment): Promise<State> {
     if (error instanceof LarkspurError) return "unknown";
     throw error;
   });
+}
+
+/** One cheap try, for which no call should wait or fail. */
+export async function isPlainlyConfirmed(backend: Backend, { id, expiry }: Payment): Promise<boolean> {
+  try {
+    if (backend instanceof LarkspurNode) return (await backend.request<{ state?: State }>("GET", `/v1/transactions/${id}`, undefined, 0)).state === "confirmed";
+    if (backend instanceof Gateways) return expiry > thisMinute() && (await backend.isPlainlyConfirmed(id));
+    return (await backend.state(id)) === "confirmed";
+  } catch (error) {
+    if (error instanceof LarkspurError) return false;
+    throw error;
+  }
 }
 
 /** Gives its state afterwards. Gateways are not shown one that is out already. */

@@ -7,7 +7,7 @@ import { mayTravel } from "./doubt.js";
 import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js";
 import { cancelling, checkCancelled, feeFor, sendRival, TooLate, waitForEither } from "./fees.js";
 import { LedgerView } from "./ledger_view.js";
-import { OrderFate } from "./order_fate.js";
+import { noteConfirmations, OrderFate } from "./order_fate.js";
 import { haveSameTerms, type OrderRecord, type Purchase, REPLACED, Spend } from "./orders.js";
 import { type Key, keyBytes, type Payment, SMALLEST, thisMinute } from "./payment.js";
 import { isSettled, judge, send } from "./sending.js";
@@ -51,6 +51,7 @@ export class Wallet {
   /**
    * Gives the payment once it is confirmed or on its way. After an error or a crash, make the same call again.
    * Without an `order`, it throws InDoubt while an equal order's payment is not yet confirmed, unless `again` is set.
+   * It also throws that if a program died just as an equal call returned, until you have passed back what `unfinished` lists.
    */
   async pay({ payee, amount, memo = "", order: id, again = false }: Paying): Promise<Payment> {
     if (id !== undefined && (typeof id !== "string" || id === "" || utf8ToBytes(id).length > LONGEST_ORDER_ID)) {
@@ -58,18 +59,13 @@ export class Wallet {
     }
     const text = typeof memo === "string" ? utf8ToBytes(memo) : Uint8Array.of(...memo);
     const terms = { payee: bytesToHex(keyBytes("payee", payee.trim())), amount: BigInt(amount), memo: text };
-    return await this.#book.open(async () => {
-      const order = id ? this.#named(id, terms) : await this.#unnamed(terms, Boolean(again));
-      const isNew = this.#book.spendsOf(order).length === 0;
-      const payment = await this.#carryOut(order).catch((error: unknown) => {
-        if (error instanceof NotPaid) this.#listed.delete(order.id);
-        else if (error instanceof LarkspurError) error.mayTravel ||= this.#book.spendsOf(order).length > 0;
-        throw error;
-      });
-      if (isNew) order.id = id ?? null;
-      await this.#noteReturned(this.#book.spendsOf(order).at(-1)!, payment);
-      await this.#finish(order);
-      return payment;
+    return await new Promise((answer, fail) => {
+      const work = async () => {
+        const order = id ? this.#named(id, terms) : await this.#unnamed(terms, Boolean(again));
+        answer(await this.#payAndFinish(order));
+        if (order.mayBeUnheard) await this.#book.noteHeard(order);
+      };
+      this.#book.open(work).catch(fail);
     });
   }
 
@@ -95,8 +91,23 @@ export class Wallet {
         if (!ledger.isSpent(spend)) await ledger.checkClock(spend);
         spend.givenUp = true;
       }
-      order.finished = true;
-      await this.#book.save();
+      await this.#book.finish(order);
+      this.#listed.delete(order.id);
+    });
+  }
+
+  /** Ends the doubt about an order whose payee has got this payment. `pay` then gives it. */
+  markPaid(id: string): Promise<void> {
+    return this.#book.open(async () => {
+      const { order, payments } = this.#find(id);
+      const [ledger, newest] = [await this.#ledger(), this.#book.spendsOf(order).at(-1)!];
+      const { confirmed } = await OrderFate.ask(ledger, newest);
+      const paid = confirmed ?? payments.find((payment) => payment.id === id.trim().toLowerCase())!;
+      if (!haveSameTerms(paid, order.terms) || !(confirmed || ledger.mayBeForgotten(newest))) {
+        throw new InDoubt(id, "is not in doubt, or is known not to have paid its order");
+      }
+      order.outcome = paid.id;
+      await this.#book.finish(order);
       this.#listed.delete(order.id);
     });
   }
@@ -105,8 +116,7 @@ export class Wallet {
   bump(id: string, fee?: bigint): Promise<Payment> {
     return this.#book.open(async () => {
       const spend = this.#replaceable(id);
-      await this.#noteReturned(spend, await this.#replace(spend, spend.payment, fee));
-      return spend.newest;
+      return await this.#replace(spend, spend.payment, fee);
     });
   }
 
@@ -146,8 +156,13 @@ export class Wallet {
     const unfinished = [...this.#book.unfinished(), ...equal.filter((spend) => spend.givenUp && !spend.isCancelled)];
     const left = equal.filter((spend) => unfinished.includes(spend) || this.#listed.has(spend.order.id));
     left.sort((one, other) => Number(one.order.again) - Number(other.order.again));
-    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished);
+    // A program that always sets `again` has no other way to say that an order is new.
+    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished && !(again && spend.isOver(thisMinute())));
     const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
+    if (meant?.order.mayBeUnheard && !this.#listed.has(meant.order.id)) {
+      const why = "is for an equal order, whose program died as `pay` returned. This may be its retry or not";
+      throw new InDoubt(meant.payment.id, `${why}, so first finish the order ${meant.order.id}, which \`unfinished\` lists`);
+    }
     if (meant) return meant.order;
     const live = equal.filter((spend) => !again && !spend.givenUp && !spend.isOver(thisMinute()));
     const last = live.sort((one, other) => Number(one.nonce - other.nonce)).at(-1);
@@ -161,8 +176,28 @@ export class Wallet {
     return false;
   }
 
-  async #carryOut(order: OrderRecord): Promise<Payment> {
-    const [ledger, spend] = [await this.#ledger(), this.#book.spendsOf(order).at(-1)];
+  async #payAndFinish(order: OrderRecord): Promise<Payment> {
+    const { id } = order; // null for a new one without an id
+    try {
+      const ledger = await this.#ledger();
+      const payment = await this.#carryOut(ledger, order);
+      order.id = id;
+      if (!order.finished || order.mayBeUnheard) {
+        await noteConfirmations(ledger);
+        // A page makes up its ids, and has nowhere else to keep them.
+        await this.#book.finish(order, !this.#book.isNamed(order) || this.#book.isInBrowser);
+      }
+      this.#listed.delete(order.id);
+      return payment;
+    } catch (error) {
+      if (error instanceof NotPaid) this.#listed.delete(order.id);
+      else if (error instanceof LarkspurError) error.mayTravel ||= this.#book.spendsOf(order).length > 0;
+      throw error;
+    }
+  }
+
+  async #carryOut(ledger: LedgerView, order: OrderRecord): Promise<Payment> {
+    const spend = this.#book.spendsOf(order).at(-1);
     if (spend && ledger.isOpen(spend) && !spend.isCancelled && !spend.givenUp) {
       await ledger.clearTheWay(spend.nonce);
       const [payment, state] = await ledger.sendAgain(spend);
@@ -192,7 +227,7 @@ export class Wallet {
     await ledger.clearTheWay(nonce);
     const payment = this.#key.sign({ network: book.network, payee, amount, memo, nonce, fee });
     book.prune(ledger.nextNonce, ledger.minute);
-    Object.assign(order, { id: order.id ?? payment.id, finished: false, outcome: null });
+    Object.assign(order, { id: order.id ?? payment.id, finished: false, mayBeUnheard: false, outcome: null });
     book.spends.push(new Spend(order, payment));
     await book.save();
     const state = await send(this.#backend, payment, { isNew: true }).catch(async (error: unknown) => {
@@ -203,23 +238,6 @@ export class Wallet {
       throw error;
     });
     return judge(payment, state);
-  }
-
-  async #noteReturned(spend: Spend, payment: Payment): Promise<void> {
-    if (payment !== spend.replacement || spend.bumped) return;
-    spend.bumped = true;
-    await this.#book.save();
-  }
-
-  /** An error invites a retry, so there is none once the next call would find the order finished. */
-  async #finish(order: OrderRecord): Promise<void> {
-    if (!order.finished) {
-      order.finished = true;
-      await this.#book.save().catch(async (error: unknown) => {
-        if (!(await this.#book.isSaved())) throw error;
-      });
-    }
-    this.#listed.delete(order.id);
   }
 
   #find(id: string): Spend {

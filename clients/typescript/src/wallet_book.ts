@@ -4,6 +4,7 @@
 // and don't erase what they can't read.
 import { haveSameTerms, type OrderRecord, Spend, WITHDRAWN } from "./orders.js";
 import { isSigned, readPayment, thisMinute } from "./payment.js";
+import { sleep } from "./transport.js";
 import { durable, inTurn, type WalletStorage } from "./wallet_storage.js";
 
 const FORMAT = 2;
@@ -19,8 +20,11 @@ interface SavedSpend extends OldSpend {
   again: boolean;
   outcome: string | null;
   given_up: boolean;
-  bumped?: boolean;
+  may_be_unheard?: boolean;
 }
+
+/** As much as is needed of Node.js's `process`. */
+type Process = Record<"on" | "off", (event: "exit", listener: (status: number) => void) => unknown>;
 
 type Saved = { spends: OldSpend[] } | { format: unknown; signed: SavedSpend[] };
 
@@ -40,22 +44,26 @@ function read(saved: Saved): Spend[] {
     const { order: id, again, finished, outcome, given_up: givenUp } = each;
     if (([id, again, finished, outcome, givenUp] as unknown[]).includes(undefined)) throw new RangeError("a member is missing");
     const payment = readPayment(each.payment);
-    const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome };
-    if (id !== null) orders.set(id, order);
-    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp, each.bumped);
+    const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome, mayBeUnheard: each.may_be_unheard };
+    if (order.mayBeUnheard) order.id ??= payment.id;
+    if (order.id !== null) orders.set(order.id, order);
+    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp);
   });
 }
 
 export class Book {
   /** In the order of their signing. */
   spends: Spend[] = [];
+  readonly isInBrowser: boolean;
   readonly #storage: WalletStorage;
   readonly #name: string;
   #stored: string | null = null;
+  #savesAtOnce = false;
   #checked = new Set<string>();
 
   constructor(storage: WalletStorage, readonly payer: string, readonly network: string) {
     this.#storage = durable(storage);
+    this.isInBrowser = this.#storage !== storage;
     this.#name = `larkspur-${network}-${payer}`;
   }
 
@@ -86,10 +94,10 @@ export class Book {
     return new Map(this.spends.map((spend) => [spend.nonce, spend]));
   }
 
-  /** The newest of each order that is neither finished nor cancelled. */
+  /** The newest of each order that is not cancelled, and whose caller may have had no answer. */
   unfinished(): Spend[] {
     const isWithdrawn = ({ isCancelled, newest, order }: Spend) => isCancelled && (order.outcome === newest.id || order.outcome === WITHDRAWN);
-    return this.newestSpends().filter((spend) => !spend.order.finished && !isWithdrawn(spend));
+    return this.newestSpends().filter((spend) => (!spend.order.finished || spend.order.mayBeUnheard) && !isWithdrawn(spend));
   }
 
   /** Forgets the orders that no call can name, and that say nothing of a nonce which still matters. */
@@ -105,18 +113,43 @@ export class Book {
       throw new RangeError(`another process has changed ${this.#name} during this call. Only one at a time may use it`);
     }
     const text = this.#text();
-    await this.#storage.setItem(this.#name, text);
+    const saving = this.#storage.setItem(this.#name, text);
+    this.#savesAtOnce = !(saving instanceof Promise);
+    await saving;
     this.#stored = text;
   }
 
-  /** Whether the next call will read this, even if `save` has failed. */
-  async isSaved(): Promise<boolean> {
-    return (await this.#storage.getItem(this.#name)) === this.#text();
+  /** An error invites a retry, so there is none once the next call would find the order finished. */
+  async finish(order: OrderRecord, mayBeUnheard = false): Promise<void> {
+    Object.assign(order, { finished: true, mayBeUnheard });
+    await this.save().catch(async (error: unknown) => {
+      if ((await this.#storage.getItem(this.#name)) !== this.#text()) throw error;
+    });
+  }
+
+  /**
+   * No write can be atomic with an answer, so this one follows it: a timer fires only once whoever awaited the answer has run.
+   * Call it within the turn. Others then find an order unheard only if its program has died, or this write has failed.
+   */
+  async noteHeard(order: OrderRecord): Promise<void> {
+    order.mayBeUnheard = false;
+    const { process } = globalThis as { process?: Partial<Process> };
+    const saveAtExit = (status: number) => {
+      try {
+        if (status === 0 && this.#storage.getItem(this.#name) === this.#stored) void this.#storage.setItem(this.#name, this.#text());
+      } catch {
+        // The wallet will ask.
+      }
+    };
+    if (this.#savesAtOnce) process?.on?.("exit", saveAtExit); // any other write would be cut short
+    await sleep(0);
+    process?.off?.("exit", saveAtExit);
+    await this.save();
   }
 
   #text(): string {
-    const signed = this.spends.map(({ order: { id, again, finished, outcome }, payment, replacement, givenUp, bumped }): SavedSpend => {
-      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, bumped };
+    const signed = this.spends.map(({ order: { id, again, finished, outcome, mayBeUnheard }, payment, replacement, givenUp }): SavedSpend => {
+      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, may_be_unheard: mayBeUnheard || undefined };
     });
     return JSON.stringify({ format: FORMAT, signed });
   }

@@ -30,7 +30,15 @@ const wallet = new Wallet(key, backend, { network: "test", storage, maxFee: give
 const calls = {
   async pay(payee, amount) {
     if (given.give_up) await wallet.giveUp(given.give_up);
+    if (given.was_paid) await wallet.markPaid(given.was_paid);
     return { id: (await wallet.pay({ payee, amount: BigInt(amount), again: given.again, order: given.order })).id };
+  },
+  async pay_and(end, payee, amount) {
+    console.log(JSON.stringify(await calls.pay(payee, amount)));
+    given.again = true;
+    if (end === "pay") await calls.pay(payee, amount);
+    if (end === "linger") await new Promise(() => setInterval(() => {}, 1000));
+    process.exit(0);
   },
   // Two programs list what is unfinished, and then each finishes it without its id.
   async start_twice() {
@@ -41,7 +49,7 @@ const calls = {
   },
   unfinished: async () => (await wallet.unfinished()).map(({ order }) => order),
   async watch() {
-    for await (const event of gateways.incoming(key.public)) console.log(JSON.stringify(event.payment ? { id: event.payment.id } : event));
+    for await (const event of gateways.incoming(key.public)) console.log(JSON.stringify(event.payment ? { id: event.payment.id, state: event.state } : event));
   },
   status: async (id) => ({ state: await gateways.state(id) }),
   bump: async (id) => ({ id: (await wallet.bump(id)).id }),

@@ -16,6 +16,8 @@ from larkspur import Gateways, Key, LarkspurError, Node, Wallet
 def pay(payee, amount):
     if "give_up" in given:
         wallet.give_up(given["give_up"])
+    if "was_paid" in given:
+        wallet.mark_paid(given["was_paid"])
     options = {name: given[name] for name in ("again", "order") if name in given}
     return {"id": wallet.pay(payee, int(amount), **options).id}
 
@@ -26,9 +28,20 @@ def start_twice():
     return [each.pay(left.payee, left.amount, left.memo).id for each, listed in lists for left in listed]
 
 
+def pay_and(end, payee, amount):
+    print(json.dumps(pay(payee, amount)), flush=True)
+    if end == "pay":
+        given["again"] = True
+        pay(payee, amount)
+    while end == "linger":
+        time.sleep(1)
+    sys.exit()
+
+
 def watch():
     for event in gateways.incoming(key.public):
-        print(json.dumps({"id": event["payment"].id} if "payment" in event else event), flush=True)
+        shown = {"id": event["payment"].id, "state": event["state"]} if "payment" in event else event
+        print(json.dumps(shown), flush=True)
 
 
 call, given, true_time = sys.argv[1], json.loads(sys.argv[2]), time.time
@@ -45,6 +58,7 @@ backend = Node(given["api"], **patience) if "api" in given else gateways
 wallet = Wallet(key, backend, network="test", file=given["file"], max_fee=given.get("max_fee"))
 calls = {
     "pay": pay,
+    "pay_and": pay_and,
     "start_twice": start_twice,
     "unfinished": lambda: [payment.order for payment in wallet.unfinished()],
     "watch": watch,
