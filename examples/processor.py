@@ -30,7 +30,7 @@ create table if not exists payments (id text primary key, key text, last text);
 create index if not exists payments_by_last_event on payments (last);
 create table if not exists place as select '' as cursor;
 """
-CHANGES = "covered", "safe", "uncovered", "conflict", "confirmed", "replaced", "expired", "unsettled"
+CHANGES = "covered", "safe", "uncovered", "conflict", "confirmed", "replaced", "expired", "unknown", "unsettled"
 Row = tuple[str, str, str]  # of the table `payments`
 
 
@@ -87,6 +87,8 @@ class Processor:
             )
         elif event["type"] in CHANGES:
             db.execute("update payments set last = :type where id = :id", event)
+            if event["type"] == "unknown":
+                self.say(f"UNKNOWN: look up {event['id']} on the chain")
         elif event["type"] == "gap":
             self.say(f"GAP ({event['reason']}): look up the open orders on the chain")
             if event["reason"] not in ("missed-payments", "skipped-blocks", "late-key"):

@@ -38,6 +38,7 @@ NEWS = {
     "confirmed": "confirmed:",
     "replaced": "NOT PAID, replaced:",
     "expired": "NOT PAID, expired:",
+    "unknown": "UNKNOWN, so look it up on the chain:",
     "unsettled": "unsettled again:",
 }
 WORTH_ASKING = "covered", "confirmed", "gap"  # after any other event, a payment is not safe

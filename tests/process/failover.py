@@ -39,11 +39,14 @@ class Episode:
     buried: bool = one_of(False, True)
     expired: bool = one_of(False, True)
     at_return: str = one_of("", "alone", "closes", "closes", "killed", "frozen", "refusing")
+    afterwards: str = one_of("", "", "", "stuck")  # the victim's chain repeats its last block, and one more order comes
 
     @classmethod
     def drawn(cls, seed, count):
         dice = random.Random(seed)
-        return [cls(*(dice.choice(it.metadata["choices"]) for it in dataclasses.fields(cls))) for _ in range(count)]
+        *first, last = (it.metadata["choices"] for it in dataclasses.fields(cls))
+        drawn = [[dice.choice(choices) for choices in first] for _ in range(count)]
+        return [cls(*each, dice.choice(last)) for each in drawn]
 
 
 class Failover(ExitStack):
@@ -119,6 +122,17 @@ class Failover(ExitStack):
         for site in self.sites:
             site.heal()
         self.wait_shipped()
+        if episode.afterwards:
+            self.pay_past_a_stuck_chain(victim, spare)
+
+    def pay_past_a_stuck_chain(self, victim, spare):
+        self.played += 1
+        self.wait_in_touch(spare)
+        wallet, key = self.funded_wallet(), self.processor.order(f"honest-{self.played}")
+        [sale], victim.repeats = self.spread([self.sign(wallet, key)]), self.chain.blocks
+        self.chain.add([sale], [wallet.account(10**6, 1)])
+        wait_for(lambda: self.has_shipped() or time.sleep(1) or self.chain.add(), "the order to ship", PATIENCE)
+        victim.heal()
 
     def cheat(self, episode, victim, spare, key):
         cheat, others = self.funded_wallet(), self.funded_wallet()

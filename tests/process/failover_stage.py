@@ -79,6 +79,7 @@ class Site:
         env = env | chain.env | {"LD_PRELOAD": f"{env['LD_PRELOAD']} {chain.env['LD_PRELOAD']}"}
         self.node = (network.home if peers else network.public)(*peers, flags=FLAGS, env=env)
         self.gate, self.given = Gate(self.node), []
+        self.repeats = None  # the blocks that a connector which is stuck has
         self.gets_blocks, self.is_slow, self.ended = True, False, threading.Event()
         self.threads = [threading.Thread(target=work) for work in (self._connect, self._pass_slow_syncs)]
         for thread in self.threads:
@@ -86,7 +87,7 @@ class Site:
 
     def _connect(self):
         while not self.ended.wait(0.1):
-            blocks = self.chain.blocks
+            blocks = self.repeats or self.chain.blocks
             shared = sum(ours is given for ours, given in zip(blocks[:-1], self.given))
             with suppress(*LOST):
                 for block in blocks[shared:] if self.gets_blocks else ():
@@ -114,7 +115,7 @@ class Site:
 
     def heal(self):
         self.set_disk("well")
-        self.gate.state, self.gets_blocks = "open", True
+        self.gate.state, self.gets_blocks, self.repeats = "open", True, None
         self.node.resume() if self.node.process else self.node.restart()
         self.wait_current()
 

@@ -119,8 +119,11 @@ def test_a_spare_keeps_a_removed_key_while_its_seen_sale_may_be_on_its_way(read_
     assert tx_id(sale) in [event.get("id") for event in read(two)[0]]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing outside the node that was read keeps it")
-def test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restart(read_watch, network, wallet):
+@pytest.mark.parametrize("dies_first", [False, True])
+def test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restart(
+    read_watch, network, wallet, dies_first
+):
+    """If the first node is gone by then, nobody knows the key any more."""
     hub, one = network.watching_pair(wallet.account(10**6))
     two = network.home(flags=one.flags).wait_watching(1, accounts=[wallet.account(10**6)])
     change(two)
@@ -129,9 +132,32 @@ def test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restar
     reader = read_until_its_key_is_removed(read_watch, [one, two])
     after = reader.having("place")[-1]["place"]
     reader.process.kill()
-    one.kill()
+    if dies_first:
+        one.kill()
     two.restart().wait_watching(1, accounts=[wallet.account(10**6)]).wait_holds([sale])
     reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
+    if dies_first:
+        assert wait_for(lambda: reader.having("reason"), "the gap")[0]["reason"] == "late-key"
+        return
     wait_for(lambda: reader.having("place")[3:], "some pages")
-    if not reader.having("hex") and not reader.having("reason"):
-        pytest.fail("neither the sale nor a gap")
+    one.kill()
+    two.take_block(2, [sale], [wallet.account(10**5, 1)])
+    wait_for(lambda: "confirmed" in [event["type"] for event in reader.having("id")], "the sale's end")
+    pages = len(reader.having("place"))
+    wait_for(lambda: reader.having("place")[pages + 2:], "the key to be removed again")
+    unwanted, wanted = plant(hub, [wallet.pay(FIRST), wallet.pay(LATER)])
+    wait_for(lambda: tx_id(wanted) in [event["id"] for event in reader.having("hex")], "a later sale")
+    assert tx_id(unwanted) not in [event["id"] for event in reader.having("id")] and not reader.having("reason")
+
+
+def test_a_restart_at_a_spare_that_has_a_removed_keys_sale_is_no_gap(read_watch, network, wallet):
+    hub, one = network.watching_pair(wallet.account(10**6))
+    two = network.home(flags=one.flags).wait_watching(1, accounts=[wallet.account(10**6)])
+    two.wait_holds(plant(hub, [wallet.pay(FIRST)]))
+    reader = read_until_its_key_is_removed(read_watch, [one, two])
+    reader.process.kill()
+    one.kill()
+    after = reader.having("place")[-1]["place"]
+    reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
+    wait_for(lambda: reader.having("hex") and reader.having("place")[5:], "the sale and some pages")
+    assert not reader.having("reason")

@@ -220,6 +220,8 @@ class Node:
                 # 0 also means that it is not covered at all.
                 if state == "confirmed" or payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
                     return terms | payment
+            if state == "unknown":
+                raise self._end_of_expired(payment_id, {}, deadline)
             if not payment and (time.time() >= terms["expiry"] * 60 if terms else time.monotonic() >= expired_by):
                 raise Forgotten(f"the node has forgotten payment {payment_id}; go by its events")
             if time.monotonic() > deadline:

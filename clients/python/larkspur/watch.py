@@ -81,6 +81,8 @@ class Watch:
         with self._changed:
             self._fresh.update(changes if fresh else ())
             self._late_adds += not fresh
+            self._place.sales.unchecked.difference_update(changes)
+            self._place.sales.removed.difference_update(changes)
             try:
                 for copy in self._copies:
                     copy.owe(changes)
@@ -95,9 +97,13 @@ class Watch:
             return
         with self._changed:
             times = {key: self._spread_by.pop(key, -math.inf) for key in removed}
+            sales = self._place.sales
+            awaited = {key: sales.awaited[key] for key in removed if key in sales.awaited}
+            sales.removed.update(awaited)
             for copy in self._copies:
                 if copy is self._current:
-                    copy.owe(dict.fromkeys(removed, False))
+                    copy.owe({key: False for key in removed if key not in awaited})
+                    copy.remove_at(awaited, 0)
                 else:
                     copy.remove_at(times, self._place.tip)
             self._wait_for_change()
@@ -124,6 +130,7 @@ class Watch:
             if copy.node.address == place.source:
                 self._current = copy
         last, late_adds_read = self._current, -1
+        gaps: list[dict[str, Any]] = []
         while True:
             copy, late_adds = self._current, self._late_adds
             page = self._read()
@@ -135,17 +142,57 @@ class Watch:
                 self._runs.pop(last, None)
             last, self._read_at[copy] = copy, time.monotonic()
             progress = place.nodes[self._copies.index(copy)]
+            self._note_sales(page, progress.height)
             events, caught_up = place.take(progress, page, keys_were_fresh=late_adds_read == self._late_adds)
             late_adds_read = late_adds if caught_up else late_adds_read
             spread_by = time.monotonic() + SPREAD_SECONDS
             self._spread_by |= {event["payee"]: spread_by for event in events if event["type"] == "seen"}
-            yield Page(events, str(place), caught_up, page["starts_over"])
+            with self._changed:
+                place.sales.bury(place.lowest)
+            yield Page(gaps + events, str(place), caught_up, page["starts_over"])
+            gaps = self._find_lost_sales() if caught_up else []
             if len(page["events"]) < PAGE_SIZE:
                 self._choose_node(caught_up)
                 time.sleep(POLL_SECONDS)
 
     def _place_at(self, text: str) -> Place:
         return Place(text, [copy.node.address for copy in self._copies], self._depth)
+
+    def _note_sales(self, page: dict[str, Any], height: int) -> None:
+        with self._changed:
+            if page.get("starts_over"):
+                self._place.sales.start_over(height)
+            if needless := self._place.sales.take(page["events"]):
+                self._current.owe(dict.fromkeys(needless, False))
+
+    def _find_lost_sales(self) -> list[dict[str, Any]]:
+        """Gives the node the removed keys whose sales it has not told. Returns a gap if they are not all known."""
+        place, sales = self._place, self._place.sales
+        if sales.inherited and not sales.has_started_over:
+            self._recall_sales()
+        elif sales.inherited or sales.unchecked:
+            keys = _checked(self._keys())
+            with self._changed:
+                lacking, may_lack_more = sales.check(keys)
+                self._late_adds += bool(lacking)
+                self._current.owe(dict.fromkeys(lacking, True))
+                self._current.remove_at(lacking, 0)
+            if may_lack_more:
+                return [{"type": "gap", "reason": "late-key", "height": place.tip, "cursor": place.cursor}]
+        return []
+
+    def _recall_sales(self) -> None:
+        """From the node that told them before the reader restarted."""
+        query: dict[str, object] = {"from_height": self._place.lowest}
+        while page := self._ask(self._current, query | {"limit": PAGE_SIZE}):
+            if page["run"] != self._runs.get(self._current):
+                return
+            self._note_sales(page, 0)
+            if page["caught_up"]:
+                self._place.sales.inherited.clear()
+            if page["caught_up"] or not page["events"]:
+                return
+            query = {"after": page["next_after"]}
 
     def _read(self) -> dict[str, Any] | None:
         """A page counts only if its node has had all keys since it last started, perhaps from a backup."""
@@ -192,7 +239,8 @@ class Watch:
         others = [copy for copy in self._copies if copy is not self._current and not copy.failure]
         rested = [copy for copy in others if self._read_at.get(copy, -math.inf) < time.monotonic() - RETURN_SECONDS]
         if is_current:
-            rested = [copy for copy in rested if progress[copy].due is not None and progress[self._current].due is None]
+            due = [copy for copy in rested if progress[copy].due is not None and progress[self._current].due is None]
+            rested = [copy for copy in rested if copy in due or copy.outruns(self._place.highest)]
         better = [copy for copy in rested if self._place.may_be_current(progress[copy], copy.recent_status())]
         if choices := better or (others if self._current.failure else []):
             self._current = min(choices, key=lambda copy: self._read_at.get(copy, -math.inf))

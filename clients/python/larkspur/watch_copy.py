@@ -10,6 +10,7 @@ from .node import Node
 
 MOST_KEYS = 10_000  # in one request
 RETRY_SECONDS = 0.5
+LOOK_SECONDS, LEAD_SECONDS = 1, 5  # between two looks at a spare's height, and for which it may be ahead
 STATUS_SECONDS = 6  # for which one counts; longer than a page may take
 
 
@@ -25,6 +26,8 @@ class Copy:
         self._owed: dict[str, bool] = {}
         self._leaving: dict[str, tuple[int, float]] = {}  # keys, each with the height and time from which it may go
         self._status: tuple[float, dict[str, Any]] = -math.inf, {}
+        self._looked_at, self._height = -math.inf, math.inf
+        self._lead = 0, math.inf  # a height that it has risen to, and when
         self._sent_at = math.inf
         self._has_begun = self._wants_status = self._is_working = self._stops = False
 
@@ -49,6 +52,17 @@ class Copy:
             self._ask()
             at, status = self._status
             return status if time.monotonic() < at + STATUS_SECONDS and not self.failure else {}
+
+    def outruns(self, height: int) -> bool:
+        """Whether it rose above this height a while ago. One that only stands higher may be stuck on a lost branch."""
+        now = time.monotonic()
+        if now >= self._looked_at + LOOK_SECONDS:
+            self._looked_at, status = now, self.recent_status()
+            if status.get("watching"):
+                if status["chain"]["height"] > self._height and self._lead[0] <= height:
+                    self._lead = status["chain"]["height"], now
+                self._height = status["chain"]["height"]
+        return height < self._lead[0] <= self._height and now >= self._lead[1] + LEAD_SECONDS
 
     def fail(self, why: Exception) -> None:
         with self._changed:

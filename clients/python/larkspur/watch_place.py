@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
+from .watch_sales import Sales
+
 
 @dataclass
 class Progress:
@@ -17,18 +19,24 @@ class Place:
     def __init__(self, text: str, addresses: Sequence[str], depth: int):
         """Older releases wrote only the first parts of the text."""
         cursor, height, began, due, highest, tip, tip_hash, source = (text.split("/", 7) + [""] * 7)[:8]
+        tip_hash, _, marks = tip_hash.partition("~")
+        self.sales = Sales(marks)
         self.cursor = cursor  # at the node that gave the last page
         self.nodes = [Progress(address, int(height or 0), int(due) if due else None) for address in addresses]
         self._began = began  # no node has been read for the blocks up to here
         # The newest word that was read: its node, and that node's newest block. A fork may have dropped a higher.
         self.source, self.tip, self._hash = source, int(tip or height or 0), tip_hash
-        self._highest = int(highest or self.tip - 1)
+        self.highest = int(highest or self.tip - 1)
         self._depth = depth
 
+    @property
+    def lowest(self) -> int:
+        return min(node.height for node in self.nodes)
+
     def __str__(self) -> str:
-        lowest = min(node.height for node in self.nodes)
         due = max((node.due for node in self.nodes if node.due is not None), default="")
-        parts = self.cursor, lowest, self._began, due, self._highest, self.tip, self._hash, self.source
+        block = f"{self._hash}~{self.sales.marks()}".rstrip("~")
+        parts = self.cursor, self.lowest, self._began, due, self.highest, self.tip, block, self.source
         return "/".join(map(str, parts))
 
     def may_be_current(self, node: Progress, status: dict[str, Any]) -> bool:
@@ -54,10 +62,10 @@ class Place:
             self.source = ""  # its disk may be an older one
         height, block = page["height"], page.get("hash", "")
         has_same_tip = (height, block) == (self.tip, self._hash)
-        if not (node.address == self.source or has_same_tip or height > self._highest):
+        if not (node.address == self.source or has_same_tip or height > self.highest):
             return False
         self.source, self.tip, self._hash = node.address, height, block
-        self._highest = max(height, self._highest)
+        self.highest = max(height, self.highest)
         return True
 
     def _note_gaps(self, node: Progress, events: list[dict[str, Any]], tip: int) -> None:
@@ -70,7 +78,7 @@ class Place:
         node.gaps |= gaps
 
     def _note_read(self, node: Progress, page: dict[str, Any]) -> None:
-        self._highest = min(self._highest, self.tip + self._depth)
+        self.highest = min(self.highest, self.tip + self._depth)
         if page["complete_through"] >= (node.due or 0):
             node.due = None
         served = [each for each in self.nodes if each.due is None]

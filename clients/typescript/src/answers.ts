@@ -47,7 +47,7 @@ export interface Terms {
 /** It has the payment's fields while the node has its bytes. */
 export interface Transaction extends Partial<Terms> {
   id: string;
-  state: "relaying" | "seen" | "confirmed" | "replaced" | "expired";
+  state: "relaying" | "seen" | "confirmed" | "replaced" | "expired" | "unknown";
   /** Of the block that confirmed it. */
   height?: number;
   conflicts: string[];
@@ -59,7 +59,7 @@ export interface Transaction extends Partial<Terms> {
 export type ShopEvent = { cursor: string; seq?: number; at_ms?: number } & (
   | { type: "start" }
   | ({ type: "seen"; id: string } & Terms)
-  | { type: "covered" | "safe" | "uncovered" | "replaced" | "expired" | "unsettled"; id: string }
+  | { type: "covered" | "safe" | "uncovered" | "replaced" | "expired" | "unknown" | "unsettled"; id: string }
   | { type: "conflict"; id: string; conflicts: string[] }
   | { type: "confirmed"; id: string; height: number; hash?: string }
   | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[] }

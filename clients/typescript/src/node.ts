@@ -206,6 +206,7 @@ export class LarkspurNode implements Backend {
         if (payment && (payment.state === "confirmed" || (payment.covered_for_ms ?? 0) >= longEnough)) return { ...terms, ...payment };
       }
       const hasExpired = terms ? Date.now() >= terms.expiry * 60_000 : performance.now() >= expiredBy;
+      if (payment?.state === "unknown") throw await this.#endOfExpired(id, undefined, until);
       if (!payment && hasExpired) throw new Forgotten(`the node has forgotten payment ${id}; go by its events`);
       if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet`);
     }

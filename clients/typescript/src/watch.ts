@@ -77,6 +77,7 @@ export class Watch {
     if (added.length === 0) return;
     if (fresh) for (const key of added) this.#fresh.add(key);
     else this.#lateAdds += 1;
+    for (const key of added) for (const gone of [this.#place.sales.unchecked, this.#place.sales.removed]) gone.delete(key);
     try {
       for (const copy of this.#copies) copy.owe(added, true);
       await this.#waitForChange();
@@ -91,10 +92,12 @@ export class Watch {
     if (removed.length === 0) return;
     const times = new Map(removed.map((key) => [key, this.#spreadBy.get(key) ?? -Infinity]));
     for (const key of removed) this.#spreadBy.delete(key);
-    for (const copy of this.#copies) {
-      if (copy === this.#current) copy.owe(removed, false);
-      else copy.removeAt(times, this.#place.tip);
-    }
+    const { sales, tip } = this.#place;
+    const awaited = new Map(removed.filter((key) => sales.awaited.has(key)).map((key) => [key, sales.awaited.get(key)!]));
+    for (const key of awaited.keys()) sales.removed.add(key);
+    this.#current.owe(removed.filter((key) => !awaited.has(key)), false);
+    if (awaited.size > 0) this.#current.removeAt(awaited, 0);
+    for (const copy of this.#copies) if (copy !== this.#current) copy.removeAt(times, tip);
     await this.#waitForChange();
   }
 
@@ -116,6 +119,7 @@ export class Watch {
       copy.owe([], true); // so that it begins early everywhere
       if (copy.node.address === place.source) this.#current = copy;
     }
+    let gaps: WatchEvent[] = [];
     for (let last = this.#current, lateAddsRead = -1; ; ) {
       const [copy, lateAdds] = [this.#current, this.#lateAdds];
       const page = await this.#read(signal);
@@ -126,10 +130,14 @@ export class Watch {
       }
       if (copy !== last) this.#runs.delete(last);
       this.#readAt.set((last = copy), performance.now());
+      if (page.startsOver) place.sales.startOver(this.#progress(copy).height);
+      this.#noteSales(page);
       const { events, caughtUp } = place.take(this.#progress(copy), page, lateAddsRead === this.#lateAdds);
       if (caughtUp) lateAddsRead = lateAdds;
       for (const event of events) if (event.type === "seen") this.#spreadBy.set(event.payee, performance.now() + SPREAD_MS);
-      yield { events, cursor: String(place), caughtUp, startsOver: page.startsOver };
+      place.sales.bury(place.lowest);
+      yield { events: [...gaps, ...events], cursor: String(place), caughtUp, startsOver: page.startsOver };
+      gaps = caughtUp ? await this.#findLostSales() : [];
       if (page.events.length === PAGE_SIZE) continue;
       this.#chooseNode(caughtUp);
       await sleep(POLL_MS, signal);
@@ -142,6 +150,37 @@ export class Watch {
 
   #progress(copy: Copy): Progress {
     return this.#place.nodes[this.#copies.indexOf(copy)]!;
+  }
+
+  #noteSales(page: NodePage): void {
+    const needless = this.#place.sales.take(page.events);
+    if (needless.length > 0) this.#current.owe(needless, false);
+  }
+
+  /** Gives the node the removed keys whose sales it has not told. The result is a gap if they are not all known. */
+  async #findLostSales(): Promise<WatchEvent[]> {
+    const { sales, tip, cursor } = this.#place;
+    if (sales.inherited.size > 0 && !sales.hasStartedOver) await this.#recallSales();
+    if (!sales.hasStartedOver || sales.inherited.size + sales.unchecked.size === 0) return [];
+    const { lacking, mayLackMore } = sales.check(checkedKeys(await this.#options.keys()));
+    if (lacking.size > 0) {
+      this.#lateAdds += 1;
+      this.#current.owe([...lacking.keys()], true);
+      this.#current.removeAt(lacking, 0);
+    }
+    return mayLackMore ? [{ type: "gap", reason: "late-key", height: tip, cursor }] : [];
+  }
+
+  /** From the node that told them before the reader restarted. */
+  async #recallSales(): Promise<void> {
+    for (let from = `from_height=${this.#place.lowest}`; ; ) {
+      const page = await this.#ask(this.#current, `${from}&limit=${PAGE_SIZE}`);
+      if (!page || page.run !== this.#runs.get(this.#current)) return;
+      this.#noteSales(page);
+      if (page.caught_up) this.#place.sales.inherited.clear();
+      if (page.caught_up || page.events.length === 0) return;
+      from = `after=${encodeURIComponent(page.next_after)}`;
+    }
   }
 
   /** A page counts only if its node has had all keys since it last started, perhaps from a backup. */
@@ -194,7 +233,7 @@ export class Watch {
     const isDue = (copy: Copy) => this.#progress(copy).due !== undefined;
     const others = this.#othersThatAreWell().sort((one, another) => readAt(one) - readAt(another));
     const [better] = others
-      .filter((copy) => readAt(copy) < performance.now() - RETURN_MS && (!isCurrent || (isDue(copy) && !isDue(this.#current))))
+      .filter((copy) => readAt(copy) < performance.now() - RETURN_MS && (!isCurrent || (isDue(copy) && !isDue(this.#current)) || copy.outruns(this.#place.highest)))
       .filter((copy) => this.#place.mayBeCurrent(this.#progress(copy), copy.recentStatus()));
     const choice = better ?? (this.#current.failure && others[0]);
     if (choice) this.#readAt.set((this.#current = choice), performance.now());

@@ -5,6 +5,7 @@ import type { LarkspurNode } from "./node.js";
 
 const MOST_KEYS = 10_000; // in one request
 const RETRY_MS = 500;
+const [LOOK_MS, LEAD_MS] = [1000, 5000]; // between two looks at a spare's height, and for which it may be ahead
 const STATUS_MS = 6000; // for which one counts; longer than a page may take
 
 export function isNotFound(error: unknown): boolean {
@@ -43,6 +44,9 @@ export class Copy {
   #owed = new Map<string, boolean>();
   readonly #leaving = new Map<string, { height: number; at: number }>(); // keys, and from when each may go
   #status: { at: number; status: Status } | undefined;
+  #lookedAt = -Infinity;
+  #height = Infinity;
+  #lead = { height: 0, at: Infinity }; // that it has risen to
   #sentAt = Infinity;
   #hasBegun = false;
   #wantsStatus = false;
@@ -73,6 +77,20 @@ export class Copy {
     this.#wantsStatus = true;
     this.#ask();
     return this.#status && performance.now() < this.#status.at + STATUS_MS && !this.failure ? this.#status.status : undefined;
+  }
+
+  /** Whether it rose above this height a while ago. One that only stands higher may be stuck on a lost branch. */
+  outruns(height: number): boolean {
+    const now = performance.now();
+    if (now >= this.#lookedAt + LOOK_MS) {
+      this.#lookedAt = now;
+      const status = this.recentStatus();
+      if (status?.watching) {
+        if (status.chain.height > this.#height && this.#lead.height <= height) this.#lead = { height: status.chain.height, at: now };
+        this.#height = status.chain.height;
+      }
+    }
+    return height < this.#lead.height && this.#lead.height <= this.#height && now >= this.#lead.at + LEAD_MS;
   }
 
   fail(why: Error): void {

@@ -1,5 +1,6 @@
 // How far a watch has been read, in terms that hold at each of its nodes. It makes no request.
 import type { ShopEvent, Status } from "./answers.js";
+import { Sales } from "./watch_sales.js";
 
 /** Each event about a payment has its `payee`. */
 export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: string });
@@ -19,30 +20,37 @@ export interface Progress {
 export class Place {
   cursor: string; // at the node that gave the last page
   readonly nodes: Progress[];
+  readonly sales: Sales;
   // The newest word that was read: its node, and that node's newest block. A fork may have dropped a higher.
   source: string;
   tip: number;
   #hash: string;
-  #highest: number;
+  highest: number;
   #began: string; // no node has been read for the blocks up to here
 
   /** Older releases wrote only the first parts of the text. */
   constructor(text: string, addresses: readonly string[], readonly depth: number) {
-    const [cursor = "", height, began = "", due, highest, tip, hash = "", ...source] = text.split("/");
+    const [cursor = "", height, began = "", due, highest, tip, block = "", ...source] = text.split("/");
+    const [hash = "", marks] = block.split("~");
+    this.sales = new Sales(marks);
     this.nodes = addresses.map((address) => ({ address, height: Number(height || 0), due: due ? Number(due) : undefined, gaps: new Set() }));
     this.cursor = cursor;
     this.source = source.join("/");
     this.tip = Number(tip || height || 0);
     this.#hash = hash;
-    this.#highest = Number(highest || this.tip - 1);
+    this.highest = Number(highest || this.tip - 1);
     this.#began = began;
   }
 
+  get lowest(): number {
+    return Math.min(...this.nodes.map((node) => node.height));
+  }
+
   toString(): string {
-    const lowest = Math.min(...this.nodes.map((node) => node.height));
+    const block = `${this.#hash}~${this.sales.marks()}`.replace(/~$/, "");
     const dues = this.nodes.flatMap((node) => node.due ?? []);
     const due = dues.length > 0 ? Math.max(...dues) : "";
-    return [this.cursor, lowest, this.#began, due, this.#highest, this.tip, this.#hash, this.source].join("/");
+    return [this.cursor, this.lowest, this.#began, due, this.highest, this.tip, block, this.source].join("/");
   }
 
   /** Whether it is worth reading. Only a page can show that it is current. */
@@ -68,9 +76,9 @@ export class Place {
     if (page.startsOver && node.address === this.source) this.source = ""; // its disk may be an older one
     const block = page.hash ?? "";
     const hasSameTip = page.height === this.tip && block === this.#hash;
-    if (!(node.address === this.source || hasSameTip || page.height > this.#highest)) return false;
+    if (!(node.address === this.source || hasSameTip || page.height > this.highest)) return false;
     [this.source, this.tip, this.#hash] = [node.address, page.height, block];
-    this.#highest = Math.max(page.height, this.#highest);
+    this.highest = Math.max(page.height, this.highest);
     return true;
   }
 
@@ -87,7 +95,7 @@ export class Place {
   }
 
   #noteRead(node: Progress, page: NodePage & Standing): void {
-    this.#highest = Math.min(this.#highest, this.tip + this.depth);
+    this.highest = Math.min(this.highest, this.tip + this.depth);
     if (page.complete_through >= (node.due ?? 0)) node.due = undefined;
     const served = this.nodes.filter((each) => each.due === undefined);
     for (const each of served) {
