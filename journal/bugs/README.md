@@ -433,6 +433,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A seed that was given by name counted as two gateways](seed-counted-as-two-gateways.md)
 - [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
 - [One gateway could show a payment to the wallet as confirmed](arrival-confirmed-by-one-gateway.md)
+- [Anybody on the path could pose as all of the command line's gateways](light-wallet-had-no-tls.md)
 
 ## A client's waits or bounds were wrong
 

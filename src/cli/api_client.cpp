@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -10,6 +11,7 @@
 #include <boost/json/parse.hpp>
 #include <thread>
 
+#include "cli/tls_stream.hpp"
 #include "link/name_lookups.hpp"
 #include "link/socks.hpp"
 #include "node/contact_files.hpp"
@@ -50,6 +52,7 @@ std::string quoted_from(const Address& gateway, std::string words) {
 struct ApiClient::Connection {
   boost::asio::io_context io;
   boost::beast::tcp_stream stream{io};
+  std::unique_ptr<TlsStream> tls;
 };
 
 // One request. Unless it is a long poll, it has a connection of its own.
@@ -110,6 +113,20 @@ class ApiClient::Exchange {
     io_.run();
   }
 
+  // `start` is given the stream that carries HTTP.
+  template <typename Start>
+  void await_http(Start start) {
+    await(kAnswerTimeout,
+          [&](auto done) { connection_->tls ? start(*connection_->tls, done) : start(stream_, done); });
+  }
+
+  void shake_hands() {
+    connection_->tls = tls_to(address_, stream_);
+    await(kAnswerTimeout, [&](auto done) {
+      connection_->tls->async_handshake(TlsStream::client, [done](error_code error) { done(error, 0); });
+    });
+  }
+
   void ask_proxy() {
     SocksRequest socks(address_, client_.circuit_);
     while (!error_ && !socks.granted()) {
@@ -143,6 +160,7 @@ class ApiClient::Exchange {
       if (!error_) break;
     }
     if (client_.proxy_) ask_proxy();
+    if (client_.has_tls_) shake_hands();
   }
 
   void send() {
@@ -150,12 +168,12 @@ class ApiClient::Exchange {
     start_deadline();
     if (!stream_.socket().is_open()) dial();
     if (deadline_) *deadline_ += wait_;
-    await(kAnswerTimeout, [&](auto done) { http::async_write(stream_, request_, done); });
-    await(kAnswerTimeout, [&](auto done) { http::async_read_header(stream_, input_, parser_, done); });
+    await_http([&](auto& stream, auto done) { http::async_write(stream, request_, done); });
+    await_http([&](auto& stream, auto done) { http::async_read_header(stream, input_, parser_, done); });
   }
 
   Answer read_document() {
-    await(kAnswerTimeout, [&](auto done) { http::async_read(stream_, input_, parser_, done); });
+    await_http([&](auto& stream, auto done) { http::async_read(stream, input_, parser_, done); });
     if (error_) return no_answer();
     const unsigned status = parser_.get().result_int();
     json::value document = json::parse(parser_.get().body(), error_);
@@ -182,8 +200,9 @@ class ApiClient::Exchange {
     if (client_.is_gateway_) {
       const std::string way =
           client_.proxy_ ? " through the proxy at " + Address::of(*client_.proxy_).text() : "";
-      return tl::unexpected(ApiError{
-          0, fmt::format("no answer from the gateway {}{} ({})", address_.text(), way, error_.message())});
+      const std::string trouble = connection_->tls ? certificate_trouble(*connection_->tls) : "";
+      return tl::unexpected(ApiError{0, fmt::format("no answer from the gateway {}{} ({})", address_.text(),
+                                                    way, trouble.empty() ? error_.message() : trouble)});
     }
     return tl::unexpected(ApiError{0, fmt::format("no answer from a node at {} ({}); say where one runs with "
                                                   "--api or --data",
@@ -208,6 +227,13 @@ std::string_view without_http(std::string_view address) {
   if (address.starts_with("http://")) address.remove_prefix(address.find("//") + 2);
   if (address.ends_with('/')) address.remove_suffix(1);
   return address;
+}
+
+tl::expected<GatewayUrl, std::string> GatewayUrl::parse(std::string_view text) {
+  const bool has_tls = boost::istarts_with(text, "https://");
+  std::string rest(without_http(has_tls ? text.substr(text.find("//") + 2) : text));
+  if (has_tls && (rest.ends_with(']') || rest.find(':') == std::string::npos)) rest += ":443";
+  return Address::parse(rest).map([&](const Address& address) { return GatewayUrl{address, has_tls}; });
 }
 
 tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& location) {
@@ -240,9 +266,10 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
   return client;
 }
 
-ApiClient ApiClient::of_gateway(const Address& address, const std::optional<Tcp::endpoint>& proxy) {
+ApiClient ApiClient::of_gateway(const GatewayUrl& url, const std::optional<Tcp::endpoint>& proxy) {
   ApiClient client;
-  client.address_ = address;
+  client.address_ = url.address;
+  client.has_tls_ = url.has_tls;
   client.is_gateway_ = true;
   client.proxy_ = proxy;
   client.circuit_ = SocksRequest::fresh_circuit();

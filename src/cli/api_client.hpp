@@ -33,6 +33,15 @@ struct ApiError {
 // HOST:PORT, from that or from its URL.
 std::string_view without_http(std::string_view address);
 
+struct GatewayUrl {
+  Address address;
+  bool has_tls = false;
+
+  // HOST:PORT, or its URL with `http` or `https`. The error is a phrase for the user.
+  static tl::expected<GatewayUrl, std::string> parse(std::string_view text);
+  std::string text() const { return (has_tls ? "https://" : "") + address.text(); }
+};
+
 class ApiClient {
  public:
   using Answer = tl::expected<boost::json::value, ApiError>;
@@ -41,10 +50,10 @@ class ApiClient {
   // A stranger's. A request to it takes 3 s at each of up to four addresses, or 20 s through the SOCKS5
   // proxy, and reads 1 MiB at most. It waits out `429` for 10 s. Each gateway has a circuit of its own, and
   // its name goes to the proxy as it is.
-  static ApiClient of_gateway(const Address& address, const std::optional<Tcp::endpoint>& proxy);
+  static ApiClient of_gateway(const GatewayUrl& url, const std::optional<Tcp::endpoint>& proxy);
 
   const Address& address() const { return address_; }
-  ApiClient on_fresh_circuit() const { return of_gateway(address_, proxy_); }
+  ApiClient on_fresh_circuit() const { return of_gateway({address_, has_tls_}, proxy_); }
 
   // `wait` is how much longer than usual the answer may take.
   Answer get(const std::string& target, std::chrono::seconds wait = {}) const;
@@ -62,6 +71,7 @@ class ApiClient {
   Address address_;
   std::optional<std::string> token_;
   bool is_gateway_ = false;
+  bool has_tls_ = false;
   std::optional<Tcp::endpoint> proxy_;
   CircuitTag circuit_{};
   mutable std::shared_ptr<Connection> kept_;  // from the last long poll, since dialling costs as much as one

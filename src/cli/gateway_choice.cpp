@@ -25,39 +25,56 @@ struct KnownGateway {
 };
 using KnownGateways = std::vector<KnownGateway>;
 
-tl::expected<KnownGateways, std::string> read_known_gateways(const std::filesystem::path& file) {
+struct GatewayList {
+  KnownGateways known;
+  std::vector<Address> with_tls;
+
+  GatewayUrl url_of(const Address& address) const {
+    return {address, std::ranges::count(with_tls, address) > 0};
+  }
+  std::string lines() const {
+    std::string lines;
+    for (const auto& [address, network] : known)
+      lines += fmt::format("{} {}\n", url_of(address).text(), name(network));
+    return lines;
+  }
+};
+
+tl::expected<GatewayList, std::string> read_known_gateways(const std::filesystem::path& file) {
   if (std::error_code error; !std::filesystem::exists(file, error) && !error) return {};
   const auto lines = read_text_file(file);
   if (!lines) return tl::unexpected(lines.error());
-  KnownGateways known;
+  GatewayList list;
   std::istringstream in(*lines);
   std::size_t number = 1;
   for (std::string line; std::getline(in, line); ++number) {
     std::istringstream rest(line);
     const std::vector<std::string> words(std::istream_iterator<std::string>(rest), {});
     if (words.empty()) continue;
-    const auto address = Address::parse(words.front());
+    const auto url = GatewayUrl::parse(words.front());
     const auto network = parse_network(words.back());
-    if (words.size() != 2 || !address || !network) {
+    if (words.size() != 2 || !url || !network) {
       return tl::unexpected(
           fmt::format("line {} of {} is not a HOST:PORT, a space, and lark or test", number, file.string()));
     }
-    known.push_back({*address, *network});
+    list.known.push_back({url->address, *network});
+    if (url->has_tls) list.with_tls.push_back(url->address);
   }
-  return known;
+  return list;
 }
 
 class GatewayChoice {
  public:
-  GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, KnownGateways known)
-      : options_(options), named_(options.gateways), known_(std::move(known)) {
+  GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, GatewayList list)
+      : options_(options), named_(options.gateways), list_(std::move(list)) {
+    std::ranges::copy(options.with_tls, std::back_inserter(list_.with_tls));
     const auto key = read_wallet(wallet);
     if (!key) return;
     std::ranges::sort(named_, {},
                       [&](const Address& address) { return key->secret_hash(address.text()).bytes; });
   }
 
-  const KnownGateways& known() const { return known_; }
+  const GatewayList& list() const { return list_; }
 
   tl::expected<GatewayBackend, std::string> choose() {
     const auto network = find_network();
@@ -96,7 +113,7 @@ class GatewayChoice {
     for (const KnownGateway& each : known_) {
       if (each.network == network && is_allowed(each) &&
           std::ranges::count(gateways, each.address, &ApiClient::address) == 0)
-        gateways.push_back(ApiClient::of_gateway(each.address, options_.proxy));
+        gateways.push_back(ApiClient::of_gateway(list_.url_of(each.address), options_.proxy));
     }
     return gateways;
   }
@@ -162,7 +179,7 @@ class GatewayChoice {
     std::vector<Network> said;
     std::string troubles = "no gateway can be used:";
     for (auto address = asked.begin(); address != asked.end() && said.size() < 2; ++address) {
-      const auto fees = ApiClient::of_gateway(*address, options_.proxy).get("/v1/fees");
+      const auto fees = ApiClient::of_gateway(list_.url_of(*address), options_.proxy).get("/v1/fees");
       const boost::json::value* word = fees ? fees->as_object().if_contains("network") : nullptr;
       const auto network =
           word != nullptr && word->is_string() ? parse_network(word->get_string()) : std::nullopt;
@@ -178,7 +195,8 @@ class GatewayChoice {
 
   const GatewayOptions& options_;
   std::vector<Address> named_;
-  KnownGateways known_;
+  GatewayList list_;
+  KnownGateways& known_ = list_.known;
   bool searched_ = false;
 };
 
@@ -199,10 +217,8 @@ tl::expected<GatewayBackend, std::string> choose_gateways(const GatewayOptions& 
   if (!before) return tl::unexpected(before.error());
   GatewayChoice choice(options, wallet, *before);
   auto gateways = choice.choose();
-  if (!gateways || !lasts || choice.known() == *before) return gateways;
-  std::string lines;
-  for (const auto& [address, network] : choice.known())
-    lines += fmt::format("{} {}\n", address.text(), name(network));
+  const std::string lines = choice.list().lines();
+  if (!gateways || !lasts || lines == before->lines()) return gateways;
   const std::string draft = file.string() + ".new";
   const WalletDescriptor out(draft, O_WRONLY | O_CREAT | O_TRUNC);
   if (!out.is_open() || !out.append(lines) || std::rename(draft.c_str(), file.c_str()) != 0 ||

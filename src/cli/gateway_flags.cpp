@@ -9,9 +9,7 @@ tl::expected<std::vector<Address>, std::string> read_addresses(const std::vector
                                                                bool proxied) {
   std::vector<Address> addresses;
   for (const std::string& text : texts) {
-    if (text.starts_with("https://"))
-      return tl::make_unexpected("this command speaks no TLS; give a HOST:PORT");
-    const auto address = Address::parse(without_http(text));
+    const auto address = GatewayUrl::parse(text).map(&GatewayUrl::address);
     if (!address) return tl::unexpected(address.error());
     if (address->is_onion() && !proxied)
       return tl::unexpected("the onion address " + address->text() + " needs --proxy");
@@ -20,11 +18,20 @@ tl::expected<std::vector<Address>, std::string> read_addresses(const std::vector
   return addresses;
 }
 
+std::vector<Address> those_with_tls(const std::vector<std::string>& texts) {
+  std::vector<Address> addresses;
+  for (const std::string& text : texts) {
+    if (const auto url = GatewayUrl::parse(text); url && url->has_tls) addresses.push_back(url->address);
+  }
+  return addresses;
+}
+
 }  // namespace
 
 void GatewayFlags::add_to(CLI::App& command) {
   for (CLI::Option* option :
-       {command.add_option("--gateway", gateways_, "Use gateways, and no node; give three or more"),
+       {command.add_option("--gateway", gateways_,
+                           "Use gateways, and no node; give three or more; https:// for TLS"),
         command.add_option("--seed-node", seeds_, "Or find gateways from this node")}) {
     option->type_name("HOST:PORT")->allow_extra_args(false)->excludes("--data")->excludes("--token-file");
   }
@@ -40,7 +47,12 @@ tl::expected<GatewayOptions, std::string> GatewayFlags::read() const {
   if (!gateways) return tl::unexpected("--gateway: " + gateways.error());
   const auto seeds = read_addresses(seeds_, has_proxy_);
   if (!seeds) return tl::unexpected("--seed-node: " + seeds.error());
-  GatewayOptions options{.gateways = *gateways, .seeds = *seeds, .network = parse_network(network_)};
+  if (!those_with_tls(seeds_).empty())
+    return tl::make_unexpected("--seed-node: a node's links have no TLS; give a HOST:PORT");
+  GatewayOptions options{.gateways = *gateways,
+                         .with_tls = those_with_tls(gateways_),
+                         .seeds = *seeds,
+                         .network = parse_network(network_)};
   if (!options.any() && (has_proxy_ || options.network))
     return tl::make_unexpected("--proxy and --network need --gateway or --seed-node");
   if (!has_proxy_) return options;

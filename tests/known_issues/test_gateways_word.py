@@ -1,6 +1,5 @@
 """What the command line's light wallet takes on its gateways' word. docs/known-issues.md describes each."""
 
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,7 +7,7 @@ import pytest
 
 from light_wallets import SHOP
 from mock_gateways import refusal, terms_of
-from nodes import larkspur, wait_for
+from nodes import wait_for
 from runs import demand, fails_by
 from test_lying_gateways import Scene
 
@@ -61,12 +60,3 @@ def test_a_payment_that_three_gateways_swallow_is_out_with_three_seconds_left_to
     with ThreadPoolExecutor(12) as wallets:
         slowest = max(wallets.map(seconds_past_three_swallowers, (tmp_path / str(number) for number in range(12))))
     demand(slowest < 7, True, late=False)
-
-
-@fails_by("plain_http")
-def test_the_command_line_takes_a_gateway_with_tls(tmp_path):
-    assert larkspur("wallet", "new", cwd=tmp_path).returncode == 0
-    with socket.socket() as closed:
-        closed.bind(("127.0.0.1", 0))
-        result = larkspur("wallet", "status", "--gateway", f"https://127.0.0.1:{closed.getsockname()[1]}", cwd=tmp_path)
-    demand("speaks no TLS" in result.stderr, False, plain_http=True)
