@@ -445,6 +445,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The Python client did not pause at `Retry-After: 0`](retry-after-zero.md)
 - [Through a slow proxy, `--seed-node` found no gateway](slow-proxy-found-no-gateway.md)
 - [A wait said `NotPaid` of a confirmed sale, and another never ended](waits-that-ended-wrongly-or-never.md)
+- [A payment that every gateway refused held up its wallet for 25 minutes](refused-payment-held-up-a-wallet.md)
 
 ## A reader took a page or a cursor for more than it said
 

@@ -76,6 +76,16 @@ Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, c
   return wallet_.add(note_line(outcome, payment));
 }
 
+Outcome LedgerView::forget_undone_outcomes() {
+  if (!terms_.chained || terms_.nonces.is_stale) return {};
+  for (WalletOrder& order : book_.orders) {
+    if (order.outcome == WalletLine::Kind::kUnsettled || !is_open(order.newest())) continue;
+    if (Outcome saved = save_outcome(order, WalletLine::Kind::kUnsettled, order.payment()); !saved)
+      return saved;
+  }
+  return {};
+}
+
 Outcome LedgerView::save_confirmations(std::string_view but_order) {
   std::string lines;
   for (const WalletOrder& order : book_.orders | std::views::reverse) {
@@ -121,6 +131,18 @@ Outcome LedgerView::check_acceptable(const Payment& payment) const {
           ? "ledger-behind: the ledger may be old. Nothing was paid. Try again once it has caught up."
           : "unfunded: the wallet can't afford it.",
       balance, cost));
+}
+
+const WalletOrder* LedgerView::underpriced(std::uint64_t nonce) const {
+  const auto min_fee = terms_.fees.at("min_fee").to_number<std::uint64_t>();
+  for (const auto& [earlier, use] : book_.holders) {
+    const bool is_missing = terms_.chained && earlier >= terms_.nonces.pending_nonce && earlier < nonce;
+    if (!is_missing || !use.payment || !is_open(use) || use.replacement || use.given_up) continue;
+    const WalletOrder* order = book_.find(use.order);
+    if (!order->reported && !order->printed && fee_of(*use.payment) / use.payment->size() < min_fee)
+      return order;
+  }
+  return nullptr;
 }
 
 Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {

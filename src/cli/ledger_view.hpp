@@ -48,11 +48,15 @@ class LedgerView {
   // Asks about the order's payments, until one is confirmed. Nodes soon forget, so its outcome is saved.
   tl::expected<States, std::string> update_outcome(WalletOrder& order);
   Outcome save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment);
+  // A reorganisation has opened their nonces again, and anything may spend those now.
+  Outcome forget_undone_outcomes();
   // Of earlier orders that a command may name again, while nodes still know.
   Outcome save_confirmations(std::string_view but_order);
 
   // A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
   Outcome check_acceptable(const Payment& payment) const;
+  // The first in the way of this nonce that never got out, and that no pool takes any more without a bump.
+  const WalletOrder* underpriced(std::uint64_t nonce) const;
   // Sees that a payment is out for each unspent nonce below this one. Without them no block could take it.
   Outcome clear_the_way(std::uint64_t nonce) const;
 

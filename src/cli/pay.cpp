@@ -10,6 +10,7 @@
 
 #include "cli/ledger_view.hpp"
 #include "cli/order_choice.hpp"
+#include "cli/replace.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
@@ -39,6 +40,7 @@ class Paying {
         ledger_(backend, wallet, key.public_key(), terms) {}
 
   Outcome run() {
+    if (const Outcome saved = ledger_.forget_undone_outcomes(); !saved) return signed_nothing(saved.error());
     const auto meant = choose_order(request_, ledger_, backend_);
     if (!meant) return signed_nothing(meant.error());
     if (*meant == nullptr && !request_.was_paid.empty()) return not_its_payment();
@@ -187,11 +189,25 @@ class Paying {
                     .nonce = nonce,
                     .expiry = terms_.minute + request_.expires_in,
                     .memo = {request_.memo.begin(), request_.memo.end()}};
-    const Outcome fit =
-        ledger_.check_acceptable(payment).and_then([&] { return ledger_.clear_the_way(nonce); });
-    if (!fit) return signed_nothing(fit.error());
+    if (const Outcome fit = ledger_.check_acceptable(payment); !fit) return signed_nothing(fit.error());
+    if (const WalletOrder* cheap = ledger_.underpriced(nonce); cheap != nullptr && may_bump(*cheap))
+      return start_again_after_bump(*cheap);
+    if (const Outcome clear = ledger_.clear_the_way(nonce); !clear) return signed_nothing(clear.error());
     payment.expiry = read_clocks().minute + request_.expires_in;
     return sign_and_submit(payment);
+  }
+
+  // Not against the fee flags of either command.
+  bool may_bump(const WalletOrder& earlier) const {
+    return !request_.fee.exactly && earlier.call && earlier.call->fees == call_of(request_).fees;
+  }
+
+  Outcome start_again_after_bump(const WalletOrder& earlier) {
+    const auto terms =
+        bump_on_the_way(backend_, {earlier.payment().id().hex(), request_.fee}, key_, wallet_, terms_)
+            .and_then([&] { return backend_.terms(key_.public_key()); });
+    if (!terms) return tl::unexpected(terms.error() + "\nNothing was signed for this order.");
+    return Paying(context_, backend_, request_, key_, wallet_, *terms).run();
   }
 
   // Signs it again only if the least fee rose or the nonce is taken, and the node has surely not kept it.

@@ -48,6 +48,7 @@ class Replacing {
         ledger_(backend, wallet, key.public_key(), terms) {}
 
   Result run() {
+    if (const Outcome saved = ledger_.forget_undone_outcomes(); !saved) return tl::unexpected(saved.error());
     auto order = find_order();
     if (!order)
       return tl::make_unexpected(
@@ -195,6 +196,13 @@ Replacing::Result replace_payment(const CommandContext& context, WalletBackend& 
 }
 
 }  // namespace
+
+Outcome bump_on_the_way(WalletBackend& backend, const ReplaceRequest& request, const SigningKey& key,
+                        LockedWallet& wallet, const PaymentTerms& terms) {
+  fmt::print(stderr, "First bumping the unfinished payment {}, whose fee no pool takes any more.\n",
+             request.id);
+  return Replacing(backend, request, Purpose::kBump, key, wallet, terms).run().map([](const Replaced&) {});
+}
 
 Outcome bump(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request) {
   return replace_payment(context, backend, request, Purpose::kBump).map([&](const Replaced& both) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "cli/commands.hpp"
+#include "cli/wallet_file.hpp"
 
 namespace larkspur {
 
@@ -19,6 +20,9 @@ struct ReplaceRequest {
 };
 
 Outcome bump(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request);
+// The same within `wallet pay`, for a payment that holds up a later one.
+Outcome bump_on_the_way(WalletBackend& backend, const ReplaceRequest& request, const SigningKey& key,
+                        LockedWallet& wallet, const PaymentTerms& terms);
 // It succeeds only once the chain has confirmed the cancellation.
 Outcome cancel(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request);
 

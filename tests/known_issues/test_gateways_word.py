@@ -32,6 +32,15 @@ def test_one_gateway_that_lies_changes_no_balance(scene):
     demand(int(scene.wallet.run("status")[0]["account"]["balance"]), 10**6, wrong_balance=5)
 
 
+@fails_by("false_success")
+def test_a_confirmation_that_an_unseen_fork_undid_is_not_repeated(scene):
+    scene.network.confirm(first := scene.wallet.paid(25, order="rent"))
+    scene.wallet.paid(25, order="rent")
+    del scene.network.states[first]  # and the new branch has spent its nonce otherwise
+    scene.wallet.let_minutes_pass(60)
+    demand(scene.wallet.pay(25, order="rent").id == first, False, false_success=True)
+
+
 @fails_by("blocked")
 def test_a_payment_that_every_gateway_refuses_holds_up_no_later_one(scene):
     for gateway in scene.all:

@@ -20,9 +20,11 @@ Signed = namedtuple("Signed", "id amount fee nonce expiry")
 class ModelChain:
     def __init__(self, minute):
         self.minute, self.lock = minute, RLock()
+        self.min_fee = 1  # for each byte
         self.confirmed = []  # by nonce
         self.out = {}  # by id: all that has reached the pools
         self.posted = {}  # by id: all that the wallet has let out of its hands
+        self.undone = set()  # confirmed payments that a fork took back, until a wallet is shown that
         self.after_post = self.after_request = lambda *_: None
 
     def waiting(self, nonce):
@@ -124,6 +126,9 @@ class ModelServer(ThreadingHTTPServer):
             return refusal(429, "rate-limited")
         if path[0] in self.doubts:
             return refusal(503, "ledger-behind")
+        if path[0] == "accounts" and self.stale_at is None:
+            shown = {it for it in self.chain.undone if it.nonce >= len(self._ledger) and it.expiry > self.chain.minute}
+            self.chain.undone -= shown
         if not payment:
             return getattr(self, f"_get_{path[0]}")(path[-1], query)
         status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
@@ -141,6 +146,8 @@ class ModelServer(ThreadingHTTPServer):
         rivals, account = self.chain.waiting(payment.nonce), self._get_accounts()[1]
         if not 5 <= payment.expiry - self.chain.minute <= 60:
             return refusal(422, "bad-expiry")
+        if payment.fee < 163 * self.chain.min_fee:
+            return refusal(402, "fee-too-low", min_fee=self.chain.min_fee)
         if payment.nonce < len(self._ledger) or len(rivals) > replace:
             return refusal(409, "conflict")
         if payment.amount + payment.fee > account["available"] + sum(each.amount + each.fee for each in rivals):
@@ -156,7 +163,8 @@ class ModelServer(ThreadingHTTPServer):
         return "seen" if payment.expiry > self.chain.minute else "expired"
 
     def _get_fees(self, *_):
-        fees = {"min_fee": 1, "suggested": 1, "prefix_bits": self.prefix_bits, "network": "test"}
+        fees = {"prefix_bits": self.prefix_bits, "network": "test"}
+        fees |= dict.fromkeys(["min_fee", "suggested"], self.chain.min_fee)
         return 200, fees | ({} if self.is_older else {"minute": self.chain.minute})
 
     _get_status = _get_fees

@@ -285,6 +285,27 @@ def test_a_reported_payment_that_was_lost_is_sent_again_before_the_next(stage):
     assert [each.amount for each in stage.chain.confirmed] == [25, 40]
 
 
+def test_a_payment_that_a_risen_fee_keeps_out_holds_up_no_later_one(stage):
+    stage.fail_to_pay(25, "loses_payments")
+    stage.chain.min_fee = 3
+    stage.paid(40)
+    stage.chain.block()
+    assert [(each.amount, each.fee) for each in stage.chain.confirmed] == [(25, 3 * 163), (40, 3 * 163)]
+    assert stage.paid(25) == stage.chain.confirmed[0].id
+
+
+@only("gateways", 0)
+def test_any_call_that_can_see_a_fork_forgets_the_confirmations_that_it_undid(stage):
+    stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.paid(25, order="rent")
+    stage.chain.confirmed.pop()
+    stage.paid(40)
+    stage.let_minutes_pass(200)
+    stage.chain.spend_elsewhere()
+    assert not stage.pay(25, order="rent").id
+
+
 def test_a_stale_ledger_gets_no_spent_nonce_signed(stage):
     for amount in 25, 26:
         stage.paid(amount)

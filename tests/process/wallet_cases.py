@@ -4,7 +4,8 @@ A case is a user who pays, retries, bumps and cancels while things go wrong. The
 
 - No order is signed with two nonces unless it was given up, so no branch can confirm it twice.
 - No nonce has three live spends, or live spends of two orders.
-- Each success was true when it was given, of the very payment that it names.
+- Each success was true when it was given, of the very payment that it names. A fork counts against a
+  confirmation unless the wallet was away from then until the expiry, since no node could then tell it.
 - Once the faults end, retries and the wallet's own advice finish each order.
 
 An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms.
@@ -40,7 +41,7 @@ class Case:
 
     def play(self):
         calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
-        events = [self.block] * 3 + [self.wait] * 2 + [self.fork, self.chain.lose_pool, self.other_copy]
+        events = [self.block] * 3 + [self.wait] * 2 + [self.fork, self.chain.lose_pool, self.other_copy, self.spike]
         for step in range(10):
             (self.random.choice(calls) if step else self.new_order)(**self.fault())
             self.stage.heal()
@@ -136,12 +137,15 @@ class Case:
 
     def fork(self):
         if self.chain.confirmed and self.chain.confirmed[-1].id:
-            self.chain.confirmed.pop()
+            self.chain.undone.add(self.chain.confirmed.pop())
 
     def other_copy(self):
         """Once all that the wallet has signed has expired, a copy of it spends the next nonce."""
         self.stage.let_minutes_pass(self.random.choice([27, 120]))
         self.chain.spend_elsewhere()
+
+    def spike(self):
+        self.chain.min_fee = self.random.choice([1, 3, 9])
 
     def wait(self):
         self.stage.let_minutes_pass(self.random.choice([3, 17, 22, 22, 27, 27, 120]))
@@ -156,6 +160,7 @@ class Case:
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
             is_paid = payment in self.chain.confirmed
+            is_paid |= payment in self.chain.undone and payment.expiry <= self.chain.minute
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
 
     def check_signatures(self):

@@ -71,6 +71,12 @@ class LedgerView:
         if self.has_chain and cost > max(spare, min(replaced, balance)):
             raise not_affordable(self.is_watching)
 
+    def underpriced(self, nonce: int, min_fee: int) -> list[Spend]:
+        """Those in the way of this nonce that never got out, and that no pool takes any more without a bump."""
+        missing = [self._holders[each] for each in sorted(self._holders) if self._pending_nonce <= each < nonce]
+        left = [it for it in missing if self.is_open(it) and not it.order.finished and not it.replacement]
+        return [it for it in left if self.has_chain and it.payment.fee < min_fee * len(it.payment.hex) // 2]
+
     def clear_the_way(self, nonce: int) -> None:
         """Sees that a payment is out for each unspent nonce below this one. Without them no block could take it."""
         if not self.has_chain:

@@ -12,6 +12,15 @@ from .sending import HELD, is_plainly_confirmed, judge
 from .wallet_book import Book
 
 
+def forget_undone_outcomes(book: Book, ledger: LedgerView) -> None:
+    """A reorganisation has opened their nonces again, and anything may spend those now."""
+    undone = [spend.order for spend in book.spends if spend.order.outcome and ledger.is_open(spend)]
+    if undone and ledger.is_watching:
+        for order in undone:
+            order.outcome = None
+        book.save()
+
+
 def note_confirmations(backend: Backend, book: Book, ledger: LedgerView) -> None:
     """Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them."""
     for spend in reversed(book.spends):

@@ -13,7 +13,7 @@ from . import doubt, fees
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
 from .ledger_view import LedgerView
-from .order_fate import OrderFate, note_confirmations
+from .order_fate import OrderFate, forget_undone_outcomes, note_confirmations
 from .orders import REPLACED, Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
 from .sending import judge, send
@@ -130,7 +130,9 @@ class Wallet:
         return open_book(self._file, self._key.public, self._network)
 
     def _ledger(self, book: Book) -> LedgerView:
-        return LedgerView(self._backend, book, self._key.public)
+        ledger = LedgerView(self._backend, book, self._key.public)
+        forget_undone_outcomes(book, ledger)
+        return ledger
 
     @staticmethod
     def _named(book: Book, name: str, terms: Terms) -> Order:
@@ -190,8 +192,11 @@ class Wallet:
             if spend.nonce != nonce and not spend.given_up:
                 why = "is over, and a new one would have another nonce. Ask the payee, and then call give_up"
                 raise InDoubt(spend.payment.id, why)
-        fee = fees.fee_for(self._backend.fees(), SMALLEST + len(memo), self._max_fee)
+        fee = fees.fee_for(quote := self._backend.fees(), SMALLEST + len(memo), self._max_fee)
         ledger.check_funds(nonce, amount + fee)
+        for spend in ledger.underpriced(nonce, quote["min_fee"]):
+            self._replace(book, spend, spend.payment, None)
+            ledger.check_funds(nonce, amount + fee)
         ledger.clear_the_way(nonce)
         payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
         book.prune(ledger.next_nonce, ledger.minute)

@@ -85,6 +85,15 @@ export class LedgerView {
     if (this.hasChain && !fits) throw notAffordable(this.isWatching);
   }
 
+  /** Those in the way of this nonce that never got out, and that no pool takes any more without a bump. */
+  underpriced(nonce: bigint, minFee: number): Spend[] {
+    return [...this.#holders.values()]
+      .filter((spend) => this.hasChain && pendingNonceOf(this.account) <= spend.nonce && spend.nonce < nonce)
+      .filter((spend) => this.isOpen(spend) && !spend.order.finished && !spend.replacement)
+      .filter(({ payment }) => payment.fee < (minFee * payment.hex.length) / 2)
+      .sort((one, other) => Number(one.nonce - other.nonce));
+  }
+
   /** Sees that a payment is out for each unspent nonce below this one. Without them no block could take it. */
   async clearTheWay(nonce: bigint): Promise<void> {
     if (!this.hasChain) return;

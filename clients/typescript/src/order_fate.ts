@@ -8,6 +8,13 @@ import { haveSameTerms, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
 import type { Payment } from "./payment.js";
 import { isHeld, isPlainlyConfirmed, judge } from "./sending.js";
 
+/** A reorganisation has opened their nonces again, and anything may spend those now. */
+export async function forgetUndoneOutcomes(ledger: LedgerView): Promise<void> {
+  const undone = ledger.book.spends.filter((spend) => ledger.isWatching && spend.order.outcome && ledger.isOpen(spend));
+  for (const { order } of undone) order.outcome = null;
+  if (undone.length > 0) await ledger.book.save();
+}
+
 /** Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them. */
 export async function noteConfirmations(ledger: LedgerView): Promise<void> {
   for (const spend of [...ledger.book.spends].reverse()) {

@@ -7,7 +7,7 @@ import { mayTravel } from "./doubt.js";
 import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js";
 import { cancelling, checkCancelled, feeFor, sendRival, TooLate, waitForEither } from "./fees.js";
 import { LedgerView } from "./ledger_view.js";
-import { noteConfirmations, OrderFate } from "./order_fate.js";
+import { forgetUndoneOutcomes, noteConfirmations, OrderFate } from "./order_fate.js";
 import { haveSameTerms, type OrderRecord, type Purchase, REPLACED, Spend } from "./orders.js";
 import { type Key, keyBytes, type Payment, SMALLEST, thisMinute } from "./payment.js";
 import { isSettled, judge, send } from "./sending.js";
@@ -140,8 +140,10 @@ export class Wallet {
     return cancellation;
   }
 
-  #ledger(): Promise<LedgerView> {
-    return LedgerView.ask(this.#backend, this.#book);
+  async #ledger(): Promise<LedgerView> {
+    const ledger = await LedgerView.ask(this.#backend, this.#book);
+    await forgetUndoneOutcomes(ledger);
+    return ledger;
   }
 
   #named(id: string, terms: Purchase): OrderRecord {
@@ -222,8 +224,13 @@ export class Wallet {
     const [book, { payee, amount, memo }] = [this.#book, order.terms];
     const doubtful = book.spendsOf(order).reverse().find((spend) => spend.nonce !== nonce && !spend.givenUp);
     if (doubtful) throw new InDoubt(doubtful.payment.id, "is over, and a new one would have another nonce. Ask the payee, and then call giveUp");
-    const fee = feeFor(await this.#backend.fees(), SMALLEST + memo.length, this.#maxFee);
+    const quote = await this.#backend.fees();
+    const fee = feeFor(quote, SMALLEST + memo.length, this.#maxFee);
     ledger.checkFunds(nonce, amount + fee);
+    for (const spend of ledger.underpriced(nonce, quote.min_fee)) {
+      await this.#replace(spend, spend.payment);
+      ledger.checkFunds(nonce, amount + fee);
+    }
     await ledger.clearTheWay(nonce);
     const payment = this.#key.sign({ network: book.network, payee, amount, memo, nonce, fee });
     book.prune(ledger.nextNonce, ledger.minute);
