@@ -478,6 +478,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A flood to one shop cost the others their events](flood-took-others-events.md)
 - [A huge height made a node loop for ever](huge-height.md)
 - [The private API was open to whatever reached loopback](api-open-on-loopback.md)
+- [A stranger's note made a page of events unreadable](text-that-was-not-utf-8.md)
 
 ## Starting, stopping or the manual went wrong
 

@@ -1,5 +1,6 @@
 #include "larkspur/chain.hpp"
 
+#include <boost/locale/utf.hpp>
 #include <stdexcept>
 
 #include "tx/hex.hpp"
@@ -8,12 +9,18 @@ namespace larkspur {
 
 void JsonFields::text(std::string_view name, std::string_view utf8) {
   out_.append(",\"").append(name).append("\":\"");
-  for (const char letter : utf8) {
-    const auto byte = static_cast<std::uint8_t>(letter);
-    if (byte < ' ' || letter == '"' || letter == '\\') {
+  namespace utf = boost::locale::utf;
+  for (const char* next = utf8.begin(); next != utf8.end();) {
+    const char* const first = next;
+    const utf::code_point letter = utf::utf_traits<char>::decode(next, utf8.end());
+    if (letter == utf::illegal || letter == utf::incomplete) {
+      out_ += "\\ufffd";
+      next = first + 1;
+    } else if (letter < ' ' || letter == '"' || letter == '\\') {
+      const auto byte = static_cast<std::uint8_t>(letter);
       out_.append("\\u00").append(to_hex({&byte, 1}));
     } else {
-      out_ += letter;
+      out_.append(first, next);
     }
   }
   out_ += '"';
@@ -23,7 +30,9 @@ void JsonFields::hex(std::string_view name, ByteView bytes) {
   append_hex(bytes, out_.append(",\"").append(name).append("\":\"")) += '"';
 }
 
-void JsonFields::number(std::string_view name, std::uint64_t value) { text(name, std::to_string(value)); }
+void JsonFields::number(std::string_view name, std::uint64_t value) {
+  out_.append(",\"").append(name).append("\":\"").append(std::to_string(value)) += '"';
+}
 
 Chain::Chain(const Traits& traits) : traits_(traits) {
   if (traits.min_size == 0 || traits.min_size > traits.max_size || traits.max_size > kLargestSize)
