@@ -10,6 +10,9 @@ A script of five lines shows that. A shop's stream of events relies on the same 
 **Fix.** The client stops waiting by itself, whatever `fetch` does, and cancels the body.
 A tester of the fix found that a stream whose answer came late stayed open for good. Such an answer is now cancelled too.
 
-**Cost.** Under Node.js 18, a connection that has sent no answer, or half a refusal, may still stay open, and keep the process from ending, until `fetch` gives up on it too.
+That left an unanswered connection open, which kept the process from ending. The fault is in undici 5.15, which Debian 12 ships: it holds its own `AbortController` only weakly. conda-forge's Node.js 18.20.5 does not show it.
+The client now keeps alive each controller that `fetch` makes.
 
-**Tests.** `test_it_leaves_a_dead_connection…` and `test_it_closes_an_answer_that_comes_after…`, which work under any version.
+**Cost.** For the length of that call, in which no other code runs, the global `AbortController` is a stand-in.
+
+**Tests.** `test_it_leaves_a_dead_connection…`, `test_it_closes_an_answer_that_comes_after…` and `test_it_can_abort_a_fetch…`, which work under any version.

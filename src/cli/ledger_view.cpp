@@ -10,8 +10,7 @@
 namespace larkspur {
 
 bool LedgerView::Sent::is_on_its_way() const {
-  return state != "confirmed" && state != "replaced" && state != "expired" &&
-         payment.header().expiry > read_clocks().minute;
+  return (state == "relaying" || state == "seen") && payment.header().expiry > read_clocks().minute;
 }
 
 LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const PublicKey& payer,

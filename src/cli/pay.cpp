@@ -262,6 +262,8 @@ class Paying {
           "not paid: the chain has spent the payment's nonce otherwise. But a reorganisation could still "
           "confirm it.",
           sent.payment);
+    if (sent.state == "unknown")
+      return unfinished("the node took the payment, but can't say what has become of it.", sent.payment);
     return unfinished(fmt::format("the payment has expired. A node that is `watching` can tell {} minutes "
                                   "after its expiry whether it was made.",
                                   kLateBlocks),

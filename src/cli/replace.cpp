@@ -153,6 +153,8 @@ class Replacing {
     }
     both.is_confirmed = sent.state == "confirmed";
     if (both.is_confirmed) return both;
+    if (sent.state == "unknown")
+      return in_doubt("the node can't say what has become of the replacement.", both);
     if (!sent.is_on_its_way()) {
       return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
                                         sent.state == "replaced" ? "replaced" : "expired"));

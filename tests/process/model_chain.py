@@ -116,7 +116,7 @@ class ModelServer(ThreadingHTTPServer):
         raw = bytes.fromhex(json.loads(body)["transactions"][0]) if "batch" in path else body
         payment = raw and Signed(tx_id(raw), *struct.unpack_from("<QQQI", raw, 69))
         is_new = payment and payment.id not in self.chain.posted
-        if payment:
+        if payment and (self.is_gateway or path[0] not in self.doubts):  # a node keeps none that it is behind for
             self.chain.posted[payment.id] = payment
             self.given.add(payment.id)
         if self.is_down or (payment and self.loses_payments):

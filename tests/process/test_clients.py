@@ -342,6 +342,11 @@ def test_it_closes_an_answer_that_comes_after_fetch_has_ignored_the_abort(client
                     pass
 
 
+def test_it_can_abort_a_fetch_that_holds_its_own_controller_weakly(installed):
+    driver = shutil.copy(DRIVERS / "weak_fetch.mjs", installed / "app")
+    subprocess.run(["node", "--expose-gc", driver], check=True, timeout=60)
+
+
 def test_it_bears_the_token_and_does_not_retry_without_one(client, network):
     node = network.home(api="0.0.0.0:0")
     assert client.ask(node.api, "events", payee=SHOP.hex()) == error("Refused", "unauthorized")

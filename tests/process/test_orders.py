@@ -326,6 +326,12 @@ def test_a_rival_of_an_unfinished_payment_holds_up_no_later_order(stage):
     assert stage.chain.posted[stage.paid(40)].nonce == 1
 
 
+@only("gateways", 0)
+def test_a_202_is_no_success_if_the_node_cannot_say_what_became_of_the_payment(stage):
+    stage.set_all(swallows=True)
+    assert "can't say" in stage.pay(25).said
+
+
 def test_a_payment_that_is_replaced_at_once_is_no_success(stage):
     stage.chain.after_post = lambda payment, is_new: is_new and stage.chain.spend_elsewhere()
     assert not stage.pay(25).id and not stage.pay(25).id and len(stage.chain.posted) == 1

@@ -43,9 +43,12 @@ def send(backend: Backend, payment: Payment, *, replace: bool, is_new: bool = Fa
         raise
     try:
         # A node repeats its 202 whatever has become of the payment.
-        return backend.state(payment.id) if is_trusted(backend) else "seen"
+        state = backend.state(payment.id) if is_trusted(backend) else "seen"
     except Refused as refused:
         raise Refused(refused.problem, may_travel=True) from None
+    if state == "unknown":
+        raise InDoubt(payment.id, "was taken, but the node can't say what has become of it")
+    return state
 
 
 def judge(payment: Payment, state: str) -> Payment:

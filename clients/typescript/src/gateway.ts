@@ -5,7 +5,7 @@ import type { Account } from "./answers.js";
 import type { State } from "./backend.js";
 import { Refused, TimedOut } from "./errors.js";
 import { isSigned, type Payment, readPayment } from "./payment.js";
-import { sleep, unlessAborted } from "./transport.js";
+import { fetchAbortably, sleep, unlessAborted } from "./transport.js";
 
 const ANSWER_MS = 3_000;
 const BUSY_MS = 10_000; // for which a request waits out `429`
@@ -162,7 +162,7 @@ export class Gateway {
     request.signal?.addEventListener("abort", hangUp);
     let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
     try {
-      const response = await unlessAborted(fetch(this.#base + target, { ...request, ...GUARDED, signal }), signal);
+      const response = await unlessAborted(fetchAbortably(this.#base + target, { ...request, ...GUARDED }, signal), signal);
       reader = response.body?.getReader();
       const decoder = new TextDecoder();
       let text = "";

@@ -51,9 +51,11 @@ export async function send(backend: Backend, payment: Payment, { replace = false
   }
   if (!isTrusted(backend)) return "seen";
   // A node repeats its 202 whatever has become of the payment.
-  return await backend.state(payment.id).catch((error: unknown) => {
+  const state = await backend.state(payment.id).catch((error: unknown) => {
     throw error instanceof Refused ? new Refused(error.problem, true) : error;
   });
+  if (state === "unknown") throw new InDoubt(payment.id, "was taken, but the node can't say what has become of it");
+  return state;
 }
 
 /** Gives a payment that `send` has left in this state, if that is a success. Its nonce must be unspent. */

@@ -54,6 +54,30 @@ export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   signal?.throwIfAborted();
 }
 
+const followers = new WeakMap<AbortSignal, AbortController[]>();
+
+/**
+ * The `fetch` of Debian 12's Node.js 18 follows the signal with a controller of its own, which it holds only weakly. Once that is collected,
+ * nothing can close the connection. So each that is made during the call, in which no other code runs, lives as long as the signal.
+ */
+export function fetchAbortably(url: string, request: RequestInit, signal: AbortSignal): Promise<Response> {
+  const Usual = AbortController;
+  let made: AbortController[] | undefined = [];
+  followers.set(signal, made);
+  const construct = () => {
+    const controller = new Usual();
+    made?.push(controller);
+    return controller;
+  };
+  Reflect.set(globalThis, "AbortController", new Proxy(Usual, { construct }));
+  try {
+    return fetch(url, { ...request, signal });
+  } finally {
+    Reflect.set(globalThis, "AbortController", Usual);
+    made = undefined; // a module that was loaded meanwhile may keep the stand-in
+  }
+}
+
 export function unlessAborted<T>(step: Promise<T>, signal: AbortSignal): Promise<T> {
   return new Promise((resolve, reject) => {
     const giveUp = () => reject(signal.reason);
@@ -156,7 +180,7 @@ export class Transport {
     if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     const connection = new AbortController();
     const hangUp = () => connection.abort();
-    // In Node.js 18, `fetch` no longer notices an abort once garbage has been collected.
+    // Not every `fetch` notices an abort.
     const inTime = <T>(step: Promise<T>) => {
       const timer = setTimeout(hangUp, silenceMs);
       return unlessAborted(step, connection.signal).finally(() => clearTimeout(timer));
@@ -166,7 +190,7 @@ export class Transport {
     signal?.throwIfAborted();
     signal?.addEventListener("abort", hangUp);
     try {
-      answer = fetch(this.#url.href.replace(/\/$/, "") + target, { ...request, headers, signal: connection.signal });
+      answer = fetchAbortably(this.#url.href.replace(/\/$/, "") + target, { ...request, headers }, connection.signal);
       const response = await inTime(answer);
       if (response.status === 204) return;
       if (response.status !== 200 || !response.body) throw await inTime(refusal(response, this.#token));
