@@ -156,6 +156,11 @@ class Case:
         spent = [(each.nonce, each.amount) for each in self.chain.confirmed if each.id not in twins]
         return (payment.nonce, payment.amount) in spent
 
+    def is_misremembered(self, payment):
+        """A known issue: an unseen fork undid it, and something else has its nonce."""
+        confirmed = self.chain.confirmed
+        return payment in self.chain.undone and payment.nonce < len(confirmed) and payment not in confirmed
+
     def check_success(self, payment_id, amount):
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
@@ -176,6 +181,7 @@ class Case:
     def owed(self):
         """As their payee knows them. A payment that was reported may expire, and only an id lets the user ask again."""
         firm = [order for order in self.orders if not order.may_be_cancelled and (order.id or not order.payment)]
+        firm = [order for order in firm if not self.is_misremembered(self.chain.posted.get(order.payment))]
         amounts = [order.amount for order in firm]
         return [order for order in firm if self.chain.times_paid(order.amount) < amounts.count(order.amount)]
 

@@ -69,7 +69,7 @@ class OrderFate:
         if ledger.is_spent(spend) and self._states[spend.newest.id] in HELD and not spend.is_over(ledger.minute):
             raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")
         if ledger.may_give_up(spend):
-            advice = "Ask the payee, and then call mark_paid or give_up"
+            advice = f"Ask the payee, and then call {'mark_paid or ' * ledger.may_be_forgotten(spend)}give_up"
             raise InDoubt(first, f"can no longer be made, and it is unknown whether it was. {advice}")
         if spend.is_cancelled:
             raise InDoubt(first, "is being cancelled; finish that first")

@@ -60,7 +60,8 @@ export class OrderFate {
     if (ledger.isSpent(spend) && isHeld(state) && !spend.isOver(ledger.minute)) {
       throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);
     }
-    if (ledger.mayGiveUp(spend)) throw new InDoubt(first, "can no longer be made, and it is unknown whether it was. Ask the payee, and then call markPaid or giveUp");
+    const advice = `Ask the payee, and then call ${ledger.mayBeForgotten(spend) ? "markPaid or " : ""}giveUp`;
+    if (ledger.mayGiveUp(spend)) throw new InDoubt(first, `can no longer be made, and it is unknown whether it was. ${advice}`);
     if (spend.isCancelled) throw new InDoubt(first, "is being cancelled; finish that first");
     judge(spend.newest, state);
     throw new InDoubt(first, "may have been confirmed, since its nonce is said to be spent");
