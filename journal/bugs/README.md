@@ -461,6 +461,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stale spare's word overruled a fork that had been read](older-word-overruled-a-newer.md)
 - [A restored node lost a watch's keys, and its reader was not told](restored-watch-lost-keys.md)
 - [A short page passed for caught up](short-page-passed-for-caught-up.md)
+- [After a change of nodes, a removed key's sale had neither an end nor a gap](removed-keys-sale-was-lost.md)
+- [`Watch` stayed at a node whose chain repeated its last block](watch-stayed-at-a-stuck-chain.md)
 
 ## The suggested fee was wrong
 

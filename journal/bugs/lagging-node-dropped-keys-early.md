@@ -9,7 +9,7 @@ A spare that was down while a key was added, paid and removed never told how tha
 
 **Fix.** A node that is not being read drops a key once it is `watching`, misses no payment, and has the block that the reader had at the removal. The key's last sale must be 15 s old too, since it may be on its way there. The addition is delivered first.
 
-This is not cured for a spare that loses its disk, or is down until the reader restarts. Only the caller has a disk, and a cursor can't hold any number of keys. `test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restart` is expected to fail.
+A spare that loses its disk, or is down until the reader restarts, [needed more](removed-keys-sale-was-lost.md).
 
 **Cost.** A request for the status with each removal. A node that never catches up keeps its keys.
 

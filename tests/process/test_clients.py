@@ -349,7 +349,7 @@ def test_it_can_abort_a_fetch_that_holds_its_own_controller_weakly(installed):
 
 def test_a_wait_ends_once_the_node_calls_its_payment_unknown(client, lone):
     with FaultyProxy(lone, GET=[plain(200, json.dumps({"id": SHOP.hex(), "state": "unknown"}))]) as proxy:
-        assert client.ask(proxy.api, "wait", id=SHOP.hex(), payee=SHOP.hex(), amount=1) == error("Forgotten")
+        assert client.ask(proxy.api, "wait", payment=SHOP.hex(), payee=SHOP.hex(), amount=1) == error("Forgotten")
 
 
 def test_it_bears_the_token_and_does_not_retry_without_one(client, network):

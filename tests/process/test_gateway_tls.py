@@ -6,6 +6,7 @@ import pytest
 
 from embedding import run
 from light_wallets import KINDS
+from socks_proxies import Microsocks
 from test_clients import installed  # noqa: F401
 from wallet_stage import Stage
 
@@ -32,6 +33,17 @@ def put_behind_tls(stage, host, certified, is_trusted=True):
 def test_a_wallet_pays_through_a_gateway_with_tls(stage, host, certified):
     put_behind_tls(stage, host, certified)
     assert [stage.paid(25), stage.paid(40)] == list(stage.chain.out)
+
+
+@pytest.mark.parametrize("stage", ["command-line"], indirect=True)
+def test_the_command_line_speaks_it_through_a_proxy_and_keeps_to_it(stage, tmp_path):
+    put_behind_tls(stage, "127.0.0.1", "IP:127.0.0.1")
+    proxy = Microsocks(tmp_path / "socks")
+    stage.callback(proxy.stop)
+    proxy.start()
+    stage.paid(25, proxy=proxy.address)
+    stage.wallet.addresses = [stage.servers[0].address]
+    stage.paid(40)
 
 
 @pytest.mark.parametrize(

@@ -176,7 +176,7 @@ def test_flags_that_would_leak_or_be_ignored_are_bad_usage(tmp_path):
         (["--gateway", "a" * 56 + ".onion:80"], "--proxy"),
         (["--proxy", "127.0.0.1:1"], "--gateway"),
         (["--gateway", "127.0.0.1:1", "--proxy", "proxy.invalid:9050"], "IP address"),
-        (["--gateway", "https://127.0.0.1:1"], "TLS"),
+        (["--seed-node", "https://127.0.0.1:1"], "TLS"),
         (["--gateway", "127.0.0.1:1", "--data", "home"], "--data"),
     ]:
         result = larkspur("wallet", "status", *flags, cwd=tmp_path)
