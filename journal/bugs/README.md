@@ -401,6 +401,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The clients signed a spent nonce at a node that was catching up](spent-nonce-signed-again.md)
 - [A gateway with a stale ledger made wallets call a funded payer unfunded](stale-gateway-said-unfunded.md)
 - [A bump that could not be afforded used up the one replacement](unaffordable-bump.md)
+- [An old order was called paid because its nonce was spent](forgotten-order-called-paid.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -415,6 +416,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A retry paid an order that had been cancelled](retry-undid-a-cancellation.md)
 - [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
 - [Six faults in the first orders with ids](first-order-ids.md)
+- [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -436,6 +438,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After its gateway restarted, a wallet gave its payments to the stand-in too](restart-showed-payments-to-the-stand-in.md)
 - [A seed that was given by name counted as two gateways](seed-counted-as-two-gateways.md)
 - [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
+- [One gateway could show a payment to the wallet as confirmed](arrival-confirmed-by-one-gateway.md)
+- [Anybody on the path could pose as all of the command line's gateways](light-wallet-had-no-tls.md)
 
 ## A client's waits or bounds were wrong
 
@@ -447,6 +451,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The Python client did not pause at `Retry-After: 0`](retry-after-zero.md)
 - [Through a slow proxy, `--seed-node` found no gateway](slow-proxy-found-no-gateway.md)
 - [A wait said `NotPaid` of a confirmed sale, and another never ended](waits-that-ended-wrongly-or-never.md)
+- [A payment that every gateway refused held up its wallet for 25 minutes](refused-payment-held-up-a-wallet.md)
 
 ## A reader took a page or a cursor for more than it said
 
@@ -458,6 +463,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stale spare's word overruled a fork that had been read](older-word-overruled-a-newer.md)
 - [A restored node lost a watch's keys, and its reader was not told](restored-watch-lost-keys.md)
 - [A short page passed for caught up](short-page-passed-for-caught-up.md)
+- [After a change of nodes, a removed key's sale had neither an end nor a gap](removed-keys-sale-was-lost.md)
+- [`Watch` stayed at a node whose chain repeated its last block](watch-stayed-at-a-stuck-chain.md)
 
 ## The suggested fee was wrong
 
@@ -479,6 +486,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A flood to one shop cost the others their events](flood-took-others-events.md)
 - [A huge height made a node loop for ever](huge-height.md)
 - [The private API was open to whatever reached loopback](api-open-on-loopback.md)
+- [A stranger's note made a page of events unreadable](text-that-was-not-utf-8.md)
 
 ## Starting, stopping or the manual went wrong
 
