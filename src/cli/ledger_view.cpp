@@ -2,14 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "chain/spends_by_nonce.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
 
 bool LedgerView::Sent::is_on_its_way() const {
-  return state != "confirmed" && state != "replaced" && state != "expired" &&
-         payment.header().expiry > read_clocks().minute;
+  return (state == "relaying" || state == "seen") && payment.header().expiry > read_clocks().minute;
 }
 
 LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const PublicKey& payer,
@@ -28,6 +29,11 @@ bool LedgerView::is_holder(const NonceUse& use) const {
 bool LedgerView::may_give_up(const NonceUse& use) const {
   if (terms_.chained && !is_spent(use)) return is_dead(use);
   return backend_.is_trusted() ? is_spent(use) || use.expiry <= terms_.minute : is_over(use);
+}
+
+bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
+  const NonceUse& use = order.newest();
+  return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced && is_holder(use);
 }
 
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
@@ -69,6 +75,32 @@ Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, c
   return wallet_.add(note_line(outcome, payment));
 }
 
+Outcome LedgerView::forget_undone_outcomes() {
+  if (!terms_.chained || terms_.nonces.is_stale) return {};
+  for (WalletOrder& order : book_.orders) {
+    if (order.outcome == WalletLine::Kind::kUnsettled || !is_open(order.newest())) continue;
+    if (Outcome saved = save_outcome(order, WalletLine::Kind::kUnsettled, order.payment()); !saved)
+      return saved;
+  }
+  return {};
+}
+
+Outcome LedgerView::save_confirmations(std::string_view but_order) {
+  std::string lines;
+  for (const WalletOrder& order : book_.orders | std::views::reverse) {
+    const NonceUse& use = order.newest();
+    const bool is_wanted = (order.is_named() || !order.reported) && order.id != but_order &&
+                           order.outcome == WalletLine::Kind::kUnsettled && !use.is_cancelled();
+    if (!is_wanted || !is_spent(use) || !is_holder(use)) continue;
+    const std::vector<RawTx> spends = use.spends();
+    const auto confirmed =
+        std::ranges::find_if(spends, [&](const RawTx& each) { return backend_.is_plainly_confirmed(each); });
+    if (confirmed == spends.end()) break;  // older ones are even less likely to be known
+    lines += note_line(WalletLine::Kind::kConfirmed, *confirmed);
+  }
+  return lines.empty() ? Outcome() : wallet_.add(lines);
+}
+
 Outcome LedgerView::check_acceptable(const Payment& payment) const {
   const Coins least =
       Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + payment.memo.size());
@@ -98,6 +130,18 @@ Outcome LedgerView::check_acceptable(const Payment& payment) const {
           ? "ledger-behind: the ledger may be old. Nothing was paid. Try again once it has caught up."
           : "unfunded: the wallet can't afford it.",
       balance, cost));
+}
+
+const WalletOrder* LedgerView::underpriced(std::uint64_t nonce) const {
+  const auto min_fee = terms_.fees.at("min_fee").to_number<std::uint64_t>();
+  for (const auto& [earlier, use] : book_.holders) {
+    const bool is_missing = terms_.chained && earlier >= terms_.nonces.pending_nonce && earlier < nonce;
+    if (!is_missing || !use.payment || !is_open(use) || use.replacement || use.given_up) continue;
+    const WalletOrder* order = book_.find(use.order);
+    if (!order->reported && !order->printed && fee_of(*use.payment) / use.payment->size() < min_fee)
+      return order;
+  }
+  return nullptr;
 }
 
 Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {

@@ -20,9 +20,11 @@ Signed = namedtuple("Signed", "id amount fee nonce expiry")
 class ModelChain:
     def __init__(self, minute):
         self.minute, self.lock = minute, RLock()
+        self.min_fee = 1  # for each byte
         self.confirmed = []  # by nonce
         self.out = {}  # by id: all that has reached the pools
         self.posted = {}  # by id: all that the wallet has let out of its hands
+        self.undone = set()  # confirmed payments that a fork took back, until a wallet is shown that
         self.after_post = self.after_request = lambda *_: None
 
     def waiting(self, nonce):
@@ -96,6 +98,8 @@ class ModelServer(ThreadingHTTPServer):
 
     def heal(self):
         self.is_down = self.loses_payments = self.loses_answers = self.swallows = self.is_older = False
+        self.says_unknown = False  # in place of 404, once it has forgotten an own payment
+        self.doubts = ()  # the kinds of request that get 503
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
         self.calls_all = None  # the state that it gives to all that it knows of
@@ -112,7 +116,7 @@ class ModelServer(ThreadingHTTPServer):
         raw = bytes.fromhex(json.loads(body)["transactions"][0]) if "batch" in path else body
         payment = raw and Signed(tx_id(raw), *struct.unpack_from("<QQQI", raw, 69))
         is_new = payment and payment.id not in self.chain.posted
-        if payment:
+        if payment and (self.is_gateway or path[0] not in self.doubts):  # a node keeps none that it is behind for
             self.chain.posted[payment.id] = payment
             self.given.add(payment.id)
         if self.is_down or (payment and self.loses_payments):
@@ -120,6 +124,11 @@ class ModelServer(ThreadingHTTPServer):
         if self.busy_for:
             self.busy_for -= 1
             return refusal(429, "rate-limited")
+        if path[0] in self.doubts:
+            return refusal(503, "ledger-behind")
+        if path[0] == "accounts" and self.stale_at is None:
+            shown = {it for it in self.chain.undone if it.nonce >= len(self._ledger) and it.expiry > self.chain.minute}
+            self.chain.undone -= shown
         if not payment:
             return getattr(self, f"_get_{path[0]}")(path[-1], query)
         status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
@@ -137,6 +146,8 @@ class ModelServer(ThreadingHTTPServer):
         rivals, account = self.chain.waiting(payment.nonce), self._get_accounts()[1]
         if not 5 <= payment.expiry - self.chain.minute <= 60:
             return refusal(422, "bad-expiry")
+        if payment.fee < 163 * self.chain.min_fee:
+            return refusal(402, "fee-too-low", min_fee=self.chain.min_fee)
         if payment.nonce < len(self._ledger) or len(rivals) > replace:
             return refusal(409, "conflict")
         if payment.amount + payment.fee > account["available"] + sum(each.amount + each.fee for each in rivals):
@@ -152,7 +163,8 @@ class ModelServer(ThreadingHTTPServer):
         return "seen" if payment.expiry > self.chain.minute else "expired"
 
     def _get_fees(self, *_):
-        fees = {"min_fee": 1, "suggested": 1, "prefix_bits": self.prefix_bits, "network": "test"}
+        fees = {"prefix_bits": self.prefix_bits, "network": "test"}
+        fees |= dict.fromkeys(["min_fee", "suggested"], self.chain.min_fee)
         return 200, fees | ({} if self.is_older else {"minute": self.chain.minute})
 
     _get_status = _get_fees
@@ -170,6 +182,7 @@ class ModelServer(ThreadingHTTPServer):
 
     def _get_transactions(self, payment_id, _):
         state = self._state(payment_id)
+        state = state or (self.says_unknown and payment_id in self.chain.out and "unknown")
         return (200, {"id": payment_id, "state": state, "conflicts": []}) if state else refusal(404, "not-found")
 
     def _get_payments(self, _, query):

@@ -1,6 +1,7 @@
 // Sends a payment that may have been sent before, and judges whether it is on its way.
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, Refused } from "./errors.js";
+import { Gateways } from "./gateways.js";
 import { LarkspurNode } from "./node.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 
@@ -24,6 +25,18 @@ function stateIfAny(backend: Backend, payment: Payment): Promise<State> {
   });
 }
 
+/** One cheap try, for which no call should wait or fail. */
+export async function isPlainlyConfirmed(backend: Backend, { id, expiry }: Payment): Promise<boolean> {
+  try {
+    if (backend instanceof LarkspurNode) return (await backend.request<{ state?: State }>("GET", `/v1/transactions/${id}`, undefined, 0)).state === "confirmed";
+    if (backend instanceof Gateways) return expiry > thisMinute() && (await backend.isPlainlyConfirmed(id));
+    return (await backend.state(id)) === "confirmed";
+  } catch (error) {
+    if (error instanceof LarkspurError) return false;
+    throw error;
+  }
+}
+
 /** Gives its state afterwards. Gateways are not shown one that is out already. */
 export async function send(backend: Backend, payment: Payment, { replace = false, isNew = false }): Promise<State> {
   const before = isNew || isTrusted(backend) ? "unknown" : await stateIfAny(backend, payment);
@@ -38,9 +51,11 @@ export async function send(backend: Backend, payment: Payment, { replace = false
   }
   if (!isTrusted(backend)) return "seen";
   // A node repeats its 202 whatever has become of the payment.
-  return await backend.state(payment.id).catch((error: unknown) => {
+  const state = await backend.state(payment.id).catch((error: unknown) => {
     throw error instanceof Refused ? new Refused(error.problem, true) : error;
   });
+  if (state === "unknown") throw new InDoubt(payment.id, "was taken, but the node can't say what has become of it");
+  return state;
 }
 
 /** Gives a payment that `send` has left in this state, if that is a success. Its nonce must be unspent. */
