@@ -33,6 +33,7 @@ struct Block {
   std::optional<std::uint64_t> since;
   // It lists every id that was confirmed since the block that it builds on. The ledger sets this.
   bool complete = true;
+  std::uint64_t part = 0;  // its number among its snapshot's parts, from 1, if the chain gives one
 };
 
 // What a reorganisation undoes: the chain has dropped every block above `height`.

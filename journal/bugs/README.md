@@ -5,6 +5,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A snapshot did not say what it covered
 
+- [The last part of a snapshot passed for the whole after a wipe](lost-part-went-unnoticed.md)
 - [A snapshot hid sales with no gap](snapshot-hid-sales.md)
 - [A snapshot that left out a sale made it `replaced`](snapshot-left-out-an-id.md)
 - [A fork inside a recent snapshot could not be followed](snapshot-lost-its-base.md)

@@ -17,11 +17,3 @@ def test_a_funded_payer_can_have_two_thousand_payments_in_an_empty_pool(network,
     plant(node, wallet.pay_many(1700))
     answers = {code(node.submit(payment)) for payment in wallet.pay_many(300)}
     demand(answers - {"acknowledged"}, set(), refused_needlessly={"queue-full"})
-
-
-@fails_by("joined")
-def test_the_parts_of_a_snapshot_that_was_given_up_join_no_other(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True)
-    node.take_block(9, snapshot=True, since=0)
-    demand(node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"], 0, joined=500)

@@ -195,3 +195,22 @@ def test_a_snapshot_takes_in_no_part_of_the_wrong_one_that_it_replaces(network, 
         assert post([[other.account(7)], []]) == (0, 7)
     assert post([[]]) == (0, 7), "its last part alone is a repeat"
     assert len(list(node.data.glob("ledger-part-*"))) <= 4
+
+
+def test_numbered_parts_show_that_one_was_lost_or_that_the_chain_began_again(network, wallet):
+    node, other = network.public(flags=CHAIN), Wallet()
+    head = {"snapshot": True, "since": 0} | named("09", "00")
+    node.take_block(9, accounts=[other.account(7)], part=1, more=True, **head)
+    node.stop()
+    shutil.rmtree(node.data)
+    answer = node.start().post_block({"height": 9, "part": 2} | head)
+    assert (answer.status, answer.body["code"], answer.body["height"]) == (409, "missing-part", 0)
+    for part in 1, 2:
+        node.take_block(9, accounts=[wallet.account(500 + part)], part=part, more=True, **head)
+    node.take_block(9, accounts=[other.account(7)], part=1, more=True, **head)
+    for _ in range(2):
+        node.kill()
+        node.start().take_block(9, part=2, **head)
+        assert (balance(node, wallet), balance(node, other)) == (0, 7)
+    node.take_block(9, part=1, **head)
+    assert balance(node, other) == 0

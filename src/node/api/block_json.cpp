@@ -119,6 +119,10 @@ std::optional<BadField> read_head(const json::object& members, PostedBlock& post
                     "must be a whole number up to `height`. The snapshot lists every id that was confirmed "
                     "above it"};
   }
+  const json::value* part = optional_member(members, "part");
+  block.part = whole_number(part).value_or(0);
+  if (part != nullptr && (!snapshot || block.part == 0))
+    return BadField{"part", "is only for a snapshot, and counts from 1"};
   return std::nullopt;
 }
 
@@ -132,7 +136,7 @@ tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std:
 
   PostedBlock posted;
   auto problem = unknown_member(members, {"height", "hash", "parent", "time", "catching_up", "snapshot",
-                                          "since", "more", "confirmed", "accounts"});
+                                          "since", "more", "part", "confirmed", "accounts"});
   if (!problem) problem = read_head(members, posted);
   if (!problem) problem = read_list(members, "confirmed", read_confirmed, posted.block.confirmed);
   if (!problem) problem = read_accounts(program, members, posted.block);

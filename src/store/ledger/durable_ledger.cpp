@@ -55,6 +55,8 @@ DurableLedger::~DurableLedger() {
 
 Placement DurableLedger::place(const Block& block) const {
   const Placement placement = recent_.place(block, height_, parts_.contents_before(block));
+  if (placement.kind == Placement::Kind::kNew && parts_.lacks_some_of(block))
+    return {Placement::Kind::kMissingPart};
   const bool is_kept = placement.kind == Placement::Kind::kNew ||
                        (placement.kind == Placement::Kind::kRepeat && block.partial);
   const bool too_large = is_kept && !parts_.fits(block);

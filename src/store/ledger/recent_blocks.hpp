@@ -49,6 +49,7 @@ struct Placement {
     kWrongHeight,    // for its parent, or above `kMaxHeight`
     kDiffers,        // from the block at its height, and it does not say where the chain branched
     kTooLarge,       // with the earlier parts of its snapshot
+    kMissingPart,    // it is the last of a snapshot, and a lower number is not there
     kNoRoom,         // on the disk, for now
   };
 

@@ -38,13 +38,31 @@ bool is_ended(const auto& labels, const auto& part) {
   return end != labels.rend() && end->first >= part.first;
 }
 
+// The newest for each lower number.
+template <typename Labels>
+Labels numbered_before(const Labels& labels, const auto& own) {
+  Labels found;
+  std::set<std::uint64_t> parts;
+  for (const auto& [number, label] : labels | std::views::reverse) {
+    const bool is_lower = label.part != 0 && label.part < own.part;
+    if (is_lower && label.ends == 0 && label.base == own.base && parts.insert(label.part).second)
+      found.emplace(number, label);
+  }
+  return found;
+}
+
 }  // namespace
 
 SnapshotParts::Label SnapshotParts::Label::of(const Block& part) {
   const Bytes base = encode_fields(part.parent, part.since);
-  return {part.height,          part.hash.value_or(BlockHash{}),
-          checksum_of(part),    part.confirmed.size(),
-          part.accounts.size(), XXH3_64bits(base.data(), base.size()) | 1};
+  return {part.height,
+          part.hash.value_or(BlockHash{}),
+          checksum_of(part),
+          part.confirmed.size(),
+          part.accounts.size(),
+          XXH3_64bits(base.data(), base.size()) | 1,
+          0,
+          part.part};
 }
 
 SnapshotParts::SnapshotParts(Folder& folder) : folder_(folder) {
@@ -79,6 +97,7 @@ SnapshotParts::Labels SnapshotParts::siblings_of(const Block& part) const {
   const Labels all = of_same_block(part);
   if (all.empty()) return {};
   const Label own = Label::of(part);
+  if (own.part != 0) return numbered_before(all, own);
   const auto open_or_ended_from = [&](std::uint64_t first) {
     Labels found;
     std::set<std::uint64_t> contents;
@@ -120,21 +139,28 @@ bool SnapshotParts::fits(const Block& part) const {
          std::ranges::count(siblings | std::views::values, Label::of(part)) > 0;
 }
 
-SnapshotParts::Work SnapshotParts::write(const Label& label, Block part) {
+SnapshotParts::Work SnapshotParts::write(const Label& label, Block part, const Choice& outdated) {
+  const Work tidy = remove(outdated);
   labels_[next_number_] = label;
-  return [&folder = folder_, name = kPartName.of(next_number_++), label, part = std::move(part)] {
+  return [&folder = folder_, name = kPartName.of(next_number_++), label, part = std::move(part), tidy] {
     RecordFile file = RecordFile::draft(folder, name);
     file.add(bytes_of(label), {});
     file.add(encode_fields(part.confirmed, part.accounts), {});
     file.sync();
+    if (tidy) tidy();
   };
 }
 
 SnapshotParts::Work SnapshotParts::keep(Block part) {
   const Label label = Label::of(part);
   const Labels all = of_same_block(part);
+  const auto has_its_number = [&](const auto& each) {
+    return label.part != 0 && all.contains(each.first) && each.second.part == label.part &&
+           each.second.base == label.base;
+  };
   const auto is_kept = [&](const auto& each) { return each.second == label && !is_ended(all, each); };
-  return std::ranges::any_of(all, is_kept) ? Work() : write(label, std::move(part));
+  if (std::ranges::any_of(all, is_kept) && std::ranges::count_if(all, has_its_number) <= 1) return {};
+  return write(label, std::move(part), has_its_number);
 }
 
 SnapshotParts::Work SnapshotParts::end(const Block& last) {
@@ -147,14 +173,12 @@ SnapshotParts::Work SnapshotParts::end(const Block& last) {
   if (std::ranges::none_of(all, [&](const auto& each) { return has_its_base(each) && !is_ended(all, each); }))
     return {};
   const Labels siblings = siblings_of(last);
-  label.ends = next_number_ - siblings.begin()->first;
-  const Work tidy = remove([&](const auto& each) {
+  const auto is_outdated = [&](const auto& each) {
     return all.contains(each.first) && has_its_base(each) && !siblings.contains(each.first);
-  });
-  return [note = write(label, {}), tidy] {
-    note();
-    if (tidy) tidy();
   };
+  if (siblings.empty()) return remove(is_outdated);
+  label.ends = next_number_ - siblings.begin()->first;
+  return write(label, {}, is_outdated);
 }
 
 SnapshotParts::Work SnapshotParts::join(Block& last) const {
@@ -175,7 +199,7 @@ SnapshotParts::Work SnapshotParts::remove_below(std::uint64_t height) {
   return remove([&](const auto& each) { return each.second.height < height; });
 }
 
-SnapshotParts::Work SnapshotParts::remove(const std::function<bool(const Labels::value_type&)>& is_useless) {
+SnapshotParts::Work SnapshotParts::remove(const Choice& is_useless) {
   std::vector<std::string> names;
   std::erase_if(labels_, [&](const auto& each) {
     if (is_useless(each)) names.push_back(kPartName.of(each.first));

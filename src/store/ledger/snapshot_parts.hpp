@@ -11,6 +11,9 @@
 // The chain may correct a snapshot by another of the same block. So a last part *ends* the earlier ones with
 // its `parent` and `since`. They then join only a repeat of it, which may itself be split.
 //
+// Only *numbered* parts show that some were lost with the disk, or that the chain has begun again. Such a
+// part takes the place of any other with its number, `parent` and `since`, and joins only the lower ones.
+//
 //   ledger-part-N   two records: the part's `Label`, and its ids and accounts. N counts up. A last part
 //                   has a file only if it ends others, and its lists are left empty.
 #pragma once
@@ -37,6 +40,9 @@ class SnapshotParts {
   bool fits(const Block& part) const;
   // How many ids and accounts it has, with its earlier parts.
   std::pair<std::size_t, std::size_t> size_with(const Block& part) const;
+  bool lacks_some_of(const Block& last) const {
+    return !last.partial && siblings_of(last).size() + 1 < last.part;
+  }
   // The checksum of the parts that it would be joined with.
   std::uint64_t contents_before(const Block& last) const;
   // These four return nothing if there is nothing to do.
@@ -56,17 +62,20 @@ class SnapshotParts {
     // Format 3 lacks the rest.
     std::uint64_t base = 0;  // a checksum of `parent` and `since`
     std::uint64_t ends = 0;  // in a last part: how many numbers back its first one lies
+    std::uint64_t part = 0;  // as in `Block`
 
     static Label of(const Block& part);
     bool operator==(const Label&) const = default;
   };
   using Labels = std::map<std::uint64_t, Label>;  // by the file's number
+  using Choice = std::function<bool(const Labels::value_type&)>;
 
   Labels of_same_block(const Block& part) const;
   // The earlier parts that it would be joined with, were it the last.
   Labels siblings_of(const Block& part) const;
-  Work write(const Label& label, Block part);
-  Work remove(const std::function<bool(const Labels::value_type&)>& is_useless);
+  // It then removes the `outdated` ones.
+  Work write(const Label& label, Block part, const Choice& outdated);
+  Work remove(const Choice& is_useless);
 
   Folder& folder_;
   Labels labels_;
