@@ -199,6 +199,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The disk was full, slow or damaged
 
+- [An own payment that the pool had lost was not sent again on a nearly full disk](lost-payment-waited-for-room.md)
 - [A crash erased the rival for which a wallet had got `409`](conflict-with-an-unsynced-rival.md)
 - [Confirmed payments could fill the disk that the pool had left free](confirmed-fill-the-disk.md)
 - [Expired entries filled the disk](expired-entries-fill-the-disk.md)

@@ -398,6 +398,20 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsW
     EXPECT_EQ(node.state(payment(serial).id()), "relaying");
 }
 
+TEST(Safekeeping, APaymentThatThePoolLostIsSentAgainOnANearlyFullDisk) {
+  FragileFolder folder;
+  KeepingNode node(folder, false, true, /*started_at=*/50);
+  const Transaction payment = make({.expiry = 100});
+  node.send(payment);
+  node.set_clock(200);
+  folder.create("filler")->write(0, Bytes(1'000'000));
+  folder.set_capacity(folder.total_size() + 30'000);
+  ASSERT_TRUE(folder.space().is_all_but_full());
+  node.set_clock(60);
+  EXPECT_TRUE(node.holds(payment));
+  EXPECT_EQ(node.failure, std::nullopt);
+}
+
 TEST(Safekeeping, AStartReturnsWhatAnEarlierFastClockTookFromFilesThatAreSealed) {
   FragileFolder folder;
   {

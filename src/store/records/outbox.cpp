@@ -3,6 +3,9 @@
 namespace larkspur::store {
 namespace {
 
+// In both files. Each payment in the outbox may have one that is yet to be written.
+constexpr std::size_t kBytesOfAChange = 160;
+
 bool is_in_outbox(const PaymentRecord& record) { return record.own && record.own->in_outbox; }
 
 bool is_spent(const PaymentRecord& record) { return record.settlement.kind >= Settlement::Kind::kUnknown; }
@@ -222,7 +225,8 @@ void Outbox::look_at(Fingerprint id, News& news) {
   const bool wanted = !own.in_outbox && !position;
   // A clock that is far behind would have the node show its peers which old payments were its own.
   const bool may_return = record.expiry <= ExpiryRange::from_peer(now).latest &&
-                          size_of_kind(own) < kMostReturned && !folder_.space().is_all_but_full();
+                          size_of_kind(own) < kMostReturned &&
+                          folder_.space().has_room_for((size_ + guests_size_ + 1) * kBytesOfAChange);
   some_wait_ |= wanted && !may_return;
   if (auto body = wanted && may_return ? records_.body(record) : std::nullopt) {
     own.in_outbox = true;

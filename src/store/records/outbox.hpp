@@ -6,9 +6,9 @@
 //
 // The pool may lose a payment, to a flood, a clock that is ahead, or damage. That clears its witness, and it
 // is *returned* to the outbox, and to whoever sends own payments. That waits while it is settled, or the
-// clock calls it invalid, or the outbox holds `kMostReturned`. Peers may drop a payment that is set aside, so
-// its witness does not count meanwhile. It needs no sending afterwards, since the pool offers it to every
-// peer.
+// clock calls it invalid, or the outbox holds `kMostReturned`, or the disk has no room to note it. Peers may
+// drop a payment that is set aside, so its witness does not count meanwhile. It needs no sending afterwards,
+// since the pool offers it to every peer.
 //
 // The pool drops entries that are set aside, unless it knows them as the node's own. It does not if a peer
 // brought the payment before the wallet did. So that entry is *claimed*: it is marked, and gets a record.
