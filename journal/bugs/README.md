@@ -183,6 +183,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A pool miscounted or forgot what it had declined or set aside
 
+- [`/v1/pool` left out entries in silence](pool-left-out-in-silence.md)
 - [A declined payment was never asked of the only peer that held it](declined-and-never-asked-again.md)
 - [An honest payment waited a minute behind a cheat's declined spends](forgotten-beyond-the-quota.md)
 - [After a restart, a pool refused spends that it had never held](dropped-ids-forgotten.md)

@@ -151,6 +151,6 @@ def test_a_dropped_payment_spreads_again_with_its_payers_funds_and_is_not_delive
     for _ in range(2):
         assert hub.status()["pool"]["transactions"] == 1
         assert [change["id"] for change in hub.get("/v1/pool/changes")["changes"]] == [tx_id(payment)]
-        assert hub.get(f"/v1/pool?after={delivered}")["entries"] == []
+        assert hub.get(f"/v1/pool?after={delivered}").items() >= {"entries": [], "left_out": 1}.items()
         hub.kill()
         hub.start()

@@ -50,7 +50,7 @@ class PoolFeed::Reader final : public FeedReader {
     query_.after = page.resume_after;
     if (!read_again_after_) read_again_after_ = page.read_again_after;
     for (const PageEntry& entry : page.entries) {
-      if (!entry.again) add_entry(entry, out);
+      entry.again ? leave_out(entry, out) : add_entry(entry, out);
     }
     if (page.more) return Next::kMore;
     if (page.entries.size() == most || !page.stale || page.resume_after >= end_when_asked_)
@@ -66,7 +66,14 @@ class PoolFeed::Reader final : public FeedReader {
 
   void end_page(std::string& out) override {
     add_epoch(out);
+    if (left_out_ != 0) out += fmt::format(R"(,"left_out":{})", left_out_);
     if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", *read_again_after_);
+  }
+
+  // It may have had an earlier `seq`, and no id may come twice. But it may also be new.
+  void leave_out(const PageEntry& entry, std::string& out) {
+    ++left_out_;
+    if (live()) out += fmt::format(": left out {}\n\n", entry.raw.id().hex());
   }
 
   void add_entry(const PageEntry& entry, std::string& out) {
@@ -90,6 +97,7 @@ class PoolFeed::Reader final : public FeedReader {
   std::uint64_t base_ = feed_.store_.seq_base();
   std::string id_prefix_ = live() && query_.epoch ? feed_.epochs_.current() + "-" : "";
   std::optional<std::uint64_t> read_again_after_;
+  std::size_t left_out_ = 0;
   Position end_when_asked_ = feed_.store_.pool().end();
 };
 
