@@ -221,6 +221,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
 - [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
+- [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
 
 ## One version misread another's data
 

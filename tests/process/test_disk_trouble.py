@@ -1,18 +1,22 @@
 """Disks that fill up, fail to sync, or give back less or other than they were given."""
 
 import fcntl
+import json
 import os
 import resource
 import signal
 import subprocess
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
 
-from nodes import Node, larkspur, preloading, wait_for
+from nodes import OCTETS, Node, exchange, larkspur, preloading, wait_for
 from payments import ids, tx_id
 from raw_peer import RawPeer, plant
 
+JSON = {"Content-Type": "application/json"}
 FIRST_SEGMENT = "pool-segment-" + 20 * "0"
 FIRST_OUTBOX, ITS_COPY = "outbox-0000000001", "outbox-copy-0000000001"
 TROUBLES = pytest.mark.parametrize(
@@ -284,18 +288,42 @@ def test_a_node_whose_disk_has_failed_ends_though_another_sync_hangs(network, wa
     node.wait_exit()
 
 
-def test_a_node_whose_event_loop_waits_for_a_read_heeds_sigterm(network, wallet, tmp_path):
-    node = network.public(env=troubled(tmp_path, "pool"))
+@pytest.fixture
+def held_up(network, wallet, tmp_path):
+    """A gateway whose event loop waits for a read."""
+    node = network.public(flags=["--public-api", "127.0.0.1:0"], env=troubled(tmp_path, "pool"))
     [payment] = plant(node, [wallet.pay()])
     node.stop(), node.start()  # with no bodies in memory
     (tmp_path / "disk.stalls").touch()
     with node.connection() as connection:
         connection.request("GET", f"/v1/transactions/{tx_id(payment)}")
         wait_for((tmp_path / "disk.waits").exists, "the read to hang")
-        node.process.terminate()
-        assert node.process.wait(60) == 1
-    node.wait_exit()
-    assert "the stop takes too long" in node.log.read_text()
+        yield node
+
+
+def test_a_node_whose_event_loop_waits_for_a_read_heeds_sigterm(held_up):
+    held_up.process.terminate()
+    assert held_up.process.wait(60) == 1
+    held_up.wait_exit()
+    assert "the stop takes too long" in held_up.log.read_text()
+
+
+def test_a_node_whose_event_loop_waits_for_a_read_answers_wallets(held_up, wallet, tmp_path):
+    def submit_batch(payment):
+        return held_up.request("POST", "/v1/transactions/batch", json.dumps({"transactions": [payment.hex()]}), JSON)
+
+    def submit_as_guest(payment):
+        with closing(HTTPConnection((held_up.data / "public-api.address").read_text().strip(), timeout=30)) as gateway:
+            return exchange(gateway, "POST", "/v1/transactions", payment, OCTETS)
+
+    tries = [(submit, wallet.pay()) for submit in 2 * [submit_batch, held_up.submit, submit_as_guest]]
+    for submit, payment in tries:
+        answer = submit(payment)
+        assert (answer.status, answer.body["code"]) == (503, "queue-full") and "Retry-After" in answer.headers
+    (tmp_path / "disk.stalls").unlink()
+    held_up.status()
+    held_up.accept([payment for _, payment in tries])
+    assert (submit_batch(wallet.pay()).status, submit_as_guest(wallet.pay()).status) == (200, 202)
 
 
 def test_a_start_that_waits_for_the_disk_heeds_sigterm(tmp_path):

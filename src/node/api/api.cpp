@@ -8,6 +8,7 @@
 namespace larkspur {
 namespace {
 
+constexpr std::string_view kSubmission = "/v1/transactions";
 constexpr std::string_view kBatch = "/v1/transactions/batch";
 constexpr std::string_view kLookup = "/v1/transactions/lookup";
 constexpr std::string_view kBlocks = "/v1/chain/blocks";
@@ -83,7 +84,7 @@ HttpResponse from_health(Api& api, const HttpRequest& /*request*/) {
 const std::vector<Route>& routes() {
   using Request = const HttpRequest&;
   static const std::vector<Route> kRoutes{
-      {.path = "/v1/transactions",
+      {.path = kSubmission,
        .parameters = {"replace"},
        .post = [](Api& api, Request request) { return api.submissions.prepare(request); }},
       {.path = kBatch,
@@ -187,13 +188,8 @@ PreparedRequest Api::prepare(const HttpRequest& request) {
   if (auto refused = refusal(request)) return tl::unexpected(std::move(*refused));
   // Only on a test network. A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
   if (request.is_http_1_0 && token && request.path != kBlocks && !is_probe(request) &&
-      !bears(request, *token) && !std::exchange(suspects_proxy, true)) {
-    return [&demanded = *token, routed = std::make_shared<PreparedRequest>(route(*this, request))](
-               const HttpRequest& same, HttpReply reply) {
-      warn_of_proxy(demanded);  // only the node's loop may log
-      answer_prepared(std::move(*routed), same, std::move(reply));
-    };
-  }
+      !bears(request, *token) && !std::exchange(suspects_proxy, true))
+    warn_of_proxy(*token);
   return route(*this, request);
 }
 
@@ -206,7 +202,11 @@ HttpServer::Hooks Api::hooks() {
   return {.prepare = std::bind_front(&Api::prepare, this),
           .gate = std::bind_front(&Api::allow_body, this),
           .headers = std::bind_front(&Api::headers_for, this),
-          .unhandled = std::bind_front(&Api::after_unhandled, this)};
+          .unhandled = std::bind_front(&Api::after_unhandled, this),
+          .submits = [this](const HttpRequest& request) {
+            return request.method == "POST" && (request.path == kSubmission || request.path == kBatch) &&
+                   !refusal(request);
+          }};
 }
 
 }  // namespace larkspur

@@ -101,17 +101,19 @@ HttpServer::Hooks Gateway::hooks() {
   const NodeConfig& config = api_.health.config;
   return {.prepare = std::bind_front(&Gateway::prepare, this),
           .headers = [headers = readable_by("*")](const HttpRequest&) { return headers; },
-          .open = HttpServer::OpenToAnybody{
-              .trusted_proxies = config.trusted_proxies,
-              .connections_of_a_caller = config.public_api_rate * CallerLimits::kBurst.count(),
-              .beat =
-                  [](const HttpRequest& request) {
-                    return request.method == "POST" ? kBeatOfPayments : kBeatOfQuestions;
-                  },
-              .answered =
-                  [this](const NetAddress& caller, std::size_t bytes) {
-                    limits_.charge(monotonic_time(), caller, bytes / kBytesOfARequest);
-                  }}};
+          .open =
+              HttpServer::OpenToAnybody{
+                  .trusted_proxies = config.trusted_proxies,
+                  .connections_of_a_caller = config.public_api_rate * CallerLimits::kBurst.count(),
+                  .beat =
+                      [](const HttpRequest& request) {
+                        return request.method == "POST" ? kBeatOfPayments : kBeatOfQuestions;
+                      },
+                  .answered =
+                      [this](const NetAddress& caller, std::size_t bytes) {
+                        limits_.charge(monotonic_time(), caller, bytes / kBytesOfARequest);
+                      }},
+          .submits = [](const HttpRequest& request) { return request.method == "POST"; }};
 }
 
 PreparedRequest Gateway::prepare(const HttpRequest& request) {

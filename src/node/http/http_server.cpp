@@ -108,6 +108,14 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     return in_pieces_ && response_.content_type == "text/event-stream" && client_has_closed();
   }
 
+  bool is_due(LoopWatch::Look now) const { return exchange_ && due_ && *due_ <= now; }
+  void refuse_for_the_loop() {
+    abandon_exchange();
+    respond(HttpResponse::problem(
+        503, "queue-full",
+        "The node is waiting for its disk. The payment may yet be relayed, so retry with the same bytes."));
+  }
+
   bool draws_on(const Budget& budget) const { return budget_ == &budget; }
   // A page or a stream is not owed, since its reader can ask again from where it was.
   bool is_owed_an_answer(Time now) const {
@@ -346,6 +354,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       return client_has_closed();
     };
     if (server_.hooks_.open) know_caller(request, *server_.hooks_.open);
+    const bool submits = server_.hooks_.submits && server_.hooks_.submits(request);
+    if (submits && server_.loop_watch_.is_held_up()) return refuse_for_the_loop();
+    due_ = submits ? std::optional(server_.loop_watch_.watch()) : std::nullopt;
     PreparedRequest prepared = server_.hooks_.prepare(request);
     if (!prepared) return respond(std::move(prepared.error()));
     exchange->handler = std::move(*prepared);
@@ -464,6 +475,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::function<void()> if_unhandled_;
   Answerer::Exchange exchange_;  // until the answerer has given all of the answer
   bool in_pieces_ = false;       // it has given a head, and not yet the last piece
+  std::optional<LoopWatch::Look> due_;
   HttpResponse response_;
   std::string output_;
   std::size_t head_size_ = 0;
@@ -501,7 +513,8 @@ HttpServer::HttpServer(asio::io_context& io, asio::io_context& sockets, std::siz
       sockets_(sockets),
       max_connections_(max_connections),
       hooks_(std::move(hooks)),
-      sweep_alarm_(sockets, [this] { sweep(); }) {}
+      sweep_alarm_(sockets, [this] { sweep(); }),
+      loop_watch_(sockets, std::bind_front(&HttpServer::refuse_held_up, this)) {}
 
 HttpServer::~HttpServer() {
   for (Connections* list : all()) {
@@ -556,6 +569,17 @@ void HttpServer::stop(std::function<void()> stopped) {
     stop_by_ = monotonic_time() + kLongestStop;
     sweep_alarm_.ring_by(Time{});
   });
+}
+
+bool HttpServer::refuse_held_up(LoopWatch::Look now) {
+  bool any = false;
+  for (auto next = answering_.begin(); next != answering_.end();) {
+    const ConnectionPtr connection = *next++;
+    if (!connection->is_due(now)) continue;
+    connection->guarded(&Connection::refuse_for_the_loop);
+    any = true;
+  }
+  return any;
 }
 
 void HttpServer::sweep() {

@@ -32,6 +32,7 @@
 
 #include "link/listener.hpp"
 #include "node/http/answerer.hpp"
+#include "node/http/loop_watch.hpp"
 
 namespace larkspur {
 
@@ -59,6 +60,8 @@ class HttpServer {
     // What the node's loop must do, if anything, should this request be refused or break off before its
     // handler has it. That is on its way to the loop before any answer leaves.
     std::function<std::function<void()>(const HttpRequest& head)> unhandled{};
+    // Whether it is a submission. While the disk holds up the node's loop, the server refuses those itself.
+    std::function<bool(const HttpRequest&)> submits{};
   };
 
   // Every call comes from the thread of `io`. `sockets` must not run before `listen` has returned.
@@ -99,6 +102,7 @@ class HttpServer {
   void look_at_listener();
   void pace_listener();
   void sweep();
+  bool refuse_held_up(LoopWatch::Look now);
 
   Mailbox to_answerer_;
   Mailbox to_sockets_;
@@ -121,6 +125,7 @@ class HttpServer {
   std::function<void()> stopped_;
   Time stop_by_ = kNever;
   Alarm sweep_alarm_;  // one timer for all, so that a request costs no timer calls
+  LoopWatch loop_watch_;
 };
 
 }  // namespace larkspur

@@ -8,6 +8,8 @@
 
 #include <system_error>
 
+#include "store/disk/disk_wait.hpp"
+
 namespace larkspur::store {
 namespace {
 
@@ -32,12 +34,14 @@ class PosixFile final : public File {
   ~PosixFile() override { ::close(descriptor_); }
 
   std::size_t size() override {
+    const DiskWait wait;
     struct stat status{};
     if (::fstat(descriptor_, &status) != 0) fail("measure", path_);
     return static_cast<std::size_t>(status.st_size);
   }
 
   Bytes read(std::size_t offset, std::size_t count) override {
+    const DiskWait wait;
     Bytes bytes(count);
     std::size_t done = 0;
     while (done < count) {
@@ -102,6 +106,7 @@ class PosixFolder final : public Folder {
   }
 
   std::unique_ptr<File> open(const std::string& name) override {
+    const DiskWait wait;
     const fs::path path = path_ / name;
     if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) return nullptr;
     return std::make_unique<PosixFile>(path, O_RDWR);
@@ -123,6 +128,7 @@ class PosixFolder final : public Folder {
   }
 
   Space space() override {
+    const DiskWait wait;
     std::error_code error;
     const fs::space_info found = fs::space(path_, error);
     return error || found.capacity == 0 ? Space{} : Space{found.available, found.capacity};
