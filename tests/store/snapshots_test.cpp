@@ -212,7 +212,7 @@ TEST_F(Snapshots, APartMayBeRepeatedBeforeAndAfterTheLastWithOrWithoutHashes) {
     const std::size_t before = part_files();
     for (const Block* each : {&first, &first, &last, &first, &last}) ASSERT_TRUE(post(*each)) << hashed;
     EXPECT_EQ(node->ledger.height(), last.height);
-    EXPECT_EQ(part_files(), before + 1);
+    EXPECT_EQ(part_files(), before + 2) << "the first, and the note of the last";
   }
 }
 
