@@ -6,7 +6,7 @@
 
 **Cause.** That fix let the payment which fills the first gap ignore the higher nonces only for the cap.
 
-**Fix.** It now ignores them for the balance too. Peers would always have taken it.
+**Fix.** It now ignores them for the balance too. Peers would always have taken it. The first try let a replacement do the same, so that a bump could unfund the payer's later sales.
 
 **Cost.** The node acknowledges more than the payer owns. The highest nonces are set aside until it has the money.
 

@@ -164,11 +164,14 @@ SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_
 
 SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight,
                                      const PendingSpends& pending) {
-  SpendVerdict found = room_for_all(terms, in_flight, pending);
-  if (found == SpendVerdict::kUnfunded && affords_with_lower(terms, in_flight, pending))
-    found = SpendVerdict::kOverCap;
-  return found == SpendVerdict::kOverCap && frees_its_payer(terms, in_flight, pending) ? SpendVerdict::kTake
-                                                                                       : found;
+  const SpendVerdict found = room_for_all(terms, in_flight, pending);
+  const bool is_crowded_out =
+      found == SpendVerdict::kUnfunded && affords_with_lower(terms, in_flight, pending);
+  if (found != SpendVerdict::kOverCap && !is_crowded_out) return found;
+  // Nothing waits for a replacement, so it may not take the money of higher nonces.
+  const bool replaces = !pending.spends().of(terms.nonce).empty() || in_flight.contains(terms.nonce);
+  const bool frees = !(is_crowded_out && replaces) && frees_its_payer(terms, in_flight, pending);
+  return frees ? SpendVerdict::kTake : SpendVerdict::kOverCap;
 }
 
 SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_flight) const {
