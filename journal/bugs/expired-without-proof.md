@@ -11,7 +11,7 @@
 **Cause.** A record already noted that its nonce was spent on something unknown. No state said so, and the lack of a verdict passed for one.
 
 **Fix.** `expired` now needs a ledger in which the nonce is unspent. Any other expired record is `unknown`, a new state and event. A payment with no record gets `404` if it had expired before an incomplete snapshot, or was in the pool then and expires set aside.
-`height` is given only while the ledger shows that just one block's ids were listed there. `bad-expiry` says `"outcome": "unknown"` if the bytes may be old.
+`height` is left out if several blocks' ids were listed there, which the record notes. `bad-expiry` says `"outcome": "unknown"` if the bytes may be old.
 
 Three other ways were weighed:
 

@@ -300,7 +300,7 @@ TxHistory Store::history(const TxId& id) const {
           : std::nullopt;
   const bool is_undecided = state >= kUnknown;
   const auto if_exact = [&](std::uint64_t height) {
-    return parts.ledger.lists_one_block(height) ? height : 0;
+    return parts.ledger.lists_several_blocks(height) ? 0 : height;
   };
   if (is_undecided || (history.state == State::kExpired && parts.ledger.is_lacking())) history = {};
   if (!state || (is_undecided && parts.ledger.confirmed(id))) {
@@ -314,7 +314,8 @@ TxHistory Store::history(const TxId& id) const {
   }
 
   history.fate = state == kConfirmed ? Fate::kConfirmed : state == kReplaced ? Fate::kReplaced : Fate::kOpen;
-  history.height = state == kConfirmed ? if_exact(record->settlement.height) : 0;
+  history.height =
+      state == kConfirmed && !record->settlement.is_upper_bound ? if_exact(record->settlement.height) : 0;
   if (history.state != State::kSyncing) history.state = State::kSeen;
   if (state == kExpired) history.state = State::kExpired;
   if (is_undecided) history.state = State::kUndecided;

@@ -629,7 +629,7 @@ TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
   restart(100);
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   restart(100);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -638,7 +638,7 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItOnceTheLedger
   restart(100);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   run_to(300);
   sync_pool();
   for (std::uint64_t height = 501; height <= 602; ++height) life->take({height});
@@ -651,7 +651,7 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
   restart(100);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   life.reset();
   life.emplace(folder, kept_bytes, 100);
   life->replace_by_account(0);  // before it looks at its clock
@@ -668,7 +668,7 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
   EXPECT_TRUE(life->ledger.spent_unlisted(sale.header()));
   EXPECT_THAT(news(), ElementsAre(kGap));
   run_to(75);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
+  EXPECT_THAT(news(), ElementsAre(kUnknown));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
   EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kOpen);
@@ -691,7 +691,7 @@ TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAndDoesNotReplaceIt) {
   run_to(75);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}, .since = 2});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -701,7 +701,7 @@ TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAfterAForkToo) {
   run_to(75);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}, .since = 2}, 1);
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
 }
 
 TEST_F(OneSale, APlainBlockReplacesItWhileTheClockIsAhead) {
@@ -801,7 +801,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowTheOneThatConfirmedIt) {
   news();
   life->take({.height = 999, .accounts = {{sale.sender(), {0, 1}}}}, 1);
   const std::vector<EventType> told = news();
-  EXPECT_THAT(told, Contains(kExpired));
+  EXPECT_THAT(told, Contains(kUnknown));
   EXPECT_THAT(told, ::testing::Not(Contains(kReplaced)));
 }
 
@@ -828,7 +828,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFollowsTheFor
   news();
   life->take({.height = 8, .accounts = {{sale.sender(), {0, 1}}}}, 2);
   restart(72);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
 }
 
 TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQueued) {
@@ -845,7 +845,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQ
   life->update();
   ASSERT_TRUE(eventually([&] { return !life->page(cursor).events.empty(); }));
   restart(72);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
 }
 
 // The new branch may have spent the nonce on the sale itself.
@@ -865,7 +865,7 @@ TEST(ShopEvents, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheN
     ASSERT_THAT(life->news(cursor), ElementsAre(kReplaced));
     life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}}, 1);
     if (crash) life.emplace(folder, 1 << 20, 72).pool.expire(72);
-    EXPECT_THAT(life->news(cursor), ElementsAre(kGap, kUnsettled, kExpired)) << crash;
+    EXPECT_THAT(life->news(cursor), ElementsAre(kGap, kUnsettled, kUnknown)) << crash;
     life.emplace(folder, 1 << 20, 72).pool.expire(72);
     EXPECT_THAT(life->news(cursor), IsEmpty()) << crash;
   }
@@ -1125,7 +1125,7 @@ TEST_F(OneSale, APeerBringsNoSecondReportOfItThoughAFastClockHasMadeTheNodeForge
   life->take({2, {sale.id()}});
   life->pool.confirmed_after_drop(sale);
   life->events.missed(2, sale.id());
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kConfirmed));
 }
 
 // The snapshot lists the rival, which no pool has.
@@ -1174,7 +1174,7 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewIdsIsAGapAndDoesNotReplaceIt) {
   restart();
   EXPECT_THAT(news(), IsEmpty());
   restart(10);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
+  EXPECT_THAT(news(), ElementsAre(kUnknown));
   restart(10);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -1283,7 +1283,7 @@ TEST_F(OneSkippedSale, AfterAResetASnapshotThatListsTooFewPutsAnOldReplacementIn
   reset_ledger(100);
   life->take(complete({.height = 2, .accounts = {{sale.sender(), {9, 0}}}}));
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kUnknown));
 }
 
 // The last block of each branch is empty and has no hash, so a start can't tell that the chain has forked.
@@ -1298,7 +1298,7 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewPutsAReplacementInDoubtThoughACra
   life->take({.height = 4, .accounts = {{sale.sender(), {5, 1}}}}, 2);
   life->take({5});
   restart(100);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
 }
 
 // The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.

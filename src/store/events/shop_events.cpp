@@ -364,7 +364,7 @@ std::optional<Minute> ShopEvents::recall(const TxId& id) {
     return passed ? std::optional(passed->as<Minute>()) : std::nullopt;
   }
   // After that time its shop may have forgotten it too.
-  if (forgotten->expiry + EventLog::kMinutesFollowed <= final_minute_ || !ledger_.confirmed(id))
+  if (forgotten->expiry + EventLog::kMinutesFollowed <= pool_.minute() || !ledger_.confirmed(id))
     return std::nullopt;
   const PaymentRecord sale = records_.decode(*forgotten).value();
   PaymentRecord record = known ? *known : settlements_.new_record(sale.header());

@@ -68,9 +68,9 @@ std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
   return header != nullptr ? header->hash : std::nullopt;
 }
 
-bool DurableLedger::lists_one_block(std::uint64_t height) const {
+bool DurableLedger::lists_several_blocks(std::uint64_t height) const {
   const BlockHeader* header = recent_.at(height);
-  return header != nullptr && header->since.value_or(height - 1) == height - 1;
+  return header != nullptr && header->since.value_or(height - 1) != height - 1;
 }
 
 std::uint64_t DurableLedger::mark_at(std::uint64_t height) const {

@@ -96,8 +96,8 @@ class DurableLedger final : public Ledger {
   std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }
   // Whether the node needs one and has none, as after a reset. Its accounts of zeros then prove nothing.
   bool is_lacking() const { return options_.is_needed && height_ == 0; }
-  // Whether what was listed at this height is known to be of that very block, and not of those before it.
-  bool lists_one_block(std::uint64_t height) const;
+  // Whether it keeps a snapshot at this height, which may list ids of the blocks before it too.
+  bool lists_several_blocks(std::uint64_t height) const;
   // Whether it has forgotten no id that a block has confirmed since this minute.
   bool remembers_since(Minute minute) const {
     return crowded_at_ < minute && pool_.minute() < minute + kKeptMinutes;

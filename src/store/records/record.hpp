@@ -29,6 +29,8 @@ struct Settlement {
   // decides nothing, and only keeps the node from calling the payment expired.
   Minute confirmed_at = 0;
   Kind kind = Kind::kNone;
+  bool is_upper_bound =
+      false;  // `height` is that of a snapshot, which confirmed it among several blocks' ids
 
   bool operator==(const Settlement&) const = default;
 };

@@ -19,7 +19,9 @@ struct OwnValue {
   Settlement::Kind kind = Settlement::Kind::kNone;
   Way way = Way::kFirstHop;
   bool in_outbox = false;
-  bool witnessed = false;
+  bool witnessed : 1 = false;
+  bool is_upper_bound : 1 = false;
+  std::uint8_t unused : 6 = 0;
 };
 // It has the first `Telling`, which is enough for a key's own stream. If a watch is among them, all follow.
 struct SaleValue {
@@ -32,7 +34,8 @@ struct SaleValue {
   Settlement::Kind kind = Settlement::Kind::kNone;
   Told told = Told::kOpen;
   bool unwitnessed = false;
-  std::array<std::uint8_t, 5> unused{};
+  bool is_upper_bound = false;
+  std::array<std::uint8_t, 4> unused{};
 };
 
 // The next hops follow, and then the first hops.
@@ -117,7 +120,7 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
                          value.sender,
                          value.conflict_key,
                          item.expiry,
-                         {item.height, value.confirmed_at, value.kind},
+                         {item.height, value.confirmed_at, value.kind, value.is_upper_bound},
                          std::nullopt,
                          std::move(sale)};
   }
@@ -132,7 +135,7 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   const auto payment = body({.own = own});
   if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
   PaymentRecord record = PaymentRecord::of(payment->header());
-  record.settlement = {item.height, value.confirmed_at, value.kind};
+  record.settlement = {item.height, value.confirmed_at, value.kind, value.is_upper_bound};
   record.own = own;
   return record;
 }
@@ -276,7 +279,8 @@ Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView
                        record.settlement.kind,
                        way_of(own),
                        own.in_outbox,
-                       own.witnessed};
+                       own.witnessed,
+                       record.settlement.is_upper_bound};
   return put_in_own_log(
       {record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kOwn, pinned},
       bytes_of(value), body);
@@ -323,7 +327,8 @@ void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
                         first.stream,
                         record.settlement.kind,
                         first.told,
-                        record.own ? !record.own->witnessed : sale.unwitnessed};
+                        record.own ? !record.own->witnessed : sale.unwitnessed,
+                        record.settlement.is_upper_bound};
   shop_log_.put({record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kSale, pinned},
                 bytes_of(value), all);
 }

@@ -32,13 +32,17 @@ void Settlements::start() {
   erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
 }
 
+Settlement Settlements::confirmation(std::uint64_t height) const {
+  return {height, wall_minute_(), SettlementKind::kConfirmed, ledger_.lists_several_blocks(height)};
+}
+
 Settlement Settlements::judge(const PaymentRecord& record) {
   using enum SettlementKind;
   const Settlement& so_far = record.settlement;
   if (undoing_ || (so_far.kind == kConfirmed && so_far.height != 0)) return so_far;
   const auto at = [&](SettlementKind kind, std::uint64_t height) {
-    return Settlement{height != 0 ? std::min(height, height_) : height_,
-                      kind == kConfirmed ? wall_minute_() : 0, kind};
+    height = height != 0 ? std::min(height, height_) : height_;
+    return kind == kConfirmed ? confirmation(height) : Settlement{height, 0, kind};
   };
   const Header header = record.header();
   const auto position = pool_.find(record.id.fingerprint());
@@ -107,7 +111,7 @@ void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
   const PaymentRecord* record = records_.active(id);
   // It may have the height of a snapshot that only listed it again.
   if (record != nullptr && (!record->is_confirmed() || height < record->settlement.height))
-    settle(*record, {height, wall_minute_(), SettlementKind::kConfirmed});
+    settle(*record, confirmation(height));
 }
 
 void Settlements::appended(const Header& header) {

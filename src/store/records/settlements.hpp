@@ -26,8 +26,8 @@ class Settlements {
   // After a reset, a confirmation this recent is taken back, since the snapshot will list it if it stands.
   static constexpr Minute kRecentMinutes = 60;
 
-  // Make it before the pool and the ledger, which it reads only from `start` on. `changed` is told of each
-  // record whose settlement has changed. `wake` asks for `work`.
+  // Make it before the pool and the ledger, which it reads only once they call it, or from `start` on.
+  // `changed` is told of each record whose settlement has changed. `wake` asks for `work`.
   Settlements(const Chain& chain, PaymentRecords& records, const DurablePool& pool,
               const DurableLedger& ledger, std::function<Minute()> wall_minute,
               std::function<void(Fingerprint)> changed, std::function<void()> wake);
@@ -60,6 +60,7 @@ class Settlements {
   void review(Fingerprint id);
 
  private:
+  Settlement confirmation(std::uint64_t height) const;
   Settlement judge(const PaymentRecord& record);
   // Its `confirmed_at`, or 0 if a snapshot would still list it.
   Minute confirmed_long_ago(const PaymentRecord& record) const;
