@@ -44,7 +44,7 @@ struct NaivePool {
       return other.conflict_key() == shown.conflict_key() && other.sender() == shown.sender() &&
              payee_of(other.raw()) == filter.payee;
     });
-    return !filter.payee || (!paying.empty() && paying.front() <= position);
+    return !filter.payee || !paying.empty();
   }
   void expire(Minute minute) {
     for (const Position position : where([&](const Transaction& one) { return one.expiry() <= minute; })) {

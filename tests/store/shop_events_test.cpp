@@ -622,6 +622,22 @@ TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTh
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
+TEST_F(OneSale, ASnapshotsHeightIsNotGivenAsItsBlocksOnceTheLedgerHasForgottenThat) {
+  life->take(complete({10, {sale.id()}}));
+  for (std::uint64_t height = 11; height < 120; ++height) {
+    life->minute = 10;
+    life->take({height});
+  }
+  run_to(100);
+  ASSERT_TRUE(eventually([&] { return life->pool.synced_final_minute() > DurableLedger::kKeptMinutes; }));
+  life->take({120});
+  news();
+  restart(100);
+  ASSERT_GT(life->ledger.oldest_kept(), 10U);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(life->store.history(sale.id()).height, 0U);
+}
+
 TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
   life->take(complete({10}));
   EXPECT_THAT(news(), IsEmpty());
