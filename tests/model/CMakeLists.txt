@@ -13,6 +13,7 @@ add_dependencies(unit_tests store-model)
 add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfAWatch COMMAND store-model --seeds 100000000..100000600)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOnAShortDiskAndTheFolderLevelsOff COMMAND store-model --seeds 200000000..200000060)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerThroughWipesRestoresAndBadPosts COMMAND store-model --seeds 300000000..300000600)
 
 # Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
 # other seeds with `--kind` before you call it gone.

@@ -46,7 +46,9 @@ Script script_of(std::uint64_t seed) {
 
   Script script{.blocks_have_time = random() % 2 == 0,
                 .has_watches = seed >= kFirstSeedWithWatches,
-                .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk};
+                .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk && seed < kFirstSeedWithMishaps,
+                .has_mishaps = seed >= kFirstSeedWithMishaps,
+                .numbers_parts = seed >= kFirstSeedWithMishaps && seed % 2 == 0};
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
   if (random() % 4 != 0) script.steps.push_back({Act::kFollow, random()});
   for (std::size_t left = kFewestSteps + random() % (kMostSteps - kFewestSteps); left > 0; --left) {
@@ -55,6 +57,9 @@ Script script_of(std::uint64_t seed) {
                             random() % 100 < deaths_in_100 ? 1 + random() % 16 : 0,
                             random() % 100 < checks_in_100});
     if (script.tries_the_disk && random() % 8 == 0) script.steps.back().act = Act::kSqueeze;
+    if (script.has_mishaps && random() % 7 == 0)
+      script.steps.back().act =
+          std::array{Act::kBadPost, Act::kBackUp, Act::kRestore, Act::kSnapshot}[random() % 4];
   }
   script.steps.push_back({Act::kSetClockRight, random()});
   script.steps.push_back({Act::kCatchUp, random()});
@@ -83,8 +88,7 @@ Script shrink(Script script, const std::string& kind) {
       simpler = script;
       if (!std::exchange(simpler.steps[index].checked, true)) shrunk |= adopt(simpler);
     }
-    if (script.blocks_have_time)
-      shrunk |= adopt({false, script.steps, script.has_watches, script.tries_the_disk});
+    if (Script simpler = script; std::exchange(simpler.blocks_have_time, false)) shrunk |= adopt(simpler);
   }
   return script;
 }

@@ -34,6 +34,9 @@ enum class Act : std::uint8_t {
   kChangeWatch,  // it has no weight, and is put between the others
   kSqueeze,      // likewise: something else takes most of the disk, while the chain posts
   kDayOfBlocks,  // after which every old file must have gone
+  kBadPost,      // the chain posts what the node must refuse
+  kBackUp,
+  kRestore,  // the last backup, or an empty folder
 };
 inline constexpr std::size_t kActs = static_cast<std::size_t>(Act::kAudit) + 1;
 
@@ -49,6 +52,8 @@ struct Script {
   std::vector<Step> steps;
   bool has_watches = false;
   bool tries_the_disk = false;
+  bool has_mishaps = false;
+  bool numbers_parts = false;
 };
 
 // From here on, shop 0 reads a watch, and a processor has another. Tests name many of the seeds below.
@@ -56,6 +61,9 @@ inline constexpr std::uint64_t kFirstSeedWithWatches = 100'000'000;
 // From here on, the chain also has a crowd of accounts, the disk is short at times, and a run ends with a day
 // of blocks.
 inline constexpr std::uint64_t kFirstSeedThatTriesTheDisk = 200'000'000;
+// From here on it has mishaps instead: wipes, restores, refused posts, and parts that come twice or are
+// wrong.
+inline constexpr std::uint64_t kFirstSeedWithMishaps = 300'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);

@@ -18,6 +18,13 @@ std::string numbers_of(const PaymentSet& payments) {
   return text.empty() ? " nothing" : text;
 }
 
+// For what holds a reference, and so can't be assigned.
+template <typename Checker>
+void put_back(Checker& checker, const Checker& copy) {
+  std::destroy_at(&checker);
+  std::construct_at(&checker, copy);
+}
+
 }  // namespace
 
 Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
@@ -29,6 +36,7 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
   if (!script.has_watches) return;
   shops_[0].use_a_watch();
   processor_.emplace(model_, shops_);
+  if (script.has_mishaps) backups_.push_back(back_up());
 }
 
 void Stage::started(TestedNode& node) {
@@ -69,6 +77,10 @@ std::optional<Stop> Stage::perform(TestedNode& node, const Step& step) {
     processor_->act(node, dice_);
   } else if (step.act == kSqueeze) {
     squeeze(node);
+  } else if (step.act == kBadPost) {
+    software_.post_badly(node);
+  } else if (step.act == kBackUp || step.act == kRestore) {
+    return plan_mishap(step.act);
   } else if (step.act == kDayOfBlocks) {
     pass_a_day(node);
   } else {
@@ -102,6 +114,13 @@ void Stage::stopped(const Stop& stop) {
   must_be_pooled_ = nullptr;
   model_.observe();
   model_.peers.break_links(true);
+  if (stop.folder != Stop::Folder::kLeft) {
+    model_.transcript.note("its folder is {}",
+                           std::array{"", "copied", "restored", "wiped"}[static_cast<int>(stop.folder)]);
+    stop.folder == Stop::Folder::kCopied
+        ? backups_.push_back(back_up())
+        : restore(stop.folder == Stop::Folder::kWiped ? backups_.front() : backups_.back());
+  }
   if (stop.resets_ledger) {
     model_.transcript.note("its ledger is reset");
     disk_.remove_files("ledger-");
@@ -234,6 +253,46 @@ Stop Stage::plan_stop(Act act) {
   return stop;
 }
 
+Stop Stage::plan_mishap(Act act) {
+  using enum Stop::Folder;
+  Stop stop = plan_stop(Act::kRestart);
+  stop.folder = act == Act::kBackUp ? kCopied : one_of({kRestored, kRestored, kRestored, kWiped});
+  if (act == Act::kRestore) stop.how = Stop::How::kPowerCut;
+  return stop;
+}
+
+Stage::Backup Stage::back_up() {
+  return {disk_.copy(),
+          model_.ledger,
+          model_.histories,
+          model_.peers.given,
+          model_.peers.shown,
+          model_.closed_through,
+          model_.trusts_its_clock,
+          pool_reader_,
+          wallet_,
+          shops_,
+          processor_};
+}
+
+void Stage::restore(const Backup& backup) {
+  disk_.restore(backup.files);
+  model_.ledger = backup.ledger;
+  model_.histories = backup.histories;
+  model_.peers.given = backup.given;
+  model_.peers.shown = backup.shown;
+  model_.closed_through = backup.closed_through;
+  model_.trusts_its_clock = backup.trusts_its_clock;
+  put_back(pool_reader_, backup.pool_reader);
+  put_back(wallet_, backup.wallet);
+  put_back(processor_, backup.processor);
+  for (std::size_t payee = 0; payee < kShops; ++payee) {
+    const Shop later = shops_.at(payee);
+    put_back(shops_.at(payee), backup.shops.at(payee));
+    shops_.at(payee).keep_cursor_of(later);
+  }
+}
+
 Duration Stage::wrong_time() {
   return one_of({1, 1, -1}) * one_of<Duration>({20s, 3min, 10min, 40min, 65min, 90min, 5h, 24h});
 }
@@ -253,19 +312,19 @@ void Stage::squeeze(TestedNode& node) {
   const auto kib = one_of<std::size_t>({300, 2200, 2700, 3000, 20'000, 50'000});
   model_.transcript.note("the disk has {} KiB free", kib);
   disk_.squeeze(kib << 10);
-  is_squeezed_ = true;
-  // Excuse: a clock's probation ends early on a short disk (operating.md).
-  model_.trusts_its_clock = true;
+  model_.disk_is_short = true;
   model_.observe();
   advance_chain(node, one_of({Act::kBlock, Act::kBlock, Act::kFork, Act::kSnapshot}));
   end_squeeze(node);
 }
 
 void Stage::end_squeeze(TestedNode& node) {
-  if (!std::exchange(is_squeezed_, false)) return;
+  if (!model_.disk_is_short) return;
   model_.transcript.note("the disk has room again");
   disk_.release();
   node.run_for(3s);
+  model_.observe();
+  model_.disk_is_short = false;
 }
 
 // The clock may have been a day ahead. Only the events and the outbox's notes are kept for good.

@@ -18,6 +18,8 @@ struct Stop {
   Duration lasts{};
   bool resets_ledger = false;
   std::optional<Duration> sets_clock_ahead;
+  enum class Folder : std::uint8_t { kLeft, kCopied, kRestored, kWiped };
+  Folder folder = Folder::kLeft;
 };
 
 class Stage {
@@ -32,6 +34,22 @@ class Stage {
   void stopped(const Stop& stop);
 
  private:
+  // The node's folder, and what had passed between the node and the world by then. To a node that starts on
+  // it, all that has happened since is one long stop.
+  struct Backup {
+    Disk::Files files;
+    ToldLedger ledger;
+    std::array<History, kMostPayments> histories;
+    PaymentSet given;
+    PaymentSet shown;
+    Duration closed_through;
+    bool trusts_its_clock;
+    PoolReader pool_reader;
+    Wallet wallet;
+    std::array<Shop, kShops> shops;
+    std::optional<Processor> processor;
+  };
+
   template <typename Value>
   Value one_of(std::initializer_list<Value> values) {
     return values.begin()[dice_() % values.size()];
@@ -45,6 +63,9 @@ class Stage {
   void advance_chain(TestedNode& node, Act act);
   void pass_time(TestedNode& node, Act act);
   Stop plan_stop(Act act);
+  Stop plan_mishap(Act act);
+  Backup back_up();
+  void restore(const Backup& backup);
   Duration wrong_time();
   void set_clock(Duration ahead);
   void audit(TestedNode& node);
@@ -62,7 +83,7 @@ class Stage {
   ReferenceChain chain_;
   ChainSoftware software_;
   std::mt19937_64 dice_;
-  bool is_squeezed_ = false;
+  std::vector<Backup> backups_;                    // the first is of the empty folder
   const SignedPayment* must_be_pooled_ = nullptr;  // by this step
 };
 

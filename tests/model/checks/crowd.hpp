@@ -20,6 +20,12 @@ struct Crowd {
     }
   }
 
+  // On the disk, while the node takes this post and drops its blocks up to `tip`.
+  static std::size_t room_for(const Post& post, std::uint64_t tip) {
+    const std::uint64_t dropped = std::min(tip, kLastHeight) - std::min(post.builds_on, kLastHeight);
+    return kSize * std::max<std::size_t>(post.height <= kLastHeight ? 112 : 0, dropped * 48);
+  }
+
   static void check(TestedNode& node, const Model& model) {
     ToldLedger crowded = model.ledger;
     crowded.drop_above(kLastHeight);

@@ -32,7 +32,8 @@ void observe_expiry(Model& model, const Payment& payment) {
   const Duration now = true_date() + 3s;
   const bool clock_may_be_trusted =
       model.trusts_its_clock || model.dates.ahead_for() >= 69min || now - *history.given_at >= 69min;
-  const Duration date = clock_may_be_trusted ? model.dates.latest() : now;
+  // Excuse: a clock has no probation while the disk is short (operating.md).
+  const Duration date = clock_may_be_trusted || model.disk_is_short ? model.dates.latest() : now;
   if (date >= payment.expiry) history.may_be_deleted = true;
   if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
   // Excuse: a payment is followed for at least two hours after its expiry (shops.md).
@@ -93,6 +94,7 @@ void Model::tell(const Post& post) {
 
 void Model::drop_above(std::uint64_t height) {
   observe();
+  forked_at = true_date();
   ledger.drop_above(height);
   observe();
 }
@@ -107,6 +109,7 @@ void Model::reset_ledger() {
 // Excuse: a node that starts with no entry and no block trusts its clock until that leaps, also after a
 // restart (operating.md). Its first block may have been lost with it.
 void Model::node_started() {
+  current_at.reset();
   started_at = true_date();
   trusts_its_clock |= ledger.tip().builds_on == 0 && std::ranges::none_of(payments, [&](const Payment& each) {
                         return of(each).seq != 0 && !of(each).may_be_deleted;

@@ -98,8 +98,10 @@ struct Model {
   Duration closed_through{};  // the pool may refuse what expires by then
   Duration in_doubt_at{};     // when its date last was
   Duration crashed_at{};
+  Duration forked_at{};
   Duration started_at{};
   bool trusts_its_clock = false;
+  bool disk_is_short = false;
   std::optional<Duration> current_at;  // when the last post came, if that was the chain's newest block
 };
 

@@ -38,6 +38,16 @@ void Shop::check(TestedNode& node) {
   for (const Payment& payment : model_.payments) {
     if (payment.payee == payee_) check_sale(payment);
   }
+  check_abandoned_cursor(node);
+}
+
+void Shop::check_abandoned_cursor(TestedNode& node) {
+  const json::value event = std::exchange(abandoned_, {});
+  if (event.is_null() || std::ranges::count(events_, event) > 0) return;
+  const auto events = read(node, event.at("cursor").as_string());
+  const auto* reason =
+      events && !events->empty() ? events->front().as_object().if_contains("reason") : nullptr;
+  if (reason == nullptr || *reason != "unknown-cursor") wrong("a cursor does not show a wipe or a restore");
 }
 
 // Only an empty page means that it is up to date.

@@ -26,6 +26,10 @@ class Shop {
   void posting(const Post& post, bool hides_payments);
   void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
   void ledger_reset();
+  // The node's folder has gone back in time. The next `check` also tries the cursor that the shop had later.
+  void keep_cursor_of(const Shop& later) {
+    if (!later.events_.empty()) abandoned_ = later.events_.back();
+  }
 
  private:
   struct Sale {
@@ -40,6 +44,7 @@ class Shop {
   };
 
   std::optional<boost::json::array> read(TestedNode& node, std::string_view after) const;
+  void check_abandoned_cursor(TestedNode& node);
   void take(const boost::json::object& event);
   void take_change(const Payment& payment, std::string_view type, const boost::json::object& event);
   void take_gap(const boost::json::object& event);
@@ -58,6 +63,7 @@ class Shop {
   Duration key_came_by_{};  // by any clock
   Duration read_at_{};
   boost::json::array events_;
+  boost::json::value abandoned_;  // the event with that cursor, or null
   std::array<Sale, kMostPayments> sales_;
   PaymentSet missed_;                              // as gaps have said
   std::map<std::string, Gaps, std::less<>> gaps_;  // the others, by reason

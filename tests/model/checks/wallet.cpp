@@ -23,6 +23,13 @@ std::uint64_t cost_up_to(const Model& model, const Payment& payment, std::uint64
   return cost;
 }
 
+// Excuse: only higher nonces take its money, and it does not fill the first gap (api.md).
+bool may_be_crowded_out(const Model& model, const Payment& payment) {
+  const Account& account = model.ledger.account_of(payment);
+  return payment.nonce > account.next_nonce && payment.cost <= account.balance &&
+         cost_up_to(model, payment, payment.nonce) < cost_up_to(model, payment, UINT64_MAX);
+}
+
 }  // namespace
 
 void Wallet::submit(TestedNode& node, const SignedPayment& payment) {
@@ -85,12 +92,16 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       return "for higher nonces' sake";
     is_true = short_of_funds;
   } else if (code == "ledger-behind") {
-    is_true = short_of_funds;
-  } else if (code == "pool-full" || code == "queue-full") {
-    // Excuse: a pool that a wrong clock has closed (operating.md); "try again" in place of a final refusal
-    // (api.md).
-    is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right() || short_of_funds ||
-              (code == "queue-full" && conflicts);
+    // Excuse: it stands for `unfunded` while the ledger may be old (api.md).
+    is_true = short_of_funds && ledger_age > kBlockTimeout - 3s;
+  } else if (code == "pool-full") {
+    // Excuse: a pool that a wrong clock has closed (operating.md).
+    is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right();
+  } else if (code == "queue-full") {
+    // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (api.md).
+    const bool may_change = true_date() < model_.forked_at + 6s || !model_.dates.is_right();
+    is_true = (may_change && (short_of_funds || conflicts)) ||
+              (short_of_funds && may_be_crowded_out(model_, payment));
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }

@@ -58,6 +58,25 @@ void Disk::remove_files(std::string_view prefix) {
   folder_.sync();
 }
 
+Disk::Files Disk::copy() {
+  Files files;
+  for (const std::string& name : folder_.list()) {
+    const auto file = folder_.open(name);
+    files[name] = file->read(0, file->size());
+  }
+  return files;
+}
+
+void Disk::restore(const Files& files) {
+  remove_files("");
+  for (const auto& [name, bytes] : files) {
+    const auto file = folder_.create(name);
+    file->write(0, bytes);
+    file->sync();
+  }
+  folder_.sync();
+}
+
 store::FragileFolder& Disk::change() {
   if (dead() || --operations_left_ == 0) throw store::DiskError("the node is dead");
   return folder_;

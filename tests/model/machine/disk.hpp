@@ -20,6 +20,9 @@ class Disk {
   void revive(bool power_failed);
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
+  using Files = std::map<std::string, Bytes>;
+  Files copy();
+  void restore(const Files& files);
   // Something else takes all but this much of the disk, or gives it back.
   void squeeze(std::size_t room) {
     folder_.sync();  // it can't take the room of a file that a power cut would bring back
