@@ -418,6 +418,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
 - [Six faults in the first orders with ids](first-order-ids.md)
 - [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
+- [`--give-up`, run again, paid an id twice](repeated-give-up-paid-twice.md)
 
 ## A wallet's file was not saved or locked as it should be
 

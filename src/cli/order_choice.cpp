@@ -15,15 +15,15 @@ bool has_terms_of(const PayRequest& request, const RawTx& payment) {
 
 const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& equal,
                                 const LedgerView& ledger) {
-  const auto paid = TxId::parse(request.was_paid);
-  for (const WalletOrder* order : paid ? equal : EqualOrders()) {
-    if (std::ranges::count(order->payments(), *paid, &RawTx::id) > 0) return order;
-  }
-  const auto given_up = TxId::parse(request.give_up);
-  for (const WalletOrder* order : given_up ? equal : EqualOrders()) {
-    for (const NonceUse& use : order->attempts) {
-      if (use.has(given_up->hex()) && (use.given_up ? !use.is_cancelled() : !order->reported)) return order;
-    }
+  // A payment's id names its order, however often the command is run.
+  if (const auto named = TxId::parse(request.give_up + request.was_paid)) {
+    auto order = std::ranges::find_if(equal, [&](const WalletOrder* each) {
+      return std::ranges::count(each->payments(), *named, &RawTx::id) > 0;
+    });
+    // Giving up a cancelled one made the next.
+    if (order != equal.end() && (*order)->newest().given_up && (*order)->newest().is_cancelled())
+      order = std::find_if_not(order + 1, equal.end(), std::mem_fn(&WalletOrder::is_named));
+    if (order != equal.end()) return *order;
   }
   const auto may_be_again = [](const WalletOrder* order) { return !order->call || order->call->again; };
   for (const bool again : {request.again, true}) {

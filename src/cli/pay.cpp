@@ -144,10 +144,10 @@ class Paying {
                     order_->payment().id().hex()));
   }
 
+  // What the payee said of an older attempt says nothing of a newer one.
   bool is_giving_up() const {
-    return !request_.give_up.empty() && std::ranges::any_of(order_->attempts, [&](const NonceUse& use) {
-      return !use.given_up && use.has(TxId::parse(request_.give_up).value().hex());
-    });
+    const NonceUse& use = order_->newest();
+    return !request_.give_up.empty() && !use.given_up && use.has(TxId::parse(request_.give_up).value().hex());
   }
 
   // The payment is said to have ended, but it may have been made.

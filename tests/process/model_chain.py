@@ -24,6 +24,7 @@ class ModelChain:
         self.confirmed = []  # by nonce
         self.out = {}  # by id: all that has reached the pools
         self.posted = {}  # by id: all that the wallet has let out of its hands
+        self.rivals = set()  # the ids of those that were sent as replacements
         self.undone = set()  # confirmed payments that a fork took back, until a wallet is shown that
         self.after_post = self.after_request = lambda *_: None
 
@@ -119,6 +120,7 @@ class ModelServer(ThreadingHTTPServer):
         if payment and (self.is_gateway or path[0] not in self.doubts):  # a node keeps none that it is behind for
             self.chain.posted[payment.id] = payment
             self.given.add(payment.id)
+            self.chain.rivals.update([payment.id] * ("replace" in query))
         if self.is_down or (payment and self.loses_payments):
             return None
         if self.busy_for:

@@ -184,6 +184,31 @@ def test_without_a_chain_a_taken_nonce_behind_a_gap_is_passed_over(stage):
     assert stage.chain.posted[stage.paid(40)].nonce == 2
 
 
+@only("gateways", 0)
+def test_giving_up_an_older_attempt_frees_no_newer_one(stage):
+    stage.paid(24, order="food")
+    first = stage.paid(25, order="rent")
+    stage.let_minutes_pass(27)
+    assert payment_to_give_up(stage.pay(25, order="rent").said) == first
+    stage.paid(24, order="food")
+    stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.let_minutes_pass(200)
+    stage.pay(25, order="rent", give_up=first)
+    assert stage.chain.nonces_signed(25) == {1}
+
+
+@only("gateways", 0)
+@only("kind", "command-line")
+@only("minutes", 0, 27)
+def test_a_command_with_give_up_and_no_id_means_that_payments_order_for_good(stage, minutes):
+    first = stage.fail_to_pay(25)
+    stage.let_minutes_pass(minutes)
+    paid = stage.paid(25, give_up=first)
+    stage.chain.block()
+    assert stage.paid(25, give_up=first) == paid
+
+
 def test_a_bump_leaves_its_order_unfinished(stage):
     bumped = stage.call("bump", stage.fail_to_pay(25))[0]["id"]
     stage.chain.block()

@@ -31,6 +31,7 @@ class Order:
     amount: int
     payment: str | None = None  # that a call has returned
     give_ups: int = 0
+    ended: str | None = None  # an attempt after which it was signed anew. Giving that up must change nothing.
     may_be_cancelled: bool = False
 
 
@@ -94,7 +95,8 @@ class Case:
         return self.random.choice([each for each in self.orders if each.id or not each.payment] or [self.add_order()])
 
     def retry(self, **options):
-        self.pay(self.any_order(), **options)
+        order = self.any_order()
+        self.pay(order, **options, give_up=self.random.random() < 0.5 and order.ended)
 
     def two_at_once(self, **_):
         first = self.any_order()
@@ -109,6 +111,9 @@ class Case:
         if result.id:
             self.check_success(result.id, order.amount)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
+            last = self.chain.posted.get(order.payment)
+            if last and last.expiry + 25 <= self.chain.posted[result.id].expiry and result.id not in self.chain.rivals:
+                order.ended = last.id
             order.payment = result.id
         return result
 
@@ -199,6 +204,10 @@ class Case:
                 self.chain.block()
             self.check_signatures()
             self.stage.let_minutes_pass(30)
+        self.stage.let_minutes_pass(120)
+        for order in (each for each in self.orders if each.ended):
+            self.pay(order, give_up=order.ended)
+        self.check_signatures()
         assert not self.owed(), f"never paid: {self.owed()}"
         amounts = [order.amount for order in self.orders]
         assert all(self.chain.times_paid(amount) <= amounts.count(amount) for amount in amounts), "paid twice"

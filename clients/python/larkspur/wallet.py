@@ -80,12 +80,15 @@ class Wallet:
             confirmed = OrderFate(self._backend, book, ledger, order).confirmed
             if confirmed and terms_of(confirmed) == order.terms:
                 return
-            for spend in book.spends_of(order):
+            spends = book.spends_of(order)
+            for spend in spends[:spends.index(named) + 1]:  # what the payee said of it says nothing of a newer attempt
                 if not spend.given_up and not ledger.may_give_up(spend):
                     raise InDoubt(payment_id, "may still be confirmed, so it can't be given up yet")
                 if not ledger.is_spent(spend):
                     ledger.check_clock(spend)
                 spend.given_up = True
+            if named is not spends[-1]:
+                return book.save()
             book.finish(order)
             self._listed.discard(order.id)
 

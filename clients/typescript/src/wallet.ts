@@ -81,16 +81,19 @@ export class Wallet {
   /** Lets an order that is in doubt be paid anew. Ask its payee first. One that is known to be paid stays so. */
   giveUp(id: string): Promise<void> {
     return this.#book.open(async () => {
-      const { order, givenUp } = this.#find(id);
+      const named = this.#find(id);
+      const { order, givenUp } = named;
       if (givenUp) return;
       const [ledger, spends] = [await this.#ledger(), this.#book.spendsOf(order)];
       const { confirmed } = await OrderFate.ask(ledger, spends.at(-1)!);
       if (confirmed && haveSameTerms(confirmed, order.terms)) return;
-      for (const spend of spends) {
+      // What the payee said of it says nothing of a newer attempt.
+      for (const spend of spends.slice(0, spends.indexOf(named) + 1)) {
         if (!spend.givenUp && !ledger.mayGiveUp(spend)) throw new InDoubt(id, "may still be confirmed, so it can't be given up yet");
         if (!ledger.isSpent(spend)) await ledger.checkClock(spend);
         spend.givenUp = true;
       }
+      if (named !== spends.at(-1)) return await this.#book.save();
       await this.#book.finish(order);
       this.#listed.delete(order.id);
     });
