@@ -403,6 +403,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A gateway with a stale ledger made wallets call a funded payer unfunded](stale-gateway-said-unfunded.md)
 - [A bump that could not be afforded used up the one replacement](unaffordable-bump.md)
 - [An old order was called paid because its nonce was spent](forgotten-order-called-paid.md)
+- [A paid order was called not paid, since its bump had lost](beaten-bump-meant-not-paid.md)
+- [With a slow clock, a wallet reported payments behind an expired nonce](slow-clock-paid-behind-a-gap.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -419,6 +421,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Six faults in the first orders with ids](first-order-ids.md)
 - [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
 - [`--give-up`, run again, paid an id twice](repeated-give-up-paid-twice.md)
+- [After `unfinished()`, a call without an id took an order that had one](listed-order-was-taken-over.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -428,6 +431,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An editor's save lost the payment of a running command](saved-wallet-lost-a-payment.md)
 - [Over plain HTTP, one tab erased another's payment](tabs-without-locks.md)
 - [Two first commands drew two lists of gateways](two-lists-of-gateways.md)
+- [The command line could send a payment whose line was not on the disk](failed-sync-was-trusted.md)
 
 ## A light wallet took silence for an answer, or one gateway for two
 

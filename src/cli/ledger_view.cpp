@@ -61,10 +61,12 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
     if (*state == "confirmed") return save(kConfirmed, payment);
   }
   const auto noted = order.confirmed();
-  const RawTx likeliest = noted.value_or(order.payments().front());
-  if (states[likeliest.id()] == "replaced") return save(kReplaced, likeliest);
+  // One that is replaced may have lost to another of them, which nodes have forgotten.
+  const auto is_replaced = [&](const RawTx& payment) { return states[payment.id()] == "replaced"; };
+  if (std::ranges::all_of(order.newest().spends(), is_replaced)) return save(kReplaced, order.payment());
   const bool is_undone = terms_.chained && !terms_.nonces.is_stale && !is_spent(order.newest());  // by a fork
-  if (noted && (is_undone || !is_holder(order.newest()))) return save(kUnsettled, *noted);
+  if (noted && (is_undone || is_replaced(*noted) || !is_holder(order.newest())))
+    return save(kUnsettled, *noted);
   return states;
 }
 
@@ -161,18 +163,23 @@ Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {
 
 Outcome LedgerView::fill(std::uint64_t nonce) const {
   const auto found = book_.holders.find(nonce);
-  if (found == book_.holders.end() || !is_open(found->second) || found->second.wanted().empty()) {
+  const auto has_ended = [&] {
     return tl::unexpected(fmt::format(
         "the wallet has no live payment with nonce {}, and no later one can be confirmed before that nonce "
         "is "
         "spent. It can use a nonce again {} minutes after its expiry, at a node that is `watching`.",
         nonce, kLateBlocks));
-  }
+  };
+  if (found == book_.holders.end() || !is_open(found->second) || found->second.wanted().empty())
+    return has_ended();
   const NonceUse& use = found->second;
   const std::string id = use.wanted().front().id().hex();
   if (!book_.find(use.order)->reported)
     fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
   const auto sent = send_again(use);
+  // This machine's clock may be slow.
+  if (sent && (sent->state == "expired" || sent->state == "unknown") && nonce >= terms_.nonces.pending_nonce)
+    return has_ended();
   if (sent) return {};
   if (sent.error().error.status == 409) {  // somebody else's payment may fill the gap
     if (const auto now = backend_.terms(payer_); now && now->nonces.pending_nonce > nonce) return {};

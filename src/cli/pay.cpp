@@ -101,7 +101,7 @@ class Paying {
     if (ledger_.is_dead(use)) return revive();
     if (use.given_up) return pay_anew();
     const std::string& state = states->at(newest.id());
-    if (state == "replaced")
+    if (state == "replaced" && order_->outcome == WalletLine::Kind::kReplaced)
       return in_doubt(
           "not paid, as far as the node knows: the chain has spent the payment's nonce otherwise. But that "
           "may have been an earlier attempt, and a reorganisation could still confirm it.");

@@ -34,9 +34,15 @@ class WalletDescriptor {
            ::pwrite(number_, text.data(), text.size(), static_cast<off_t>(offset)) == std::ssize(text) &&
            sync();
   }
+  // Text whose sync has failed is taken back. It could be read for now, but no later sync would save it.
   bool append(std::string_view text, bool syncs = true) const {
-    return ::fcntl(number_, F_SETFL, O_APPEND) == 0 &&
-           ::write(number_, text.data(), text.size()) == std::ssize(text) && (!syncs || sync());
+    if (::fcntl(number_, F_SETFL, O_APPEND) != 0 ||
+        ::write(number_, text.data(), text.size()) != std::ssize(text))
+      return false;
+    if (!syncs || sync()) return true;
+    const int why = errno;
+    if (::ftruncate(number_, ::lseek(number_, 0, SEEK_CUR) - std::ssize(text)) != 0) errno = why;
+    return false;
   }
 
  private:

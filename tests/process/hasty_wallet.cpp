@@ -1,5 +1,6 @@
 // Loaded into an unchanged wallet with LD_PRELOAD. Its pauses take a fiftieth of their time, while its
 // timeouts stay as they are. It is killed at its Nth sync if $DIE_AT_SYNC is N.
+// $FAIL_AT_SYNC only makes that one fail.
 // With $SLOW_LOOKUPS, a name takes longer to look up than a gateway may take to answer.
 #include <dlfcn.h>
 #include <netdb.h>
@@ -20,7 +21,10 @@ extern "C" int nanosleep(const timespec* time, timespec* left) {
 extern "C" int fsync(int file) {
   static int count = 0;
   const char* last = std::getenv("DIE_AT_SYNC");
-  if (last != nullptr && ++count == std::atoi(last)) std::raise(SIGKILL);
+  const char* failing = std::getenv("FAIL_AT_SYNC");
+  ++count;
+  if (last != nullptr && count == std::atoi(last)) std::raise(SIGKILL);
+  if (failing != nullptr && count == std::atoi(failing)) file = -1;
   return static_cast<int>(syscall(SYS_fsync, file));
 }
 

@@ -209,6 +209,43 @@ def test_a_command_with_give_up_and_no_id_means_that_payments_order_for_good(sta
     assert stage.paid(25, give_up=first) == paid
 
 
+@only("gateways", 0)
+@only("kind", "python", "typescript")
+def test_a_listed_order_that_has_an_id_is_neither_taken_over_nor_paid_again_without_it(stage):
+    stage.fail_to_pay(25, order="rent")
+    stage.chain.block()
+    assert "finish the order rent" in stage.call("start_twice")[1] and len(stage.chain.posted) == 1
+
+
+@only("gateways", 3)
+def test_a_bump_that_lost_to_its_forgotten_payment_does_not_make_the_order_unpaid(stage):
+    first = stage.paid(25, order="rent")
+    stage.let_minutes_pass(10)
+    assert stage.call("bump", first)[0]
+    stage.chain.block(lambda rivals: rivals[0])
+    stage.let_minutes_pass(11)
+    assert "not paid" not in stage.pay(25, order="rent").said
+    stage.let_minutes_pass(15)
+    assert stage.paid(25, order="rent", was_paid=first) == first
+
+
+@only("gateways", 0)
+def test_a_slow_clock_gets_nothing_signed_behind_an_expired_nonce(stage):
+    stage.paid(25)
+    stage.let_minutes_pass(21)
+    stage.wallet.clock.set(stage.chain.minute - 10)
+    assert not stage.pay(40).id and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+@only("kind", "command-line")
+def test_a_line_whose_sync_has_failed_is_not_left_for_the_next_command_to_trust(stage):
+    stage.paid(24)
+    before = stage.wallet.file.read_text()
+    stage.env["FAIL_AT_SYNC"] = "3"
+    assert "cannot update" in stage.pay(25).said and stage.wallet.file.read_text() == before
+
+
 def test_a_bump_leaves_its_order_unfinished(stage):
     bumped = stage.call("bump", stage.fail_to_pay(25))[0]["id"]
     stage.chain.block()

@@ -46,6 +46,7 @@ class Case:
         for step in range(10):
             (self.random.choice(calls) if step else self.new_order)(**self.fault())
             self.stage.heal()
+            self.stage.let_minutes_pass(0)
             self.check_signatures()
             for event in self.random.sample(events, self.random.choice([0, 0, 1, 2])):
                 event()
@@ -57,6 +58,8 @@ class Case:
         stage, pick, chain = self.stage, self.random.choice, self.chain
         place, has_gateways = self.random.randrange(len(stage.servers)), len(stage.servers) > 1
         name = pick(["none"] * 3 + ["answers", "answers", "payments", "kill", "kill", "stale", "rival", "one", "one"])
+        skew = pick([0] * 8 + [-10, 3])  # minutes, of the wallet's clock
+        stage.wallet.clock.set(chain.minute + skew)
         stage.set_all(says_unknown=pick([False, True]))
         changes = {}
         if name in ("answers", "payments"):
@@ -78,7 +81,7 @@ class Case:
             stage.servers[0].loses_payments = has_gateways and pick([False, True])
         vars(stage.servers[place]).update(changes)
         options = {"die_at_sync": self.random.randint(1, 6)} if name == "kill" else {}
-        self.log.append(f"fault: {name} {options or ''} {changes and (place, changes) or ''}")
+        self.log.append(f"fault: {name}, clock {skew:+} {options or ''} {changes and (place, changes) or ''}")
         return options
 
     def new_order(self, **options):

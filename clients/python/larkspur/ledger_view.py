@@ -3,7 +3,7 @@
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
 from .orders import REPLACED, Spend
-from .payment import Payment, this_minute
+from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
 from .sending import HELD, is_trusted, send
 from .wallet_book import Book
 
@@ -102,12 +102,18 @@ class LedgerView:
     def _fill(self, nonce: int) -> None:
         spend = self._holders.get(nonce)
         if not spend or not self.is_open(spend) or not spend.wanted:
-            if not self.is_watching:
-                raise not_signed(503, "ledger-behind", f"the ledger may be old, and has no payment with nonce {nonce}")
-            raise not_signed(422, "nonce-held", f"the payment with nonce {nonce} has ended, but that is not free yet")
+            raise self._gap_at(nonce)
         try:
-            self.send_again(spend)
+            # This machine's clock may be slow.
+            if self.send_again(spend)[1] in ("expired", "unknown") and nonce >= self._pending_nonce:
+                raise self._gap_at(nonce)
         except Refused as refused:
             # Somebody else's payment may fill the gap.
             if refused.code != "conflict" or self._backend.account(self._payer).get("pending_nonce", 0) <= nonce:
                 raise
+
+    def _gap_at(self, nonce: int) -> Refused:
+        if not self.is_watching:
+            return not_signed(503, "ledger-behind", f"the ledger may be old, and has no payment with nonce {nonce}")
+        advice = f"Its order, or a new one, can take it {LATE_BLOCK_MINUTES} minutes after the expiry"
+        return not_signed(422, "nonce-held", f"no live payment has the earlier nonce {nonce}. {advice}")

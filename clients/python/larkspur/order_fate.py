@@ -47,9 +47,10 @@ class OrderFate:
                 return
         noted = payments.get(order.outcome or "")
         is_undone = ledger.is_watching and not ledger.is_spent(self._spend)  # by a reorganisation
-        if self._states[(noted or self._spend.newest).id] == "replaced":
+        # One that is replaced may have lost to another of them, which nodes have forgotten.
+        if all(self._states[payment.id] == "replaced" for payment in self._spend.payments):
             self._note(REPLACED)
-        elif noted and (is_undone or not ledger.is_holder(self._spend)):
+        elif noted and (is_undone or self._states[noted.id] == "replaced" or not ledger.is_holder(self._spend)):
             self._note(None)
         self.confirmed = payments.get(order.outcome or "")
 

@@ -14,7 +14,7 @@ from .backend import Backend
 from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
 from .ledger_view import LedgerView
 from .order_fate import OrderFate, forget_undone_outcomes, note_confirmations
-from .orders import REPLACED, Order, Spend, Terms, terms_of
+from .orders import Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
 from .sending import judge, send
 from .wallet_book import Book, open_book
@@ -123,7 +123,7 @@ class Wallet:
         with self._open() as book:
             for each in book.spends:
                 if each.replacement == cancellation:
-                    each.order.outcome = winner.id if winner else REPLACED
+                    each.order.outcome = winner.id if winner else None
             book.save()
         fees.check_cancelled(spend.payment, winner)
         self._listed.discard(spend.order.id)
@@ -152,10 +152,11 @@ class Wallet:
         # A program that always sets `again` has no other way to say that an order is new.
         recent = [spend for spend in equal[-1:] if not (again and spend.is_over(this_minute()))]
         cancelled = [spend.order for spend in recent if not spend.order.finished]
-        for order in sorted(left, key=lambda each: each.again) + cancelled:
-            if (order.again or not again) and (order.id in self._listed or not book.is_named(order)):
-                if order.may_be_unheard and order.id not in self._listed:
-                    why = "is for an equal order, whose program died as `pay` returned. This may be its retry or not"
+        for order in sorted(left, key=lambda each: (book.is_named(each), each.again)) + cancelled:
+            is_listed, is_named = order.id in self._listed, book.is_named(order)
+            if (order.again or not again) and (is_listed or not is_named):
+                if is_named or (order.may_be_unheard and not is_listed):
+                    why = "is for an equal order, whose caller may have had no answer. This may be its retry or not"
                     advice = f"so first finish the order {order.id}, which `unfinished` lists"
                     raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")
                 return order

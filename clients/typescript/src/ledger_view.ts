@@ -3,7 +3,7 @@ import type { Account } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
 import { REPLACED, type Spend } from "./orders.js";
-import { type Payment, thisMinute } from "./payment.js";
+import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 import { isHeld, isTrusted, send } from "./sending.js";
 import type { Book } from "./wallet_book.js";
 
@@ -120,14 +120,19 @@ export class LedgerView {
 
   async #fill(nonce: bigint): Promise<void> {
     const spend = this.#holders.get(nonce);
-    if (!spend || !this.isOpen(spend) || spend.wanted.length === 0) {
-      if (!this.isWatching) throw notSigned(503, "ledger-behind", `the ledger may be old, and has no payment with nonce ${nonce}`);
-      throw notSigned(422, "nonce-held", `the payment with nonce ${nonce} has ended, but that is not free yet`);
-    }
-    await this.sendAgain(spend).catch(async (error: unknown) => {
+    if (!spend || !this.isOpen(spend) || spend.wanted.length === 0) throw this.#gapAt(nonce);
+    const sent = await this.sendAgain(spend).catch(async (error: unknown) => {
       // Somebody else's payment may fill the gap.
       const isConflict = error instanceof Refused && error.code === "conflict";
       if (!isConflict || pendingNonceOf(await this.backend.account(this.book.payer)) <= nonce) throw error;
     });
+    // This machine's clock may be slow.
+    if (sent && ["expired", "unknown"].includes(sent[1]) && nonce >= pendingNonceOf(this.account)) throw this.#gapAt(nonce);
+  }
+
+  #gapAt(nonce: bigint): Refused {
+    if (!this.isWatching) return notSigned(503, "ledger-behind", `the ledger may be old, and has no payment with nonce ${nonce}`);
+    const advice = `Its order, or a new one, can take it ${LATE_BLOCK_MINUTES} minutes after the expiry`;
+    return notSigned(422, "nonce-held", `no live payment has the earlier nonce ${nonce}. ${advice}`);
   }
 }

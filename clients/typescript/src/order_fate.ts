@@ -73,9 +73,11 @@ export class OrderFate {
       this.#states.set(id, await ledger.backend.state(id));
       if (this.#states.get(id) === "confirmed") return id;
     }
-    if (this.#states.get((noted ?? spend.newest).id) === "replaced") return REPLACED;
+    // One that is replaced may have lost to another of them, which nodes have forgotten.
+    const isReplaced = ({ id }: Payment) => this.#states.get(id) === "replaced";
+    if (spend.payments.every(isReplaced)) return REPLACED;
     const isUndone = ledger.isWatching && !ledger.isSpent(spend); // by a reorganisation
-    return noted && (isUndone || !ledger.isHolder(spend)) ? null : spend.order.outcome;
+    return noted && (isUndone || isReplaced(noted) || !ledger.isHolder(spend)) ? null : spend.order.outcome;
   }
 
   async #note(outcome: string | null): Promise<void> {

@@ -8,7 +8,7 @@ import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js
 import { cancelling, checkCancelled, feeFor, sendRival, TooLate, waitForEither } from "./fees.js";
 import { LedgerView } from "./ledger_view.js";
 import { forgetUndoneOutcomes, noteConfirmations, OrderFate } from "./order_fate.js";
-import { haveSameTerms, type OrderRecord, type Purchase, REPLACED, Spend } from "./orders.js";
+import { haveSameTerms, type OrderRecord, type Purchase, Spend } from "./orders.js";
 import { type Key, keyBytes, type Payment, SMALLEST, thisMinute } from "./payment.js";
 import { isSettled, judge, send } from "./sending.js";
 import { Book } from "./wallet_book.js";
@@ -134,7 +134,7 @@ export class Wallet {
     const winner = await waitForEither(this.#backend, waiting, cancellation);
     await this.#book.open(() => {
       for (const { order } of this.#book.spends.filter((spend) => spend.newest.id === cancellation.id)) {
-        order.outcome = winner?.id ?? REPLACED;
+        order.outcome = winner?.id ?? null;
         if (winner === cancellation) this.#listed.delete(order.id);
       }
       return this.#book.save();
@@ -160,12 +160,13 @@ export class Wallet {
     const equal = this.#book.newestSpends().filter((spend) => haveSameTerms(spend.payment, terms));
     const unfinished = [...this.#book.unfinished(), ...equal.filter((spend) => spend.givenUp && !spend.isCancelled)];
     const left = equal.filter((spend) => unfinished.includes(spend) || this.#listed.has(spend.order.id));
-    left.sort((one, other) => Number(one.order.again) - Number(other.order.again));
+    const rank = ({ order }: Spend) => 2 * Number(this.#book.isNamed(order)) + Number(order.again);
+    left.sort((one, other) => rank(one) - rank(other));
     // A program that always sets `again` has no other way to say that an order is new.
     const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished && !(again && spend.isOver(thisMinute())));
     const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
-    if (meant?.order.mayBeUnheard && !this.#listed.has(meant.order.id)) {
-      const why = "is for an equal order, whose program died as `pay` returned. This may be its retry or not";
+    if (meant && (this.#listed.has(meant.order.id) ? this.#book.isNamed(meant.order) : meant.order.mayBeUnheard)) {
+      const why = "is for an equal order, whose caller may have had no answer. This may be its retry or not";
       throw new InDoubt(meant.payment.id, `${why}, so first finish the order ${meant.order.id}, which \`unfinished\` lists`);
     }
     if (meant) return meant.order;
