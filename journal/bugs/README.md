@@ -446,6 +446,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
 - [One gateway could show a payment to the wallet as confirmed](arrival-confirmed-by-one-gateway.md)
 - [Anybody on the path could pose as all of the command line's gateways](light-wallet-had-no-tls.md)
+- [A light wallet with a fast clock showed no payment to it, and no gap](fast-clock-hid-arrivals.md)
+- [An own gateway that got no blocks overruled two that said `confirmed`](stale-gateway-overruled-two.md)
+- [Through a proxy, the wallet struck out gateways that shared a port](proxy-struck-out-gateways.md)
 
 ## A client's waits or bounds were wrong
 

@@ -8,6 +8,6 @@
 
 **Fix.** The wallet drops a seed's name that leads to another of its gateways. That mends saved lists too, which a change to the search would not.
 
-**Cost.** Through a proxy no name is looked up, so it is dropped if any other gateway has its port.
+**Cost.** Through a proxy no name is looked up, so [it has to guess](proxy-struck-out-gateways.md).
 
 **Test.** `test_a_seed_that_is_known_by_name…`.

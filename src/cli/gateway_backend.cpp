@@ -84,10 +84,14 @@ tl::expected<GatewayBackend::Quote, ApiError> GatewayBackend::first_quote(const 
       is_our_network = fees.at("network").as_string() == name(network_);
       const auto bits = std::min<std::uint64_t>(number_in(fees, "prefix_bits"), kMostPrefixBits);
       const std::int64_t now = read_clocks().minute;  // older gateways name none
-      const std::int64_t theirs =
-          fees.as_object().contains("minute") ? fees.at("minute").to_number<Minute>() : now;
-      return Quote{place, number_in(fees, "min_fee"), number_in(fees, "suggested"),
-                   static_cast<unsigned>(bits), theirs - now};
+      std::optional<Minute> theirs;
+      if (fees.as_object().contains("minute")) theirs = fees.at("minute").to_number<Minute>();
+      return Quote{place,
+                   number_in(fees, "min_fee"),
+                   number_in(fees, "suggested"),
+                   static_cast<unsigned>(bits),
+                   theirs ? *theirs - now : 0,
+                   theirs};
     });
     if (quote ? is_our_network : unless_busy && quote.error().status == 429) return quote;
     troubles +=
@@ -263,7 +267,7 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
     if (delivery.call_it_replaced.size() > 1)
       return Unsent{{409, "two gateways say that the chain has spent the payment's nonce otherwise"}, true};
     if (is_shown) {
-      known_out_.insert(payment.id());
+      known_out_[payment.id()] = "seen";
       return std::nullopt;
     }
   }
@@ -300,6 +304,17 @@ void GatewayBackend::ask_others(const TxId& id,
   }
 }
 
+std::optional<Minute> GatewayBackend::minute() const {
+  return std::max(first_quote({own_.value().from}).value_or(Quote()).minute,
+                  first_quote(seconders()).value_or(Quote()).minute);
+}
+
+bool GatewayBackend::is_no_news(const TxId& id) const {
+  if (!known_out_.contains(id) || known_out_.at(id) != "seen") return false;
+  const auto account = gateways_[own_.value().from].get("/v1/accounts/" + to_hex(PublicKey()));
+  return account && (!account->as_object().contains("watching") || account->at("watching") == true);
+}
+
 bool GatewayBackend::is_seconded(const TxId& id, std::string_view state) const {
   if (quorum() == 1) return true;
   const Quote own = own_.value();
@@ -321,7 +336,7 @@ tl::expected<std::string, ApiError> GatewayBackend::state_of(const TxId& id) {
     own_.reset();
     return tl::unexpected(own.error());
   }
-  if (own->state == "seen" && known_out_.contains(id)) return own->state;
+  if (own->state == "seen" && is_no_news(id)) return own->state;
   std::multiset<std::string> said;
   std::string agreed;
   const auto is_enough = [&](const std::string& state) {
@@ -336,7 +351,7 @@ tl::expected<std::string, ApiError> GatewayBackend::state_of(const TxId& id) {
     agreed =
         (said.contains("seen") && said.contains("confirmed")) || known_out_.contains(id) ? "seen" : "unknown";
   known_out_.erase(id);
-  if (agreed == "seen" || agreed == "confirmed") known_out_.insert(id);
+  if (agreed == "seen" || agreed == "confirmed") known_out_[id] = agreed;
   return agreed;
 }
 

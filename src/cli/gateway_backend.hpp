@@ -42,6 +42,9 @@ class GatewayBackend final : public WalletBackend {
   // Whether a checker, under the usual prefix, gives it the state that the own gateway just has.
   bool is_seconded(const TxId& id, std::string_view state) const;
 
+  // The later of two gateways' times. Older ones name none.
+  std::optional<Minute> minute() const;
+
   Network network() const { return network_; }
   // It stays the same until a request to it has failed. A stand-in serves for a short while at a time.
   tl::expected<Address, ApiError> own_gateway();
@@ -59,6 +62,7 @@ class GatewayBackend final : public WalletBackend {
     std::uint64_t suggested = 0;
     unsigned prefix_bits = 0;
     std::int64_t minutes_ahead = 0;  // of this machine's clock
+    std::optional<Minute> minute;
   };
   struct Listing {
     std::size_t from = 0;
@@ -84,6 +88,8 @@ class GatewayBackend final : public WalletBackend {
   Places checkers() const;
   Places seconders() const;
   unsigned others_prefix_bits() const;
+  // Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block.
+  bool is_no_news(const TxId& id) const;
   tl::expected<boost::json::object, ApiError> account_of(const PublicKey& payer);
   std::optional<std::string> narrowed_state(std::size_t place, const TxId& id, unsigned bits) const;
   // Stops once `is_enough` has said so of a state.
@@ -99,7 +105,7 @@ class GatewayBackend final : public WalletBackend {
   std::optional<Quote> own_;
   std::chrono::steady_clock::time_point chosen_at_;
   std::size_t accountant_ = 0;
-  std::set<TxId> known_out_;
+  std::map<TxId, std::string> known_out_;  // with their last states
 };
 
 }  // namespace larkspur

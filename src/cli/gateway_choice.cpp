@@ -125,20 +125,19 @@ class GatewayChoice {
     }
   }
 
-  // Through a proxy, no name is looked up.
-  bool may_be_one_machine(const Address& one, const Address& other) const {
-    if (one.port != other.port || options_.proxy) return one.port == other.port;
+  static bool are_one_machine(const Address& one, const Address& other) {
+    if (one.port != other.port) return false;
     const NameLookups::Endpoints places = NameLookups::ask_system(one);
     return std::ranges::find_first_of(places, NameLookups::ask_system(other)) != places.end();
   }
 
   // A search finds a seed under the name that it was given, and perhaps under its IP address too.
   void forget_second_names() {
+    if (options_.proxy) return;  // through which no name is looked up
     for (auto each = known_.end(); each != known_.begin();) {
       const KnownGateway& seed = *--each;
       const auto is_twin = [&](const KnownGateway& other) {
-        return other != seed && other.network == seed.network &&
-               may_be_one_machine(seed.address, other.address);
+        return other != seed && other.network == seed.network && are_one_machine(seed.address, other.address);
       };
       if (!seed.address.literal() &&
           std::ranges::count(options_.seeds, seed.address.host, &Address::host) > 0 &&
@@ -150,8 +149,22 @@ class GatewayChoice {
   std::vector<Address> search(Network network) {
     searched_ = true;
     if (options_.seeds.empty()) return {};
-    return find_gateways(larkspur_chain(network), options_.seeds, options_.proxy,
-                         GatewayBackend::kMostGateways);
+    const auto found =
+        find_gateways(larkspur_chain(network), options_.seeds, options_.proxy, GatewayBackend::kMostGateways);
+    return options_.proxy ? surely_different(found) : found;
+  }
+
+  // A seed's name and an IP address with its port may be one machine. So the more numerous kind stays.
+  static std::vector<Address> surely_different(const std::vector<Address>& found) {
+    std::vector<Address> kept;
+    std::ranges::copy_if(found, std::back_inserter(kept), [&](const Address& address) {
+      int more_names = 0;
+      for (const Address& other : found) {
+        if (other.port == address.port) more_names += other.literal() ? -1 : 1;
+      }
+      return address.literal() ? more_names <= 0 : more_names > 0;
+    });
+    return kept;
   }
 
   tl::expected<Network, std::string> find_network() {

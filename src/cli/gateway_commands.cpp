@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds kLongPoll = 55s;  // nginx waits for 60
 constexpr std::size_t kPayeeDigits = 16;         // as good as all 64, and each poll is shorter
+constexpr Minute kLongestLife = 60;
 
 bool is_page(const boost::json::object& page) {
   const auto is_entry = [](const boost::json::value& entry) {
@@ -57,13 +58,13 @@ class IncomingPayments {
     const Minute now = read_clocks().minute;
     // A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
     const bool is_start = std::exchange(is_first_, false) && now <= heard_at_ + 1;
-    if (page.contains("gap") || (cursor_.empty() && !is_start))
-      fmt::print(stderr, "Payments may have come and expired unseen. Check the balance.\n");
+    if (page.contains("gap") || (cursor_.empty() && !is_start)) say_gap();
     if (std::exchange(heard_at_, now) != now)
-      std::erase_if(shown_, [&](const auto& each) { return each.second + kLateBlocks < now; });
+      std::erase_if(
+          shown_, [&](const auto& each) { return each.second + kLateBlocks + kLongestLife + ahead_ < now; });
     cursor_ = text(page.at("next_after"));
     std::erase_if(cursor_, [](char letter) { return letter <= ' ' || letter > '~'; });
-    is_in_step_ = true;
+    is_in_step_ = trusts_clock_ = true;
     for (const boost::json::value& entry : page.at("entries").as_array()) {
       take_entry(entry);
       if (shown_count_ == count_) return true;
@@ -71,12 +72,26 @@ class IncomingPayments {
     return page.at("more") == true && !page.at("entries").as_array().empty();
   }
 
+  static void say_gap() {
+    fmt::print(stderr, "Payments may have come and expired unseen. Check the balance.\n");
+  }
+
+  // Unless it is this machine's clock that is fast.
+  bool is_replay(Minute expiry) {
+    if (expiry + kLateBlocks < heard_at_ && std::exchange(trusts_clock_, false)) {
+      const auto minute = gateways_.minute();
+      if (minute) ahead_ = heard_at_ - std::min(heard_at_, *minute);
+      if (!minute) say_gap();
+    }
+    return expiry + kLateBlocks + ahead_ < heard_at_;
+  }
+
   void take_entry(const boost::json::value& entry) {
     const Chain& chain = larkspur_chain(gateways_.network());
     const RawTx payment = larkspur_tx(from_hex(text(entry.at("hex"))).value_or(Bytes()));
     if (!payment.readable() || !to_hex(payee_of(payment)).starts_with(payee_)) return;
     const Header& header = payment.header();
-    if (header.expiry + kLateBlocks < heard_at_ || chain.check(payment) || !chain.verify(payment)) return;
+    if (chain.check(payment) || !chain.verify(payment) || is_replay(header.expiry)) return;
     if (!shown_.emplace(payment.id(), header.expiry).second) return;
     ++shown_count_;
     const std::string said = text(entry.at("state"));
@@ -103,7 +118,9 @@ class IncomingPayments {
   std::optional<std::uint64_t> count_;
   std::string cursor_;
   bool is_first_ = true;
-  bool is_in_step_ = true;  // the checker, on this page. One that is down would hold up each entry.
+  bool is_in_step_ = true;    // the checker, on this page. One that is down would hold up each entry.
+  bool trusts_clock_ = true;  // on this page
+  Minute ahead_ = 0;          // this machine's clock, of the gateways'
   Minute heard_at_ = read_clocks().minute;
   std::map<TxId, Minute> shown_;  // with their expiries, since a gateway that restarts lists them again
   std::uint64_t shown_count_ = 0;

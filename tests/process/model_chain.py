@@ -93,7 +93,7 @@ class ModelServer(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.chain, self.is_gateway, self.asked, self.given = chain, is_gateway, [], set()
         self.address = f"127.0.0.1:{self.server_port}"
-        self.cursor = str(self.server_port)
+        self.cursor, self.arrivals = str(self.server_port), []
         self.heal()
         Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
@@ -190,7 +190,7 @@ class ModelServer(ThreadingHTTPServer):
     def _get_payments(self, _, query):
         if query.get("after", self.cursor) != self.cursor:
             return refusal(410, "stale-cursor")
-        return 200, {"entries": [], "more": False, "next_after": self.cursor}
+        return 200, {"entries": self.arrivals, "more": False, "next_after": self.cursor}
 
     def _get_ids(self, _, query):
         bits, prefix = int(query["bits"]), int(query.get("prefix", "").ljust(64, "0"), 16)

@@ -9,13 +9,16 @@ from fcntl import LOCK_EX, flock
 from pathlib import Path
 
 import pytest
+from nacl.signing import SigningKey
 
 from light_wallets import KINDS
 from mock_gateways import MockGateway, MockNetwork
 from nodes import wait_for
+from payments import Wallet, tx_id
+from socks_proxies import Microsocks
 from test_clients import installed
 from test_orders import kind, only, stage
-from wallet_stage import Stage
+from wallet_stage import SEED, Stage
 
 __all__ = ["installed", "kind", "stage"]  # fixtures
 
@@ -73,6 +76,25 @@ def test_the_stand_in_gives_the_account_while_the_own_gateways_ledger_is_stale(s
     assert stage.chain.posted[stage.paid(25)].nonce == 1
 
 
+def test_an_own_gateway_that_gets_no_blocks_hides_no_cancellation(stage):
+    first = stage.paid(25)
+    stage.servers[0].stale_at = 0
+    assert stage.cancel(first).id
+
+
+@only("kind", "command-line")
+def test_through_a_proxy_no_gateway_is_struck_out_for_its_port(stage, tmp_path):
+    proxy, port = Microsocks(tmp_path / "socks"), stage.servers[0].server_port
+    stage.callback(proxy.stop)
+    proxy.start()
+    addresses = [*(server.address for server in stage.servers[1:]), f"127.0.0.2:{port}", f"localhost:{port}"]
+    file = stage.wallet.file.with_suffix(".gateways")
+    file.write_text("".join(f"{address} test\n" for address in addresses))
+    stage.wallet.addresses = []
+    assert stage.call("status", seed_node=addresses[-1], proxy=proxy.address)[0]
+    assert file.read_text().split()[::2] == addresses
+
+
 @only("kind", "command-line")
 def test_new_gateways_do_not_change_the_network(stage):
     stage.wallet.file.with_suffix(".gateways").write_text("gone.invalid:80 lark\n")
@@ -122,6 +144,17 @@ def test_a_watcher_that_loses_its_cursor_says_gap_however_soon_it_notices(stage)
     assert not has_said_gap()
     stage.servers[0].cursor = "new"
     wait_for(has_said_gap, "the gap")
+
+
+@only("is_older", False, True)
+def test_a_fast_clock_hides_no_arrival(stage, is_older):
+    payment = Wallet().pay(bytes(SigningKey(bytes.fromhex(SEED)).verify_key), minutes=20)
+    stage.set_all(is_older=is_older, arrivals=[{"id": tx_id(payment), "state": "seen", "hex": payment.hex()}])
+    stage.wallet.clock.set(stage.chain.minute + 40)
+    said, words = start_watching(stage), ['"gap"', "expired unseen"] if is_older else [tx_id(payment)]
+    wait_for(lambda: any(word in said.read_text() for word in words), "the payment, or a gap")
+    wait_for(lambda: stage.servers[0].asked.count("payments") > 2, "three polls")
+    assert said.read_text().count(tx_id(payment)) == (not is_older)
 
 
 def test_a_watchers_first_page_may_be_slow(stage):

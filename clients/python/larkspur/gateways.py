@@ -20,6 +20,7 @@ TRIES, RETRY_SECONDS = 4, 1
 FIRST_CHECK_SECONDS, SECOND_CHECK_SECONDS, CHECK_AFTER_RESEND_SECONDS = (1.5, 3), 1, 2
 DELIVERY_ROUNDS = 4
 ENOUGH_REFUSALS = 2
+NOBODY = "00" * 32  # a key
 OUT = "seen", "confirmed"
 LONGEST_PREFIX_BITS = 20  # no pool has enough ids to cut a list of those
 STAND_IN_SECONDS = 20  # after which the own gateway is tried again
@@ -146,7 +147,7 @@ class Gateways:
         self._quorum = min(2, len(ranked))
         self._chosen: tuple[Gateway, dict[str, Any]] | None = None
         self._chosen_at = 0.0
-        self._known_out: set[str] = set()
+        self._known_out: dict[str, str] = {}  # with their last states
 
     def fees(self) -> dict[str, Any]:
         """`min_fee` and `suggested`, for each byte. Above the chain's least, each is the lower of two gateways'.
@@ -197,7 +198,7 @@ class Gateways:
             if not delivery.is_taken:
                 break
             if comes_out(attempt == 0) or (is_last_carrier and delivery.takers_outvote_the_rest(self._quorum)):
-                self._known_out.add(payment.id)
+                self._known_out[payment.id] = "seen"
                 return payment.id
         raise delivery.trouble
 
@@ -206,13 +207,15 @@ class Gateways:
         payment_id, said = _hex_key(payment_id), []
         for state in filter(None, self._opinions(payment_id)):
             said.append(state)
-            if said.count(state) == self._quorum or (said == ["seen"] and payment_id in self._known_out):
+            if said.count(state) == self._quorum or (said == ["seen"] and self._is_no_news(payment_id)):
                 break
         else:
             if len(said) < self._quorum or "replaced" in said:
                 raise TimedOut(f"too few gateways answer, or agree, about payment {payment_id}")
             state = "seen" if set(OUT) <= set(said) or payment_id in self._known_out else "unknown"
-        (self._known_out.add if state in OUT else self._known_out.discard)(payment_id)
+        self._known_out.pop(payment_id, None)
+        if state in OUT:
+            self._known_out[payment_id] = state
         return state
 
     def is_plainly_confirmed(self, payment_id: str) -> bool:
@@ -229,7 +232,8 @@ class Gateways:
         `seen` is one gateway's word, and any other state two's. `{"type": "gap"}` says that some may have been missed.
         """
         payee, after, began_at, is_first = _hex_key(payee), "", time.time(), True
-        shown: dict[str, Payment] = {}  # a gateway that restarts lists them again
+        ahead = 0  # minutes by which this machine's clock is fast
+        shown: dict[str, int] = {}  # with their expiries, since a gateway that restarts lists them again
         while True:
             asked_at = time.monotonic()
             try:
@@ -241,16 +245,21 @@ class Gateways:
                 on_retry(why)
                 _sleep_until(asked_at + RETRY_SECONDS)
                 continue
+            oldest, may_be_fast = this_minute() - LATE_BLOCK_MINUTES, False
+            if any(payment.expiry < oldest for payment, _ in page.payments):  # a replay, or this machine's clock
+                minute = self._minute()
+                ahead, may_be_fast = ahead if minute is None else max(0, this_minute() - minute), minute is None
+            oldest -= ahead
             # A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
-            if page.gap or (not after and (not is_first or time.time() >= began_at + LATE_START_SECONDS)):
+            is_late = not is_first or time.time() >= began_at + LATE_START_SECONDS
+            if page.gap or may_be_fast or (not after and is_late):
                 yield {"type": "gap"}
             after, is_first = page.next_after, False
-            oldest = this_minute() - LATE_BLOCK_MINUTES
-            shown = {payment.id: payment for payment in shown.values() if payment.expiry >= oldest}
+            shown = {each: expiry for each, expiry in shown.items() if expiry + LONGEST_LIFE_MINUTES >= oldest}
             is_in_step = True  # or a checker that is down would hold up each of them
             for payment, state in page.payments:
                 if payment.id not in shown and payment.network == self._network and payment.expiry >= oldest:
-                    shown[payment.id] = payment
+                    shown[payment.id] = payment.expiry
                     is_in_step = is_in_step and (state == "seen" or self._is_seconded(own, payment.id, state))
                     yield {"type": "arrived", "payment": payment, "state": state if is_in_step else "seen"}
             if not page.more:
@@ -259,6 +268,22 @@ class Gateways:
     def _carriers_after(self, own: Gateway) -> list[Gateway]:
         stand_in = self._carriers.index(own) + 1
         return self._carriers[stand_in:]
+
+    def _is_no_news(self, payment_id: str) -> bool:
+        """Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block."""
+        with suppress(LarkspurError):
+            return self._known_out.get(payment_id) == "seen" and self._own()[0].account(NOBODY).get("watching", True)
+        return False
+
+    def _minute(self) -> int | None:
+        """The later of two gateways' times. Older ones name none."""
+        with suppress(LarkspurError):
+            own, fees = self._choose()
+            with suppress(TimedOut):
+                other = _first_answer(self._carriers_after(own) + self._checkers, self._quote)[1]
+                fees = max(fees, other, key=lambda quote: quote.get("minute", 0))
+            return fees.get("minute")
+        return None
 
     def _is_seconded(self, own: Gateway, payment_id: str, state: str) -> bool:
         """Whether a checker gives it that state too, under the usual prefix."""

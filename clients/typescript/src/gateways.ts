@@ -12,6 +12,7 @@ import { sleep } from "./transport.js";
 const MOST_GATEWAYS = 6;
 const [TRIES, RETRY_MS] = [4, 1_000];
 const [EARLIEST_CHECK_MS, LATEST_CHECK_MS, SECOND_CHECK_MS, CHECK_AFTER_RESEND_MS] = [1_500, 3_000, 1_000, 2_000];
+const NOBODY = "00".repeat(32); // a key
 const DELIVERY_ROUNDS = 4;
 const ENOUGH_REFUSALS = 2;
 const LONGEST_PREFIX_BITS = 20; // no pool has enough ids to cut a list of those
@@ -132,7 +133,7 @@ export class Gateways implements Backend {
   readonly #network: string;
   readonly #carriers: Gateway[];
   readonly #checkers: Gateway[];
-  readonly #knownOut = new Set<string>();
+  readonly #knownOut = new Map<string, State>();
   readonly #quorum: number;
   #chosen?: [Gateway, Quote];
   #chosenAt = 0;
@@ -189,7 +190,7 @@ export class Gateways implements Backend {
       const isLastCarrier = !(await delivery.handOn()) || delivery.waiting.length === 0;
       if (!delivery.isTaken) break;
       if ((await comesOut(round === 0)) || (isLastCarrier && (await delivery.takersOutvoteTheRest(this.#quorum)))) {
-        this.#knownOut.add(payment.id);
+        this.#knownOut.set(payment.id, "seen");
         return payment.id;
       }
     }
@@ -200,7 +201,7 @@ export class Gateways implements Backend {
   async state(paymentId: string): Promise<State> {
     const id = bytesToHex(keyBytes("id", paymentId));
     const state = await this.#agreedState(id);
-    if (isOut(state)) this.#knownOut.add(id);
+    if (isOut(state)) this.#knownOut.set(id, state);
     else this.#knownOut.delete(id);
     return state;
   }
@@ -217,10 +218,17 @@ export class Gateways implements Backend {
    */
   async *incoming(payee: string, watching: Watching = {}): AsyncGenerator<Incoming> {
     const shown = new Map<string, number>(); // with their expiries, since a gateway that restarts lists them again
+    let ahead = 0; // minutes by which this machine's clock is fast
     for await (const [own, page] of this.#pages(bytesToHex(keyBytes("payee", payee)), watching)) {
+      // A replay, or this machine's clock.
+      if (page.payments.some(({ payment }) => payment.expiry < thisMinute() - LATE_BLOCK_MINUTES)) {
+        const minute = await this.#minute().catch(silence);
+        if (minute === undefined) page.gap = true;
+        else ahead = Math.max(0, thisMinute() - minute);
+      }
       if (page.gap) yield { type: "gap" };
-      const oldest = thisMinute() - LATE_BLOCK_MINUTES;
-      for (const [id, expiry] of shown) if (expiry < oldest) shown.delete(id);
+      const oldest = thisMinute() - ahead - LATE_BLOCK_MINUTES;
+      for (const [id, expiry] of shown) if (expiry + LONGEST_LIFE_MINUTES < oldest) shown.delete(id);
       let isInStep = true; // or a checker that is down would hold up each of them
       for (const { payment, state } of page.payments) {
         if (shown.has(payment.id) || payment.network !== this.#network || payment.expiry < oldest) continue;
@@ -253,6 +261,20 @@ export class Gateways implements Backend {
 
   #carriersAfter(own: Gateway): Gateway[] {
     return this.#carriers.slice(this.#carriers.indexOf(own) + 1);
+  }
+
+  /** Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block. */
+  async #isNoNews(id: string): Promise<boolean> {
+    if (this.#knownOut.get(id) !== "seen") return false;
+    const account = await this.#own().then(([own]) => own.account(NOBODY)).catch(silence);
+    return account !== undefined && account.watching !== false;
+  }
+
+  /** The later of two gateways' times. Older ones name none. */
+  async #minute(): Promise<number | undefined> {
+    const [own, fees] = await this.#choose();
+    const other = await this.#firstQuote([...this.#carriersAfter(own), ...this.#checkers]).catch(silence);
+    return Math.max(fees.minute ?? 0, other?.[1].minute ?? 0) || undefined;
   }
 
   /** Whether a checker gives it that state too, under the usual prefix. */
@@ -311,7 +333,7 @@ export class Gateways implements Backend {
     const said: State[] = [];
     for await (const state of this.#opinions(id)) {
       if (!state) continue;
-      const isKnown = said.push(state) === 1 && state === "seen" && this.#knownOut.has(id);
+      const isKnown = said.push(state) === 1 && state === "seen" && (await this.#isNoNews(id));
       if (isKnown || said.filter((each) => each === state).length === this.#quorum) return state;
     }
     if (said.length < this.#quorum || said.includes("replaced")) throw new TimedOut(`too few gateways answer, or agree, about payment ${id}`);
