@@ -474,6 +474,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A short page passed for caught up](short-page-passed-for-caught-up.md)
 - [After a change of nodes, a removed key's sale had neither an end nor a gap](removed-keys-sale-was-lost.md)
 - [`Watch` stayed at a node whose chain repeated its last block](watch-stayed-at-a-stuck-chain.md)
+- [`Watch` never took a spare that got each block a little later](watch-never-took-a-late-spare.md)
 
 ## The suggested fee was wrong
 

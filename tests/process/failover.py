@@ -39,7 +39,7 @@ class Episode:
     buried: bool = one_of(False, True)
     expired: bool = one_of(False, True)
     at_return: str = one_of("", "alone", "closes", "closes", "killed", "frozen", "refusing")
-    afterwards: str = one_of("", "", "", "stuck")  # the victim's chain repeats its last block, and one more order comes
+    afterwards: str = one_of("", "", "", "stuck", "cut off")  # and one more order comes
 
     @classmethod
     def drawn(cls, seed, count):
@@ -123,16 +123,37 @@ class Failover(ExitStack):
             site.heal()
         self.wait_shipped()
         if episode.afterwards:
-            self.pay_past_a_stuck_chain(victim, spare)
+            self.pay_past(victim, spare, episode.afterwards)
 
-    def pay_past_a_stuck_chain(self, victim, spare):
+    def pay_past(self, victim, spare, fault):
+        """The victim's chain repeats its last block. Or it has no peer, but gets each block before the spare does."""
         self.played += 1
         self.wait_in_touch(spare)
-        wallet, key = self.funded_wallet(), self.processor.order(f"honest-{self.played}")
-        [sale], victim.repeats = self.spread([self.sign(wallet, key)]), self.chain.blocks
+        wallet, key, flags = self.funded_wallet(), self.processor.order(f"honest-{self.played}"), victim.node.flags
+        sale, rival = (self.sign(wallet, payee, nonce=0) for payee in (key, bytes(32)))  # so it is never `safe`
+        self.spread([sale, rival])
+        behind = victim if fault == "stuck" else spare
+        behind.repeats = self.chain.blocks
+        self.chain.add()
+        if fault == "cut off":
+            victim.wait_current()
+            with victim.gate.holding():
+                victim.node.stop()
+                victim.node.flags = flags[2:]
+                victim.node.restart()
         self.chain.add([sale], [wallet.account(10**6, 1)])
-        wait_for(lambda: self.has_shipped() or time.sleep(1) or self.chain.add(), "the order to ship", PATIENCE)
-        victim.heal()
+
+        def add_block():
+            time.sleep(1)
+            spare.repeats = spare.repeats and self.chain.blocks[:-1]
+            self.chain.add()
+
+        wait_for(lambda: self.has_shipped() or add_block(), "the order to ship", PATIENCE)
+        if fault == "cut off":
+            victim.node.stop()
+            victim.node.flags = flags
+        for site in self.sites:
+            site.heal()
 
     def cheat(self, episode, victim, spare, key):
         cheat, others = self.funded_wallet(), self.funded_wallet()

@@ -61,6 +61,7 @@ def test_nothing_ships_on_a_confirmation_that_a_fork_has_undone(failover, episod
     its_key_was_lost=Episode(reader="paused", folder="restored", expired=True, at_return="alone"),
     its_events_wait_for_the_disk=Episode(at_fork="hung", buried=True),
     its_chain_repeats_its_last_block=Episode(afterwards="stuck"),
+    it_is_cut_off_and_the_spare_lags=Episode(afterwards="cut off"),
     it_has_another_token=Episode(at_order="refusing", reader="stopped", at_return="refusing"),
 )
 def test_a_sale_that_one_node_cannot_tell_of_ships_from_the_other(failover, episode):

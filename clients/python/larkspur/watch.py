@@ -18,6 +18,7 @@ POLL_SECONDS = 0.1
 CHANGE_SECONDS = 2  # of a node's silence, after which a change that another has taken goes on without it
 READ_SECONDS = 5  # likewise for the reader
 SPREAD_SECONDS = 15  # a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
+LAG_SECONDS = 5  # that a block may take to reach a node
 RETURN_SECONDS = 5  # to a node that was left, since the reason for that may come with every block
 
 
@@ -58,6 +59,7 @@ class Watch:
         self._runs: dict[Copy, str] = {}  # in which each node was given all keys
         self._read_at: dict[Copy, float] = {}
         self._spread_by: dict[str, float] = {}  # when each key's last sale will have reached every node
+        self._tips = [(0, -math.inf)] * 2  # two at which the reader was caught up, with their times
         self._late_adds = 0  # of keys that somebody may have paid before any node had them
 
     @property
@@ -125,6 +127,7 @@ class Watch:
         """All events, for ever. It changes nodes if one fails, lags or has a gap, and some events then come again."""
         place = self._place = self._place_at(after)
         self._runs.clear()
+        self._tips = [(place.tip, -math.inf)] * 2
         for copy in self._copies:
             copy.owe({})  # so that it begins early everywhere
             if copy.node.address == place.source:
@@ -241,7 +244,10 @@ class Watch:
         if is_current:
             due = [copy for copy in rested if progress[copy].due is not None and progress[self._current].due is None]
             rested = [copy for copy in rested if copy in due or copy.outruns(self._place.highest)]
-        better = [copy for copy in rested if self._place.may_be_current(progress[copy], copy.recent_status())]
+            if time.monotonic() > self._tips[1][1] + LAG_SECONDS:
+                self._tips = [self._tips[1], (self._place.tip, time.monotonic())]
+        height = min(self._tips[0][0], self._place.tip)  # a spare that gets each block later never has the newest
+        better = [copy for copy in rested if self._place.may_be_current(progress[copy], copy.recent_status(), height)]
         if choices := better or (others if self._current.failure else []):
             self._current = min(choices, key=lambda copy: self._read_at.get(copy, -math.inf))
             self._read_at[self._current] = time.monotonic()

@@ -39,9 +39,9 @@ class Place:
         parts = self.cursor, self.lowest, self._began, due, self.highest, self.tip, block, self.source
         return "/".join(map(str, parts))
 
-    def may_be_current(self, node: Progress, status: dict[str, Any]) -> bool:
+    def may_be_current(self, node: Progress, status: dict[str, Any], height: int) -> bool:
         """Whether it is worth reading. Only a page can show that it is current."""
-        return bool(status.get("watching")) and (node.address == self.source or status["chain"]["height"] >= self.tip)
+        return bool(status.get("watching")) and (node.address == self.source or status["chain"]["height"] >= height)
 
     def take(self, node: Progress, page: dict[str, Any], keys_were_fresh: bool) -> tuple[list[dict[str, Any]], bool]:
         """Moves past a node's page. Returns the events that are news, and whether the reader has caught up."""

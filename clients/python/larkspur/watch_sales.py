@@ -50,7 +50,8 @@ class Sales:
             if not heights:
                 del self._heights[key]
             self.awaited.pop(key, None)
-            self.inherited.discard(key[:MARK_DIGITS])
+            if self.has_started_over:  # so this node tells all of the key's sales
+                self.inherited.discard(key[:MARK_DIGITS])
         needless = told & self.removed
         self.unchecked -= told
         self.removed -= told

@@ -12,6 +12,7 @@ const POLL_MS = 100;
 const CHANGE_MS = 2000; // of a node's silence, after which a change that another has taken goes on without it
 const READ_MS = 5000; // likewise for the reader
 const SPREAD_MS = 15_000; // a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
+const LAG_MS = 5000; // that a block may take to reach a node
 const RETURN_MS = 5000; // to a node that was left, since the reason for that may come with every block
 
 export interface Page {
@@ -48,6 +49,7 @@ export class Watch {
   readonly #spreadBy = new Map<string, number>(); // when each key's last sale will have reached every node
   #current: Copy;
   #place: Place;
+  #tips = { older: 0, newer: 0, at: -Infinity }; // at which the reader was caught up
   #lateAdds = 0; // of keys that somebody may have paid before any node had them
 
   constructor(name: string, nodes: readonly LarkspurNode[], options: WatchOptions) {
@@ -115,6 +117,7 @@ export class Watch {
   async *pages({ after = "", signal }: Resuming = {}): AsyncGenerator<Page> {
     const place = (this.#place = this.#placeAt(after));
     this.#runs.clear();
+    this.#tips = { older: place.tip, newer: place.tip, at: -Infinity };
     for (const copy of this.#copies) {
       copy.owe([], true); // so that it begins early everywhere
       if (copy.node.address === place.source) this.#current = copy;
@@ -232,9 +235,12 @@ export class Watch {
     const readAt = (copy: Copy) => this.#readAt.get(copy) ?? -RETURN_MS;
     const isDue = (copy: Copy) => this.#progress(copy).due !== undefined;
     const others = this.#othersThatAreWell().sort((one, another) => readAt(one) - readAt(another));
+    const [{ tip }, now] = [this.#place, performance.now()];
+    if (isCurrent && now > this.#tips.at + LAG_MS) this.#tips = { older: this.#tips.newer, newer: tip, at: now };
+    const height = Math.min(this.#tips.older, tip); // a spare that gets each block later never has the newest
     const [better] = others
       .filter((copy) => readAt(copy) < performance.now() - RETURN_MS && (!isCurrent || (isDue(copy) && !isDue(this.#current)) || copy.outruns(this.#place.highest)))
-      .filter((copy) => this.#place.mayBeCurrent(this.#progress(copy), copy.recentStatus()));
+      .filter((copy) => this.#place.mayBeCurrent(this.#progress(copy), copy.recentStatus(), height));
     const choice = better ?? (this.#current.failure && others[0]);
     if (choice) this.#readAt.set((this.#current = choice), performance.now());
   }

@@ -54,8 +54,8 @@ export class Place {
   }
 
   /** Whether it is worth reading. Only a page can show that it is current. */
-  mayBeCurrent(node: Progress, status: Status | undefined): boolean {
-    return status?.watching === true && (node.address === this.source || status.chain.height >= this.tip);
+  mayBeCurrent(node: Progress, status: Status | undefined, height: number): boolean {
+    return status?.watching === true && (node.address === this.source || status.chain.height >= height);
   }
 
   /** Moves past a node's page. Gives the events that are news, and whether the reader has caught up. */

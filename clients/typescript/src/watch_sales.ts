@@ -50,7 +50,7 @@ export class Sales {
       if (["replaced", "expired", "unknown"].includes(event.type)) heights.delete(event.id);
       if (heights.size > 0) this.#heights.set(key, heights);
       else this.#heights.delete(key);
-      this.inherited.delete(markOf(key));
+      if (this.hasStartedOver) this.inherited.delete(markOf(key)); // so this node tells all of the key's sales
       this.awaited.delete(key);
       this.unchecked.delete(key);
       if (this.removed.delete(key)) needless.push(key);
