@@ -1,6 +1,7 @@
 // A wallet in a web page, with no node. docs/shops-and-wallets/light-wallets.md says how to run it.
 // It keeps its key in the browser's storage, unencrypted, so use it only on a test network.
 import { Gateways, InDoubt, Key, NotPaid, Wallet } from "larkspur-client";
+import { durableSettings, keepFirst, quickSettings } from "./settings.js";
 
 const network = "test";
 const find = (selector) => document.querySelector(selector);
@@ -10,11 +11,17 @@ const unanswered = new Map(); // the ids of the orders that this page has yet to
 let key, gateways, wallet;
 let lastQuestion = Promise.resolve();
 
-function open(settings) {
+async function open(offered) {
+  void new Gateways(offered.gateways, new Key(offered.seed), { network }); // which refuse what is mistyped
+  const settings = await keepFirst(offered);
+  show(settings);
+  if (settings.seed !== offered.seed) say("This browser had a wallet already, so that one is open.");
+}
+
+function show(settings) {
   key = new Key(settings.seed);
   gateways = new Gateways(settings.gateways, key, { network });
   wallet = new Wallet(key, gateways, { network, storage: localStorage });
-  localStorage.setItem("settings", JSON.stringify(settings));
   find("#key").textContent = key.public;
   [find("#setup").hidden, find("main").hidden] = [true, false];
   say("");
@@ -99,10 +106,10 @@ async function finishEarlierPayments() {
 }
 
 function onSubmit(selector, take) {
-  find(selector).addEventListener("submit", (event) => {
+  find(selector).addEventListener("submit", async (event) => {
     event.preventDefault();
     try {
-      take(Object.fromEntries(new FormData(event.target)));
+      await take(Object.fromEntries(new FormData(event.target)));
     } catch (error) {
       say(error.message);
     }
@@ -111,6 +118,10 @@ function onSubmit(selector, take) {
 
 onSubmit("#setup", (form) => open({ gateways: form.gateways.trim().split(/[\s,]+/), seed: form.seed || Key.generate().seed }));
 onSubmit("#pay", (form) => pay({ payee: form.payee.trim(), amount: BigInt(form.amount), memo: new TextEncoder().encode(form.memo) }));
-const saved = localStorage.getItem("settings");
-if (saved) open(JSON.parse(saved));
-else find("#setup").hidden = false;
+if (quickSettings()) {
+  show(quickSettings());
+  keepFirst().catch((error) => say(error.message));
+} else {
+  find("#setup").hidden = false;
+  if (await durableSettings()) say("This browser has a wallet already, which the form will open.");
+}

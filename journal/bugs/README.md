@@ -432,6 +432,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Over plain HTTP, one tab erased another's payment](tabs-without-locks.md)
 - [Two first commands drew two lists of gateways](two-lists-of-gateways.md)
 - [The command line could send a payment whose line was not on the disk](failed-sync-was-trusted.md)
+- [The web wallet lost a key that had been paid](web-wallet-lost-its-key.md)
 
 ## A light wallet took silence for an answer, or one gateway for two
 

@@ -66,6 +66,14 @@ def test_an_order_whose_page_died_as_it_was_answered_is_shown_after_a_reload(sta
     assert answer_of(page).startswith("Sent") and list(page.rows()) == list(stage.chain.posted)
 
 
+def test_the_key_outlasts_a_crash_that_loses_local_storage_and_a_second_set_up(stage, page, browser):
+    key = browser.text("#key")
+    browser.evaluate("localStorage.clear()")
+    browser.driver.refresh()
+    page.submit("#setup", gateways=stage.wallet.addresses[0])
+    assert browser.wait_for(lambda: browser.text("#key")) == key
+
+
 def test_tabs_that_load_together_and_the_one_that_failed_pay_each_order_once(stage, page, browser):
     for amount in 25, 26, 27:
         leave_unfinished_but_confirmed(stage, page, amount)
