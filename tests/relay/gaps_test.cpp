@@ -422,6 +422,71 @@ TEST(Gaps, NoneIsReportedWhileTheOnlyHolderIsSlowAndKeepsDelivering) {
   EXPECT_THAT(shop.gaps, IsEmpty());
 }
 
+TEST(Gaps, NoneIsReportedWhileFreshPaymentsFillALineOfAnySpeed) {
+  for (const std::size_t speed : {6'000, 8'000, 10'000, 12'000, 16'000, 24'000}) {
+    TestNetwork network;
+    TestNode& peer = *holders(network, 1, {payment(0)})[0];
+    TestNode& shop = network.add(home());
+    TestLink& link = network.dial(shop, peer);
+    network.run(kSettle);
+    link.back.bytes_per_second = speed;
+    for (std::uint64_t second = 0; second < 60; ++second) {
+      network.inject(peer, payments(1 + 100 * second, 100));
+      network.run(1s);
+      if (second == 10) confirm(network, {&shop}, {payment(0)});
+    }
+    ASSERT_TRUE(network.run_until([&] { return shop.has(payment(0)); }, 5min));
+    EXPECT_THAT(gaps_of(shop), IsEmpty()) << speed;
+  }
+}
+
+TEST(Gaps, OneForWhatAHolderIsTooSlowToSendInTimeSaysThatItIsAwaited) {
+  TestNetwork network;
+  const auto paid = payments(0, 600);
+  TestNode& shop = network.add(home());
+  network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = 2000;
+  for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
+  confirm(network, {&shop}, paid);
+  ASSERT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, 5min));
+  ASSERT_FALSE(shop.gaps.empty());
+  EXPECT_TRUE(std::ranges::all_of(shop.gaps, &action::ReportGap::awaited));
+}
+
+TEST(Gaps, NoneIsReportedForWhatASlowSoleHolderDeliversInTime) {
+  for (const std::size_t speed : {1500, 2000, 2500, 3000}) {
+    for (const std::size_t seconds : {8, 12, 16, 18, 20, 22, 24}) {
+      TestNetwork network;
+      const auto paid = payments(0, speed * seconds / payment(0).size());
+      TestNode& shop = network.add(home());
+      network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = speed;
+      for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
+      confirm(network, {&shop}, paid);
+      const bool in_time = network.run_until([&] { return shop.pool.end() == paid.size(); }, kReturn - 3s);
+      EXPECT_TRUE(in_time || seconds > 8) << speed;
+      network.run(3s);
+      EXPECT_TRUE(in_time ? shop.gaps.empty() : shop.gaps.size() + shop.pool.end() >= paid.size())
+          << speed << " " << seconds << " " << in_time;
+    }
+  }
+}
+
+TEST(Gaps, PeersThatWithholdTheirAnswersPutOffNoGap) {
+  const auto gaps_in_time = [](int withholders) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    for (int peer = 0; peer < 8; ++peer) {
+      TestLink& link = network.dial(shop, network.add(listening()));
+      if (peer < withholders) link.back.tamper = lose<wire::Bodies>;
+    }
+    confirm(network, {&shop}, {payment(1)});
+    network.run(kReturn);
+    for (const action::ReportGap& gap : shop.gaps) EXPECT_EQ(gap.awaited, withholders > 0);
+    return shop.gaps.size();
+  };
+  for (int withholders = 0; withholders <= 8; ++withholders)
+    EXPECT_EQ(gaps_in_time(withholders), 1U) << withholders;
+}
+
 TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
   TestNetwork network;
   TestNode& shop = network.add(home());
@@ -559,7 +624,7 @@ TEST(Gaps, AreExactlyWhatTheHonestPeerLacksWhateverOthersSayAndWhateverTheChainD
   }
 }
 
-TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndOnlyMostWithholdingHoldsUpATrueOne) {
+TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndHoldUpNoTrueOne) {
   for (const int withholders : {0, 4, 7}) {
     TestNetwork network;
     const auto paid = payments(0, 2000);
@@ -573,7 +638,7 @@ TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndOnlyMostWithholdingHo
     confirm(network, {&shop}, {payment(9000)});
     EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, kPromised));
     network.run(kReturn - network.time().time_since_epoch());
-    EXPECT_EQ(gaps_of(shop), std::vector(withholders <= 4 ? 1 : 0, payment(9000).id()));
+    EXPECT_EQ(gaps_of(shop), std::vector{payment(9000).id()});
   }
 }
 

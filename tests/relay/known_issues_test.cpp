@@ -12,52 +12,6 @@ namespace {
 
 using ::testing::IsEmpty;
 
-// This one holds.
-TEST(Gaps, NoneIsReportedWhileFreshPaymentsFillALineOfAnySpeed) {
-  for (const std::size_t speed : {6'000, 8'000, 10'000, 12'000, 16'000, 24'000}) {
-    TestNetwork network;
-    TestNode& peer = *holders(network, 1, {payment(0)})[0];
-    TestNode& shop = network.add(home());
-    TestLink& link = network.dial(shop, peer);
-    network.run(kSettle);
-    link.back.bytes_per_second = speed;
-    for (std::uint64_t second = 0; second < 60; ++second) {
-      network.inject(peer, payments(1 + 100 * second, 100));
-      network.run(1s);
-      if (second == 10) confirm(network, {&shop}, {payment(0)});
-    }
-    ASSERT_TRUE(network.run_until([&] { return shop.has(payment(0)); }, 5min));
-    EXPECT_THAT(gaps_of(shop), IsEmpty()) << speed;
-  }
-}
-
-TEST(KnownIssue, NoGapIsReportedForWhatASlowSoleHolderIsSending) {
-  TestNetwork network;
-  const auto paid = payments(0, 600);
-  TestNode& shop = network.add(home());
-  network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = 2000;
-  for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
-  confirm(network, {&shop}, paid);
-  ASSERT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, 5min));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 0U), "shop.gaps");
-}
-
-TEST(KnownIssue, PeersThatWithholdTheirAnswersPutOffNoGap) {
-  const auto gaps_in_time = [](int withholders) {
-    TestNetwork network;
-    TestNode& shop = network.add(home());
-    for (int peer = 0; peer < 8; ++peer) {
-      TestLink& link = network.dial(shop, network.add(listening()));
-      if (peer < withholders) link.back.tamper = lose<wire::Bodies>;
-    }
-    confirm(network, {&shop}, {payment(1)});
-    network.run(kReturn);
-    return shop.gaps.size();
-  };
-  ASSERT_EQ(gaps_in_time(4), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps_in_time(7), 1U), "gaps_in_time");
-}
-
 TEST(KnownIssue, APeerThatPaysForALongFlowInOneBlockPutsOffNoGap) {
   TestNetwork network;
   const auto hoard = payments(1, 2000);

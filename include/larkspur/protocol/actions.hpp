@@ -48,6 +48,8 @@ struct ReportGap {
   // Set if the relay has only run out of memory for it, and a peer may hold it until this minute. A shell
   // that can keep it reports nothing, and gives it to `Relay::seek` later.
   std::optional<Minute> may_be_held_until;
+  // A connected peer may yet send it. That peer is too slow, or has not answered.
+  bool awaited = false;
 };
 
 }  // namespace action

@@ -19,7 +19,9 @@
 // that those bytes take on a very slow link, and never more than 10 s ahead. If they were slow, the others
 // are asked once more, so that no gap rests on old answers. These times run only while the node has peers and
 // its own line is not congested. Slow peers can fake congestion, so one prompt peer is enough for the asking
-// to go on.
+// to go on. Nor can most peers put it off: those that have sat on a request for 15 s count towards the half.
+// One that delivers at any speed has until just before the shop's 30 s are over.
+// A gap that some peer has not denied says so, since only the time has run out.
 //
 // A node with no peer reports no gap, since it can't tell whether a node in its reach holds the payment. The
 // asking starts afresh with its next peer.
@@ -107,6 +109,7 @@ class MissedPayments {
     std::optional<Duration> half_answered_at;
     boost::container::flat_set<PeerId> answered;  // in this round
     bool from_old_block = false;
+    bool awaited = false;     // a peer was given up on
     std::vector<TxId> shown;  // these join `ids` at `kReported`
 
     bool takes(const MissedPayment& missed, Duration at) const {
@@ -123,9 +126,11 @@ class MissedPayments {
   struct Peer {
     std::vector<Asked> asked;
     std::optional<Asked> out_of_turn;
-    Duration brought_at{};  // its 10 s count from here
+    Duration brought_at{};      // its 10 s count from here
+    Duration delivers_until{};  // unless it brings another by then
     bool may_have_more = false;
     Time asked_at = kLongAgo;
+    Duration owes_since{};                         // the answer to `asked`
     std::size_t batch = tuning::kMissedIdsAtOnce;  // ids
   };
 
@@ -142,6 +147,7 @@ class MissedPayments {
   void cross_off(Group& group);
   void report(Group& group);
   void ask_again(Group& group, Stage stage);
+  bool withholds(PeerId peer, const Group& group) const;
   void age(Group& group);
   std::size_t repeat_newest_gaps();
   void repeat_gaps();
