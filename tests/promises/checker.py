@@ -12,12 +12,13 @@ from .record import Violation
 from .wallet import JUNK, SPAM
 from .wire import short_id
 
-BUSY = {"pool-full", "queue-full", "disk-failed"}
-TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded", "ledger-behind"}
+BUSY = {"pool-full", "queue-full", "disk-failed", "first-hop-away"}
+TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded", "ledger-behind", "first-hop-away"}
 # The promise is "about 100 ms", which test_api.py holds a quiet node to. This bound is for a node under load.
 SLOWEST_SHOWING = 1
 # The documents give no time for a node to notice that its send proxy has died, or works again.
 SLOWEST_PROXY_NEWS = 5
+SLOWEST_REDIAL, LONGEST_WAIT_FOR_HOPS = 3, 20
 
 
 def check(record):
@@ -89,8 +90,20 @@ def _rival_may_have_been_unsynced(record, refusal, rivals, pooled):
                and pooled.get((refusal.node, one.tx), math.inf) >= stop for stop in stops for one in record.submissions)
 
 
+def _waits_for_hops(record, refusal):
+    """Every honest hop was out of reach, and not all of them for too long. A hostile one may hang up at any time."""
+    def away_since(hop):
+        # A node that was stopped itself begins to wait when it returns.
+        return max((fault.end if fault.kind != "partition" and refusal.node in fault.nodes else fault.start
+                    for fault in record.outages(refusal.node, hop)
+                    if fault.start <= refusal.answered and refusal.sent <= fault.end + SLOWEST_REDIAL), default=None)
+
+    since = [away_since(hop) for hop in record.hops.get(refusal.node, ()) if hop in record.public]
+    return since and None not in since and refusal.sent - max(since) <= LONGEST_WAIT_FOR_HOPS + SLOWEST_REDIAL
+
+
 def refusals(record):
-    """A valid submission is refused only for a rival in that pool, a pool half full, overload, or a proxy that is down."""
+    """A valid submission is refused only for a rival in that pool, a pool half full, overload, or an absent proxy or hops."""
     rivals = _rivals(record)
     pooled = {(r.node, e.tx): e.at for r in reversed(record.readings) for e in r.entries if e.tx in rivals}
     sizes, half_full = {}, math.inf
@@ -115,6 +128,8 @@ def refusals(record):
         if one.code == "proxy-down":
             return any(fault.start <= one.answered and one.sent <= fault.end + SLOWEST_PROXY_NEWS
                        for fault in record.proxy_outages(one.node))
+        if one.code == "first-hop-away":
+            return _waits_for_hops(record, one)
         if one.status in (402, 422):
             return one.status == 402 and one.answered >= half_full
         overloaded = any(start <= one.answered and one.sent <= end for start, end in record.overloads)

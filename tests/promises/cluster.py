@@ -81,19 +81,28 @@ class Cluster:
             first = hostile + honest[: 8 - len(hostile)]
             targets[name] = self.random.sample(first, len(first)) + honest[8 - len(hostile) :]
         self.dialled = {name: [peer for peer in targets[name][:8] if peer in targets] for name in targets}
-        self.network = Network([(a, b, self.random.uniform(0.005, 0.05)) for a in targets for b in targets[a]])
+        hops = self.record.hops = {name: self._draw_hops(name) for name in targets}
+        self.network = Network([(a, b, self.random.uniform(0.005, 0.05))
+                                for a in targets for b in dict.fromkeys(targets[a] + hops[a])])
         for name in targets:
             flags = self.flags + (["--pool-mb", self.plan.pool_mb] if self.plan.pool_mb else [])
             flags += await self._own_flags(name)
-            for target in targets[name]:
-                flags += ["--connect", f"127.0.0.1:{self.network.ports[name, target]}"]
-                if target not in self.plan.public:
-                    self.network.addresses[target] = await self.attacker.listen_for(name)
+            for flag, dialled in ("--connect", targets[name]), ("--quiet-hop", hops[name]):
+                for target in dialled:
+                    flags += [flag, f"127.0.0.1:{self.network.ports[name, target]}"]
+                    if target not in self.plan.public:
+                        self.network.addresses[target] = await self.attacker.listen_for(name)
             self.nodes[name] = Node(self.folder / name, name in self.plan.public, flags, self.random.randint(-60, 60))
         self.network.dark += self.record.nodes
         self.network.apply()
         await asyncio.gather(*map(self._start, self.nodes))
         await asyncio.gather(*(node.ready() for node in self.nodes.values()))
+
+    def _draw_hops(self, name):
+        if not self.plan.quiet_hops:
+            return []
+        hostile = [f"hostile-hop-{name}"] if self.plan.hostile and self.record.nodes.index(name) % 3 == 0 else []
+        return hostile + self.random.sample([other for other in self.plan.public if other != name], 2 - len(hostile))
 
     async def _discover(self):
         """No proxy lies between these nodes. Each public one has an IP address of its own."""

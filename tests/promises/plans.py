@@ -39,6 +39,7 @@ class Plan:
     syndicate_at: float | None = None  # When a payer with 1,000 accounts spends twice from each.
     crowd: bool = False  # Many payers, and repeats that land just behind their originals.
     proxy_faults: list[Fault] = dataclasses.field(default_factory=list)  # If any, each home node has a send proxy.
+    quiet_hops: bool = False  # Own payments leave by two quiet links, as they do on a large network.
     replay: str = ""
 
 
@@ -63,6 +64,12 @@ def mayhem(plan, draw, rate):
     for kind in STOPS * 2:
         _add_stop(plan, _random_fault(draw, plan, kind, draw.uniform(1, 26), draw.uniform(0.5, 8)))
     plan.faults.append(_random_fault(draw, plan, "partition", draw.uniform(14, 24), draw.uniform(2, 9)))
+
+
+def quiet(plan, draw, rate):
+    """The same, with quiet links. Every third node has a hop that swallows its payments."""
+    mayhem(plan, draw, rate)
+    plan.quiet_hops = True
 
 
 def blackouts(plan, draw, rate):
@@ -221,7 +228,7 @@ def with_crowd(kind):
     return both
 
 
-KINDS = {kind.__name__: kind for kind in (mayhem, blackouts, split, full, spike, orphaned)}
+KINDS = {kind.__name__: kind for kind in (mayhem, quiet, blackouts, split, full, spike, orphaned)}
 CHAIN_KINDS = {kind.__name__: kind for kind in (chain, fees, spam, alerts)}
 CHAIN_KINDS |= {f"chain-{kind.__name__}": with_chain(kind) for kind in (mayhem, blackouts, split)}
 CROWD_KINDS = {f"crowd-{kind.__name__}": with_crowd(kind) for kind in (flicker, blackouts, split, full, peak, fees)}

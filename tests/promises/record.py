@@ -85,6 +85,7 @@ class Record:
     stalls: list[tuple[float, float]] = field(default_factory=list)  # When the checker itself could not look.
     deaths: list[tuple[str, str]] = field(default_factory=list)  # Nodes that exited unasked, and their logs.
     chain: ChainRecord | None = None
+    hops: dict[str, list[str]] = field(default_factory=dict)  # Where each node's quiet links go.
     proxied: list[str] = field(default_factory=list)  # The nodes that have a send proxy.
     proxy_faults: list[Fault] = field(default_factory=list)  # Crashes and pauses of those proxies, by their nodes.
 
@@ -105,6 +106,11 @@ class Record:
 
     def disturbed(self, node, start, end):
         return self.next_stop(node, start) <= end
+
+    def outages(self, node, peer):
+        """The faults that keep the two apart."""
+        return [fault for fault in self.faults if (hit := {node, peer} & set(fault.nodes))
+                and (fault.kind != "partition" or len(hit) == 1)]
 
     def proxy_outages(self, node):
         return [fault for fault in self.proxy_faults if node in fault.nodes]

@@ -51,6 +51,12 @@ def refuse(record, status=503, code="pool-full", spend=b"r", answered=150.1, ret
     return record
 
 
+def for_hops(record, start, end, *away):
+    record.public, record.home, record.hops = NODES, [], {"hub": ["relay", "home"]}
+    record.faults.append(Fault("pause", list(away), start, end))
+    refuse(record, code="first-hop-away")
+
+
 def append(record, node, seq, tx):
     reading(record, node, "last").entries.append(Entry(seq, tx, 160, 199))
     return record
@@ -127,6 +133,11 @@ CASES = {
         lambda r: with_proxy(deliver(r, 124, *NODES), "home", 100.5, 115), set()),
     "but only once": (lambda r: with_proxy(deliver(r, 126, *NODES), "home", 100.5, 115), {"late"}),
     "nor for what has got out": (lambda r: with_proxy(deliver(r, 116, "relay"), "home", 103, 115), {"late"}),
+    "refused while both hops are away": (lambda r: for_hops(r, 140, 149, "relay", "home"), set()),
+    "refused though one hop is up": (lambda r: for_hops(r, 140, 149, "relay"), {"refused-needlessly"}),
+    "refused long after the hops' return": (lambda r: for_hops(r, 140, 145, "relay", "home"), {"refused-needlessly"}),
+    "refused for hops for too long": (lambda r: for_hops(r, 125, 160, "relay", "home"), {"refused-needlessly"}),
+    "refused for hops that it lacks": (lambda r: refuse(r, code="first-hop-away"), {"refused-needlessly"}),
     "refused while the proxy is down": (lambda r: with_proxy(refuse(r, code="proxy-down"), "hub", 140, 149), set()),
     "refused long after its return": (
         lambda r: with_proxy(refuse(r, code="proxy-down"), "hub", 140, 144), {"refused-needlessly"}),

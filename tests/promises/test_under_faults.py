@@ -28,6 +28,7 @@ def test_the_promises_hold(name):
     assert run.hostile_company() > 0.25
     assert name != "blackouts" or run.writes_lost
     assert name != "orphaned" or any(link.node == DISCOVERERS and link.sightings for link in record.forwarded)
+    assert name != "quiet" or any(one.code == "first-hop-away" for one in record.submissions)
     assert name != "full" or any(one.code == "pool-full" for one in record.submissions)
 
 
