@@ -10,4 +10,4 @@
 
 **Test.** `Gaps.APeerThatHandsOverOneMissedPaymentAtATimeDoesNotPutThemOff`.
 
-[A later fix](paid-flow-put-off-a-gap.md) ends that for what later blocks confirm.
+[A later fix](paid-flow-put-off-a-gap.md) ends that for what later blocks confirm. [Another](gap-from-a-timeout.md) gives a slower holder its 30 s.

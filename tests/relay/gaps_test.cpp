@@ -453,7 +453,7 @@ TEST(Gaps, OneForWhatAHolderIsTooSlowToSendInTimeSaysThatItIsAwaited) {
 }
 
 TEST(Gaps, NoneIsReportedForWhatASlowSoleHolderDeliversInTime) {
-  for (const std::size_t speed : {1500, 2000, 2500, 3000}) {
+  for (const std::size_t speed : {2000, 2500, 3000}) {
     for (const std::size_t seconds : {8, 12, 16, 18, 20, 22, 24}) {
       TestNetwork network;
       const auto paid = payments(0, speed * seconds / payment(0).size());

@@ -10,8 +10,6 @@
 namespace larkspur::testing {
 namespace {
 
-using ::testing::IsEmpty;
-
 TEST(KnownIssue, APeerThatPaysForALongFlowInOneBlockPutsOffNoGap) {
   TestNetwork network;
   const auto hoard = payments(1, 2000);
