@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 import sys
-from functools import cache
+from functools import cache, wraps
 from pathlib import Path
 
 import pytest
@@ -29,8 +29,15 @@ def fails_by(*kinds):
 
 
 def usually_fails(*kinds):
-    """It depends on the timing of real processes."""
-    return pytest.mark.xfail(raises=broken(*kinds), reason="a known issue: " + ", ".join(kinds))
+    """It depends on the timing of real processes. So the bug has five runs to show, and is called gone after those."""
+    def repeated(test):
+        @fails_by(*kinds)
+        @wraps(test)
+        def five_times():
+            for _ in range(5):
+                test()
+        return five_times
+    return repeated
 
 
 def run(command, violation):

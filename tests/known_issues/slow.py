@@ -139,9 +139,13 @@ def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 
 
-@pytest.mark.parametrize("case", ["thin", pytest.param("far", marks=usually_fails("BUG"))])
-def test_one_honest_peer_is_enough_after_an_echo_on_any_line(case):
-    script("echo_on_a_poor_line", case)
+def test_one_honest_peer_is_enough_after_an_echo_on_a_thin_line():
+    script("echo_on_a_poor_line", "thin")
+
+
+@usually_fails("BUG")
+def test_one_honest_peer_is_enough_after_an_echo_on_a_far_line():
+    script("echo_on_a_poor_line", "far")
 
 
 def test_one_hostile_peer_adds_little_on_a_thin_line_with_a_deep_queue():
