@@ -150,10 +150,10 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   }
 }
 
-void AddressBook::restore_fallbacks(std::span<const NetAddress> addresses) {
-  for (std::size_t place = 0; place < std::min(addresses.size(), kMostSources * kFallbacks); ++place) {
+void AddressBook::restore_fallbacks(std::span<const Fallback> fallbacks) {
+  for (std::size_t place = 0; place < std::min(fallbacks.size(), kMostSources * kFallbacks); ++place) {
     if (place % kFallbacks == 0) buckets_.push_back({buckets_.size(), RateLimiter(kCredit)});
-    buckets_.back().fallbacks.push_back({{rank_of(addresses[place]), addresses[place]}});
+    buckets_.back().fallbacks.push_back(fallbacks[place]);
   }
 }
 
@@ -261,7 +261,9 @@ void AddressBook::forget(const NetAddress& address) {
 }
 
 void AddressBook::forget_dead_fallbacks(Time before) {
-  const auto dead = [&](const Fallback& each) { return each.dials > 2 && each.first_tried_at < before; };
+  const auto dead = [&](const Fallback& each) {
+    return each.keeps_failing() && each.first_tried_at < before;
+  };
   for (Bucket& bucket : buckets_) std::erase_if(bucket.fallbacks, dead);
 }
 

@@ -61,6 +61,8 @@ struct Fallback : NewAddress {
   std::uint8_t dials = 0;  // since it last answered
   Time tried_at = kLongAgo;
   Time first_tried_at = kNever;  // of those dials
+
+  bool keeps_failing() const { return dials > 2; }
 };
 
 class AddressBook {
@@ -90,7 +92,7 @@ class AddressBook {
   // A node that dialled us from `caller` says where it listens.
   void hear_caller(Time now, const NetAddress& caller, NetAddress claimed);
   // Takes back the fallbacks of an earlier run. They give way to new sources, as old ones do.
-  void restore_fallbacks(std::span<const NetAddress> addresses);
+  void restore_fallbacks(std::span<const Fallback> fallbacks);
   std::span<const Bucket> buckets() const { return buckets_; }
   // How many groups it knows a node in, up to `most`. Callers are left out, since anybody can be one.
   std::size_t groups_known(std::size_t most) const;

@@ -41,12 +41,15 @@ OutboundSelector::OutboundSelector(Time now, Options options, const std::optiona
       visits_(now, birth(now, saved), options.listens),
       dials_(kDials),
       anchors_to_ask_(options.asks_anchors ? options.slots : 0),
-      due_(now) {
+      due_(now),
+      polled_at_(now) {
   if (!saved) return;
-  std::vector<NetAddress> fallbacks;
-  for (const auto& [address, role] : saved->entries) {
+  std::vector<Fallback> fallbacks;
+  for (const auto& [address, role, absence] : saved->entries) {
     if (role == SavedBook::Role::kFallback) {
-      fallbacks.push_back(address);
+      Fallback& fallback = fallbacks.emplace_back(Fallback{{book_.rank_of(address), address}});
+      fallback.dials = absence.count() > 0 ? 1 : 0;
+      fallback.first_tried_at = now - absence;
       continue;
     }
     TriedAddress* entry = book_.prove(now, address, std::nullopt);
@@ -55,11 +58,12 @@ OutboundSelector::OutboundSelector(Time now, Options options, const std::optiona
                         .address = address,
                         .state = TriedAddress::State::kDown,
                         .anchor = true,
-                        .answered_at = now});
+                        .answered_at = now - absence});
     }
     if (entry == nullptr) continue;
     entry->anchor = role != SavedBook::Role::kTried;
     entry->tried_at = kLongAgo;
+    entry->answered_at = now - absence;
     if (role == SavedBook::Role::kFirstHop) table_.set_first_hop(entry->rank);
   }
   book_.restore_fallbacks(fallbacks);
@@ -68,21 +72,28 @@ OutboundSelector::OutboundSelector(Time now, Options options, const std::optiona
 SavedBook OutboundSelector::save() const {
   using enum SavedBook::Role;
   SavedBook saved{.key = book_.key()};
+  const auto add = [&](const NetAddress& address, SavedBook::Role role, bool fails, Time since) {
+    const Duration absence =
+        fails ? std::clamp<Duration>(polled_at_ - since, {}, SavedBook::kLongestAbsence) : Duration{};
+    saved.entries.push_back({address, role, std::chrono::duration_cast<SavedBook::Absence>(absence)});
+  };
   for (const TriedAddress& entry : book_.tried()) {
     const auto role = entry.rank == table_.first_hop() ? kFirstHop : entry.anchor ? kAnchor : kTried;
-    saved.entries.push_back({entry.address, role});
+    add(entry.address, role, entry.state == TriedAddress::State::kDown, entry.answered_at);
   }
-  for (const TriedAddress& senior : book_.seniors()) saved.entries.push_back({senior.address, kAnchor});
+  for (const TriedAddress& senior : book_.seniors()) add(senior.address, kAnchor, true, senior.answered_at);
   // Without them, a node that restarts on a small side of a partition would know nobody there.
   for (const AddressBook::Bucket& bucket : book_.buckets()) {
     for (const Fallback& fallback : bucket.fallbacks) {
-      if (!book_.tried().empty()) saved.entries.push_back({fallback.address, kFallback});
+      if (!book_.tried().empty())
+        add(fallback.address, kFallback, fallback.keeps_failing(), fallback.first_tried_at);
     }
   }
   return saved;
 }
 
 std::optional<Dial> OutboundSelector::poll_dial(Time now) {
+  polled_at_ = now;
   if (now < due_) return std::nullopt;
   DialSearch search{now, book_, table_};
   std::optional<DialAttempt> attempt;

@@ -90,6 +90,7 @@ class OutboundSelector {
   RateLimiter dials_;
   std::size_t anchors_to_ask_;
   Time due_;
+  Time polled_at_;
 };
 
 }  // namespace larkspur

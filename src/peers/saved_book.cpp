@@ -30,7 +30,7 @@ Bytes SavedBook::encode() const {
   append(bytes, key);
   for (const Entry& entry : entries) {
     append(bytes, entry.address);
-    append(bytes, entry.role);
+    append(bytes, static_cast<std::uint8_t>(entry.absence.count() << 2 | static_cast<int>(entry.role)));
   }
   append(bytes, TxId::of(bytes));
   return bytes;
@@ -42,9 +42,8 @@ std::optional<SavedBook> SavedBook::decode(ByteView bytes) {
   const ByteView body = *checked;
   SavedBook book{.key = load<AddressBook::Key>(body, 1)};
   for (std::size_t at = kHeadSize; at < body.size(); at += kEntrySize) {
-    const auto role = static_cast<Role>(body[at + sizeof(NetAddress)]);
-    if (role > Role::kFallback) return std::nullopt;
-    book.entries.push_back({load<NetAddress>(body, at), role});
+    const std::uint8_t last = body[at + sizeof(NetAddress)];
+    book.entries.push_back({load<NetAddress>(body, at), static_cast<Role>(last & 3), Absence(last >> 2)});
   }
   return book;
 }

@@ -7,16 +7,20 @@ namespace larkspur {
 
 struct SavedBook {
   enum class Role : std::uint8_t { kTried, kAnchor, kFirstHop, kFallback };
+  using Absence = std::chrono::duration<std::uint8_t, std::ratio<7200>>;
+  static constexpr Absence kLongestAbsence{63};
   struct Entry {
     NetAddress address;
     Role role = Role::kTried;
+    Absence absence{};  // for how long it has failed every dial
     bool operator==(const Entry&) const = default;
   };
 
   AddressBook::Key key{};
   std::vector<Entry> entries;
 
-  // A version byte, the key, 19 bytes for each entry, and the BLAKE2b-256 of all that.
+  // A version byte, the key, 19 bytes for each entry, and the BLAKE2b-256 of all that. An entry's last byte
+  // has its role in the lowest two bits, and its absence above them.
   Bytes encode() const;
   // Nothing if the bytes are damaged.
   static std::optional<SavedBook> decode(ByteView bytes);

@@ -483,6 +483,40 @@ TEST(Discovery, ThreePeersOfOneGroupAreNotHalfOfTheSixGroupsThatItKnows) {
   EXPECT_EQ(relay.peers.size(), 3);
 }
 
+// A node is `watching` only once it has reached half of the peers that it expects.
+TEST(Discovery, DeadAddressesStopCountingThoughTheNodeRestartsDaily) {
+  const auto expected_after = [](int days) {
+    const NetAddress alive = in_group(5000);
+    SavedBook book;
+    book.entries.push_back({alive});
+    for (unsigned group = 0; group < 7; ++group)
+      book.entries.push_back(
+          {in_group(6000 + group), group < 2 ? SavedBook::Role::kAnchor : SavedBook::Role::kFallback});
+    for (int day = 0; day < days; ++day) {
+      Now now;
+      FakeRelay relay;
+      Discovery discovery(now.time, relay, {}, book, {1});
+      for (int next_peer = 0, hour = 0; hour < 24; ++hour, now.time += 1h) {
+        while (const auto dial = discovery.poll_dial(now.time)) {
+          if (dial->address != alive) {
+            discovery.dial_failed(now.time, dial->ticket, DialFailure::kAbsent);
+            continue;
+          }
+          const auto peer = static_cast<PeerId>(next_peer++);
+          discovery.connected(now, peer, {.remote = dial->address, .ticket = dial->ticket});
+          discovery.receive(now, peer, wire::Addresses{dial->visit ? Kind::kGoodbye : Kind::kWelcome});
+        }
+      }
+      book = SavedBook::decode(discovery.save().encode()).value();
+    }
+    FakeRelay relay;
+    const Discovery last(Time{}, relay, {}, book, {2});
+    return relay.expected;
+  };
+  EXPECT_EQ(expected_after(2), 8U);
+  EXPECT_EQ(expected_after(7), 1U);
+}
+
 TEST(Discovery, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
   SavedBook book = book_of(1);
   for (unsigned group = 0; group < 7; ++group)
