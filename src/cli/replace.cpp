@@ -48,6 +48,7 @@ class Replacing {
         ledger_(backend, wallet, key.public_key(), terms) {}
 
   Result run() {
+    if (const Outcome saved = ledger_.forget_undone_outcomes(); !saved) return tl::unexpected(saved.error());
     auto order = find_order();
     if (!order)
       return tl::make_unexpected(
@@ -152,13 +153,11 @@ class Replacing {
     }
     both.is_confirmed = sent.state == "confirmed";
     if (both.is_confirmed) return both;
+    if (sent.state == "unknown")
+      return in_doubt("the node can't say what has become of the replacement.", both);
     if (!sent.is_on_its_way()) {
       return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
                                         sent.state == "replaced" ? "replaced" : "expired"));
-    }
-    if (purpose_ == Purpose::kBump && order.reported) {
-      const Outcome noted = wallet_.add(note_line(WalletLine::Kind::kReported, both.replacement));
-      if (!noted) return in_doubt(noted.error(), both);
     }
     const auto suggested = terms_.fees.at("suggested").to_number<std::uint64_t>();
     for (const auto& [nonce, use] : ledger_.book().holders) {
@@ -199,6 +198,13 @@ Replacing::Result replace_payment(const CommandContext& context, WalletBackend& 
 }
 
 }  // namespace
+
+Outcome bump_on_the_way(WalletBackend& backend, const ReplaceRequest& request, const SigningKey& key,
+                        LockedWallet& wallet, const PaymentTerms& terms) {
+  fmt::print(stderr, "First bumping the unfinished payment {}, whose fee no pool takes any more.\n",
+             request.id);
+  return Replacing(backend, request, Purpose::kBump, key, wallet, terms).run().map([](const Replaced&) {});
+}
 
 Outcome bump(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request) {
   return replace_payment(context, backend, request, Purpose::kBump).map([&](const Replaced& both) {
