@@ -487,6 +487,34 @@ TEST(Gaps, PeersThatWithholdTheirAnswersPutOffNoGap) {
     EXPECT_EQ(gaps_in_time(withholders), 1U) << withholders;
 }
 
+std::size_t gaps_in_time_after_missing(std::uint32_t missed, Duration round_trip) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  for (TestNode* peer : holders(network, 4, {})) {
+    TestLink& link = network.dial(shop, *peer);
+    link.out.latency = link.back.latency = round_trip / 2;
+  }
+  for (std::uint32_t number = 0; number < missed;) {
+    Block block{.height = 1 + (number / 25)};
+    while (block.confirmed.size() < 25)
+      block.confirmed.push_back(TxId::of(std::bit_cast<std::array<std::uint8_t, 4>>(number++)));
+    shop.relay->settle(network.now(shop), block);
+  }
+  network.run(kReturn);
+  EXPECT_TRUE(network.nobody_was_dropped());
+  return shop.gaps.size();
+}
+
+TEST(Gaps, ThoseOfAnAbsenceOfAnyLengthAreInTimeOnAFarLine) {
+  for (const std::uint32_t missed : {10'000, 20'000, 30'000, 50'000, 100'000})
+    EXPECT_EQ(gaps_in_time_after_missing(missed, 600ms), missed);
+}
+
+TEST(KnownIssue, TheGapsOfAnAbsenceAreInTimeAcrossRoundTripsOfOverASecond) {
+  ASSERT_EQ(gaps_in_time_after_missing(10'000, 1200ms), 10'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps_in_time_after_missing(30'000, 1200ms), 30'000), "gaps_in_time");
+}
+
 TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
   TestNetwork network;
   TestNode& shop = network.add(home());

@@ -128,6 +128,8 @@ class MissedPayments {
     std::optional<Asked> out_of_turn;
     Duration brought_at{};      // its 10 s count from here
     Duration delivers_until{};  // unless it brings another by then
+    // Its last answers were empty. Such take no line, so its batches grow, and wait for no other peer's.
+    bool denies = false;
     bool may_have_more = false;
     Time asked_at = kLongAgo;
     Duration owes_since{};                         // the answer to `asked`
