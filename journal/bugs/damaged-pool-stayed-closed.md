@@ -10,7 +10,7 @@
 The manifest no longer needs each segment's latest expiry, so that has gone, with the writes that it caused.
 
 Three other ways were weighed. A new `epoch` alone tells only the readers that give one. Refusing the old `seq`s and moving none would also refuse a reader that had started again. Hiding from readers whatever may be a repeat would hide 70 minutes of new payments.
-The leap is random, since the last base may be lost with both manifests, and a clock may be wrong.
+The leap is random, since the last base may be lost with both manifests, and a clock may be wrong. A check of this fix found that `read_again_after` lacked the base.
 
 **Cost.** Every reader starts again, also one that had not reached the gap. Entries that survived get new `seq`s too. The manifest's second record has a new meaning.
 

@@ -34,6 +34,11 @@ void ProxyVisits::start(ProxyVisit visit, Duration timeout) {
   visits_.emplace(link->plan.id, link);
   alarm_.ring_by(link->ends_at);
   context_.proxy ? link->dial_through_proxy(address, link->plan.circuit) : link->dial(address, 0, timeout);
+  const auto asks_for_addresses = [](const wire::Message& each) {
+    const auto* introduction = std::get_if<wire::Introduce>(&each);
+    return introduction != nullptr && introduction->wanted > 0;
+  };
+  if (std::ranges::none_of(link->plan.messages, asks_for_addresses)) link->unpin();
 }
 
 void ProxyVisits::writable(PeerSocket& link) {

@@ -30,7 +30,7 @@ class ProxyVisits final : private PeerSocket::Owner {
               std::vector<Address> seeds, Ended ended, GatewayFound gateway);
   ~ProxyVisits() override;
 
-  // Call it before any visit.
+  // Only for the visits that ask for addresses, since those carry no payment. Call it before any.
   void pin(const PinnedKeys& keys) { context_.pinned_keys = keys; }
   void start(ProxyVisit visit, Duration timeout = ProxyVisit::kTimeout);
   std::optional<CloseReason> last_failure() const { return last_failure_; }

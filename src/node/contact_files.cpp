@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -111,6 +112,8 @@ tl::expected<std::string, std::string> load_or_make_token(const std::filesystem:
     if (!token || token->size() >= kShortestToken) return token;
     return tl::unexpected(fmt::format("{} is too short to be safe; delete it for a new one", file.string()));
   }
+  if (std::error_code ignored; exists(file, ignored))
+    spdlog::error("{} is blank or can't be read, so it gets a new token", file.string());
   std::array<std::uint8_t, 32> secret{};
   randombytes_buf(secret.data(), secret.size());
   const std::string token = to_hex(secret);

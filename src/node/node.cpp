@@ -47,9 +47,18 @@ std::size_t hops_to_draw(const NodeConfig& config) {
 // Only callers that have pinned the key need it, so a node that can't have it still starts.
 std::optional<LinkKeyPair> load_link_key(const NodeConfig& config) {
   if (!config.listen) return std::nullopt;
-  const auto pair = load_or_make_token(config.data / kLinkSecretFile).map(LinkKeyPair::from_secret);
-  const Outcome published = pair.and_then(
-      [&](const LinkKeyPair& own) { return write_line(config.data / kLinkKeyFile, to_hex(own.key)); });
+  const std::filesystem::path file = config.data / kLinkSecretFile;
+  std::error_code error;
+  const bool is_new = !exists(file, error) && !error;
+  const auto pair = (is_new ? load_or_make_token(file) : read_token(file)).map(LinkKeyPair::from_secret);
+  const Outcome published = pair.and_then([&](const LinkKeyPair& own) {
+    const std::string key = to_hex(own.key);
+    if (const auto before = read_line(config.data / kLinkKeyFile);
+        before && TxId::parse(*before) && before != key)
+      spdlog::error("{} has changed, so callers that have pinned {} take this node for an impostor",
+                    file.string(), *before);
+    return write_line(config.data / kLinkKeyFile, key);
+  });
   if (!published) spdlog::error(published.error());
   return pair ? std::optional(*pair) : std::nullopt;
 }

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "store/disk/own_files.hpp"
+#include "store/disk/patient_folder.hpp"
 #include "store/ledger/ledger_files.hpp"
+#include "store/ledger/lost_ledger.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/records/records.hpp"
 #include "tx/validity.hpp"
@@ -13,7 +15,10 @@ namespace {
 
 // Each of the three parts may need a few. A disk that needs more is failing as we watch.
 constexpr int kMostAttempts = 12;
+// Acknowledged payments wait meanwhile.
+constexpr std::chrono::seconds kLongestReadError{10};
 constexpr NumberedName kEventsName{"events-", 10};
+constexpr std::string_view kPartPrefix = "ledger-part-";
 
 // Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
 void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
@@ -37,21 +42,43 @@ bool correct_any(Folder& folder, std::string_view prefix) {
   return any;
 }
 
-// The first stays, and is damaged, until the others are gone. So a crash leaves no part that passes for all.
-void remove_together(Folder& folder, std::span<const std::string> names) {
-  if (names.empty()) return;
-  if (const auto first = folder.open(names.front())) {
-    first->truncate(0);
-    first->sync();
+// Files that are given up together, and then kept for the operator under other names. An empty file shows
+// that this has begun, so a crash leaves no part that passes for all.
+struct FileGroup {
+  static constexpr const char* kMovedMark = "damaged-";
+
+  void move_aside(Folder& folder) const {
+    for (const std::string& name : folder.list()) {
+      if (name.starts_with(kMovedMark + std::string(prefix)) &&
+          is_data_file(name.substr(std::strlen(kMovedMark))))
+        folder.remove(name);
+    }
+    folder.sync();
+    folder.create(under_way);
+    finish_moving(folder);
   }
-  for (const std::string& name : names.subspan(1)) folder.remove(name);
-  folder.sync();
-  folder.remove(names.front());
-  folder.sync();
-}
+
+  void finish_moving(Folder& folder) const {
+    if (!folder.open(under_way)) return;
+    folder.sync();
+    for (const std::string& name : data_files(folder, prefix)) {
+      if (!name.starts_with(kPartPrefix)) folder.rename(name, kMovedMark + name);
+    }
+    if (note != nullptr) folder.create(note);
+    folder.sync();
+    folder.remove(under_way);
+    folder.sync();
+  }
+
+  std::string_view prefix;
+  const char* under_way;
+  const char* note;  // an empty file that stays, if any
+};
+constexpr FileGroup kLedgerGroup{"ledger-", "ledger-moving", LostLedger::kNote};
+constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving", nullptr};
 
 // The operator may have files that are named just like those of the events, and that look like damage. A run
-// of numbers is the node's own if it starts at 1, has a sound mark, or starts as `remove_together` leaves it.
+// of numbers is the node's own if it starts at 1, or has a sound mark.
 void demand_own_events(Folder& folder, std::span<const std::string> names) {
   const auto number_of = [&](std::size_t index) { return kEventsName.number_in(names[index]).value_or(0); };
   const auto has_mark = [&](const std::string& name) {
@@ -63,8 +90,7 @@ void demand_own_events(Folder& folder, std::span<const std::string> names) {
   };
   for (std::size_t first = 0, end = 0; first < names.size(); first = end) {
     while (end < names.size() && number_of(end) - number_of(first) == end - first) ++end;
-    if (number_of(first) != 1 && (first > 0 || folder.open(names[first])->size() > 0) &&
-        std::ranges::none_of(names.subspan(first, end - first), has_mark))
+    if (number_of(first) != 1 && std::ranges::none_of(names.subspan(first, end - first), has_mark))
       throw DiskError(names[first] +
                       " has the name of a file of events, and is none. Move it out of the folder");
   }
@@ -97,24 +123,23 @@ struct Repairs {
     if (correct_any(folder, "ledger-")) return tell("ledger-repaired", error.cause.what(), "Nothing is lost");
     if (!lasts) return;
     // The last part of a snapshot does not count the others, so it would be taken without this one.
-    if (std::string_view(error.cause.what()).find("ledger-part-") != std::string_view::npos) throw error;
+    if (std::string_view(error.cause.what()).find(kPartPrefix) != std::string_view::npos) throw error;
     tell("ledger-lost", error.cause.what(),
-         "The ledger is reset, so the chain must post a snapshot of every account. Shops are told of a gap");
-    std::vector<std::string> names = data_files(folder, "ledger-accounts");
-    std::ranges::move(data_files(folder, "ledger-blocks-"), std::back_inserter(names));
-    remove_together(folder, names);
+         "The ledger is reset, so the chain must post a snapshot of every account. Shops are told of a gap. "
+         "The files are now called damaged-ledger-*");
+    kLedgerGroup.move_aside(folder);
   }
 
   void mend_events(const DiskError& error) const {
     if (correct_any(folder, kEventsName.prefix))
       return tell("events-repaired", error.what(), "Nothing is lost");
     if (!lasts) return;
-    const std::vector<std::string> names = data_files(folder, kEventsName.prefix);
-    demand_own_events(folder, names);
+    demand_own_events(folder, data_files(folder, kEventsName.prefix));
     tell(
         "events-lost", error.what(),
-        "The shops' events and watches are given up. Shops are told of a gap, and must add their keys again");
-    remove_together(folder, names);
+        "The shops' events and watches are given up. Shops are told of a gap, and must add their keys again. "
+        "The files are now called damaged-events-*");
+    kEventsGroup.move_aside(folder);
   }
 
   const Chain& chain;
@@ -128,13 +153,17 @@ struct Repairs {
 std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
                                           const std::function<std::unique_ptr<Folder>()>& reopen,
                                           const StoreOptions& options) {
+  for (const FileGroup& group : {kLedgerGroup, kEventsGroup}) group.finish_moving(*folder);
+  const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / PatientFolder::kPause);
   std::string last_error;
   for (int attempt = 1;; ++attempt) {
     try {
-      return std::make_unique<Store>(chain, std::exchange(folder, nullptr), options);
+      auto store = std::make_unique<Store>(chain, std::exchange(folder, nullptr), options);
+      *patience = 0;
+      return store;
     } catch (const DiskError& error) {
       if (attempt == kMostAttempts) throw;
-      folder = reopen();
+      folder = std::make_unique<PatientFolder>(reopen(), patience);
       Repairs{chain, *folder, options, std::exchange(last_error, error.what()) == error.what()}.mend(error);
     }
   }

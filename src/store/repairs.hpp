@@ -9,8 +9,8 @@
 //   the events   all streams and watches. Nothing says what a lost record was, and a watch that lacked a key
 //                would miss sales in silence. Each cursor is then unknown, which is a gap too.
 //
-// A read error may pass, so the last two are given up only if a second attempt meets the same. After a crash
-// in a repair, the files are either mended or still found damaged.
+// The files of the last two are renamed, and stay until the next such loss. A read error may pass, so once a
+// start has failed, reads are tried again for 10 s in all. After a crash in a repair, the next start ends it.
 #pragma once
 
 #include "store/store.hpp"

@@ -6,6 +6,7 @@
 #include "store/events/shop_events.hpp"
 #include "store/events/unsaved_gaps.hpp"
 #include "store/ledger/durable_ledger.hpp"
+#include "store/ledger/lost_ledger.hpp"
 #include "store/ledger/missed_queue.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/records/outbox.hpp"
@@ -119,6 +120,7 @@ struct Store::Parts final : store::PoolListener {
   store::MissedQueue missed;
   store::UnsavedGaps gaps;
   store::DurableLedger ledger;
+  store::LostLedger lost_ledger{*folder, ledger};
   // Until the relay has reviewed the next block. What is set aside meanwhile may be funded on both branches.
   std::optional<std::uint64_t> rolled_back_to;
   Position reported_synced = pool.synced();
@@ -205,6 +207,7 @@ void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_route
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
 store::Placement Store::place_block(const Block& block) {
   using enum store::Placement::Kind;
+  if (parts_->lost_ledger.may_build_on_it(block)) return {kUnknownParent};
   const store::Placement placement = parts_->ledger.place(block);
   if (placement.kind != kNew && (placement.kind != kRepeat || !block.partial)) return placement;
   const std::size_t bytes = parts_->ledger.bytes_to_save(block, placement.after);

@@ -39,18 +39,31 @@ def test_a_key_counts_for_its_address_whichever_flag_dials_that(network, wallet)
 
 def test_a_send_proxy_asks_no_impostor_for_recipients(network, proxy):
     proxy.start()
-    seed = f"{'11' * 32}@{network.public().listen}"
+    impostor = network.public()
+    network.public(flags=["--seed-node", impostor.listen])
+    wait_for(lambda: impostor.status()["peers"]["outbound"] == 1, "it to know an address")
+    seed = f"{'11' * 32}@{impostor.listen}"
     sender = network.home(flags=["--send-proxy", proxy.address, "--seed-node", seed, "--outbound", 0])
     wait_for(lambda: 'visits_total{result="failed"} 0' not in sender.get("/metrics"), "a visit to fail")
-    assert 'visits_total{result="answered"} 0' in sender.get("/metrics")
+    assert sender.status()["send_proxy"]["recipients"] == 1, "only the seed itself"
 
 
-def test_a_damaged_secret_costs_only_the_callers_that_have_pinned_its_key(network):
+def test_a_visit_that_carries_a_payment_pins_no_key(network, wallet, proxy):
+    """Its greeting would set it apart from other senders' visits. This seed answers no pinned one."""
+    proxy.start()
+    seed = network.public()
+    named = f"{'11' * 32}@{seed.listen}"
+    sender = network.home(flags=["--send-proxy", proxy.address, "--seed-node", named, "--outbound", 0])
+    seed.wait_holds(sender.accept([wallet.pay()]))
+
+
+@pytest.mark.parametrize("damaged", [b"\xff" * 65, bytes(65), b"1" * 64])
+def test_a_damaged_secret_is_logged_and_left_alone_and_stops_no_start(network, damaged):
     hub = network.public()
     hub.stop()
-    (hub.data / "link.secret").write_bytes(b"\xff" * 65)
+    (hub.data / "link.secret").write_bytes(damaged)
     network.home(hub.start()).wait_ready()
-    assert "link.secret" in hub.log.read_text()
+    assert "link.secret" in hub.log.read_text() and (hub.data / "link.secret").read_bytes() == damaged
 
 
 def test_a_key_that_is_mistyped_or_contradicted_is_refused(tmp_path):

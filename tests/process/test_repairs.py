@@ -1,11 +1,14 @@
 """A node starts whatever is damaged, and tells everybody what that has cost: src/store/repairs.hpp."""
 
 import os
+import threading
+import time
 from pathlib import Path
 
 import pytest
 
 from nodes import wait_for
+from old_folders import clock_at
 from payments import ids, tx_id
 from raw_peer import plant
 from test_disk_trouble import FIRST_SEGMENT, cut_short, flip_a_bit, troubled
@@ -82,6 +85,39 @@ def test_events_beyond_repair_are_given_up_and_each_reader_is_told(shop, damage)
     assert read(shop, "from_height=1")[0][0]["reason"] == "late-watch"
 
 
+@pytest.mark.parametrize("files", ["ledger-", "events-", "pool-segment-"])
+def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
+    before = shop.start().get("/v1/pool?settled=true")
+    shop.stop()
+    for path in shop.data.glob(f"{files}*"):
+        os.utime(path, (0, 0))
+    (cue := tmp_path / "disk.unreadable").write_text(files)
+    threading.Timer(0.5, cue.unlink).start()
+    assert read(shop.start())[0] == shop.events and shop.status()["chain"]["height"] == 7
+    assert shop.get("/v1/pool?settled=true") == before
+
+
+def test_files_that_are_given_up_are_kept_under_other_names(shop):
+    for files in "ledger-", "events-":
+        cut_short(largest(shop, files))
+    paths = [*shop.data.glob("ledger-*"), *shop.data.glob("events-*")]
+    before = {f"damaged-{path.name}": path.read_bytes() for path in paths}
+    assert {path.name: path.read_bytes() for path in shop.start().data.glob("damaged-*")} == before
+
+
+@pytest.mark.parametrize("fresh", [{"height": 10}, {"since": 3}, {"parent": "0" * 64}])
+def test_a_snapshot_that_was_begun_for_the_lost_ledger_is_refused(shop, wallet, fresh):
+    snapshot = {"height": 9, "snapshot": True, "since": 7}
+    cut_short(shop.data / "ledger-accounts")
+    shop.start()
+    for _ in range(2):
+        shop.kill(), shop.start()
+        for answer in shop.post_block(snapshot), shop.post_block(snapshot):
+            assert refusal(answer) == (409, "unknown-parent") and answer.body["height"] == 0
+    assert shop.post_block(snapshot | fresh | {"accounts": [wallet.account(10**6, 6)]}).status == 204
+    shop.accept([wallet.pay()])
+
+
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(20)))
@@ -100,6 +136,17 @@ def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_a
         home.kill()
         rest = home.start().get(f"/v1/pool?after={first['next_after']}&epoch={first['epoch']}")
         assert sorted(entry["id"] for entry in first["entries"] + rest["entries"]) == sorted(ids(payments))
+
+
+def test_a_page_says_where_to_read_again_in_the_new_numbers(lone, wallet, tmp_path):
+    plant(lone, [wallet.pay()])
+    lone.stop()
+    (lone.data / FIRST_SEGMENT).unlink()
+    plant(lone.start(), [wallet.pay(minutes=minutes) for minutes in (55, 10, 55)])
+    first = lone.pool()[0]["seq"]
+    lone.stop()
+    lone.env = clock_at(tmp_path / "clock", int(time.time()) + 30 * 60)
+    assert lone.start().get("/v1/pool")["read_again_after"] == first
 
 
 def test_a_sale_that_the_pool_has_lost_and_got_again_is_seen_once(pair, wallet):

@@ -66,7 +66,7 @@ class PoolFeed::Reader final : public FeedReader {
 
   void end_page(std::string& out) override {
     add_epoch(out);
-    if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", *read_again_after_);
+    if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", base_ + *read_again_after_);
   }
 
   void add_entry(const PageEntry& entry, std::string& out) {
