@@ -24,6 +24,7 @@ class ModelChain:
         self.confirmed = []  # by nonce
         self.out = {}  # by id: all that has reached the pools
         self.posted = {}  # by id: all that the wallet has let out of its hands
+        self.rivals = set()  # the ids of those that were sent as replacements
         self.undone = set()  # confirmed payments that a fork took back, until a wallet is shown that
         self.after_post = self.after_request = lambda *_: None
 
@@ -92,7 +93,7 @@ class ModelServer(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.chain, self.is_gateway, self.asked, self.given = chain, is_gateway, [], set()
         self.address = f"127.0.0.1:{self.server_port}"
-        self.cursor = str(self.server_port)
+        self.cursor, self.arrivals = str(self.server_port), []
         self.heal()
         Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
@@ -119,6 +120,7 @@ class ModelServer(ThreadingHTTPServer):
         if payment and (self.is_gateway or path[0] not in self.doubts):  # a node keeps none that it is behind for
             self.chain.posted[payment.id] = payment
             self.given.add(payment.id)
+            self.chain.rivals.update([payment.id] * ("replace" in query))
         if self.is_down or (payment and self.loses_payments):
             return None
         if self.busy_for:
@@ -188,7 +190,7 @@ class ModelServer(ThreadingHTTPServer):
     def _get_payments(self, _, query):
         if query.get("after", self.cursor) != self.cursor:
             return refusal(410, "stale-cursor")
-        return 200, {"entries": [], "more": False, "next_after": self.cursor}
+        return 200, {"entries": self.arrivals, "more": False, "next_after": self.cursor}
 
     def _get_ids(self, _, query):
         bits, prefix = int(query["bits"]), int(query.get("prefix", "").ljust(64, "0"), 16)

@@ -31,6 +31,7 @@ class Order:
     amount: int
     payment: str | None = None  # that a call has returned
     give_ups: int = 0
+    ended: str | None = None  # an attempt after which it was signed anew. Giving that up must change nothing.
     may_be_cancelled: bool = False
 
 
@@ -45,6 +46,7 @@ class Case:
         for step in range(10):
             (self.random.choice(calls) if step else self.new_order)(**self.fault())
             self.stage.heal()
+            self.stage.let_minutes_pass(0)
             self.check_signatures()
             for event in self.random.sample(events, self.random.choice([0, 0, 1, 2])):
                 event()
@@ -56,6 +58,8 @@ class Case:
         stage, pick, chain = self.stage, self.random.choice, self.chain
         place, has_gateways = self.random.randrange(len(stage.servers)), len(stage.servers) > 1
         name = pick(["none"] * 3 + ["answers", "answers", "payments", "kill", "kill", "stale", "rival", "one", "one"])
+        skew = pick([0] * 8 + [-10, 3])  # minutes, of the wallet's clock
+        stage.wallet.clock.set(chain.minute + skew)
         stage.set_all(says_unknown=pick([False, True]))
         changes = {}
         if name in ("answers", "payments"):
@@ -77,7 +81,7 @@ class Case:
             stage.servers[0].loses_payments = has_gateways and pick([False, True])
         vars(stage.servers[place]).update(changes)
         options = {"die_at_sync": self.random.randint(1, 6)} if name == "kill" else {}
-        self.log.append(f"fault: {name} {options or ''} {changes and (place, changes) or ''}")
+        self.log.append(f"fault: {name}, clock {skew:+} {options or ''} {changes and (place, changes) or ''}")
         return options
 
     def new_order(self, **options):
@@ -94,7 +98,8 @@ class Case:
         return self.random.choice([each for each in self.orders if each.id or not each.payment] or [self.add_order()])
 
     def retry(self, **options):
-        self.pay(self.any_order(), **options)
+        order = self.any_order()
+        self.pay(order, **options, give_up=self.random.random() < 0.5 and order.ended)
 
     def two_at_once(self, **_):
         first = self.any_order()
@@ -109,6 +114,9 @@ class Case:
         if result.id:
             self.check_success(result.id, order.amount)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
+            last = self.chain.posted.get(order.payment)
+            if last and last.expiry + 25 <= self.chain.posted[result.id].expiry and result.id not in self.chain.rivals:
+                order.ended = last.id
             order.payment = result.id
         return result
 
@@ -199,6 +207,10 @@ class Case:
                 self.chain.block()
             self.check_signatures()
             self.stage.let_minutes_pass(30)
+        self.stage.let_minutes_pass(120)
+        for order in (each for each in self.orders if each.ended):
+            self.pay(order, give_up=order.ended)
+        self.check_signatures()
         assert not self.owed(), f"never paid: {self.owed()}"
         amounts = [order.amount for order in self.orders]
         assert all(self.chain.times_paid(amount) <= amounts.count(amount) for amount in amounts), "paid twice"

@@ -67,7 +67,7 @@ class PoolFeed::Reader final : public FeedReader {
   void end_page(std::string& out) override {
     add_epoch(out);
     if (left_out_ != 0) out += fmt::format(R"(,"left_out":{})", left_out_);
-    if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", *read_again_after_);
+    if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", base_ + *read_again_after_);
   }
 
   // It may have had an earlier `seq`, and no id may come twice. But it may also be new.
