@@ -24,9 +24,9 @@ std::uint64_t cost_up_to(const Model& model, const Payment& payment, std::uint64
 }
 
 // Excuse: only higher nonces take its money, and it does not fill the first gap (api.md).
-bool may_be_crowded_out(const Model& model, const Payment& payment) {
+bool may_be_crowded_out(const Model& model, const Payment& payment, bool has_rival) {
   const Account& account = model.ledger.account_of(payment);
-  return payment.nonce > account.next_nonce && payment.cost <= account.balance &&
+  return (has_rival || payment.nonce > account.next_nonce) && payment.cost <= account.balance &&
          cost_up_to(model, payment, payment.nonce) < cost_up_to(model, payment, UINT64_MAX);
 }
 
@@ -99,9 +99,9 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
     is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right();
   } else if (code == "queue-full") {
     // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (api.md).
-    const bool may_change = true_date() < model_.forked_at + 6s || !model_.dates.is_right();
+    const bool may_change = true_date() < model_.forked_at + 6s || true_date() < model_.in_doubt_at + 3min;
     is_true = (may_change && (short_of_funds || conflicts)) ||
-              (short_of_funds && may_be_crowded_out(model_, payment));
+              (short_of_funds && may_be_crowded_out(model_, payment, conflicts));
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }
