@@ -12,7 +12,8 @@ That alone would put nearly every old id in doubt. So each order that finishes a
 Through gateways it uses the prefix that the checker has seen already. A longer one would find older payments, but would narrow down the key.
 The only way out of a doubt was to give the order up, which pays again. `--was-paid` and `mark_paid` are the other.
 
-The model then found a confirmation that outlived a fork which the wallet had seen. Every call now forgets the outcomes of payments that are open again. A fork that comes and is forgotten between two calls leaves no trace at any node.
+The model then found a confirmation that outlived a fork which the wallet had seen. Every call now forgets the outcomes of payments that are open again. If only a stale ledger has the nonce unspent, the call fails and the note stays.
+A fork that comes and is forgotten between two calls leaves no trace at any node.
 
 **Cost.** One more lookup for each order with an id, and for the command line one more sync. The last orders of a run are in doubt later, unless their calls were repeated after the block. On a busy network, so are a light wallet's orders that no other followed within about 10 s.
 

@@ -67,6 +67,9 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
   const bool is_undone = terms_.chained && !terms_.nonces.is_stale && !is_spent(order.newest());  // by a fork
   if (noted && (is_undone || is_replaced(*noted) || !is_holder(order.newest())))
     return save(kUnsettled, *noted);
+  if (noted && terms_.chained && !is_spent(order.newest()))
+    return tl::make_unexpected(
+        "ledger-behind: the payment was confirmed, but a ledger that may be old has its nonce unspent.");
   return states;
 }
 

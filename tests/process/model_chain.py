@@ -156,6 +156,9 @@ class ModelServer(ThreadingHTTPServer):
             return refusal(422, "unfunded")
         self.chain.out[payment.id] = payment
 
+    def knows(self, payment_id):
+        return bool(self._state(payment_id))
+
     def _state(self, payment_id):
         payment = self.chain.out.get(payment_id)
         if not payment or payment.expiry + (0 if self.is_gateway else RECORD_MINUTES) <= self.chain.minute:

@@ -368,6 +368,18 @@ def test_any_call_that_can_see_a_fork_forgets_the_confirmations_that_it_undid(st
     assert not stage.pay(25, order="rent").id
 
 
+@only("gateways", 0)
+def test_a_saved_confirmation_waits_while_a_stale_ledger_has_its_nonce_unspent(stage):
+    first = stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.paid(25, order="rent")
+    stage.let_minutes_pass(200)
+    stage.set_all(stale_at=0)
+    assert "may be old" in stage.pay(25, order="rent").said
+    stage.heal()
+    assert stage.paid(25, order="rent") == first
+
+
 def test_a_stale_ledger_gets_no_spent_nonce_signed(stage):
     for amount in 25, 26:
         stage.paid(amount)

@@ -4,8 +4,7 @@ A case is a user who pays, retries, bumps and cancels while things go wrong. The
 
 - No order is signed with two nonces unless it was given up, so no branch can confirm it twice.
 - No nonce has three live spends, or live spends of two orders.
-- Each success was true when it was given, of the very payment that it names. A fork counts against a
-  confirmation unless the wallet was away from then until the expiry, since no node could then tell it.
+- Each success was true when it was given, of the very payment that it names. `is_misremembered` is the exception.
 - Once the faults end, retries and the wallet's own advice finish each order.
 
 An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms.
@@ -165,15 +164,15 @@ class Case:
         return (payment.nonce, payment.amount) in spent
 
     def is_misremembered(self, payment):
-        """A known issue: an unseen fork undid it, and something else has its nonce."""
-        confirmed = self.chain.confirmed
-        return payment in self.chain.undone and payment.nonce < len(confirmed) and payment not in confirmed
+        """A known issue: an unseen fork undid it, something else has its nonce, and nodes have forgotten it."""
+        chain = self.chain
+        is_beaten = payment in chain.undone and payment.nonce < len(chain.confirmed) and payment not in chain.confirmed
+        return is_beaten and not self.stage.servers[0].knows(payment.id)
 
     def check_success(self, payment_id, amount):
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
-            is_paid = payment in self.chain.confirmed
-            is_paid |= payment in self.chain.undone and payment.expiry <= self.chain.minute
+            is_paid = payment in self.chain.confirmed or self.is_misremembered(payment)
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
 
     def check_signatures(self):

@@ -52,6 +52,9 @@ class OrderFate:
             self._note(REPLACED)
         elif noted and (is_undone or self._states[noted.id] == "replaced" or not ledger.is_holder(self._spend)):
             self._note(None)
+        elif noted and ledger.has_chain and not ledger.is_spent(self._spend):
+            why = "was confirmed, but a ledger that may be old has its nonce unspent"
+            raise TimedOut(f"payment {noted.id} {why}", "ledger-behind")
         self.confirmed = payments.get(order.outcome or "")
 
     def payment(self) -> Payment | None:

@@ -77,7 +77,11 @@ export class OrderFate {
     const isReplaced = ({ id }: Payment) => this.#states.get(id) === "replaced";
     if (spend.payments.every(isReplaced)) return REPLACED;
     const isUndone = ledger.isWatching && !ledger.isSpent(spend); // by a reorganisation
-    return noted && (isUndone || isReplaced(noted) || !ledger.isHolder(spend)) ? null : spend.order.outcome;
+    if (noted && (isUndone || isReplaced(noted) || !ledger.isHolder(spend))) return null;
+    if (noted && ledger.hasChain && !ledger.isSpent(spend)) {
+      throw new TimedOut(`payment ${noted.id} was confirmed, but a ledger that may be old has its nonce unspent`, "ledger-behind");
+    }
+    return spend.order.outcome;
   }
 
   async #note(outcome: string | null): Promise<void> {
