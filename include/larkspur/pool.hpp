@@ -114,6 +114,8 @@ class Pool {
   virtual bool takes_more() const { return true; }
   // False once those have taken half of the room that was left. Then what a block confirms must wait too.
   virtual bool takes_confirmed() const { return true; }
+  // False once there is no room even to tell shops of those. They are then not sought.
+  virtual bool shows_confirmed() const { return true; }
   // True some way before the pool takes no more. Wallets are then refused.
   virtual bool short_of_disk() const { return false; }
   // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation

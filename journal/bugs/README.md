@@ -224,6 +224,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
 - [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
+- [A shop's own events filled a short disk, and the node stopped at every start](sales-filled-a-short-disk.md)
+- [A node with a short disk used up its allowance at every peer](short-disk-used-up-its-allowance.md)
 
 ## One version misread another's data
 

@@ -106,6 +106,7 @@ struct Store::Parts final : store::PoolListener {
   void confirmed_without_room(const Transaction& transaction) override {
     events.confirmed_without_room(transaction);
   }
+  bool has_room() const override { return !events.follows_any() || events.log().has_room_for_sales(); }
 
   const Chain& chain;
   std::function<std::int64_t()> wall_ms;

@@ -248,6 +248,39 @@ TEST(Gaps, NoneIsReportedWhileTheDiskIsFullAndShopsAreShownThePayments) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST(Gaps, AFullDiskFetchesNothingAgainUntilThereIsRoom) {
+  TestNetwork network;
+  const auto paid = payments(0, 1000);
+  TestNode& shop = network.add(home());
+  const TestLink& link = network.dial(shop, *holders(network, 1, paid)[0]);
+  shop.pool.disk_is_full = true;
+  confirm(network, {&shop}, paid);
+  network.run(2min);
+  EXPECT_EQ(bodies_in(link.back), paid.size());
+  shop.pool.disk_is_full = false;
+  EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, kPromised));
+}
+
+TEST(Gaps, SalesWaitWhileTheirEventsHaveNoRoomButOnlyUntilTheyHaveExpired) {
+  for (const bool room_is_made : {true, false}) {
+    TestNetwork network;
+    const auto paid = payments(0, 1000);
+    TestNode& shop = network.add(home());
+    network.dial(shop, *holders(network, 1, paid)[0]);
+    shop.pool.disk_is_full = true;
+    shop.pool.most_shown = 300;
+    confirm(network, {&shop}, paid);
+    network.run(2min);
+    EXPECT_EQ(shop.pool.shown_without_room.size(), 300);
+    EXPECT_TRUE(gaps_of(shop).empty());
+    shop.pool.disk_is_full = !room_is_made;
+    network.run(room_is_made ? Duration(kReturn) : Duration(72min));
+    EXPECT_EQ(shop.has(paid), room_is_made);
+    EXPECT_EQ(gaps_of(shop).size(), room_is_made ? 0 : 700);
+    EXPECT_TRUE(network.nobody_was_dropped());
+  }
+}
+
 TEST(Gaps, ShopsAreShownAPaymentThatAFastClockHasClosedThePoolTo) {
   TestNetwork network;
   TestNode& shop = network.add(home(), {payment(0)});

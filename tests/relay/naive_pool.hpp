@@ -129,6 +129,7 @@ class NaivePool final : public Pool {
   Minute lost_through() const override { return damaged_through; }
   bool takes_more() const override { return !disk_lags && !disk_is_full; }
   bool takes_confirmed() const override { return !disk_is_full; }
+  bool shows_confirmed() const override { return !disk_is_full || shown_without_room.size() < most_shown; }
   void confirmed_after_drop(const Transaction& transaction) override {
     shown_after_drop.insert(transaction.id());
   }
@@ -215,6 +216,7 @@ class NaivePool final : public Pool {
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
   Minute damaged_through = 0;
+  std::size_t most_shown = SIZE_MAX;
   bool disk_lags = false;
   bool disk_is_full = false;
   bool disk_is_short = false;

@@ -59,6 +59,39 @@ TEST(ShortDisk, AForkNeedsNoRoomForTheBlocksThatStay) {
   EXPECT_EQ(RunningPool(folder).ledger.account(nth_key(1)), PolicyData(Account{1}));
 }
 
+TEST(ShortDisk, SalesThatThePoolHasNoRoomForDoNotFillItWithTheirEvents) {
+  FragileFolder folder;
+  folder.create("other")->write(0, Bytes(8 << 20));
+  folder.set_capacity(folder.total_size() + (1 << 19));
+  BusyShop node(folder, kPlentyKept);
+  node.follow(1);
+  ASSERT_FALSE(node.pool.takes_confirmed());
+  for (; node.pool.shows_confirmed() && node.serial < 3000; node.update())
+    node.pool.confirmed_without_room(make({.serial = ++node.serial, .payee = 1}));
+  EXPECT_GT(node.serial, 300);
+  ASSERT_LT(node.serial, 3000);
+  EXPECT_TRUE(node.catch_up());
+}
+
+TEST(ShortDisk, TheSearchForANewKeysSalesWaitsForRoom) {
+  FragileFolder folder;
+  folder.create("other")->write(0, Bytes(32 << 20));
+  BusyShop node(folder, kPlentyKept);
+  while (node.serial < 8000) node.pool.append(make({.serial = ++node.serial, .payee = 1}), false);
+  ASSERT_TRUE(node.settle());
+  folder.set_capacity(folder.total_size() + (2 << 20));
+  const StreamNumber stream = node.events.follow(PublicKey{1});
+  const EventLog& log = node.events.log();
+  ASSERT_TRUE(eventually([&] {
+    return node.update(), node.failure || (!log.has_room_for_sales() && log.is_synced(log.end()));
+  }));
+  ASSERT_FALSE(node.failure);
+  EXPECT_FALSE(node.events.up_to_date());
+  folder.set_capacity(SIZE_MAX);
+  ASSERT_TRUE(node.catch_up());
+  EXPECT_EQ(log.last_seq(stream), 8001);
+}
+
 TEST(ShortDisk, ABlockThatDoesNotFitWaitsUntilOldBlocksHaveMadeRoom) {
   FragileFolder folder;
   RunningStore node(folder, {}, 1000);

@@ -24,7 +24,8 @@
 // A gap that some peer has not denied says so, since only the time has run out.
 //
 // A node with no peer reports no gap, since it can't tell whether a node in its reach holds the payment. The
-// asking starts afresh with its next peer.
+// asking starts afresh with its next peer. It waits in the same way while the disk has no room for a sale's
+// events, but only until the payments have expired, since their blocks are kept meanwhile.
 //
 // A peer that keeps bringing newer payments is also asked, out of turn, for the oldest group that waits for
 // it. So what later blocks confirm can't put a gap off.
@@ -69,8 +70,8 @@ class MissedPayments {
   // The peer has brought a payment that it was asked for.
   void gained(PeerId peer, std::size_t bytes);
 
-  // The same, but the disk has no room, so only shops have been shown it. It is then sought like a gap, and
-  // is none. False if that is no news.
+  // The same, but the disk has no room, so only shops have been shown it. It is no gap, and is
+  // sought again once there is room. False if that is no news.
   bool shown(PeerId peer, const RawTx& raw);
   // A source has brought part of a backlog, of any kind.
   void source_brought(std::size_t bytes);
@@ -110,7 +111,7 @@ class MissedPayments {
     boost::container::flat_set<PeerId> answered;  // in this round
     bool from_old_block = false;
     bool awaited = false;     // a peer was given up on
-    std::vector<TxId> shown;  // these join `ids` at `kReported`
+    std::vector<TxId> shown;  // these join `ids` at `kReported`, once there is room
 
     bool takes(const MissedPayment& missed, Duration at) const {
       return height == missed.height && added_at == at && stage == Stage::kFirstRound && !first_asked_at &&

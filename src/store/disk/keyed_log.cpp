@@ -299,10 +299,11 @@ void KeyedLog::remove_copy(std::uint32_t file) {
     afterwards([&folder = folder_, name = names_.back().of(file)] { folder.remove(name); });
 }
 
-bool KeyedLog::has_room() const {
+bool KeyedLog::has_room(std::size_t sixteenths_of_reserve) const {
   std::size_t waiting = batch_.items.size() + open_index_.size() * (sizeof(Entry) + sizeof(Pin));
   for (const auto& batch : unsynced_) waiting += is_synced_up_to(batch->end) ? 0 : batch->items.size();
-  return folder_.space().has_room_for(waiting * names_.size());
+  const Space space = folder_.space();
+  return space.has_room_for(waiting * names_.size() + space.reserve() / 16 * sixteenths_of_reserve);
 }
 
 bool KeyedLog::seal() {

@@ -128,8 +128,8 @@ class KeyedLog {
   void write(bool urgent);
   // Seals and writes, and waits for the disk. Only for a start. It throws if the disk fails.
   void flush();
-  // Whether the disk has room for more than what is waiting for it.
-  bool has_room() const;
+  // Whether the disk has room for more than what is waiting for it, and for so much of its reserve.
+  bool has_room(std::size_t sixteenths_of_reserve = 0) const;
   bool has_failed() const { return alarm_.raised(); }
   Place end() const { return end_; }
   bool is_synced(Place place) const { return place < std::max(writer_.synced(), recovered_end_); }

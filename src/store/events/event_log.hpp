@@ -122,6 +122,8 @@ class EventLog {
   // All that it has now is on disk once this place `is_synced`.
   Place end() const { return log_.end(); }
   bool is_synced(Place end) const { return log_.is_synced_up_to(end); }
+  // It leaves some for the further events of the sales so far, and for blocks.
+  bool has_room_for_sales() const { return log_.has_room(/*sixteenths_of_reserve=*/1); }
   bool has_failed() const { return log_.has_failed(); }
   // The event, synced or not. If it has been deleted, the last place from there on that has been too. If it
   // is damaged, a cursor of zeros.

@@ -365,7 +365,7 @@ void ShopEvents::update(const IsCovered& covered) {
   follow_clock();
   report_snapshot();
   updated_at_height_ = ledger_.height();
-  bool more = !search_.idle() && search();
+  bool more = !search_.idle() && log_.has_room_for_sales() && search();
   more |= log_.keys().sweep();
   for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
     timed_.erase(timers_.begin()->second);

@@ -50,6 +50,8 @@ class PoolListener {
   virtual void confirmed_after_drop(const Transaction& transaction) = 0;
   // The same, but the pool has no room for it yet.
   virtual void confirmed_without_room(const Transaction& transaction) = 0;
+  // On the disk, for what it would say of more such payments.
+  virtual bool has_room() const { return true; }
   // A block names it. It may have left the pool.
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
 };
@@ -96,6 +98,9 @@ class DurablePool final : public Pool {
   void append(const Transaction& transaction, bool backlog) override;
   bool takes_more() const override { return log_.takes_more(); }
   bool takes_confirmed() const override { return log_.takes_confirmed(); }
+  bool shows_confirmed() const override {
+    return takes_confirmed() || listener_ == nullptr || listener_->has_room();
+  }
   bool short_of_disk() const override { return log_.short_of_disk(); }
   void expire(Minute minute) override;
   void set_aside(Minute minute) override;
