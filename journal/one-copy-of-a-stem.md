@@ -14,7 +14,6 @@ The second copy hid nothing, and is gone.
 
 With quiet links a stem has one relay before its launcher, and a spy that launches it knows that relay anyway.
 
-## What is still passed on again
+## A copy with fewer hops
 
-A copy with fewer hops left than any before it. Otherwise somebody who had only heard the launch could find the stem's relays, by replaying it with one hop.
-A stranger can so get seven copies across one link, at the price of sending seven. None is passed on once the payment is in the pool.
+For a while that was still passed on again. [It no longer is](bugs/stem-passed-on-twice.md). None is passed on once the payment is in the pool.

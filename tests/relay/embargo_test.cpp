@@ -187,6 +187,16 @@ TEST(Embargo, AStemIsPassedOnOnceOnHoweverManyLinksItRepeatsAndNotAtAllIfItIsAlr
   EXPECT_TRUE(stemmed_to(world.peers, payment(1000)).empty());
 }
 
+TEST(Embargo, AStemThatComesAgainWithFewerHopsOrFromItsNextHopIsNotPassedOnAgain) {
+  Watched world(listening());
+  for (std::uint8_t hops = wire::kMaxStemHops; hops > 0; --hops, world.network.run(1ms)) {
+    for (TestLink* peer : world.peers) world.network.say(*peer, wire::Stem{{kSecret}, hops});
+  }
+  world.await_fluff(kSecret, kPeersEmbargo + kSlack);
+  ASSERT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).front()->out.all<wire::Stem>().size(), 1);
+}
+
 // Two suspects have one relay as their only peer, and its next hop is a spy. Returns how often the stem comes
 // to the spy, which replays it through one of them. The first is the sender.
 std::size_t copies_after_replays(std::size_t suspect, int replays, std::uint8_t hops) {
@@ -208,7 +218,7 @@ TEST(Embargo, ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThrough
     for (int replays = 1; replays <= 4; ++replays) {
       SCOPED_TRACE(::testing::Message() << replays << " replays with " << int{hops} << " hops");
       const std::size_t by_a_bystander = copies_after_replays(1, replays, hops);
-      EXPECT_EQ(by_a_bystander, hops < tuning::kStemHops + tuning::kDetourHops ? 2 : 1);
+      EXPECT_EQ(by_a_bystander, 1);
       EXPECT_EQ(copies_after_replays(0, replays, hops), by_a_bystander);
     }
   }

@@ -41,11 +41,10 @@ TEST(FundedStranger, GetsOnlyTwoSpendsOfANonceRelayedAsStems) {
   for (std::uint64_t variant = 0; variant < 100; ++variant)
     EXPECT_EQ(next.out.carried<wire::Stem>(spend(1, 0, variant)).has_value(), variant < 2);
 
-  // Or a replay would show which stems the node holds.
   const std::size_t sent = next.out.all<wire::Stem>().size();
   network.say(network.script(node, kInbound), wire::Stem{{spend(1, 0, 0)}, 1});
   network.run(10ms);
-  EXPECT_EQ(next.out.all<wire::Stem>().size(), sent + 1);
+  EXPECT_EQ(next.out.all<wire::Stem>().size(), sent) << "nor is either passed on twice";
 }
 
 TEST(FundedStranger, CannotCrowdAnOwnStemOutOfItsQueue) {

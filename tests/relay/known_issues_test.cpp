@@ -87,24 +87,6 @@ TEST(KnownIssue, GapsAreInTimeAfterALongAbsenceThoughNoPeerGivesListings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), kMissed), "shop.gaps");
 }
 
-TEST(KnownIssue, AStemThatComesAgainWithFewerHopsIsNotPassedOnAgain) {
-  TestNetwork network;
-  TestNode& node = network.add(listening());
-  const auto hops = network.scripts(node, Direction::kOutbound, 8);
-  TestLink& stranger = network.script(node, Direction::kInbound);
-  network.run(1s);
-  const auto copies_after = [&](std::uint8_t hops_left) {
-    network.say(stranger, wire::Stem{{payment(1)}, hops_left});
-    network.run(20ms);
-    std::size_t copies = 0;
-    for (const TestLink* hop : hops) copies += hop->out.all<wire::Stem>().size();
-    return copies;
-  };
-  ASSERT_EQ(copies_after(3), 1U);
-  ASSERT_EQ(copies_after(3), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies_after(2), 1U), "copies_after");
-}
-
 // A public node serves an address two bodies for each entry, over all its links.
 TEST(KnownIssue, AThirdEmptyStartAtOneAddressCatchesUpInTime) {
   TestNetwork network;
