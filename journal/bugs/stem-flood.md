@@ -18,6 +18,5 @@
 
 The cost falls on a busy wallet. Its stems go first if it has more under embargo than each of the flood's payers.
 
-**Still open.** A tester of that fix showed that 800 funded accounts are enough, since only the honest link's share of the flood needs a payer for each stem. It also takes nearly all of a node's slots.
-`KnownIssue.AFloodOnEveryLinkWithSomeHundredPayersCutsNoOtherStemShort` shows it. Drawing the victim from other links too has not been tried.
+A flood with [a payer for each stem](flood-with-many-payers.md) needed one more rule.
 Passing such stems on with no timer was rejected. They would never be launched, and so would cost their sender nothing.

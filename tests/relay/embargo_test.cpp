@@ -1,6 +1,4 @@
 // What a relay does with other nodes' stems: relay/stem/embargo.hpp and stem_queues.hpp.
-#include <gtest/gtest-spi.h>
-
 #include "tests/relay/chained.hpp"
 #include "tests/relay/scripted_peer.hpp"
 #include "tests/relay/watched_node.hpp"
@@ -355,7 +353,7 @@ TEST(Embargo, AFloodOnEveryLinkAtOnceCutsNoOtherStemShort) {
 }
 
 // Only the honest link's share of the flood needs a payer for each stem.
-TEST(KnownIssue, AFloodOnEveryLinkWithSomeHundredPayersCutsNoOtherStemShort) {
+TEST(Embargo, AFloodOnEveryLinkWithSomeHundredPayersCutsNoOtherStemShort) {
   Watched world(listening());
   std::uint64_t nonce = 10'000;
   for (std::size_t total = 0; total <= tuning::kSharedStemBytes; total += tuning::kAssuredStemBytes) {
@@ -367,7 +365,10 @@ TEST(KnownIssue, AFloodOnEveryLinkWithSomeHundredPayersCutsNoOtherStemShort) {
     world.network.say(*world.peers[8], wire::Stem{{make({.payer = payer})}, 1});
   const RawTx another = make({.payer = 1});
   world.network.say(*world.peers[8], wire::Stem{{another}, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.fluffed(another)), "fluffed");
+  for (std::uint64_t payer = 1000; payer < 1200; ++payer)
+    world.network.say(*world.peers[8], wire::Stem{{make({.payer = payer})}, 1});
+  world.network.run(10ms);
+  EXPECT_FALSE(world.fluffed(another));
 }
 
 TEST(Embargo, TheLinkThatHoldsTheMostPaysWithTheFloodAndNotWithTheStemsAmongIt) {
