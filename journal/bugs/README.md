@@ -338,6 +338,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
 - [A relay passed a stem on up to seven times](stem-passed-on-twice.md)
 - [A flood with a payer for each stem cut others' stems short](flood-with-many-payers.md)
+- [A flapping line gave a payment to an ordinary peer](flapping-line-third-hop.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 
 ## A node lost its peers, or could not find others

@@ -13,6 +13,6 @@ And the seconds before a silence is noticed counted against a payment's waits, s
 
 **Cost.** Such a payment may wait 1.5 s longer, as after any outage.
 
-**What is left.** If a line returns only for moments in which no hop is heard, a payment may still go to a peer. `KnownIssue.ALineThatReturnsForMoments…` shows that.
+A line that [returns only for moments](flapping-line-third-hop.md) needed a further fix.
 
 **Test.** `Hearing.AfterAShortOutage…`, and the story `four_seconds_without_a_line`.

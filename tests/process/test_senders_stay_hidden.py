@@ -183,9 +183,27 @@ def four_seconds_without_a_line(world):
     world.wait_state(payment)
 
 
+def a_line_that_returns_for_moments(world):
+    wallet = world.wallet()
+    for line in world.line, world.quiet_line:
+        line.uploads.clear()
+        line.downloads.clear()
+    payment = world.pay(wallet.pay())
+    for _ in range(3):
+        time.sleep(3.6)
+        world.line.mend()
+        time.sleep(0.2)
+        world.line.uploads.clear()
+        world.line.downloads.clear()
+    time.sleep(3.6)
+    world.quiet_line.mend()
+    world.line.mend()
+    world.wait_state(payment)
+
+
 STORIES = [a_bump_beside_a_late_block, a_repeat_after_a_start, a_crash_just_after_paying, a_repeat_in_a_catch_up,
            funds_that_the_others_hear_of_late, a_fork_that_the_others_hear_of_late, a_pause_just_after_paying,
-           a_download_that_stands_still, four_seconds_without_a_line]
+           a_download_that_stands_still, four_seconds_without_a_line, a_line_that_returns_for_moments]
 LIVES = {story.__name__: [story] for story in STORIES}
 if "LARKSPUR_STORIES" in os.environ:
     LIVES["a_long_life"] = random.choices(STORIES, k=int(os.environ["LARKSPUR_STORIES"]))
