@@ -29,8 +29,8 @@ Half of the table is safe from any flood, where a quarter was. The two sorts are
 
 Twenty senders that came during such a flood lost their links 15 times each. Before, that was none if the spies had 48 groups, and 24 to 41 times for most senders if they had more.
 So a loss has to be cheap. The sender dials the same hop again, and a new payment waits half a second for that before it takes the stand-in.
-One that was on the link just then does take the stand-in. A flood can so bring a busy key to its second hop, as a restart does.
-No cure was built. A table that admits everybody and is blind to addresses can't tell a new sender from the flood. The one that spared it, by groups, is the one that leaked.
+[So does one that was on the link just then](bugs/evicted-with-a-payment.md). A flood that outlasts that wait still brings a busy key to its second hop, as a restart does.
+Nothing was built against the eviction itself. A table that admits everybody and is blind to addresses can't tell a new sender from the flood. The one that spared it, by groups, is the one that leaked.
 
 ## An eviction is no absence
 

@@ -266,6 +266,30 @@ TEST(QuietStems, APaymentWaitsWhileAHopThatHasEvictedTheSenderIsDialledAgain) {
   EXPECT_EQ(stemmed_to(world.hops, kSecret).size(), 1);
 }
 
+TEST(QuietStems, APaymentThatWasOnTheLinkAtAnEvictionGoesToTheSameHopAgain) {
+  QuietSender world;
+  const std::size_t usual = world.deliver(payment(2));
+  ASSERT_EQ(world.send(kSecret), usual);
+  world.network.run(50ms);
+  world.network.hang_up(*world.hops[usual]);
+  world.network.run(300ms);
+  world.dial_hop(usual);
+  world.network.run(1s);
+  EXPECT_EQ(stemmed_to(world.hops, kSecret), std::vector{world.hops[usual]});
+}
+
+TEST(QuietStems, AHopThatHangsUpAtEachStemPutsOffTheStandInByUnderASecond) {
+  QuietSender world;
+  const std::size_t usual = world.deliver(payment(2));
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  for (int step = 0; step < 100; ++step, world.network.run(10ms)) {
+    if (!world.hops[usual]->out.carried<wire::Stem>(kSecret)) continue;
+    world.network.hang_up(*world.hops[usual]);
+    world.dial_hop(usual);
+  }
+  EXPECT_TRUE(world.hops[1 - usual]->out.carried<wire::Stem>(kSecret));
+}
+
 TEST(QuietStems, AHomeSenderLaunchesAtNoPeerThatCouldHaveHeldThePaymentBack) {
   QuietSender world;
   world.send(kSecret);
