@@ -94,8 +94,8 @@ TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
   }
 }
 
-TEST(Echo, AfterASecondAttemptItTakesTwoWitnessesBesideTheHops) {
-  for (const std::size_t witnesses : {1, 2}) {
+TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHops) {
+  for (const std::size_t witnesses : {1, 2, 3}) {
     Watched world(listening());
     world.pay(kSecret);
     ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
@@ -104,7 +104,7 @@ TEST(Echo, AfterASecondAttemptItTakesTwoWitnessesBesideTheHops) {
       if (std::ranges::count(hops, peer) > 0 || ++others <= witnesses)
         world.network.say(*peer, wire::Bodies{{kSecret}});
     }
-    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses == 1);
+    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses < 3);
   }
 }
 
@@ -112,16 +112,22 @@ TEST(Echo, AfterASecondAttemptItTakesTwoWitnessesBesideTheHops) {
 // on.
 TEST(Echo, OfAnyNumberOfAccomplicesAfterASecondAttemptKeepsThePaymentFromNoHonestPeer) {
   for (const bool listens : {false, true}) {
+    int fooled = 0;
     for (std::size_t turn = 0; turn < 2 * Watched::kOutbound; ++turn) {
       const std::size_t accomplices = turn / 2;
       const bool restarts = turn % 2 == 1;
       SCOPED_TRACE(::testing::Message() << listens << accomplices << restarts);
       Watched world(listens ? listening() : home());
-      const Time due = world.network.time() + kPromised - tuning::kUsualSpread;
-      world.pay(kSecret);
+      world.node.routes.first_hops = {AddressKey{1}, AddressKey{2}, AddressKey{3}};  // all hostile
+      world.restart();
       TestNode& honest = world.network.add(listening());
       honest.address = AddressKey{99};
-      world.network.dial(world.node, honest);
+      world.network.dial(honest, world.network.add(listening()));  // so it asks the sender for nothing
+      TestLink& link = world.network.dial(world.node, honest);
+      link.out.latency = 50ms;  // so it pushes nothing
+      world.network.run(kSettle);
+      const Time due = world.network.time() + kPromised - tuning::kUsualSpread;
+      world.pay(kSecret);
       ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
       const std::vector<TestLink*> hops = world.given(kSecret);
       for (std::size_t others = 0; TestLink * peer : world.outbound()) {
@@ -130,13 +136,22 @@ TEST(Echo, OfAnyNumberOfAccomplicesAfterASecondAttemptKeepsThePaymentFromNoHones
         world.network.say(*peer, wire::Bodies{{kSecret}});
         world.network.say(*peer, offer_of({kSecret}));
       }
-      world.network.run(2 * tuning::kLookAgain);
-      if (restarts && world.node.outbox.empty()) {
-        world.restart();
-        world.network.dial(world.node, honest);
+      // The honest link stalls meanwhile, or the payment would be out before the echoes had worked.
+      link.out.frozen = true;
+      world.network.run_until([&] { return world.node.outbox.empty(); }, tuning::kTallyPeriod);
+      link.out.frozen = false;
+      ASSERT_FALSE(honest.has(kSecret));
+      if (world.node.outbox.empty()) {
+        EXPECT_GE(accomplices, 3);
+        ++fooled;
+        if (restarts) {
+          world.restart();
+          world.network.dial(world.node, honest);
+        }
       }
       EXPECT_TRUE(world.network.run_until([&] { return honest.has(kSecret); }, due - world.network.time()));
     }
+    EXPECT_GE(fooled, 2) << "the attack never emptied the outbox";
   }
 }
 
