@@ -24,8 +24,7 @@ We counted the reasons for refusal, on real nodes and in the simulator. It was t
 
 `StemQueues` does excuse what has piled up in a partition. But it does so for 4 s, and only if the stems waited on a link that outlasted the cut.
 
-Five seconds after its first link returns, the sender's waits end. It then starts the fluff of what is left itself, which shows its peers whose payments those are. In the cut of 40 s that was over 8,000 of 16,000.
-The backlog is late there because it barely fits: 4.8 MB take nearly 8 s of the 10, and some of it leaves twice.
+The sender [no longer launches that backlog itself](backlog-launched-by-its-sender.md). After the cut of 40 s it is late because it barely fits: 4.8 MB take nearly 8 s of the 10.
 Fresh stems share the backlog's queues. That probably makes them late, but we could not trace a run in which they were.
 
 **What was tried.** We ignored `congested` for 10 s after the first link returns. Nothing was refused then, but more was late. After the cut of 40 s the slowest payment took 14.3 s, and not 13.0.
