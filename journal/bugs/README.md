@@ -342,6 +342,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A payment that was on an evicted link went to the second hop](evicted-with-a-payment.md)
 - [After a heal, a sender launched its own backlog](backlog-launched-by-its-sender.md)
 - [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
+- [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 
 ## A node lost its peers, or could not find others

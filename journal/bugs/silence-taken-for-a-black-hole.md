@@ -38,7 +38,7 @@ On seed 1 of each scenario, spies then named 17.1% in the spike, and had a preci
 Of 150 fresh seeds of `most-nodes-fail` from 2001, none was late, against two before. `black-holes` on 2,100 nodes and seed 71 took 0.41 s at the median, 1.00 s at p99 and 3.1 s at most, with 12.3% named.
 
 **Cost.** Feature bit 5, with messages 23 and 24. A block costs each link one small message. A payment that both hops swallow is launched about 1.5 s later.
-Two hops that both lie can hold up a payment of a sender that really lags, by up to 20 s. Three liars can for as long as it lags. `KnownIssue.TwoHopsThatLie…` shows that. Nothing that the sender may ask tells them from honest hops.
+[Hops that lie together](two-lying-hops.md) can hold up a payment of a sender that really lags.
 
 **What is left.** The second hop still sees such a payment. If the hops' blocks are the late ones, or only some peers side with the hops, a third hop gets it after 4 s, and the deadline holds. Hops and peers of the last release say nothing, so with them the deadline holds too.
 

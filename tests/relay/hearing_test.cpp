@@ -25,6 +25,16 @@ struct HeardSender : Star {
     }
     network.run(3s);
   }
+  void dial_again() {
+    for (TestLink*& feed : feeds) feed = &network.dial(leaf, *feed->far);
+    for (TestLink*& hop : hops) hop = &network.dial(leaf, *hop->far, /*quiet=*/true);
+  }
+  void restart() {
+    network.restart(leaf);
+    leaf.relay->expect_hops(2);
+    dial_again();
+    network.run(3s);
+  }
   void tell_others(const Block& block) {
     for (TestNode* node : others) network.settle(*node, block);
   }
@@ -74,11 +84,24 @@ TEST(Hearing, ASenderWhoseBlockIsLateShowsWhatThatHasSettledToNoPeerAndBlamesNob
     HeardSender world;
     for (TestNode* node : world.others) slip_in(*node, spend(1, 0));
     world.tell_others(funding(1, kRich, 1));
+    world.restart();  // which is why it never heard of that payment
     ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0, variant)));
     world.network.run(tuning::kLongestExcuse);
     EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0, variant)));
     EXPECT_FALSE(world.blames_its_hops());
   }
+}
+
+TEST(Hearing, ASenderWhoseBlockIsLateShowsABumpOfWhatItHoldsToNoPeer) {
+  HeardSender world;
+  ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  world.tell_others(funding(1, kRich, 1));
+  const RawTx bump = make({.payer = 1, .amount = 700, .fee = 900});
+  ASSERT_TRUE(world.leaf.relay->submit(world.network.now(world.leaf), bump, Intent::kReplace));
+  world.network.run(tuning::kLongestExcuse);
+  EXPECT_EQ(stemmed_to(world.hops, bump).size(), 2);
+  EXPECT_FALSE(world.shown_to_a_peer(bump));
+  EXPECT_FALSE(world.blames_its_hops());
 }
 
 TEST(Hearing, IfTheBlockNeverComesOneMoreHopIsAskedAndNothingIsLaunched) {
@@ -163,6 +186,13 @@ TEST(Hearing, AFirstPaymentThatWaitsInASuddenQueueIsShownToNoPeer) {
   EXPECT_FALSE(world.blames_its_hops());
 }
 
+TEST(Hearing, AFirstPaymentThatWaitsInASuddenQueueIsShownToNoSecondHop) {
+  HeardSender world;
+  for (TestLink* feed : world.feeds) feed->back.latency = 1500ms;
+  ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  EXPECT_EQ(stemmed_to(world.hops, spend(1, 0)).size(), 1);
+}
+
 TEST(Hearing, AFirstPaymentThatIsNeitherPushedNorOfferedIsShownToNoPeer) {
   HeardSender world;
   for (TestLink* feed : world.feeds) {
@@ -207,9 +237,31 @@ bool shown_after_an_outage(int returns) {
 TEST(Hearing, AfterAShortOutageOfItsOwnLineASenderWaitsForItsHops) { EXPECT_FALSE(shown_after_an_outage(0)); }
 
 // Only its peers are heard in those moments. The last resort can be due before the next silence is noticed.
-TEST(KnownIssue, ALineThatReturnsForMomentsBringsOnNoThirdHop) {
-  const bool shown = shown_after_an_outage(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(shown), "shown");
+TEST(Hearing, ALineThatReturnsForMomentsBringsOnNoThirdHop) {
+  for (int returns = 1; returns <= 8; ++returns) EXPECT_FALSE(shown_after_an_outage(returns)) << returns;
+}
+
+TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
+  HeardSender world;
+  for (const auto& links : {world.feeds, world.hops}) {
+    for (TestLink* link : links) world.network.hang_up(*link);
+  }
+  std::vector<RawTx> backlog;
+  for (std::uint64_t payer = 1; payer <= 3; ++payer)
+    std::ranges::copy(spends(payer, 0, 1000), std::back_inserter(backlog));
+  for (const RawTx& raw : backlog) {
+    ASSERT_TRUE(world.network.submit(world.leaf, raw));
+    world.network.run(3ms);
+  }
+  Line upload{.bytes_per_second = backlog.size() * backlog.front().size() / 7};
+  world.dial_again();
+  for (const auto& links : {world.feeds, world.hops}) {
+    for (TestLink* link : links) link->out.line = &upload;
+  }
+  world.network.run(kPromised);
+  EXPECT_TRUE(world.hubs.front()->has(backlog));
+  for (const TestLink* feed : world.feeds)
+    EXPECT_EQ(bodies_in(feed->out) + feed->out.all<wire::Stem>().size(), 0);
 }
 
 TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateThoughAllPeersButOneBackThem) {
@@ -244,13 +296,25 @@ TEST(Hearing, OneHopThatLiesToALaggingSenderMakesNoPaymentLateAndLosesItsPlace) 
   }
 }
 
-// Nothing tells them from honest hops that have a block which the sender lacks.
-TEST(KnownIssue, TwoHopsThatLieMakeNoPaymentOfALaggingSenderLate) {
+TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateWhoseSenderOnlyLacksABlock) {
+  for (const Why first : {Why::kHeld, Why::kLedger, Why::kUnable}) {
+    for (const Why second : {Why::kHeld, Why::kLedger, Why::kUnable}) {
+      HeardSender world;
+      world.corrupt(*world.hops[0], first);
+      world.corrupt(*world.hops[1], second);
+      world.tell_others({});
+      EXPECT_TRUE(world.gets_out_in_time(spend(1, 0)));
+    }
+  }
+}
+
+// Nothing tells them from honest hops that hold a repeat which the sender has yet to fetch.
+TEST(KnownIssue, TwoHopsThatLieMakeNoPaymentLateWhoseSenderIsCatchingUp) {
   HeardSender world;
   for (TestLink* hop : world.hops) world.corrupt(*hop, Why::kHeld);
-  world.tell_others({});
+  world.fall_behind();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.gets_out_in_time(spend(1, 0))), "gets_out_in_time");
-  world.network.run(tuning::kLongestExcuse);
+  world.keep_talking(tuning::kLongestExcuse);
   EXPECT_TRUE(world.is_out(spend(1, 0)));
 }
 
