@@ -12,6 +12,8 @@ That alone made payments late in their own sender's pool, on a line that was jus
 
 **Cost.** On a line that is too thin, a payment is `relaying` for longer, and counts against the 65,536 that may be on their way.
 
-**What is left.** While a line works off a backlog of over 8 s, a peer that asks then may still get own payments before others of their age.
+**What is left.** While a line works off a backlog of over 8 s, a peer that asks then may still get own payments before others of their age. `KnownIssue.ALineThatWorksOffASpike…` shows that.
+We tried deleting the rule of 8 s, which cures it. But on seed 4 of `ThinDownloads.ThatFreshPaymentsNearlyFill…`, 252 payments were then late, by up to 19 s. Those that we looked at were late in their own sender's pool.
+So the rule stays. Refusing requests for such an entry would hide nothing, since any peer may ask for a tally of the pool.
 
 **Test.** `ThinDownload.BringsOwnPaymentsToThePoolNoSoonerThanOthers`.

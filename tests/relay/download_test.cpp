@@ -78,6 +78,21 @@ TEST(ThinDownload, BringsOwnPaymentsToThePoolNoSoonerThanOthers) {
   EXPECT_LE(std::ranges::count_if(own, is_held), std::ranges::count_if(others, is_held) + 10);
 }
 
+// The second promise counts the sender's own pool too.
+TEST(KnownIssue, ALineThatWorksOffASpikeBringsOwnPaymentsNoSooner) {
+  ThinStar star;
+  star.load(3s, 2000);
+  const auto own = payments(1'000'000, 100);
+  for (const RawTx& raw : own) ASSERT_TRUE(star.network.submit(star.leaf, raw));
+  const auto others = star.load(100ms, 1000);
+  star.load(2s, 2000);
+  const auto is_held = [&](const RawTx& raw) { return star.leaf.has(raw); };
+  star.load(7s, 300);
+  ASSERT_LT(std::ranges::count_if(others, is_held), 60);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_LE(std::ranges::count_if(own, is_held), std::ranges::count_if(others, is_held) + 20), "own");
+}
+
 TEST(ThinDownload, BringsHardlyAnyBodyTwiceInABurstThatItClearsInSeconds) {
   ThinStar star;
   const auto burst = star.load(3s, 700);
