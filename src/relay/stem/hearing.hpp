@@ -7,8 +7,9 @@
 //
 // A hop says when it declines a stem, and why. It may lie. So its word counts only where the sender sees a
 // lag of its own that fits, against *every* source. One honest source is then enough to rule out a false lag.
-// Even so it takes two nodes to stop a payment's time, and three to stop it for long. So one liar gains
-// nothing, and nor do any number while the sender keeps up.
+// Even so it takes three nodes to stop a payment's time. Two will do for a while, if the sender's own
+// knowledge bears them out: it has been deaf, or it holds a rival that the late block may have confirmed. So
+// one liar gains nothing, and nor do any number while the sender keeps up.
 #pragma once
 
 #include "relay/fluff/tallies/tally_checker.hpp"
@@ -32,6 +33,22 @@ class Hearing {
     return (attempt.declined && sources_side_with(hop)) || (!attempt.refused() && is_behind(now));
   }
 
+  // Whether the node has a reason of its own to expect that, beyond a late block. It would have heard of any
+  // payment that such a block settled, unless it was behind at the time: a catch-up leaves those out.
+  bool bears_out(Time now, const OwnPayment::Attempt& attempt, bool holds_a_rival) const {
+    return is_behind(now) || links_.height() < deaf_through_ || (attempt.refused() && holds_a_rival);
+  }
+  // Call at each review.
+  void review(Time now) {
+    const auto is_new = [&](PeerId peer) { return links_[peer].opened_at > now - tuning::kSlowLink; };
+    if (is_behind(now) || std::ranges::all_of(links_.sources(), is_new)) behind_at_ = now;
+    if (links_.sources().empty()) return;
+    const auto height_of = [&](PeerId peer) { return links_[peer].height; };
+    const std::uint64_t lowest = height_of(std::ranges::min(links_.sources(), {}, height_of));
+    // Word of a block can come just after a tally that it has shortened.
+    deaf_through_ = behind_at_ > now - tuning::kSlowLink ? lowest : std::min(deaf_through_, lowest);
+  }
+
  private:
   // Whether its ledger is ahead of ours, like every source's. If ours is ahead, the payment is valid and is
   // due.
@@ -42,6 +59,8 @@ class Hearing {
 
   const Links& links_;
   const TallyChecker& checker_;
+  Time behind_at_ = kLongAgo;
+  std::uint64_t deaf_through_ = 0;  // every source had this block when the node last caught up
 };
 
 }  // namespace larkspur

@@ -74,17 +74,18 @@ struct OwnPayment {
   Transaction transaction;
   Time kept_until{};
   State state = State::kSaving;
-  bool to_come = false;      // it is counted as in flight
-  bool late = false;         // too late for tallies to undo an echo
-  bool had_room = false;     // in the pool, at the end of a rest
-  bool thawed = false;       // a freeze has moved `began_at`
-  Time began_at = kNever;    // the promised time runs from then
-  Time since = kLongAgo;     // it was last stemmed, launched or put to rest
-  Time excused_at = kNever;  // the last look, if its time stood still then
-  Duration excused{};        // for how long in all it has
-  Duration patience{};       // for a restart or our own upload
-  Duration respite{};        // from its deadline, since all quiet hops were away
-  Duration rest{};           // the length of its last rest
+  bool to_come = false;          // it is counted as in flight
+  bool late = false;             // too late for tallies to undo an echo
+  bool had_room = false;         // in the pool, at the end of a rest
+  bool thawed = false;           // a freeze has moved `began_at`
+  Time began_at = kNever;        // the promised time runs from then
+  Time since = kLongAgo;         // it was last stemmed, launched or put to rest
+  Time queued_until = kLongAgo;  // its stem was last seen to wait for the upload
+  Time excused_at = kNever;      // the last look, if its time stood still then
+  Duration excused{};            // for how long in all it has
+  Duration patience{};           // for a restart or our own upload
+  Duration respite{};            // from its deadline, since all quiet hops were away
+  Duration rest{};               // the length of its last rest
   // `FirstHops::connected_before`, when the node first came back from an outage after `began_at`.
   std::optional<Duration> first_return{};
   boost::container::small_vector<Attempt, 2> attempts{};

@@ -33,13 +33,17 @@ class StemQueues {
 
   // Whether an own stem that was queued for this peer by then has yet to leave.
   bool still_waiting(PeerId peer, Time by) const;
+  // The same, through no fault of the hop. That delivers, and is either brisk or has a fair share of a full
+  // upload.
+  bool waits_for_the_line(Time now, PeerId peer, Time by) const;
   std::size_t own_bytes(PeerId peer) const { return queues_[peer].own_bytes; }
   bool clogged(Time now, PeerId peer) const;
   // Whether the upload is full, or messages queue on most links.
   bool backed_up(Time now) const { return context_.links.backed_up() || upload_is_full(now); }
 
-  // An own payment that was queued for this peer at that time has come back.
-  void came_back(Time now, PeerId peer, Time sent_at);
+  // An own payment that was queued for this peer at that time has come back. It may have been given to that
+  // peer `alone`.
+  void came_back(Time now, PeerId peer, Time sent_at, bool alone);
   // Whether own payments are coming back by this peer, but only ones that were queued by about that time.
   bool yet_to_reach(Time now, PeerId peer, Time sent_at) const;
 
@@ -58,7 +62,8 @@ class StemQueues {
     Time moved_at = kLongAgo;
     Time behind_since = kNever;  // every message since then has left own stems waiting
     Time came_back_at = kLongAgo;
-    Time newest_back = kLongAgo;  // when that payment was queued
+    Time delivered_at = kLongAgo;  // the same, for one that no other hop had
+    Time newest_back = kLongAgo;   // when that payment was queued
   };
 
   static bool is_relayed(Whose whose) { return whose == kRelayed || whose == kBulk; }

@@ -29,8 +29,6 @@ class Download {
   void review(Time now, const Reading& reading) {
     brings_ = too_thin() ? std::max(brings_, brought_) : brought_;
     const bool fits = reading.network_rate < tuning::kShareOfLine * brings_;
-    nearly_fits_ =
-        tuning::kShareOfLine * reading.network_rate < brings_ || now < since_ + tuning::kPromisedSpread;
     stays_full_ &= reading.level_at <= std::max(since_, now - tuning::kKeepingUp);
     if (too_thin_) {
       // Offers take a while to begin, and come in bursts.
@@ -50,8 +48,6 @@ class Download {
   }
 
   bool too_thin() const { return too_thin_; }
-  // Whether it is that by more, and for longer, than chance can explain.
-  bool far_too_thin() const { return too_thin_ && !nearly_fits_; }
   // Whether it has been too thin, or pushes have lagged by a second, and the node has yet to catch up.
   bool stays_full() const { return stays_full_; }
 
@@ -59,7 +55,6 @@ class Download {
   double brought_ = 0;  // older ones fade over `tuning::kRateWindow`
   double brings_ = 0;   // the most that this has been while the line was too thin
   bool too_thin_ = false;
-  bool nearly_fits_ = true;
   bool stays_full_ = false;
   Time since_ = kLongAgo;
   Time fits_from_ = kNever;
