@@ -162,6 +162,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
+- [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
 - [They were still false on a short disk](gaps-on-a-short-disk.md)
@@ -219,6 +221,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A power cut in the first start could leave a token of zeros](token-of-zeros.md)
 - [One block with a wild `time` kept all later blocks on a busy chain](wild-time-kept-every-block.md)
 - [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
+- [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
+- [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
+- [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
 
 ## One version misread another's data
 
@@ -304,6 +309,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stranger could cause work that no budget paid for](unpaid-work.md)
 - [A peer could multiply the search for own payments](timed-search.md)
 - [Attacks that had only been admitted](admitted-attacks.md)
+- [Two attacks that had only been read are real, and open](attacks-that-were-only-read.md)
 
 ## A sender waited too long, or sent too often
 
@@ -344,6 +350,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
 - [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
+- [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
 ## A node lost its peers, or could not find others
 
@@ -358,6 +365,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A seed that lost power in mid-answer is taken for busy](seed-taken-for-busy.md)
 - [One name without an answer kept a node from all its named peers](dead-name.md)
 - [A partition never healed if each network group had nodes on both sides](partition-among-few-groups.md)
+- [A network in one /16 fell into islands](one-link-in-one-group.md)
 
 ## Tor was slow, or its recipients were few or false
 
@@ -374,6 +382,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A slow spell overruns a Tor that is near its limit](slow-spell-near-the-limit.md)
 - [A stranger could keep a new sender behind Tor to its seeds](short-answers-kept-a-sender-to-its-seeds.md)
 - [A lying seed and a round of bad exits chose nearly all of a sender's recipients](two-liars-filled-the-list.md)
+- [A start without the proxy stranded a payment, or was refused for a replaced one](proxied-payment-stranded.md)
 
 ## A wallet or a client concluded too much
 
@@ -402,6 +411,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The clients signed a spent nonce at a node that was catching up](spent-nonce-signed-again.md)
 - [A gateway with a stale ledger made wallets call a funded payer unfunded](stale-gateway-said-unfunded.md)
 - [A bump that could not be afforded used up the one replacement](unaffordable-bump.md)
+- [An old order was called paid because its nonce was spent](forgotten-order-called-paid.md)
+- [A paid order was called not paid, since its bump had lost](beaten-bump-meant-not-paid.md)
+- [With a slow clock, a wallet reported payments behind an expired nonce](slow-clock-paid-behind-a-gap.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -416,6 +428,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A retry paid an order that had been cancelled](retry-undid-a-cancellation.md)
 - [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
 - [Six faults in the first orders with ids](first-order-ids.md)
+- [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
+- [`--give-up`, run again, paid an id twice](repeated-give-up-paid-twice.md)
+- [After `unfinished()`, a call without an id took an order that had one](listed-order-was-taken-over.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -425,6 +440,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An editor's save lost the payment of a running command](saved-wallet-lost-a-payment.md)
 - [Over plain HTTP, one tab erased another's payment](tabs-without-locks.md)
 - [Two first commands drew two lists of gateways](two-lists-of-gateways.md)
+- [The command line could send a payment whose line was not on the disk](failed-sync-was-trusted.md)
+- [The web wallet lost a key that had been paid](web-wallet-lost-its-key.md)
 
 ## A light wallet took silence for an answer, or one gateway for two
 
@@ -437,6 +454,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After its gateway restarted, a wallet gave its payments to the stand-in too](restart-showed-payments-to-the-stand-in.md)
 - [A seed that was given by name counted as two gateways](seed-counted-as-two-gateways.md)
 - [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
+- [One gateway could show a payment to the wallet as confirmed](arrival-confirmed-by-one-gateway.md)
+- [Anybody on the path could pose as all of the command line's gateways](light-wallet-had-no-tls.md)
+- [A light wallet with a fast clock showed no payment to it, and no gap](fast-clock-hid-arrivals.md)
+- [An own gateway that got no blocks overruled two that said `confirmed`](stale-gateway-overruled-two.md)
+- [Through a proxy, the wallet struck out gateways that shared a port](proxy-struck-out-gateways.md)
 
 ## A client's waits or bounds were wrong
 
@@ -448,6 +470,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The Python client did not pause at `Retry-After: 0`](retry-after-zero.md)
 - [Through a slow proxy, `--seed-node` found no gateway](slow-proxy-found-no-gateway.md)
 - [A wait said `NotPaid` of a confirmed sale, and another never ended](waits-that-ended-wrongly-or-never.md)
+- [A payment that every gateway refused held up its wallet for 25 minutes](refused-payment-held-up-a-wallet.md)
 
 ## A reader took a page or a cursor for more than it said
 
@@ -459,6 +482,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stale spare's word overruled a fork that had been read](older-word-overruled-a-newer.md)
 - [A restored node lost a watch's keys, and its reader was not told](restored-watch-lost-keys.md)
 - [A short page passed for caught up](short-page-passed-for-caught-up.md)
+- [After a change of nodes, a removed key's sale had neither an end nor a gap](removed-keys-sale-was-lost.md)
+- [`Watch` stayed at a node whose chain repeated its last block](watch-stayed-at-a-stuck-chain.md)
+- [`Watch` never took a spare that got each block a little later](watch-never-took-a-late-spare.md)
 
 ## The suggested fee was wrong
 
@@ -480,6 +506,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A flood to one shop cost the others their events](flood-took-others-events.md)
 - [A huge height made a node loop for ever](huge-height.md)
 - [The private API was open to whatever reached loopback](api-open-on-loopback.md)
+- [A stranger's note made a page of events unreadable](text-that-was-not-utf-8.md)
 
 ## Starting, stopping or the manual went wrong
 
@@ -497,6 +524,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node whose disk hung neither exited nor heeded SIGTERM](hung-disk-outlasted-the-stop.md)
 - [A node whose `--connect` list repeated a peer never watched](repeated-connect-never-watched.md)
 - [On a machine that had ever slept, a node with a watch spun](timer-spun-after-a-suspend.md)
+- [A node whose event loop waited for the disk ignored SIGTERM](stalled-read-ignored-sigterm.md)
 
 ## The lab or a test was wrong
 

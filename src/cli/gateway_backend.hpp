@@ -12,6 +12,7 @@
 //   gateways, the second has to do both.
 // - A fee above the chain's least, and a payment's state, take the word of two gateways. So does "out", when
 //   no checker says it: a carrier may have been given the bytes, by this command or an earlier one.
+// - An arrival is called settled only if a checker says the same. It is `seen` on the own gateway's word.
 // - No answer, a 429 and a list that is cut are no word. The next gateway is asked, or a longer prefix.
 //
 // A hostile gateway can cost one `ApiClient`'s timeout and one bounded answer for each request.
@@ -37,6 +38,12 @@ class GatewayBackend final : public WalletBackend {
   std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
   // What two gateways agree on. It fails if too few answer.
   tl::expected<std::string, ApiError> state_of(const TxId& id) override;
+  bool is_plainly_confirmed(const RawTx& payment) override;
+  // Whether a checker, under the usual prefix, gives it the state that the own gateway just has.
+  bool is_seconded(const TxId& id, std::string_view state) const;
+
+  // The later of two gateways' times. Older ones name none.
+  std::optional<Minute> minute() const;
 
   Network network() const { return network_; }
   // It stays the same until a request to it has failed. A stand-in serves for a short while at a time.
@@ -55,6 +62,7 @@ class GatewayBackend final : public WalletBackend {
     std::uint64_t suggested = 0;
     unsigned prefix_bits = 0;
     std::int64_t minutes_ahead = 0;  // of this machine's clock
+    std::optional<Minute> minute;
   };
   struct Listing {
     std::size_t from = 0;
@@ -80,6 +88,8 @@ class GatewayBackend final : public WalletBackend {
   Places checkers() const;
   Places seconders() const;
   unsigned others_prefix_bits() const;
+  // Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block.
+  bool is_no_news(const TxId& id) const;
   tl::expected<boost::json::object, ApiError> account_of(const PublicKey& payer);
   std::optional<std::string> narrowed_state(std::size_t place, const TxId& id, unsigned bits) const;
   // Stops once `is_enough` has said so of a state.
@@ -95,7 +105,7 @@ class GatewayBackend final : public WalletBackend {
   std::optional<Quote> own_;
   std::chrono::steady_clock::time_point chosen_at_;
   std::size_t accountant_ = 0;
-  std::set<TxId> known_out_;
+  std::map<TxId, std::string> known_out_;  // with their last states
 };
 
 }  // namespace larkspur

@@ -25,39 +25,56 @@ struct KnownGateway {
 };
 using KnownGateways = std::vector<KnownGateway>;
 
-tl::expected<KnownGateways, std::string> read_known_gateways(const std::filesystem::path& file) {
+struct GatewayList {
+  KnownGateways known;
+  std::vector<Address> with_tls;
+
+  GatewayUrl url_of(const Address& address) const {
+    return {address, std::ranges::count(with_tls, address) > 0};
+  }
+  std::string lines() const {
+    std::string lines;
+    for (const auto& [address, network] : known)
+      lines += fmt::format("{} {}\n", url_of(address).text(), name(network));
+    return lines;
+  }
+};
+
+tl::expected<GatewayList, std::string> read_known_gateways(const std::filesystem::path& file) {
   if (std::error_code error; !std::filesystem::exists(file, error) && !error) return {};
   const auto lines = read_text_file(file);
   if (!lines) return tl::unexpected(lines.error());
-  KnownGateways known;
+  GatewayList list;
   std::istringstream in(*lines);
   std::size_t number = 1;
   for (std::string line; std::getline(in, line); ++number) {
     std::istringstream rest(line);
     const std::vector<std::string> words(std::istream_iterator<std::string>(rest), {});
     if (words.empty()) continue;
-    const auto address = Address::parse(words.front());
+    const auto url = GatewayUrl::parse(words.front());
     const auto network = parse_network(words.back());
-    if (words.size() != 2 || !address || !network) {
+    if (words.size() != 2 || !url || !network) {
       return tl::unexpected(
           fmt::format("line {} of {} is not a HOST:PORT, a space, and lark or test", number, file.string()));
     }
-    known.push_back({*address, *network});
+    list.known.push_back({url->address, *network});
+    if (url->has_tls) list.with_tls.push_back(url->address);
   }
-  return known;
+  return list;
 }
 
 class GatewayChoice {
  public:
-  GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, KnownGateways known)
-      : options_(options), named_(options.gateways), known_(std::move(known)) {
+  GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, GatewayList list)
+      : options_(options), named_(options.gateways), list_(std::move(list)) {
+    std::ranges::copy(options.with_tls, std::back_inserter(list_.with_tls));
     const auto key = read_wallet(wallet);
     if (!key) return;
     std::ranges::sort(named_, {},
                       [&](const Address& address) { return key->secret_hash(address.text()).bytes; });
   }
 
-  const KnownGateways& known() const { return known_; }
+  const GatewayList& list() const { return list_; }
 
   tl::expected<GatewayBackend, std::string> choose() {
     const auto network = find_network();
@@ -96,7 +113,7 @@ class GatewayChoice {
     for (const KnownGateway& each : known_) {
       if (each.network == network && is_allowed(each) &&
           std::ranges::count(gateways, each.address, &ApiClient::address) == 0)
-        gateways.push_back(ApiClient::of_gateway(each.address, options_.proxy));
+        gateways.push_back(ApiClient::of_gateway(list_.url_of(each.address), options_.proxy));
     }
     return gateways;
   }
@@ -108,20 +125,19 @@ class GatewayChoice {
     }
   }
 
-  // Through a proxy, no name is looked up.
-  bool may_be_one_machine(const Address& one, const Address& other) const {
-    if (one.port != other.port || options_.proxy) return one.port == other.port;
+  static bool are_one_machine(const Address& one, const Address& other) {
+    if (one.port != other.port) return false;
     const NameLookups::Endpoints places = NameLookups::ask_system(one);
     return std::ranges::find_first_of(places, NameLookups::ask_system(other)) != places.end();
   }
 
   // A search finds a seed under the name that it was given, and perhaps under its IP address too.
   void forget_second_names() {
+    if (options_.proxy) return;  // through which no name is looked up
     for (auto each = known_.end(); each != known_.begin();) {
       const KnownGateway& seed = *--each;
       const auto is_twin = [&](const KnownGateway& other) {
-        return other != seed && other.network == seed.network &&
-               may_be_one_machine(seed.address, other.address);
+        return other != seed && other.network == seed.network && are_one_machine(seed.address, other.address);
       };
       if (!seed.address.literal() &&
           std::ranges::count(options_.seeds, seed.address.host, &Address::host) > 0 &&
@@ -133,8 +149,22 @@ class GatewayChoice {
   std::vector<Address> search(Network network) {
     searched_ = true;
     if (options_.seeds.empty()) return {};
-    return find_gateways(larkspur_chain(network), options_.seeds, options_.proxy,
-                         GatewayBackend::kMostGateways);
+    const auto found =
+        find_gateways(larkspur_chain(network), options_.seeds, options_.proxy, GatewayBackend::kMostGateways);
+    return options_.proxy ? surely_different(found) : found;
+  }
+
+  // A seed's name and an IP address with its port may be one machine. So the more numerous kind stays.
+  static std::vector<Address> surely_different(const std::vector<Address>& found) {
+    std::vector<Address> kept;
+    std::ranges::copy_if(found, std::back_inserter(kept), [&](const Address& address) {
+      int more_names = 0;
+      for (const Address& other : found) {
+        if (other.port == address.port) more_names += other.literal() ? -1 : 1;
+      }
+      return address.literal() ? more_names <= 0 : more_names > 0;
+    });
+    return kept;
   }
 
   tl::expected<Network, std::string> find_network() {
@@ -162,7 +192,7 @@ class GatewayChoice {
     std::vector<Network> said;
     std::string troubles = "no gateway can be used:";
     for (auto address = asked.begin(); address != asked.end() && said.size() < 2; ++address) {
-      const auto fees = ApiClient::of_gateway(*address, options_.proxy).get("/v1/fees");
+      const auto fees = ApiClient::of_gateway(list_.url_of(*address), options_.proxy).get("/v1/fees");
       const boost::json::value* word = fees ? fees->as_object().if_contains("network") : nullptr;
       const auto network =
           word != nullptr && word->is_string() ? parse_network(word->get_string()) : std::nullopt;
@@ -178,7 +208,8 @@ class GatewayChoice {
 
   const GatewayOptions& options_;
   std::vector<Address> named_;
-  KnownGateways known_;
+  GatewayList list_;
+  KnownGateways& known_ = list_.known;
   bool searched_ = false;
 };
 
@@ -199,10 +230,8 @@ tl::expected<GatewayBackend, std::string> choose_gateways(const GatewayOptions& 
   if (!before) return tl::unexpected(before.error());
   GatewayChoice choice(options, wallet, *before);
   auto gateways = choice.choose();
-  if (!gateways || !lasts || choice.known() == *before) return gateways;
-  std::string lines;
-  for (const auto& [address, network] : choice.known())
-    lines += fmt::format("{} {}\n", address.text(), name(network));
+  const std::string lines = choice.list().lines();
+  if (!gateways || !lasts || lines == before->lines()) return gateways;
   const std::string draft = file.string() + ".new";
   const WalletDescriptor out(draft, O_WRONLY | O_CREAT | O_TRUNC);
   if (!out.is_open() || !out.append(lines) || std::rename(draft.c_str(), file.c_str()) != 0 ||

@@ -2,14 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "chain/spends_by_nonce.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
 
 bool LedgerView::Sent::is_on_its_way() const {
-  return state != "confirmed" && state != "replaced" && state != "expired" &&
-         payment.header().expiry > read_clocks().minute;
+  return (state == "relaying" || state == "seen") && payment.header().expiry > read_clocks().minute;
 }
 
 LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const PublicKey& payer,
@@ -28,6 +29,11 @@ bool LedgerView::is_holder(const NonceUse& use) const {
 bool LedgerView::may_give_up(const NonceUse& use) const {
   if (terms_.chained && !is_spent(use)) return is_dead(use);
   return backend_.is_trusted() ? is_spent(use) || use.expiry <= terms_.minute : is_over(use);
+}
+
+bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
+  const NonceUse& use = order.newest();
+  return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced && is_holder(use);
 }
 
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
@@ -55,10 +61,12 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
     if (*state == "confirmed") return save(kConfirmed, payment);
   }
   const auto noted = order.confirmed();
-  const RawTx likeliest = noted.value_or(order.payments().front());
-  if (states[likeliest.id()] == "replaced") return save(kReplaced, likeliest);
+  // One that is replaced may have lost to another of them, which nodes have forgotten.
+  const auto is_replaced = [&](const RawTx& payment) { return states[payment.id()] == "replaced"; };
+  if (std::ranges::all_of(order.newest().spends(), is_replaced)) return save(kReplaced, order.payment());
   const bool is_undone = terms_.chained && !terms_.nonces.is_stale && !is_spent(order.newest());  // by a fork
-  if (noted && (is_undone || !is_holder(order.newest()))) return save(kUnsettled, *noted);
+  if (noted && (is_undone || is_replaced(*noted) || !is_holder(order.newest())))
+    return save(kUnsettled, *noted);
   return states;
 }
 
@@ -67,6 +75,32 @@ Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, c
   order.outcome = outcome;
   order.outcome_of = payment.id().hex();
   return wallet_.add(note_line(outcome, payment));
+}
+
+Outcome LedgerView::forget_undone_outcomes() {
+  if (!terms_.chained || terms_.nonces.is_stale) return {};
+  for (WalletOrder& order : book_.orders) {
+    if (order.outcome == WalletLine::Kind::kUnsettled || !is_open(order.newest())) continue;
+    if (Outcome saved = save_outcome(order, WalletLine::Kind::kUnsettled, order.payment()); !saved)
+      return saved;
+  }
+  return {};
+}
+
+Outcome LedgerView::save_confirmations(std::string_view but_order) {
+  std::string lines;
+  for (const WalletOrder& order : book_.orders | std::views::reverse) {
+    const NonceUse& use = order.newest();
+    const bool is_wanted = (order.is_named() || !order.reported) && order.id != but_order &&
+                           order.outcome == WalletLine::Kind::kUnsettled && !use.is_cancelled();
+    if (!is_wanted || !is_spent(use) || !is_holder(use)) continue;
+    const std::vector<RawTx> spends = use.spends();
+    const auto confirmed =
+        std::ranges::find_if(spends, [&](const RawTx& each) { return backend_.is_plainly_confirmed(each); });
+    if (confirmed == spends.end()) break;  // older ones are even less likely to be known
+    lines += note_line(WalletLine::Kind::kConfirmed, *confirmed);
+  }
+  return lines.empty() ? Outcome() : wallet_.add(lines);
 }
 
 Outcome LedgerView::check_acceptable(const Payment& payment) const {
@@ -100,6 +134,18 @@ Outcome LedgerView::check_acceptable(const Payment& payment) const {
       balance, cost));
 }
 
+const WalletOrder* LedgerView::underpriced(std::uint64_t nonce) const {
+  const auto min_fee = terms_.fees.at("min_fee").to_number<std::uint64_t>();
+  for (const auto& [earlier, use] : book_.holders) {
+    const bool is_missing = terms_.chained && earlier >= terms_.nonces.pending_nonce && earlier < nonce;
+    if (!is_missing || !use.payment || !is_open(use) || use.replacement || use.given_up) continue;
+    const WalletOrder* order = book_.find(use.order);
+    if (!order->reported && !order->printed && fee_of(*use.payment) / use.payment->size() < min_fee)
+      return order;
+  }
+  return nullptr;
+}
+
 Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {
   if (!terms_.chained) return {};
   const std::uint64_t pending = terms_.nonces.pending_nonce;
@@ -117,18 +163,23 @@ Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {
 
 Outcome LedgerView::fill(std::uint64_t nonce) const {
   const auto found = book_.holders.find(nonce);
-  if (found == book_.holders.end() || !is_open(found->second) || found->second.wanted().empty()) {
+  const auto has_ended = [&] {
     return tl::unexpected(fmt::format(
         "the wallet has no live payment with nonce {}, and no later one can be confirmed before that nonce "
         "is "
         "spent. It can use a nonce again {} minutes after its expiry, at a node that is `watching`.",
         nonce, kLateBlocks));
-  }
+  };
+  if (found == book_.holders.end() || !is_open(found->second) || found->second.wanted().empty())
+    return has_ended();
   const NonceUse& use = found->second;
   const std::string id = use.wanted().front().id().hex();
   if (!book_.find(use.order)->reported)
     fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
   const auto sent = send_again(use);
+  // This machine's clock may be slow.
+  if (sent && (sent->state == "expired" || sent->state == "unknown") && nonce >= terms_.nonces.pending_nonce)
+    return has_ended();
   if (sent) return {};
   if (sent.error().error.status == 409) {  // somebody else's payment may fill the gap
     if (const auto now = backend_.terms(payer_); now && now->nonces.pending_nonce > nonce) return {};

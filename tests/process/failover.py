@@ -39,11 +39,14 @@ class Episode:
     buried: bool = one_of(False, True)
     expired: bool = one_of(False, True)
     at_return: str = one_of("", "alone", "closes", "closes", "killed", "frozen", "refusing")
+    afterwards: str = one_of("", "", "", "stuck", "cut off")  # and one more order comes
 
     @classmethod
     def drawn(cls, seed, count):
         dice = random.Random(seed)
-        return [cls(*(dice.choice(it.metadata["choices"]) for it in dataclasses.fields(cls))) for _ in range(count)]
+        *first, last = (it.metadata["choices"] for it in dataclasses.fields(cls))
+        drawn = [[dice.choice(choices) for choices in first] for _ in range(count)]
+        return [cls(*each, dice.choice(last)) for each in drawn]
 
 
 class Failover(ExitStack):
@@ -119,6 +122,38 @@ class Failover(ExitStack):
         for site in self.sites:
             site.heal()
         self.wait_shipped()
+        if episode.afterwards:
+            self.pay_past(victim, spare, episode.afterwards)
+
+    def pay_past(self, victim, spare, fault):
+        """The victim's chain repeats its last block. Or it has no peer, but gets each block before the spare does."""
+        self.played += 1
+        self.wait_in_touch(spare)
+        wallet, key, flags = self.funded_wallet(), self.processor.order(f"honest-{self.played}"), victim.node.flags
+        sale, rival = (self.sign(wallet, payee, nonce=0) for payee in (key, bytes(32)))  # so it is never `safe`
+        self.spread([sale, rival])
+        behind = victim if fault == "stuck" else spare
+        behind.repeats = self.chain.blocks
+        self.chain.add()
+        if fault == "cut off":
+            victim.wait_current()
+            with victim.gate.holding():
+                victim.node.stop()
+                victim.node.flags = flags[2:]
+                victim.node.restart()
+        self.chain.add([sale], [wallet.account(10**6, 1)])
+
+        def add_block():
+            time.sleep(1)
+            spare.repeats = spare.repeats and self.chain.blocks[:-1]
+            self.chain.add()
+
+        wait_for(lambda: self.has_shipped() or add_block(), "the order to ship", PATIENCE)
+        if fault == "cut off":
+            victim.node.stop()
+            victim.node.flags = flags
+        for site in self.sites:
+            site.heal()
 
     def cheat(self, episode, victim, spare, key):
         cheat, others = self.funded_wallet(), self.funded_wallet()

@@ -1,18 +1,22 @@
 """Disks that fill up, fail to sync, or give back less or other than they were given."""
 
 import fcntl
+import json
 import os
 import resource
 import signal
 import subprocess
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
 
-from nodes import Node, larkspur, preloading, wait_for
-from payments import ids
+from nodes import OCTETS, Node, exchange, larkspur, preloading, wait_for
+from payments import ids, tx_id
 from raw_peer import RawPeer, plant
 
+JSON = {"Content-Type": "application/json"}
 FIRST_SEGMENT = "pool-segment-" + 20 * "0"
 FIRST_OUTBOX, ITS_COPY = "outbox-0000000001", "outbox-copy-0000000001"
 TROUBLES = pytest.mark.parametrize(
@@ -181,21 +185,17 @@ def test_a_node_mends_a_damaged_pool_shows_no_seq_or_id_twice_and_sends_its_outb
     home.kill()
 
     damage(home.data / name)
-    readable = b"".join(path.read_bytes() for path in home.data.glob("pool-segment-*"))
     hub.start(), home.start()
     hub.wait_holds(own)
     assert f"{name} is damaged" in home.log.read_text()
+    home.wait_holds(payments + own + home.accept([wallet.pay()]))
+    after = home.pool()
+    assert len(after) == len(payments + own) + 1
     if name == FIRST_SEGMENT and damage is not flip_a_bit:
-        wait_logged(home, "damage has cost the pool entries")
-        assert home.submit(wallet.pay()).body["code"] == "pool-full"
-        home.stop()
-        assert home.start().status()["closed_minutes"] > 60
-        assert home.pool_ids() == ids(payment for payment in payments if payment in readable)
-        assert home.pool() == before[: len(home.pool())]
+        assert after[0]["seq"] > before[-1]["seq"]
+        assert home.request("GET", f"/v1/pool?after={before[-1]['seq']}").body["code"] == "unknown-cursor"
     else:
-        home.wait_holds(payments + own)
-        after = home.pool()
-        assert after[: len(before)] == before and len(after) == len(payments + own)
+        assert after[: len(before)] == before
 
 
 def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_out(pair, wallet):
@@ -218,41 +218,22 @@ def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_
     hub.wait_holds(own)
 
 
-def test_following_the_advice_on_a_pool_beyond_repair_refills_it_and_keeps_the_outbox(pair, wallet):
+@pytest.mark.parametrize("segment_too", [False, True])
+def test_a_pool_without_either_manifest_is_refilled_and_keeps_the_outbox(pair, wallet, segment_too):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(50)))
     hub.stop()
     payments += home.accept(wallet.pay_many(5))
     home.kill()
 
-    (home.data / FIRST_SEGMENT).unlink()
+    if segment_too:
+        (home.data / FIRST_SEGMENT).unlink()
     for name in "pool-manifest", "pool-spare-manifest":
-        flip_a_bit(home.data / name)
-    assert "Removing every pool-* file" in start_in_vain(home)
-    for path in home.data.glob("pool-*"):
-        path.unlink()
+        (flip_a_bit if segment_too else Path.unlink)(home.data / name)
     for node in hub.start(), home.start():
         node.wait_holds(payments)
-
-
-def test_a_pool_without_either_manifest_stays_closed_until_it_is_removed_but_own_payments_leave(pair, wallet):
-    hub, home = pair
-    home.wait_holds(payments := plant(hub, wallet.pay_many(5)))
-    hub.stop()
-    payments += home.accept(wallet.pay_many(5))
-    home.kill()
-
-    for name in "pool-manifest", "pool-spare-manifest":
-        (home.data / name).unlink()
-    hub.start(), home.start()
-    hub.wait_holds(payments)
-    wait_logged(home, "closed for good. Stop the node and remove its pool-* files")
-    assert home.status()["closed_minutes"] > 1_000_000 and not home.status()["ready"]
-    assert home.submit(wallet.pay()).body["code"] == "pool-full"
-    home.stop()
-    for path in home.data.glob("pool-*"):
-        path.unlink()
-    home.start().wait_ready().wait_holds(payments)
+    hub.wait_holds(home.wait_ready().accept([wallet.pay()]))
+    assert home.request("GET", "/v1/pool?after=50").body["code"] == "unknown-cursor"
 
 
 @pytest.mark.parametrize("name", [FIRST_OUTBOX, FIRST_SEGMENT])
@@ -305,6 +286,44 @@ def test_a_node_whose_disk_has_failed_ends_though_another_sync_hangs(network, wa
         node.process.terminate()
     assert node.process.wait(60) == (-signal.SIGTERM if signalled else 1)
     node.wait_exit()
+
+
+@pytest.fixture
+def held_up(network, wallet, tmp_path):
+    """A gateway whose event loop waits for a read."""
+    node = network.public(flags=["--public-api", "127.0.0.1:0"], env=troubled(tmp_path, "pool"))
+    [payment] = plant(node, [wallet.pay()])
+    node.stop(), node.start()  # with no bodies in memory
+    (tmp_path / "disk.stalls").touch()
+    with node.connection() as connection:
+        connection.request("GET", f"/v1/transactions/{tx_id(payment)}")
+        wait_for((tmp_path / "disk.waits").exists, "the read to hang")
+        yield node
+
+
+def test_a_node_whose_event_loop_waits_for_a_read_heeds_sigterm(held_up):
+    held_up.process.terminate()
+    assert held_up.process.wait(60) == 1
+    held_up.wait_exit()
+    assert "the stop takes too long" in held_up.log.read_text()
+
+
+def test_a_node_whose_event_loop_waits_for_a_read_answers_wallets(held_up, wallet, tmp_path):
+    def submit_batch(payment):
+        return held_up.request("POST", "/v1/transactions/batch", json.dumps({"transactions": [payment.hex()]}), JSON)
+
+    def submit_as_guest(payment):
+        with closing(HTTPConnection((held_up.data / "public-api.address").read_text().strip(), timeout=30)) as gateway:
+            return exchange(gateway, "POST", "/v1/transactions", payment, OCTETS)
+
+    tries = [(submit, wallet.pay()) for submit in 2 * [submit_batch, held_up.submit, submit_as_guest]]
+    for submit, payment in tries:
+        answer = submit(payment)
+        assert (answer.status, answer.body["code"]) == (503, "queue-full") and "Retry-After" in answer.headers
+    (tmp_path / "disk.stalls").unlink()
+    held_up.status()
+    held_up.accept([payment for _, payment in tries])
+    assert (submit_batch(wallet.pay()).status, submit_as_guest(wallet.pay()).status) == (200, 202)
 
 
 def test_a_start_that_waits_for_the_disk_heeds_sigterm(tmp_path):

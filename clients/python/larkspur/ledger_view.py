@@ -2,8 +2,8 @@
 
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
-from .orders import Spend
-from .payment import Payment, this_minute
+from .orders import REPLACED, Spend
+from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
 from .sending import HELD, is_trusted, send
 from .wallet_book import Book
 
@@ -20,7 +20,7 @@ class LedgerView:
         self.is_watching = bool(self._account.get("watching"))
 
     def is_holder(self, spend: Spend) -> bool:
-        return self._holders[spend.nonce] is spend
+        return self._holders.get(spend.nonce) is spend
 
     def is_spent(self, spend: Spend) -> bool:
         return spend.nonce < self.next_nonce
@@ -40,6 +40,11 @@ class LedgerView:
         if is_trusted(self._backend):
             return self.is_spent(spend) or spend.expiry <= self.minute
         return spend.is_over(self.minute)
+
+    def may_be_forgotten(self, spend: Spend) -> bool:
+        """Whether it has ended, and nothing shows that a block did not take it."""
+        is_unpaid = self.is_dead(spend) or spend.order.outcome == REPLACED or not self.is_holder(spend)
+        return self.may_give_up(spend) and not is_unpaid
 
     def check_clock(self, dead: Spend) -> None:
         for payment in dead.payments:
@@ -66,6 +71,12 @@ class LedgerView:
         if self.has_chain and cost > max(spare, min(replaced, balance)):
             raise not_affordable(self.is_watching)
 
+    def underpriced(self, nonce: int, min_fee: int) -> list[Spend]:
+        """Those in the way of this nonce that never got out, and that no pool takes any more without a bump."""
+        missing = [self._holders[each] for each in sorted(self._holders) if self._pending_nonce <= each < nonce]
+        left = [it for it in missing if self.is_open(it) and not it.order.finished and not it.replacement]
+        return [it for it in left if self.has_chain and it.payment.fee < min_fee * len(it.payment.hex) // 2]
+
     def clear_the_way(self, nonce: int) -> None:
         """Sees that a payment is out for each unspent nonce below this one. Without them no block could take it."""
         if not self.has_chain:
@@ -91,12 +102,18 @@ class LedgerView:
     def _fill(self, nonce: int) -> None:
         spend = self._holders.get(nonce)
         if not spend or not self.is_open(spend) or not spend.wanted:
-            if not self.is_watching:
-                raise not_signed(503, "ledger-behind", f"the ledger may be old, and has no payment with nonce {nonce}")
-            raise not_signed(422, "nonce-held", f"the payment with nonce {nonce} has ended, but that is not free yet")
+            raise self._gap_at(nonce)
         try:
-            self.send_again(spend)
+            # This machine's clock may be slow.
+            if self.send_again(spend)[1] in ("expired", "unknown") and nonce >= self._pending_nonce:
+                raise self._gap_at(nonce)
         except Refused as refused:
             # Somebody else's payment may fill the gap.
             if refused.code != "conflict" or self._backend.account(self._payer).get("pending_nonce", 0) <= nonce:
                 raise
+
+    def _gap_at(self, nonce: int) -> Refused:
+        if not self.is_watching:
+            return not_signed(503, "ledger-behind", f"the ledger may be old, and has no payment with nonce {nonce}")
+        advice = f"Its order, or a new one, can take it {LATE_BLOCK_MINUTES} minutes after the expiry"
+        return not_signed(422, "nonce-held", f"no live payment has the earlier nonce {nonce}. {advice}")

@@ -13,8 +13,8 @@ from . import doubt, fees
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
 from .ledger_view import LedgerView
-from .order_fate import OrderFate
-from .orders import REPLACED, Order, Spend, Terms, terms_of
+from .order_fate import OrderFate, forget_undone_outcomes, note_confirmations
+from .orders import Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
 from .sending import judge, send
 from .wallet_book import Book, open_book
@@ -37,7 +37,8 @@ class Wallet:
         """Returns the payment once it is confirmed or on its way. After an error or a crash, make the same call again.
 
         `order` is your own id for it, which is paid once however often the call is made. Without one, it raises InDoubt
-        while an equal order's payment is not yet confirmed. `again` then says that two are meant.
+        while an equal order's payment is not yet confirmed. `again` then says that two are meant. It also raises that
+        if a program died just as an equal call returned, until you have passed back what `unfinished` lists.
         """
         if order is not None and not (isinstance(order, str) and 0 < len(order.encode()) <= LONGEST_ORDER_ID):
             raise ValueError(f"order must be a string of 1 to {LONGEST_ORDER_ID} bytes")
@@ -47,7 +48,7 @@ class Wallet:
             meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
             is_new = not book.spends_of(meant)
             try:
-                payment = self._carry_out(book, meant)
+                payment = self._carry_out(book, ledger := self._ledger(book), meant)
             except NotPaid:
                 self._listed.discard(meant.id)
                 raise
@@ -56,8 +57,10 @@ class Wallet:
                 raise
             if is_new:
                 meant.id = order
-            self._note_returned(book, book.newest_spends()[meant], payment)
-            self._finish(book, meant)
+            if not meant.finished or meant.may_be_unheard:
+                note_confirmations(self._backend, book, ledger)
+                book.finish(meant, may_be_unheard=not book.is_named(meant))
+            self._listed.discard(meant.id)
             return payment
 
     def unfinished(self) -> list[Payment]:
@@ -77,22 +80,36 @@ class Wallet:
             confirmed = OrderFate(self._backend, book, ledger, order).confirmed
             if confirmed and terms_of(confirmed) == order.terms:
                 return
-            for spend in book.spends_of(order):
+            spends = book.spends_of(order)
+            for spend in spends[:spends.index(named) + 1]:  # what the payee said of it says nothing of a newer attempt
                 if not spend.given_up and not ledger.may_give_up(spend):
                     raise InDoubt(payment_id, "may still be confirmed, so it can't be given up yet")
                 if not ledger.is_spent(spend):
                     ledger.check_clock(spend)
                 spend.given_up = True
-            order.finished = True
-            book.save()
+            if named is not spends[-1]:
+                return book.save()
+            book.finish(order)
+            self._listed.discard(order.id)
+
+    def mark_paid(self, payment_id: str) -> None:
+        """Ends the doubt about an order whose payee has got this payment. `pay` then returns it."""
+        with self._open() as book:
+            spend, ledger = self._find(book, payment_id), self._ledger(book)
+            order, named = spend.order, next(it for it in spend.payments if it.id == payment_id.strip().lower())
+            known = OrderFate(self._backend, book, ledger, order).confirmed
+            newest = book.spends_of(order)[-1]
+            if terms_of(known or named) != order.terms or not (known or ledger.may_be_forgotten(newest)):
+                raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
+            order.outcome = (known or named).id
+            book.finish(order)
             self._listed.discard(order.id)
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
         """Pays the same order with the same nonce, and a higher fee."""
         with self._open() as book:
             spend = self._replaceable(book, payment_id)
-            self._note_returned(book, spend, self._replace(book, spend, spend.payment, fee))
-            return spend.newest
+            return self._replace(book, spend, spend.payment, fee)
 
     def cancel(self, payment_id: str, fee: int | None = None) -> Payment:
         """Returns only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile."""
@@ -106,7 +123,7 @@ class Wallet:
         with self._open() as book:
             for each in book.spends:
                 if each.replacement == cancellation:
-                    each.order.outcome = winner.id if winner else REPLACED
+                    each.order.outcome = winner.id if winner else None
             book.save()
         fees.check_cancelled(spend.payment, winner)
         self._listed.discard(spend.order.id)
@@ -116,7 +133,9 @@ class Wallet:
         return open_book(self._file, self._key.public, self._network)
 
     def _ledger(self, book: Book) -> LedgerView:
-        return LedgerView(self._backend, book, self._key.public)
+        ledger = LedgerView(self._backend, book, self._key.public)
+        forget_undone_outcomes(book, ledger)
+        return ledger
 
     @staticmethod
     def _named(book: Book, name: str, terms: Terms) -> Order:
@@ -130,9 +149,16 @@ class Wallet:
         equal = [spend for order, spend in book.newest_spends().items() if order.terms == terms]
         unfinished = book.unfinished() + [spend for spend in equal if spend.given_up and not spend.is_cancelled]
         left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
-        cancelled = [spend.order for spend in equal[-1:] if not spend.order.finished]
-        for order in sorted(left, key=lambda each: each.again) + cancelled:
-            if (order.again or not again) and (order.id in self._listed or not book.is_named(order)):
+        # A program that always sets `again` has no other way to say that an order is new.
+        recent = [spend for spend in equal[-1:] if not (again and spend.is_over(this_minute()))]
+        cancelled = [spend.order for spend in recent if not spend.order.finished]
+        for order in sorted(left, key=lambda each: (book.is_named(each), each.again)) + cancelled:
+            is_listed, is_named = order.id in self._listed, book.is_named(order)
+            if (order.again or not again) and (is_listed or not is_named):
+                if is_named or (order.may_be_unheard and not is_listed):
+                    why = "is for an equal order, whose caller may have had no answer. This may be its retry or not"
+                    advice = f"so first finish the order {order.id}, which `unfinished` lists"
+                    raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")
                 return order
         live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
         last = max(live, key=lambda spend: spend.nonce, default=None)
@@ -144,8 +170,8 @@ class Wallet:
         ids = [payment.id for spend in reversed(book.spends_of(order)) for payment in spend.payments]
         return order.outcome in ids or any(self._backend.state(each) == "confirmed" for each in ids)
 
-    def _carry_out(self, book: Book, order: Order) -> Payment:
-        ledger, spend = self._ledger(book), book.newest_spends().get(order)
+    def _carry_out(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
+        spend = book.newest_spends().get(order)
         if spend and ledger.is_open(spend) and not spend.is_cancelled and not spend.given_up:
             ledger.clear_the_way(spend.nonce)
             payment, state = ledger.send_again(spend)
@@ -170,8 +196,11 @@ class Wallet:
             if spend.nonce != nonce and not spend.given_up:
                 why = "is over, and a new one would have another nonce. Ask the payee, and then call give_up"
                 raise InDoubt(spend.payment.id, why)
-        fee = fees.fee_for(self._backend.fees(), SMALLEST + len(memo), self._max_fee)
+        fee = fees.fee_for(quote := self._backend.fees(), SMALLEST + len(memo), self._max_fee)
         ledger.check_funds(nonce, amount + fee)
+        for spend in ledger.underpriced(nonce, quote["min_fee"]):
+            self._replace(book, spend, spend.payment, None)
+            ledger.check_funds(nonce, amount + fee)
         ledger.clear_the_way(nonce)
         payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
         book.prune(ledger.next_nonce, ledger.minute)
@@ -185,23 +214,6 @@ class Wallet:
                 book.spends.pop()
                 book.save()
             raise
-
-    @staticmethod
-    def _note_returned(book: Book, spend: Spend, payment: Payment) -> None:
-        if payment == spend.replacement and not spend.bumped:
-            spend.bumped = True
-            book.save()
-
-    def _finish(self, book: Book, order: Order) -> None:
-        """An error invites a retry, so there is none once the next call would find the order finished."""
-        if not order.finished:
-            order.finished = True
-            try:
-                book.save()
-            except OSError:
-                if not book.is_saved():
-                    raise
-        self._listed.discard(order.id)
 
     @staticmethod
     def _find(book: Book, payment_id: str) -> Spend:

@@ -2,8 +2,8 @@
 import type { Account } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
-import type { Spend } from "./orders.js";
-import { type Payment, thisMinute } from "./payment.js";
+import { REPLACED, type Spend } from "./orders.js";
+import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 import { isHeld, isTrusted, send } from "./sending.js";
 import type { Book } from "./wallet_book.js";
 
@@ -55,6 +55,11 @@ export class LedgerView {
     return isTrusted(this.backend) ? this.isSpent(spend) || spend.expiry <= this.minute : spend.isOver(this.minute);
   }
 
+  /** Whether it has ended, and nothing shows that a block did not take it. */
+  mayBeForgotten(spend: Spend): boolean {
+    return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED && this.isHolder(spend);
+  }
+
   async checkClock(dead: Spend): Promise<void> {
     for (const { id } of dead.payments) {
       const state = await this.backend.state(id);
@@ -78,6 +83,15 @@ export class LedgerView {
     const more = cost - (open.find((spend) => spend.nonce === nonce)?.cost ?? 0n);
     const fits = more <= 0n ? cost <= balance : more <= available && open.reduce((sum, spend) => sum + spend.cost, more) <= balance;
     if (this.hasChain && !fits) throw notAffordable(this.isWatching);
+  }
+
+  /** Those in the way of this nonce that never got out, and that no pool takes any more without a bump. */
+  underpriced(nonce: bigint, minFee: number): Spend[] {
+    return [...this.#holders.values()]
+      .filter((spend) => this.hasChain && pendingNonceOf(this.account) <= spend.nonce && spend.nonce < nonce)
+      .filter((spend) => this.isOpen(spend) && !spend.order.finished && !spend.replacement)
+      .filter(({ payment }) => payment.fee < (minFee * payment.hex.length) / 2)
+      .sort((one, other) => Number(one.nonce - other.nonce));
   }
 
   /** Sees that a payment is out for each unspent nonce below this one. Without them no block could take it. */
@@ -106,14 +120,19 @@ export class LedgerView {
 
   async #fill(nonce: bigint): Promise<void> {
     const spend = this.#holders.get(nonce);
-    if (!spend || !this.isOpen(spend) || spend.wanted.length === 0) {
-      if (!this.isWatching) throw notSigned(503, "ledger-behind", `the ledger may be old, and has no payment with nonce ${nonce}`);
-      throw notSigned(422, "nonce-held", `the payment with nonce ${nonce} has ended, but that is not free yet`);
-    }
-    await this.sendAgain(spend).catch(async (error: unknown) => {
+    if (!spend || !this.isOpen(spend) || spend.wanted.length === 0) throw this.#gapAt(nonce);
+    const sent = await this.sendAgain(spend).catch(async (error: unknown) => {
       // Somebody else's payment may fill the gap.
       const isConflict = error instanceof Refused && error.code === "conflict";
       if (!isConflict || pendingNonceOf(await this.backend.account(this.book.payer)) <= nonce) throw error;
     });
+    // This machine's clock may be slow.
+    if (sent && ["expired", "unknown"].includes(sent[1]) && nonce >= pendingNonceOf(this.account)) throw this.#gapAt(nonce);
+  }
+
+  #gapAt(nonce: bigint): Refused {
+    if (!this.isWatching) return notSigned(503, "ledger-behind", `the ledger may be old, and has no payment with nonce ${nonce}`);
+    const advice = `Its order, or a new one, can take it ${LATE_BLOCK_MINUTES} minutes after the expiry`;
+    return notSigned(422, "nonce-held", `no live payment has the earlier nonce ${nonce}. ${advice}`);
   }
 }

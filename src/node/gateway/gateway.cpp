@@ -101,22 +101,24 @@ HttpServer::Hooks Gateway::hooks() {
   const NodeConfig& config = api_.health.config;
   return {.prepare = std::bind_front(&Gateway::prepare, this),
           .headers = [headers = readable_by("*")](const HttpRequest&) { return headers; },
-          .open = HttpServer::OpenToAnybody{
-              .trusted_proxies = config.trusted_proxies,
-              .connections_of_a_caller = config.public_api_rate * CallerLimits::kBurst.count(),
-              .beat =
-                  [](const HttpRequest& request) {
-                    return request.method == "POST" ? kBeatOfPayments : kBeatOfQuestions;
-                  },
-              .answered =
-                  [this](const NetAddress& caller, std::size_t bytes) {
-                    limits_.charge(monotonic_time(), caller, bytes / kBytesOfARequest);
-                  }}};
+          .open =
+              HttpServer::OpenToAnybody{
+                  .trusted_proxies = config.trusted_proxies,
+                  .connections_of_a_caller = config.public_api_rate * CallerLimits::kBurst.count(),
+                  .beat =
+                      [](const HttpRequest& request) {
+                        return request.method == "POST" ? kBeatOfPayments : kBeatOfQuestions;
+                      },
+                  .answered =
+                      [this](const NetAddress& caller, std::size_t bytes) {
+                        limits_.charge(monotonic_time(), caller, bytes / kBytesOfARequest);
+                      }},
+          .submits = [](const HttpRequest& request) { return request.method == "POST"; }};
 }
 
 PreparedRequest Gateway::prepare(const HttpRequest& request) {
   if (request.forwarded && !request.trusted && !std::exchange(suspects_proxy_, true))
-    boost::asio::post(io_, warn_of_untrusted_proxy);  // only the node's loop may log
+    warn_of_untrusted_proxy();
   const Duration wait =
       limits_.admit(monotonic_time(), request.caller, list_at(request.path) ? kRequestsInAList : 1);
   ++(wait == Duration{} ? served_ : limited_);

@@ -1,0 +1,172 @@
+#include "store/repairs.hpp"
+
+#include <fmt/format.h>
+
+#include "store/disk/own_files.hpp"
+#include "store/disk/patient_folder.hpp"
+#include "store/ledger/ledger_files.hpp"
+#include "store/ledger/lost_ledger.hpp"
+#include "store/pool/pool_repair.hpp"
+#include "store/records/records.hpp"
+#include "tx/validity.hpp"
+
+namespace larkspur::store {
+namespace {
+
+// Each of the three parts may need a few. A disk that needs more is failing as we watch.
+constexpr int kMostAttempts = 12;
+// Acknowledged payments wait meanwhile.
+constexpr std::chrono::seconds kLongestReadError{10};
+constexpr NumberedName kEventsName{"events-", 10};
+constexpr std::string_view kPartPrefix = "ledger-part-";
+
+// Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
+void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
+                std::span<const StrayEntry> strays) {
+  Alarm alarm([] {});
+  PaymentRecords records(chain, folder, alarm, {.monotonic = options.monotonic});
+  for (const StrayEntry& stray : strays) {
+    const auto payment = stray.own ? validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX})
+                                   : tl::unexpected(Invalid{});
+    if (!payment) continue;
+    PaymentRecord record =
+        records.find(payment->id().fingerprint()).value_or(PaymentRecord::unjudged(payment->header()));
+    if (!std::exchange(record.own, PaymentRecord::Own{.in_outbox = true})) records.update(record, *payment);
+  }
+  records.own_log().flush();
+}
+
+bool correct_any(Folder& folder, std::string_view prefix) {
+  bool any = false;
+  for (const std::string& name : data_files(folder, prefix)) any |= RecordFile::correct(folder, name);
+  return any;
+}
+
+// Files that are given up together, and then kept for the operator under other names. An empty file shows
+// that this has begun, so a crash leaves no part that passes for all.
+struct FileGroup {
+  static constexpr const char* kMovedMark = "damaged-";
+
+  void move_aside(Folder& folder) const {
+    for (const std::string& name : folder.list()) {
+      if (name.starts_with(kMovedMark + std::string(prefix)) &&
+          is_data_file(name.substr(std::strlen(kMovedMark))))
+        folder.remove(name);
+    }
+    folder.sync();
+    folder.create(under_way);
+    finish_moving(folder);
+  }
+
+  void finish_moving(Folder& folder) const {
+    if (!folder.open(under_way)) return;
+    folder.sync();
+    for (const std::string& name : data_files(folder, prefix)) {
+      if (!name.starts_with(kPartPrefix)) folder.rename(name, kMovedMark + name);
+    }
+    if (note != nullptr) folder.create(note);
+    folder.sync();
+    folder.remove(under_way);
+    folder.sync();
+  }
+
+  std::string_view prefix;
+  const char* under_way;
+  const char* note;  // an empty file that stays, if any
+};
+constexpr FileGroup kLedgerGroup{"ledger-", "ledger-moving", LostLedger::kNote};
+constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving", nullptr};
+
+// The operator may have files that are named just like those of the events, and that look like damage. A run
+// of numbers is the node's own if it starts at 1, or has a sound mark.
+void demand_own_events(Folder& folder, std::span<const std::string> names) {
+  const auto number_of = [&](std::size_t index) { return kEventsName.number_in(names[index]).value_or(0); };
+  const auto has_mark = [&](const std::string& name) {
+    try {
+      return RecordFile::synced_length(*folder.open(name), name) != 0;
+    } catch (const Unreadable&) {
+      return true;
+    }
+  };
+  for (std::size_t first = 0, end = 0; first < names.size(); first = end) {
+    while (end < names.size() && number_of(end) - number_of(first) == end - first) ++end;
+    if (number_of(first) != 1 && std::ranges::none_of(names.subspan(first, end - first), has_mark))
+      throw DiskError(names[first] +
+                      " has the name of a file of events, and is none. Move it out of the folder");
+  }
+}
+
+struct Repairs {
+  // Call it while the error is being handled. It throws that again if no repair can help.
+  void mend(const DiskError& error) const try { throw; } catch (const DamagedPool&) {
+    mend_pool(error);
+  } catch (const DamagedLedger& ledger) {
+    mend_ledger(ledger);
+  } catch (const DamagedLog&) {
+    mend_events(error);
+  }
+
+  void tell(std::string_view event, std::string_view damage, std::string_view outcome) const {
+    options.repaired(event, fmt::format("{}. {}. Suspect the disk", damage, outcome));
+  }
+
+  void mend_pool(const DiskError& error) const {
+    const bool lost =
+        repair_pool(chain, folder, [&](auto strays) { rescue_own(chain, folder, options, strays); });
+    tell("pool-repaired", error.what(),
+         lost ? "The pool may have lost entries, which peers will bring again. Its readers are told to start "
+                "again"
+              : "Nothing is lost");
+  }
+
+  void mend_ledger(const DamagedLedger& error) const {
+    if (correct_any(folder, "ledger-")) return tell("ledger-repaired", error.cause.what(), "Nothing is lost");
+    if (!lasts) return;
+    // The last part of a snapshot does not count the others, so it would be taken without this one.
+    if (std::string_view(error.cause.what()).find(kPartPrefix) != std::string_view::npos) throw error;
+    tell("ledger-lost", error.cause.what(),
+         "The ledger is reset, so the chain must post a snapshot of every account. Shops are told of a gap. "
+         "The files are now called damaged-ledger-*");
+    kLedgerGroup.move_aside(folder);
+  }
+
+  void mend_events(const DiskError& error) const {
+    if (correct_any(folder, kEventsName.prefix))
+      return tell("events-repaired", error.what(), "Nothing is lost");
+    if (!lasts) return;
+    demand_own_events(folder, data_files(folder, kEventsName.prefix));
+    tell(
+        "events-lost", error.what(),
+        "The shops' events and watches are given up. Shops are told of a gap, and must add their keys again. "
+        "The files are now called damaged-events-*");
+    kEventsGroup.move_aside(folder);
+  }
+
+  const Chain& chain;
+  Folder& folder;
+  const StoreOptions& options;
+  bool lasts;  // the attempt before this one met the same error
+};
+
+}  // namespace
+
+std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
+                                          const std::function<std::unique_ptr<Folder>()>& reopen,
+                                          const StoreOptions& options) {
+  for (const FileGroup& group : {kLedgerGroup, kEventsGroup}) group.finish_moving(*folder);
+  const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / PatientFolder::kPause);
+  std::string last_error;
+  for (int attempt = 1;; ++attempt) {
+    try {
+      auto store = std::make_unique<Store>(chain, std::exchange(folder, nullptr), options);
+      *patience = 0;
+      return store;
+    } catch (const DiskError& error) {
+      if (attempt == kMostAttempts) throw;
+      folder = std::make_unique<PatientFolder>(reopen(), patience);
+      Repairs{chain, *folder, options, std::exchange(last_error, error.what()) == error.what()}.mend(error);
+    }
+  }
+}
+
+}  // namespace larkspur::store
