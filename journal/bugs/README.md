@@ -355,6 +355,13 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node on a thin line showed which payments were its own](thin-line-showed-own-payments.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
+- [A relay passed a stem on up to seven times](stem-passed-on-twice.md)
+- [A flood with a payer for each stem cut others' stems short](flood-with-many-payers.md)
+- [A flapping line gave a payment to an ordinary peer](flapping-line-third-hop.md)
+- [A payment that was on an evicted link went to the second hop](evicted-with-a-payment.md)
+- [After a heal, a sender launched its own backlog](backlog-launched-by-its-sender.md)
+- [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
+- [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 - [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
