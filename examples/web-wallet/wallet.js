@@ -94,8 +94,7 @@ async function askWhatThePayeeSays({ id, message }) {
     if (confirm(`${message}. Give it up?`)) return await wallet.giveUp(id);
     if (!confirm("Has the payee got it?")) return;
     await wallet.markPaid(id);
-    unanswered.delete(termsOf(left));
-    say("It is noted as paid.");
+    await pay(left);
   } catch (error) {
     say(error.message);
   }

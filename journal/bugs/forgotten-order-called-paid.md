@@ -15,6 +15,9 @@ The only way out of a doubt was to give the order up, which pays again. `--was-p
 The model then found a confirmation that outlived a fork which the wallet had seen. Every call now forgets the outcomes of payments that are open again. If only a stale ledger has the nonce unspent, the call fails and the note stays.
 A fork that comes and is forgotten between two calls leaves no trace at any node.
 
+An outside check at `5e6c3161` found three faults in the payee's word. `mark_paid` finished the order, so the same call without an id paid again: only `pay` finishes it now.
+An order that was given up and then found paid stayed unfinished, and swallowed each equal one. And the word was refused once a lying gateway had had the nonce signed again.
+
 **Cost.** One more lookup for each order with an id, and for the command line one more sync. The last orders of a run are in doubt later, unless their calls were repeated after the block. On a busy network, so are a light wallet's orders that no other followed within about 10 s.
 
 **Test.** `test_an_id_whose_nonce_another_copy_spent…` and `test_a_forgotten_order_is_paid_only_by…`. The model has another copy of the key, and demands that the very payment which a call names is the confirmed one.

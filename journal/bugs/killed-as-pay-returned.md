@@ -15,7 +15,7 @@ Programs were always told to pass that list back when they start, so they go on 
 | wallet | the second note |
 | --- | --- |
 | The command line | The line `reported`, after `printed`. It is the last act, and losing it only causes a refusal, so it has no sync. |
-| Python | The removal of an empty file. A thread does it after a second, or at a clean exit once `stdout` is flushed. The file is locked meanwhile, so other programs can tell a caller that lives from one that died. |
+| Python | The removal of a file. A thread does it after a second, or at a clean exit once `stdout` is flushed. The file is locked meanwhile, so other programs can tell a caller that lives from one that died. |
 | TypeScript | A save from a timer, which can fire only after the caller has run. The call keeps its turn until then. |
 
 | what else was weighed | why not |
@@ -25,6 +25,11 @@ Programs were always told to pass that list back when they start, so they go on 
 | Refusing only once | A loop of retries would pay twice. |
 | Refusing every equal order without `again` | It stops programs that follow the last release's guide. |
 | A second note in Python's book | It needs the book's lock at the exit, and another program may hold that for minutes. |
+
+An outside check at `5e6c3161` showed that some sound programs never make the second note: they close their storage at once, or end by `exec`. Each later run then stopped at an order that nobody could prove any more.
+So the doubt ends with the payment's expiry, unless the wallet knows that the last sync never ended. Python knows that from one unsynced byte.
+TypeScript has no write but `setItem`. One that is killed inside its last leaves the same storage as one that closes it afterwards, so a late retry there can only pay again or stop such programs. It pays again, as it did before.
+That check also had an exit tear the late write of an asynchronous storage, which emptied the book. That note now has a name of its own.
 
 A caller that dies after the second note has had its answer. If it had not saved that, only an id helps: the wallet can't see the caller's disk. For the command line, that includes the microseconds between its last write and its exit.
 

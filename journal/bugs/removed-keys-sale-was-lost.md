@@ -8,6 +8,7 @@
 
 **Fix.** `Watch` keeps a table of the sales that may still change. After a change of nodes, it gives the new node each removed key whose sale that has not told, and takes it away again once it has.
 After a restart it reads the table back from the node whose cursor it has. If that node is gone, eight digits of each key in the cursor show whether one is missing, which is then a gap.
+The cursor also says whether that check is still to come, since an outside check at `5e6c3161` restarted the reader just before it.
 
 | what else was weighed | why not |
 | --- | --- |

@@ -67,6 +67,7 @@ class GatewayChoice {
  public:
   GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, GatewayList list)
       : options_(options), named_(options.gateways), list_(std::move(list)) {
+    for (const Address& address : options.without_tls) std::erase(list_.with_tls, address);
     std::ranges::copy(options.with_tls, std::back_inserter(list_.with_tls));
     const auto key = read_wallet(wallet);
     if (!key) return;

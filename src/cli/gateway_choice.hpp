@@ -18,7 +18,8 @@ namespace larkspur {
 // As given on the command line.
 struct GatewayOptions {
   std::vector<Address> gateways;
-  std::vector<Address> with_tls;  // some of those
+  std::vector<Address> with_tls;     // some of those
+  std::vector<Address> without_tls;  // in so many words, which undoes what was saved
   std::vector<Address> seeds;
   std::optional<Tcp::endpoint> proxy;  // every connection goes through it, and no name is looked up here
   std::optional<Network> network;      // if not, the one that is saved, or that two gateways agree on

@@ -1,5 +1,7 @@
 #include "cli/gateway_flags.hpp"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "link/proxy_address.hpp"
 
 namespace larkspur {
@@ -18,10 +20,11 @@ tl::expected<std::vector<Address>, std::string> read_addresses(const std::vector
   return addresses;
 }
 
-std::vector<Address> those_with_tls(const std::vector<std::string>& texts) {
+std::vector<Address> those_with(std::string_view scheme, const std::vector<std::string>& texts) {
   std::vector<Address> addresses;
   for (const std::string& text : texts) {
-    if (const auto url = GatewayUrl::parse(text); url && url->has_tls) addresses.push_back(url->address);
+    if (const auto url = GatewayUrl::parse(text); url && boost::istarts_with(text, scheme))
+      addresses.push_back(url->address);
   }
   return addresses;
 }
@@ -47,10 +50,11 @@ tl::expected<GatewayOptions, std::string> GatewayFlags::read() const {
   if (!gateways) return tl::unexpected("--gateway: " + gateways.error());
   const auto seeds = read_addresses(seeds_, has_proxy_);
   if (!seeds) return tl::unexpected("--seed-node: " + seeds.error());
-  if (!those_with_tls(seeds_).empty())
+  if (!those_with("https://", seeds_).empty())
     return tl::make_unexpected("--seed-node: a node's links have no TLS; give a HOST:PORT");
   GatewayOptions options{.gateways = *gateways,
-                         .with_tls = those_with_tls(gateways_),
+                         .with_tls = those_with("https://", gateways_),
+                         .without_tls = those_with("http://", gateways_),
                          .seeds = *seeds,
                          .network = parse_network(network_)};
   if (!options.any() && (has_proxy_ || options.network))

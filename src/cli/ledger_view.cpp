@@ -33,7 +33,7 @@ bool LedgerView::may_give_up(const NonceUse& use) const {
 
 bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
   const NonceUse& use = order.newest();
-  return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced && is_holder(use);
+  return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced;
 }
 
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
@@ -65,8 +65,7 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
   const auto is_replaced = [&](const RawTx& payment) { return states[payment.id()] == "replaced"; };
   if (std::ranges::all_of(order.newest().spends(), is_replaced)) return save(kReplaced, order.payment());
   const bool is_undone = terms_.chained && !terms_.nonces.is_stale && !is_spent(order.newest());  // by a fork
-  if (noted && (is_undone || is_replaced(*noted) || !is_holder(order.newest())))
-    return save(kUnsettled, *noted);
+  if (noted && (is_undone || is_replaced(*noted))) return save(kUnsettled, *noted);
   if (noted && terms_.chained && !is_spent(order.newest()))
     return tl::make_unexpected(
         "ledger-behind: the payment was confirmed, but a ledger that may be old has its nonce unspent.");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 #include <sstream>
 #include <utility>
 
@@ -29,6 +30,7 @@ class BookReader {
       strike_out(*named, line.id);
     } else if (line.kind == kGivenUp) {
       for (NonceUse& each : uses_) each.given_up |= each.order == named->order;
+      orders_[named->order].reported = orders_[named->order].printed = false;
     } else if (line.kind == kReported) {
       orders_[named->order].reported = true;
     } else if (line.kind == kPrinted) {
@@ -56,6 +58,8 @@ class BookReader {
   void use(const WalletLine& line) {
     NonceUse use{.nonce = line.nonce, .expiry = line.expiry, .payment = line.payment};
     if (line.payment) {
+      if (const NonceUse* last = nonces_.insert(line.nonce).second ? nullptr : find(line.nonce, ""))
+        forget_confirmation(*last);
       use.order = !line.call           ? old_order_of(*line.payment)
                   : line.order.empty() ? line.payment->id().hex()
                                        : line.order;
@@ -64,6 +68,13 @@ class BookReader {
       strike_out(*refused, "");
     }
     uses_.push_back(std::move(use));
+  }
+
+  // Whatever was seen of it, its nonce was then said to be unspent.
+  void forget_confirmation(const NonceUse& use) {
+    WalletOrder& order = orders_[use.order];
+    if (order.outcome == WalletLine::Kind::kConfirmed && use.has(order.outcome_of))
+      order.outcome = WalletLine::Kind::kUnsettled;
   }
 
   std::string old_order_of(const RawTx& payment) {
@@ -95,6 +106,7 @@ class BookReader {
   }
 
   std::string_view network_;
+  std::set<std::uint64_t> nonces_;
   std::vector<NonceUse> uses_;                 // in the order of their signing
   std::map<std::string, WalletOrder> orders_;  // without their attempts
   std::vector<RawTx> old_firsts_;              // of older programs' unreported orders

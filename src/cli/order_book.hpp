@@ -17,7 +17,7 @@ struct WalletOrder {
   std::optional<OrderCall> call{};   // none if an older program made it
   std::vector<NonceUse> attempts{};  // at least one, and the oldest first
   bool printed = false;              // a command came close to succeeding with it, and may have
-  bool reported = false;             // one has
+  bool reported = false;             // one has, since it was last signed or given up
   // What was last seen of it: `kConfirmed`, `kReplaced`, `kWithdrawn` or `kUnsettled`.
   WalletLine::Kind outcome = WalletLine::Kind::kUnsettled;
   std::string outcome_of{};  // that payment's id
@@ -32,7 +32,7 @@ struct WalletOrder {
   std::optional<RawTx> confirmed() const;
   // For good, as far as the wallet has seen.
   bool is_cancelled() const;
-  bool is_unfinished() const { return !is_cancelled() && (!reported || newest().given_up); }
+  bool is_unfinished() const { return !is_cancelled() && !reported; }
 };
 
 struct OrderBook {

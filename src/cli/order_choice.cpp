@@ -86,8 +86,8 @@ tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& req
       last = &order;
   }
   const WalletOrder* resumed = find_resumed(request, equal, ledger);
-  if (resumed != nullptr && resumed->printed && resumed->is_unfinished() && !resumed->newest().given_up &&
-      request.give_up.empty() && request.was_paid.empty()) {
+  if (resumed != nullptr && resumed->printed && resumed->is_unfinished() && request.give_up.empty() &&
+      request.was_paid.empty()) {
     return tl::unexpected(fmt::format(
         "an equal command was cut off just as it succeeded, so this one may be its retry or a new order. "
         "Finish that one first, by adding --order {}",

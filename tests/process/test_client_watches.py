@@ -119,7 +119,7 @@ def test_a_spare_keeps_a_removed_key_while_its_seen_sale_may_be_on_its_way(read_
     assert tx_id(sale) in [event.get("id") for event in read(two)[0]]
 
 
-@pytest.mark.parametrize("dies_first", [False, True])
+@pytest.mark.parametrize("dies_first", [False, True, "and the reader restarts twice"])
 def test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restart(
     read_watch, network, wallet, dies_first
 ):
@@ -134,7 +134,12 @@ def test_a_removed_keys_sale_is_followed_at_a_spare_that_was_down_until_a_restar
     reader.process.kill()
     if dies_first:
         one.kill()
-    two.restart().wait_watching(1, accounts=[wallet.account(10**6)]).wait_holds([sale])
+    two.restart()
+    if dies_first == "and the reader restarts twice":
+        reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
+        after = wait_for(lambda: reader.having("place"), "a page")[0]["place"]
+        reader.process.kill()
+    two.wait_watching(1, accounts=[wallet.account(10**6)]).wait_holds([sale])
     reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
     if dies_first:
         assert wait_for(lambda: reader.having("reason"), "the gap")[0]["reason"] == "late-key"

@@ -46,6 +46,13 @@ def test_the_command_line_speaks_it_through_a_proxy_and_keeps_to_it(stage, tmp_p
     stage.paid(40)
 
 
+@pytest.mark.parametrize("stage", ["command-line"], indirect=True)
+def test_http_undoes_a_mistaken_https(stage):
+    for scheme in "http", "https", "http":
+        stage.wallet.addresses = [f"{scheme}://{stage.servers[0].address}"]
+        assert bool(stage.call("status")[0]) == (scheme == "http")
+
+
 @pytest.mark.parametrize(
     "host, certified, is_trusted",
     [("localhost", "DNS:localhost", False), ("localhost", "DNS:other", True), ("127.0.0.1", "IP:127.0.0.2", True)],

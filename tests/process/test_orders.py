@@ -96,6 +96,20 @@ class TestAProgramsEnd:
         assert stage.call("pay_and", end, SHOP, 25, again=True)[0]
         assert stage.call("unfinished")[0] == [] and len(stage.chain.posted) == 1 + (end == "pay")
 
+    def test_one_that_ends_abruptly_at_each_run_is_not_held_up_beyond_the_expiry(self, stage):
+        first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
+        stage.chain.block()
+        stage.let_minutes_pass(20)
+        assert stage.call("unfinished")[0] == [] and stage.paid(25) != first
+
+    def test_a_late_retry_after_a_kill_at_the_last_sync_pays_nothing(self, stage, kind, request):
+        assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
+        stage.chain.block()
+        stage.let_minutes_pass(200)
+        stage.pay(25)
+        request.applymarker(pytest.mark.xfail(kind == "typescript", strict=True, reason="a known issue"))
+        assert len(stage.chain.posted) == 1
+
     def test_so_does_running_on(self, stage):
         def is_heard():
             text, marks = stage.wallet.file.read_text(), stage.wallet.file.parent.glob("*.returning")
@@ -244,6 +258,38 @@ def test_a_line_whose_sync_has_failed_is_not_left_for_the_next_command_to_trust(
     before = stage.wallet.file.read_text()
     stage.env["FAIL_AT_SYNC"] = "3"
     assert "cannot update" in stage.pay(25).said and stage.wallet.file.read_text() == before
+
+
+@only("gateways", 0)
+@only("is_given_up", False, True)
+def test_without_an_id_the_payees_word_finishes_that_order_and_no_later_one(stage, is_given_up):
+    first = stage.fail_to_pay(25)
+    stage.chain.block()
+    stage.let_minutes_pass(200)
+    assert not stage.pay(25, give_up=is_given_up and first, max_fee=100).id
+    assert stage.paid(25, was_paid=first) == first != stage.paid(25)
+
+
+@only("gateways", 3)
+def test_the_payees_word_counts_though_a_lie_has_had_the_nonce_signed_again(stage):
+    first = stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.paid(25, order="rent")
+    stage.let_minutes_pass(27)
+    truth = stage.chain.confirmed.pop()
+    stage.paid(40)
+    stage.chain.confirmed.append(truth)
+    stage.let_minutes_pass(27)
+    assert not stage.pay(25, order="rent").id
+    assert stage.paid(25, order="rent", was_paid=first) == first == stage.paid(25, order="rent")
+
+
+@only("gateways", 0)
+@only("kind", "typescript")
+def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
+    stage.paid(25, is_async="whole")
+    second = stage.paid(40, is_async="torn")
+    assert stage.call("unfinished", is_async="whole")[0] == [second]
 
 
 def test_a_bump_leaves_its_order_unfinished(stage):

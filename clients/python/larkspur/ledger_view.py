@@ -43,8 +43,7 @@ class LedgerView:
 
     def may_be_forgotten(self, spend: Spend) -> bool:
         """Whether it has ended, and nothing shows that a block did not take it."""
-        is_unpaid = self.is_dead(spend) or spend.order.outcome == REPLACED or not self.is_holder(spend)
-        return self.may_give_up(spend) and not is_unpaid
+        return self.may_give_up(spend) and not self.is_dead(spend) and spend.order.outcome != REPLACED
 
     def check_clock(self, dead: Spend) -> None:
         for payment in dead.payments:

@@ -50,7 +50,7 @@ class OrderFate:
         # One that is replaced may have lost to another of them, which nodes have forgotten.
         if all(self._states[payment.id] == "replaced" for payment in self._spend.payments):
             self._note(REPLACED)
-        elif noted and (is_undone or self._states[noted.id] == "replaced" or not ledger.is_holder(self._spend)):
+        elif noted and (is_undone or self._states[noted.id] == "replaced"):
             self._note(None)
         elif noted and ledger.has_chain and not ledger.is_spent(self._spend):
             why = "was confirmed, but a ledger that may be old has its nonce unspent"

@@ -57,7 +57,9 @@ class Wallet:
                 raise
             if is_new:
                 meant.id = order
-            if not meant.finished or meant.may_be_unheard:
+            newest = book.spends_of(meant)[-1]
+            if not meant.finished or meant.may_be_unheard or newest.given_up:
+                newest.given_up = False  # it was paid after all
                 note_confirmations(self._backend, book, ledger)
                 book.finish(meant, may_be_unheard=not book.is_named(meant))
             self._listed.discard(meant.id)
@@ -102,8 +104,7 @@ class Wallet:
             if terms_of(known or named) != order.terms or not (known or ledger.may_be_forgotten(newest)):
                 raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
             order.outcome = (known or named).id
-            book.finish(order)
-            self._listed.discard(order.id)
+            book.save()
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
         """Pays the same order with the same nonce, and a higher fee."""
@@ -205,6 +206,9 @@ class Wallet:
         payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
         book.prune(ledger.next_nonce, ledger.minute)
         order.id, order.finished, order.outcome = order.id or payment.id, False, None
+        for spend in book.spends:  # whatever was seen of them, their nonce is said to be unspent
+            if spend.nonce == nonce and spend.order.outcome in [it.id for it in spend.payments]:
+                spend.order.outcome = None
         book.spends.append(Spend(order, payment))
         book.save()
         try:

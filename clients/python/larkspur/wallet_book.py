@@ -71,7 +71,7 @@ class Book:
             ) from None
         unnamed = {None, *(spend.payment.id for spend in self.spends)}
         for order, spend in self.newest_spends().items():
-            if order.finished and order.id in unnamed and Handover(file, spend.payment.id).was_cut_short():
+            if order.finished and order.id in unnamed and Handover(file, spend.payment).was_cut_short():
                 order.id, order.may_be_unheard = order.id or spend.payment.id, True
 
     def spends_of(self, order: Order) -> list[Spend]:
@@ -118,7 +118,7 @@ class Book:
 
     def finish(self, order: Order, may_be_unheard: bool = False) -> None:
         """A call's last step. An error invites a retry, so there is none once the next call would find it finished."""
-        handover = Handover(self._file, self.spends_of(order)[-1].payment.id)
+        handover = Handover(self._file, self.spends_of(order)[-1].payment)
         with handover.around_last_save() if may_be_unheard else nullcontext():
             order.finished = True
             try:

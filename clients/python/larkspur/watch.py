@@ -171,7 +171,7 @@ class Watch:
     def _find_lost_sales(self) -> list[dict[str, Any]]:
         """Gives the node the removed keys whose sales it has not told. Returns a gap if they are not all known."""
         place, sales = self._place, self._place.sales
-        if sales.inherited and not sales.has_started_over:
+        if sales.is_forgotten:
             self._recall_sales()
         elif sales.inherited or sales.unchecked:
             keys = _checked(self._keys())
@@ -192,7 +192,7 @@ class Watch:
                 return
             self._note_sales(page, 0)
             if page["caught_up"]:
-                self._place.sales.inherited.clear()
+                self._place.sales.note_recalled()
             if page["caught_up"] or not page["events"]:
                 return
             query = {"after": page["next_after"]}

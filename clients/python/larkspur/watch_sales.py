@@ -11,14 +11,16 @@ from collections.abc import Iterable
 from typing import Any
 
 MARK_DIGITS, MOST_MARKS, TOO_MANY = 8, 32, "many"
+UNCHECKED = "_"  # before them, if the cursor's node may lack some
 AWAITED_SECONDS = 75 * 60  # by then any payment has expired
 
 
 class Sales:
     def __init__(self, marks: str = ""):
+        self.has_started_over, marks = marks.startswith(UNCHECKED), marks.removeprefix(UNCHECKED)
+        self.is_forgotten = bool(marks)  # what the node told before the reader restarted
         self.inherited = {marks[at:at + MARK_DIGITS] for at in range(0, len(marks), MARK_DIGITS)}
         """The cursor's marks, until they are accounted for."""
-        self.has_started_over = False
         self.awaited: dict[str, float] = {}  # keys whose sales this node has yet to tell, each with the end of its wait
         self.unchecked: set[str] = set()  # those of them that may have been removed
         self.removed: set[str] = set()  # those that were
@@ -26,6 +28,9 @@ class Sales:
         self._buried = 0
 
     def marks(self) -> str:
+        return UNCHECKED * bool(self.has_started_over and (self.inherited or self.unchecked)) + self._marks()
+
+    def _marks(self) -> str:
         if len(self._heights) + len(self.awaited) > MOST_MARKS or TOO_MANY in self.inherited:
             return TOO_MANY
         marks = self.inherited | {key[:MARK_DIGITS] for key in (*self._heights, *self.awaited)}
@@ -34,6 +39,7 @@ class Sales:
     def start_over(self, height: int) -> None:
         """The node will tell what is open, or was settled above this height."""
         self.bury(height)
+        self.is_forgotten = False
         self.awaited |= dict.fromkeys(self._heights, time.monotonic() + AWAITED_SECONDS)
         self._heights, self.unchecked, self.removed, self.has_started_over = {}, set(self.awaited), set(), True
 
@@ -56,6 +62,11 @@ class Sales:
         self.unchecked -= told
         self.removed -= told
         return list(needless)
+
+    def note_recalled(self) -> None:
+        self.is_forgotten = False
+        if not self.has_started_over:
+            self.inherited.clear()
 
     def bury(self, height: int) -> None:
         """No fork reaches the blocks up to here."""

@@ -57,7 +57,7 @@ export class LedgerView {
 
   /** Whether it has ended, and nothing shows that a block did not take it. */
   mayBeForgotten(spend: Spend): boolean {
-    return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED && this.isHolder(spend);
+    return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
   }
 
   async checkClock(dead: Spend): Promise<void> {

@@ -77,7 +77,7 @@ export class OrderFate {
     const isReplaced = ({ id }: Payment) => this.#states.get(id) === "replaced";
     if (spend.payments.every(isReplaced)) return REPLACED;
     const isUndone = ledger.isWatching && !ledger.isSpent(spend); // by a reorganisation
-    if (noted && (isUndone || isReplaced(noted) || !ledger.isHolder(spend))) return null;
+    if (noted && (isUndone || isReplaced(noted))) return null;
     if (noted && ledger.hasChain && !ledger.isSpent(spend)) {
       throw new TimedOut(`payment ${noted.id} was confirmed, but a ledger that may be old has its nonce unspent`, "ledger-behind");
     }

@@ -110,8 +110,7 @@ export class Wallet {
         throw new InDoubt(id, "is not in doubt, or is known not to have paid its order");
       }
       order.outcome = paid.id;
-      await this.#book.finish(order);
-      this.#listed.delete(order.id);
+      await this.#book.save();
     });
   }
 
@@ -188,7 +187,9 @@ export class Wallet {
       const ledger = await this.#ledger();
       const payment = await this.#carryOut(ledger, order);
       order.id = id;
-      if (!order.finished || order.mayBeUnheard) {
+      const newest = this.#book.spendsOf(order).at(-1)!;
+      if (!order.finished || order.mayBeUnheard || newest.givenUp) {
+        newest.givenUp = false; // it was paid after all
         await noteConfirmations(ledger);
         // A page makes up its ids, and has nowhere else to keep them.
         await this.#book.finish(order, !this.#book.isNamed(order) || this.#book.isInBrowser);
@@ -239,6 +240,8 @@ export class Wallet {
     const payment = this.#key.sign({ network: book.network, payee, amount, memo, nonce, fee });
     book.prune(ledger.nextNonce, ledger.minute);
     Object.assign(order, { id: order.id ?? payment.id, finished: false, mayBeUnheard: false, outcome: null });
+    // Whatever was seen of them, their nonce is said to be unspent.
+    for (const spend of book.spends) if (spend.nonce === nonce && spend.payments.some(({ id }) => id === spend.order.outcome)) spend.order.outcome = null;
     book.spends.push(new Spend(order, payment));
     await book.save();
     const state = await send(this.#backend, payment, { isNew: true }).catch(async (error: unknown) => {

@@ -8,6 +8,7 @@ import { sleep } from "./transport.js";
 import { durable, inTurn, type WalletStorage } from "./wallet_storage.js";
 
 const FORMAT = 2;
+const HEARD = "-heard"; // after the book's name
 
 interface OldSpend {
   payment: string;
@@ -45,8 +46,7 @@ function read(saved: Saved): Spend[] {
     if (([id, again, finished, outcome, givenUp] as unknown[]).includes(undefined)) throw new RangeError("a member is missing");
     const payment = readPayment(each.payment);
     const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome, mayBeUnheard: each.may_be_unheard };
-    if (order.mayBeUnheard) order.id ??= payment.id;
-    if (order.id !== null) orders.set(order.id, order);
+    if (id !== null) orders.set(id, order);
     return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp);
   });
 }
@@ -59,6 +59,7 @@ export class Book {
   readonly #name: string;
   #stored: string | null = null;
   #savesAtOnce = false;
+  #lastHeard?: string;
   #checked = new Set<string>();
 
   constructor(storage: WalletStorage, readonly payer: string, readonly network: string) {
@@ -71,6 +72,7 @@ export class Book {
   open<T>(work: () => T | Promise<T>): Promise<T> {
     return inTurn(this.#name, async () => {
       await this.#load();
+      await this.#judgeUnheard();
       return await work();
     });
   }
@@ -132,7 +134,8 @@ export class Book {
    * Call it within the turn. Others then find an order unheard only if its program has died, or this write has failed.
    */
   async noteHeard(order: OrderRecord): Promise<void> {
-    order.mayBeUnheard = false;
+    const { payment } = this.spendsOf(order).at(-1)!;
+    [order.mayBeUnheard, this.#lastHeard] = [false, payment.id];
     const { process } = globalThis as { process?: Partial<Process> };
     const saveAtExit = (status: number) => {
       try {
@@ -144,7 +147,18 @@ export class Book {
     if (this.#savesAtOnce) process?.on?.("exit", saveAtExit); // any other write would be cut short
     await sleep(0);
     process?.off?.("exit", saveAtExit);
-    await this.save();
+    if (this.#savesAtOnce || this.isInBrowser) return await this.save();
+    // No caller awaits this write, so an exit may tear it. It must not reach the book, even in a storage that ignores names.
+    if ((await this.#storage.getItem(this.#name + HEARD)) !== this.#stored) await this.#storage.setItem(this.#name + HEARD, payment.id);
+  }
+
+  /** A program that closes its storage at once never notes that it has heard. So outside a browser the doubt ends with the expiry. */
+  async #judgeUnheard(): Promise<void> {
+    for (const { order, payment } of this.newestSpends().filter((spend) => spend.order.mayBeUnheard)) {
+      const hasLapsed = !this.isInBrowser && payment.expiry <= thisMinute();
+      if (hasLapsed || payment.id === this.#lastHeard || (await this.#storage.getItem(this.#name + HEARD)) === payment.id) order.mayBeUnheard = false;
+      else order.id ??= payment.id;
+    }
   }
 
   #text(): string {

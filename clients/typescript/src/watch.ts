@@ -163,8 +163,8 @@ export class Watch {
   /** Gives the node the removed keys whose sales it has not told. The result is a gap if they are not all known. */
   async #findLostSales(): Promise<WatchEvent[]> {
     const { sales, tip, cursor } = this.#place;
-    if (sales.inherited.size > 0 && !sales.hasStartedOver) await this.#recallSales();
-    if (!sales.hasStartedOver || sales.inherited.size + sales.unchecked.size === 0) return [];
+    if (sales.isForgotten) await this.#recallSales();
+    if (sales.isForgotten || sales.inherited.size + sales.unchecked.size === 0) return [];
     const { lacking, mayLackMore } = sales.check(checkedKeys(await this.#options.keys()));
     if (lacking.size > 0) {
       this.#lateAdds += 1;
@@ -180,7 +180,7 @@ export class Watch {
       const page = await this.#ask(this.#current, `${from}&limit=${PAGE_SIZE}`);
       if (!page || page.run !== this.#runs.get(this.#current)) return;
       this.#noteSales(page);
-      if (page.caught_up) this.#place.sales.inherited.clear();
+      if (page.caught_up) this.#place.sales.noteRecalled();
       if (page.caught_up || page.events.length === 0) return;
       from = `after=${encodeURIComponent(page.next_after)}`;
     }

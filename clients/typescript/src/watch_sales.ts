@@ -6,13 +6,15 @@
 import type { WatchEvent } from "./watch_place.js";
 
 const [MARK_DIGITS, MOST_MARKS, TOO_MANY] = [8, 32, "many"];
+const UNCHECKED = "_"; // before them, if the cursor's node may lack some
 const AWAITED_MS = 75 * 60_000; // by then any payment has expired
 
 const markOf = (key: string) => key.slice(0, MARK_DIGITS);
 
 export class Sales {
   readonly inherited: Set<string>; // the cursor's marks, until they are accounted for
-  hasStartedOver = false;
+  hasStartedOver: boolean;
+  isForgotten: boolean; // what the node told before the reader restarted
   readonly awaited = new Map<string, number>(); // keys whose sales this node has yet to tell, each with the end of its wait
   unchecked = new Set<string>(); // those of them that may have been removed
   readonly removed = new Set<string>(); // those that were
@@ -20,10 +22,16 @@ export class Sales {
   #buried = 0;
 
   constructor(marks = "") {
-    this.inherited = new Set(marks.match(new RegExp(`.{1,${MARK_DIGITS}}`, "g")));
+    this.hasStartedOver = marks.startsWith(UNCHECKED);
+    this.isForgotten = marks !== "";
+    this.inherited = new Set(marks.replace(UNCHECKED, "").match(new RegExp(`.{1,${MARK_DIGITS}}`, "g")));
   }
 
   marks(): string {
+    return (this.hasStartedOver && this.inherited.size + this.unchecked.size > 0 ? UNCHECKED : "") + this.#marks();
+  }
+
+  #marks(): string {
     if (this.#heights.size + this.awaited.size > MOST_MARKS || this.inherited.has(TOO_MANY)) return TOO_MANY;
     const marks = new Set([...this.inherited, ...this.#heights.keys(), ...this.awaited.keys()].map(markOf));
     return marks.size <= MOST_MARKS ? [...marks].sort().join("") : TOO_MANY;
@@ -32,6 +40,7 @@ export class Sales {
   /** The node will tell what is open, or was settled above this height. */
   startOver(height: number): void {
     this.bury(height);
+    this.isForgotten = false;
     for (const key of this.#heights.keys()) this.awaited.set(key, performance.now() + AWAITED_MS);
     this.#heights.clear();
     this.removed.clear();
@@ -56,6 +65,11 @@ export class Sales {
       if (this.removed.delete(key)) needless.push(key);
     }
     return needless;
+  }
+
+  noteRecalled(): void {
+    this.isForgotten = false;
+    if (!this.hasStartedOver) this.inherited.clear();
   }
 
   /** No fork reaches the blocks up to here. */

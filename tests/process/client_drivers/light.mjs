@@ -1,6 +1,7 @@
 // light.mjs CALL OPTIONS WORD...: `larkspur wallet CALL WORD... --json`, on the TypeScript client's light wallet.
 // With $JUMPING_CLOCK it acts as the command line does under jumping_clock.cpp and hasty_wallet.cpp.
 import { existsSync, readFileSync, renameSync, writeFileSync } from "node:fs";
+import { readFile, writeFile } from "node:fs/promises";
 import { Gateways, Key, LarkspurError, LarkspurNode, Wallet } from "larkspur-client";
 
 const [, , call, options, ...words] = process.argv;
@@ -12,7 +13,7 @@ if (JUMPING_CLOCK) {
   Date.now = () => 1000 * Number(readFileSync(JUMPING_CLOCK, "utf8"));
   globalThis.setTimeout = (act, ms, ...rest) => later(act, act.name === "wake" ? ms / 50 : ms, ...rest);
 }
-let syncs = 0;
+let [syncs, hasAnswer] = [0, false];
 const sync = () => ++syncs === Number(DIE_AT_SYNC) && process.kill(process.pid, "SIGKILL");
 const key = new Key(given.seed);
 const gateways = new Gateways(given.gateways, key, { network: "test" });
@@ -25,6 +26,11 @@ const storage = {
     sync();
   },
 };
+if (given.is_async) {
+  const at = (name) => (name.endsWith(key.public) ? given.file : `${given.file}.${name}`);
+  storage.getItem = (name) => readFile(at(name), "utf8").catch(() => null);
+  storage.setItem = (name, text) => writeFile(at(name), hasAnswer && given.is_async === "torn" ? "" : text);
+}
 const backend = given.api ? new LarkspurNode(given.api, JUMPING_CLOCK ? { timeoutMs: 0 } : {}) : gateways;
 const wallet = new Wallet(key, backend, { network: "test", storage, maxFee: given.max_fee && BigInt(given.max_fee) });
 const calls = {
@@ -37,6 +43,7 @@ const calls = {
     console.log(JSON.stringify(await calls.pay(payee, amount)));
     given.again = true;
     if (end === "pay") await calls.pay(payee, amount);
+    if (end === "abruptly") storage.setItem = null; // as if it were closed
     if (end === "linger") await new Promise(() => setInterval(() => {}, 1000));
     process.exit(0);
   },
@@ -57,6 +64,7 @@ const calls = {
 };
 try {
   console.log(JSON.stringify(await calls[call](...words)));
+  hasAnswer = true;
 } catch (error) {
   if (!(error instanceof LarkspurError) && !error.message.includes("no such payment")) throw error;
   console.error(`larkspur: ${error.message}`);

@@ -33,6 +33,8 @@ def pay_and(end, payee, amount):
     if end == "pay":
         given["again"] = True
         pay(payee, amount)
+    if end == "abruptly":
+        os._exit(0)
     while end == "linger":
         time.sleep(1)
     sys.exit()
