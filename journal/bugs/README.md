@@ -267,6 +267,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
+- [Another program's upload makes a home node a minute late](upload-next-door.md)
+- [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
 ## Catching up was slow, stuck or incomplete

@@ -18,3 +18,6 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The fixes for shops](shops-fixes.md) | `Watch`, posts of blocks, the token, and the store's forks and short disks |
 | [The relay's fixes](relay-fixes.md) | Links, missed payments, few network groups, and a sender's patience |
 | [The fixes for operators](operators-fixes.md) | Upgrades, restores, power cuts, and disks that hang, fill or fail |
+| [A day](a-day.md) | A day of the nodes' time, with a busy shop, a gateway and absences of hours, at `831a808e` |
+| [The clients again](clients-again.md) | Give-ups, wrong clocks, stale gateways, Tor, TLS and makers of blocks, at `831a808e` |
+| [Upgrades and lines](upgrades-and-lines.md) | Folders that every release wrote under load, the token, and far or full lines, at `831a808e` |

@@ -116,6 +116,16 @@ def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
 
 
+@usually_fails("BUG")
+def test_another_programs_upload_makes_no_payment_late():
+    script("upload_next_door")
+
+
+@usually_fails("BUG")
+def test_a_count_lasts_on_a_far_and_lossy_line():
+    script("count_on_a_far_line")
+
+
 def test_payments_that_follow_a_spell_of_heavy_loss_are_in_time():
     script("spell_of_loss")
 

@@ -1,0 +1,15 @@
+# Another program's upload makes a home node a minute late
+
+This is open.
+
+**Found by.** An outside check of real lines at `831a808e`. `a106f72f` has it too.
+
+**How it showed.** Two uploads filled a line of 1 Mbit/s up, whose modem queues 2 s. The download was idle. A third of 24,000 payments took over 30 s. Plain TCP beside the node was 7 s late at worst.
+
+**Cause.** TCP's acknowledgements wait in the upload, so pushes really do lag for about ten seconds, until BBR follows. The node takes that for a thin download, and ends its pushes.
+It then goes by requests, which wait in the upload too, and gets a fifth of the traffic. It takes that fifth for all that the line can bring, so it never asks for pushes again.
+
+**What was tried.** A build that never calls a line too thin, in one run beside the real one. Payments over 10 s fell from 19,384 to 989, and the slowest from over 62 s to 36 s.
+So that mode does most of the harm, and needs a way out, such as a trial of the pushes. But that alone would not keep the promise.
+
+**Test.** `test_another_programs_upload…`, which is expected to fail.
