@@ -32,7 +32,3 @@ A clock that was right and is now behind shows the same times as one that was ah
 Only the peers' clocks could tell the two apart, and no message carries those. That cure was not built.
 
 **A pool that had lost entries stayed closed.** [That is cured](damaged-pool-stayed-closed.md).
-
-**An upgrade keeps a `confirmed` that `3fb37f5` gave by missing a fork.** That release took a snapshot with an unknown parent on top of its blocks. So a snapshot that went on from them, and one of another branch,
-leave the same bytes, and two hours later not even those. The upgrade could withdraw every earlier `confirmed` only by resetting the ledger of each node that ever took a snapshot. Such a node refuses all payers until its chain posts another.
-An operator who knows of such a fork can [reset the ledger](../../docs/chains/blocks.md#reorganisations).

@@ -388,10 +388,28 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsW
   EXPECT_EQ(node.store.history(payment(1).id()).fate, Fate::kConfirmed);
   ASSERT_TRUE(node.take({.height = 2}, /*after=*/1));
   EXPECT_EQ(node.state(payment(1).id()), "expired");
+  node.minute = 200;
+  ASSERT_TRUE(node.take({.height = 3, .accounts = {{payment(0).sender(), {0, UINT64_MAX}}}}));
+  EXPECT_EQ(node.state(payment(0).id()), "undecided") << "the ledger may have forgotten its block";
+  ASSERT_TRUE(node.take({.height = 3}, /*after=*/2));
   node.set_clock(90);
   EXPECT_EQ(node.returned.size(), Outbox::kMostReturned - 1);
   for (const std::uint64_t serial : {std::size_t{0}, kCount - 1})
     EXPECT_EQ(node.state(payment(serial).id()), "relaying");
+}
+
+TEST(Safekeeping, APaymentThatThePoolLostIsSentAgainOnANearlyFullDisk) {
+  FragileFolder folder;
+  KeepingNode node(folder, false, true, /*started_at=*/50);
+  const Transaction payment = make({.expiry = 100});
+  node.send(payment);
+  node.set_clock(200);
+  folder.create("filler")->write(0, Bytes(1'000'000));
+  folder.set_capacity(folder.total_size() + 30'000);
+  ASSERT_TRUE(folder.space().is_all_but_full());
+  node.set_clock(60);
+  EXPECT_TRUE(node.holds(payment));
+  EXPECT_EQ(node.failure, std::nullopt);
 }
 
 TEST(Safekeeping, AStartReturnsWhatAnEarlierFastClockTookFromFilesThatAreSealed) {

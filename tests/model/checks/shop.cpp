@@ -38,6 +38,16 @@ void Shop::check(TestedNode& node) {
   for (const Payment& payment : model_.payments) {
     if (payment.payee == payee_) check_sale(payment);
   }
+  check_abandoned_cursor(node);
+}
+
+void Shop::check_abandoned_cursor(TestedNode& node) {
+  const json::value event = std::exchange(abandoned_, {});
+  if (event.is_null() || std::ranges::count(events_, event) > 0) return;
+  const auto events = read(node, event.at("cursor").as_string());
+  const auto* reason =
+      events && !events->empty() ? events->front().as_object().if_contains("reason") : nullptr;
+  if (reason == nullptr || *reason != "unknown-cursor") wrong("a cursor does not show a wipe or a restore");
 }
 
 // Only an empty page means that it is up to date.
@@ -89,7 +99,7 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
   } else if (type == "unsettled") {
     if (sale.state == kSeen || (history.could_be & ~sale.state) == 0) wrong("a false unsettled", &payment);
     sale = {.state = kSeen, .due = true, .conflicts = sale.conflicts};
-  } else if (type == "confirmed" || type == "replaced" || type == "expired") {
+  } else if (type == "confirmed" || type == "replaced" || type == "expired" || type == "unknown") {
     const State state = parse_state(type);
     if ((history.could_be & state) == 0) wrong("a false " + names_of(state), &payment);
     if ((sale.state & (kConfirmed | kReplaced | state)) != 0 && (history.could_be & ~sale.state) == 0)
@@ -135,11 +145,10 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
   if (history.could_be_in.empty() && payment.payee == payee_)
     wrong("a gap for what no block lists", &payment);
   // Excuse: a block that comes over two hours after the expiry; or one that lists an expired payment to
-  // others, after a reset or a restart (shops.md).
+  // others, after a reset or if that expired before the key came (shops.md).
   const bool forgotten =
       history.may_be_unfollowed ||
-      (history.may_be_deleted &&
-       (was_reset_ || (!history.reported && model_.started_at > *history.given_at && history.listed_late)));
+      (history.may_be_deleted && (was_reset_ || (!history.reported && payment.expiry <= key_came_by_)));
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
   // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
@@ -152,9 +161,9 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
 
 States Shop::allowed_states(const Payment& payment) const {
   const History& history = model_.of(payment);
-  States allowed = model_.states(payment);
+  States allowed = model_.states(payment) | model_.unvouched(payment);
   // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (shops.md).
-  if (history.may_be_unfollowed) allowed |= kExpired | kReplaced;
+  if (history.may_be_unfollowed) allowed |= kExpired | kReplaced | kUndecided;
   // Excuse: after a reset, nothing more is said of an old `confirmed` (shops.md).
   if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
   return allowed;

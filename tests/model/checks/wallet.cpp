@@ -23,6 +23,13 @@ std::uint64_t cost_up_to(const Model& model, const Payment& payment, std::uint64
   return cost;
 }
 
+// Excuse: only higher nonces take its money, and it does not fill the first gap (api.md).
+bool may_be_crowded_out(const Model& model, const Payment& payment, bool has_rival) {
+  const Account& account = model.ledger.account_of(payment);
+  return (has_rival || payment.nonce > account.next_nonce) && payment.cost <= account.balance &&
+         cost_up_to(model, payment, payment.nonce) < cost_up_to(model, payment, UINT64_MAX);
+}
+
 }  // namespace
 
 void Wallet::submit(TestedNode& node, const SignedPayment& payment) {
@@ -85,12 +92,16 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       return "for higher nonces' sake";
     is_true = short_of_funds;
   } else if (code == "ledger-behind") {
-    is_true = short_of_funds;
-  } else if (code == "pool-full" || code == "queue-full") {
-    // Excuse: a pool that a wrong clock has closed (operating.md); "try again" in place of a final refusal
-    // (api.md).
-    is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right() || short_of_funds ||
-              (code == "queue-full" && conflicts);
+    // Excuse: it stands for `unfunded` while the ledger may be old (api.md).
+    is_true = short_of_funds && ledger_age > kBlockTimeout - 3s;
+  } else if (code == "pool-full") {
+    // Excuse: a pool that a wrong clock has closed (operating.md).
+    is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right();
+  } else if (code == "queue-full") {
+    // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (api.md).
+    const bool may_change = true_date() < model_.forked_at + 6s || true_date() < model_.in_doubt_at + 3min;
+    is_true = (may_change && (short_of_funds || conflicts)) ||
+              (short_of_funds && may_be_crowded_out(model_, payment, conflicts));
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }
@@ -128,12 +139,10 @@ States Wallet::allowed_states(const Payment& payment) const {
   // (api.md).
   if (allowed == kReplaced && may_be_expired && history.expired_unsettled && !history.called_replaced)
     allowed |= kExpired;
-  // Excuse: after a reset, nothing more is said of old payments (shops.md).
-  if (may_be_expired) allowed |= history.before_reset;
+  allowed |= model_.unvouched(payment);
   // Excuse: a node forgets an untracked payment after its expiry (api.md), and need not know one that it
   // never kept.
-  if ((may_be_expired && (!model_.is_tracked(payment) || history.before_reset != 0)) ||
-      (!history.kept() && allowed != kConfirmed))
+  if ((may_be_expired && !model_.is_tracked(payment)) || (!history.kept() && allowed != kConfirmed))
     allowed |= kUnknown;
   return allowed;
 }
@@ -159,7 +168,7 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
         fmt::format("It is p{}.", payment.number));
   }
   said = {state, true_date()};
-  model_.of(payment).called_expired |= state == kExpired;
+  model_.of(payment).called_expired |= state == kExpired || state == kUndecided;
   model_.of(payment).called_replaced |= state == kReplaced;
   if (answer.status == 200) check_details(payment, answer.body);
 }
@@ -174,13 +183,12 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   if (!covered && answer.at("covered_for_ms") != 0) wrong("a count without cover");
 
   const Post* listing = model_.ledger.listing(payment);
-  if (const auto* height = answer.if_contains("height");
-      listing != nullptr && height != nullptr && *height != listing->height) {
-    // Excuse: a node that has lost track of the block may name a snapshot that lists it again (api.md).
-    if (!model_.may_be_expired(payment) ||
-        !model_.ledger.lists_at(payment, height->to_number<std::uint64_t>()))
-      wrong("another block's height");
-  }
+  const auto* height = answer.if_contains("height");
+  const bool is_exact =
+      listing != nullptr && listing->since.value_or(listing->height - 1) == listing->height - 1;
+  if (height != nullptr && (!is_exact || *height != listing->height)) wrong("another block's height");
+  // Excuse: `height` is left out once the node has lost track of the block (api.md).
+  if (height == nullptr && is_exact && !model_.may_be_expired(payment)) wrong("no height");
 
   PaymentSet named;
   for (const auto& id : answer.at("conflicts").as_array()) {
