@@ -72,9 +72,9 @@ struct Store::Parts final : store::PoolListener {
     events.changed(id);
     if (outbox) outbox->look_again(id);
   }
-  void report_gap(std::uint64_t height, const TxId& id) {
+  void report_gap(std::uint64_t height, const TxId& id, bool awaited = false) {
     if (events.follows_any()) gaps.add(height);
-    events.missed(height, id);
+    events.missed(height, id, awaited);
   }
   void keep_recovered(const MissedPayment& payment) {
     if (events.follows_any()) missed.push(payment);
@@ -185,7 +185,7 @@ void Store::prefetch_own(const Header& header) const {
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;
   gap.may_be_held_until ? parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until})
-                        : parts_->report_gap(gap.height, gap.id);
+                        : parts_->report_gap(gap.height, gap.id, gap.awaited);
 }
 
 void Store::keep_blocks_from(std::uint64_t height) { parts_->missed.relay_seeks_from(height); }

@@ -195,7 +195,19 @@ async def test_a_gap_names_only_the_payment_that_no_peer_holds(bench, wallet):
     await tell(shop, 2, wallet, 10**5, 3, [id_of(raw), private], **link(2, 1))
     (gap,) = await until(lambda: gaps(shop), 30, "a gap")
     assert (gap["reason"], gap["height"], gap["count"], gap["ids"]) == ("missed-payments", 2, 1, [private])
-    assert await story(shop, raw) == ["seen", "confirmed"]
+    assert await story(shop, raw) == ["seen", "confirmed"] and "awaited" not in gap
+
+
+async def test_a_gap_that_a_peer_has_not_denied_says_so_also_after_a_restart(bench, wallet):
+    shop = await chained(bench, wallet, 10**6, public=True)
+    await gaps(shop)
+    peer = await bench.peer(shop, listens=True)
+    peer._answer = lambda *_: None
+    await tell(shop, 2, wallet, 10**5, 2, [id_of(wallet.pay(payee=SHOP))], **link(2, 1))
+    (gap,) = await until(lambda: gaps(shop), 30, "a gap")
+    shop.kill()
+    await shop.start()
+    assert gap["awaited"] and await gaps(shop) == [gap]
 
 
 @pytest.mark.parametrize("denies", [True, False])

@@ -62,7 +62,7 @@ export type ShopEvent = { cursor: string; seq?: number; at_ms?: number } & (
   | { type: "covered" | "safe" | "uncovered" | "replaced" | "expired" | "unknown" | "unsettled"; id: string }
   | { type: "conflict"; id: string; conflicts: string[] }
   | { type: "confirmed"; id: string; height: number; hash?: string }
-  | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[] }
+  | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[]; awaited?: boolean }
 );
 
 /** `current` says that the copy has caught up with the pool. */

@@ -24,6 +24,7 @@ void append_details(const Chain& chain, const Event& event, bool names_payee, st
   }
   if (event.type == EventType::kGap) {
     out += fmt::format(R"(,"reason":"missed-payments","height":{},"count":{})", event.height, event.count);
+    if (event.awaited) out += R"(,"awaited":true)";
     return append_ids("ids", event.others, out);
   }
   if (event.type == EventType::kLateKey) {

@@ -43,6 +43,7 @@ struct Event {
   // Only a watch keeps these two.
   Recipient payee{};
   std::uint64_t previous = 0;  // the `seq` of the payment's last event before this
+  bool awaited = false;        // in `kGap`: a connected peer may yet send some of them
 };
 
 // Names one event of one stream. As it stands, it is the place before the first.

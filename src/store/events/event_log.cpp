@@ -20,7 +20,8 @@ struct EventHead {
   std::uint32_t run = 0;
   EventType type = EventType::kStart;
   bool has_trail = false;  // unless only a key's own stream shows it
-  std::uint16_t unused = 0;
+  bool awaited = false;
+  std::uint8_t unused = 0;
 };
 
 // All zeros in a gap itself.
@@ -50,7 +51,8 @@ void transfer_trail(auto& archive, auto& logged) {
 Bytes encode_event(const LoggedEvent& logged, std::uint64_t bytes_before, bool has_trail) {
   const Event& event = logged.event;
   codec::Writer value;
-  value.copy(EventHead{event.id, logged.at_ms, bytes_before, logged.cursor.run, event.type, has_trail});
+  value.copy(EventHead{event.id, logged.at_ms, bytes_before, logged.cursor.run, event.type, has_trail,
+                       event.awaited});
   if (has_trail) transfer_trail(value, logged);
   if (event.payment) value.append(event.payment->bytes());
   if (has_height(event.type)) value.copy(event.height);
@@ -71,6 +73,7 @@ LoggedEvent decode_event(const Chain& chain, const Item& item, StreamNumber stre
   const ByteView& rest = fields.rest;
   LoggedEvent logged{shown(stream, head.run, seq), head.at_ms, {.type = head.type, .stream = stream}};
   Event& event = logged.event;
+  event.awaited = head.awaited;
   if (head.has_trail) transfer_trail(fields, logged);
   if (event.type != EventType::kGap) event.id = head.id;
   if (event.type == EventType::kSeen) event.payment.emplace(chain, Bytes(rest.begin(), rest.end()));

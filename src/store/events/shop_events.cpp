@@ -290,8 +290,10 @@ void ShopEvents::report_snapshot() {
   log_.set_notes(notes);
 }
 
-void ShopEvents::missed(std::uint64_t height, const TxId& id) {
-  if (follows_any()) missed_.push_back({height, id});
+void ShopEvents::missed(std::uint64_t height, const TxId& id, bool awaited) {
+  if (!follows_any()) return;
+  missed_.push_back({height, id});
+  if (awaited) undenied_.insert(height);
 }
 
 void ShopEvents::taken(const Block& piece) {
@@ -385,6 +387,7 @@ void ShopEvents::report_gaps() {
     }
     const Event empty{.type = EventType::kGap, .stream = kEveryStream, .height = missed.height};
     Event& gap = gaps.try_emplace(missed.height, empty).first->second;
+    gap.awaited = undenied_.contains(missed.height);
     if (gap.count++ < kMostIdsInGap) {
       gap.others.push_back(missed.id);
       note_no_news(missed.id.fingerprint(), missed.height);
@@ -393,6 +396,7 @@ void ShopEvents::report_gaps() {
     }
   }
   for (const auto& [height, gap] : gaps) add(gap);
+  undenied_.clear();
   long_gaps_.erase(long_gaps_.begin(), long_gaps_.lower_bound(ledger_.oldest_kept().value_or(0)));
 }
 

@@ -93,7 +93,7 @@ class ShopEvents {
   void rolled_back(std::uint64_t height);
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
   // had it before it expired, and so knew whom it paid, or has reported it already.
-  void missed(std::uint64_t height, const TxId& id);
+  void missed(std::uint64_t height, const TxId& id, bool awaited = false);
   // Notes which of a block's payments the pool has had and deleted. A restart could no longer tell.
   void taken(const Block& piece);
 
@@ -154,6 +154,7 @@ class ShopEvents {
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
   std::vector<MissedPayment> missed_;
+  std::set<std::uint64_t> undenied_;  // the heights of those that a peer may yet send
   std::vector<std::pair<Fingerprint, Minute>>
       unnoted_;                                      // until `start`: a crash kept these from `note_passed`
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
