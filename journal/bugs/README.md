@@ -170,6 +170,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [A very slow holder was dropped in the middle of every answer](slow-holder-seemed-dead.md)
 - [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)

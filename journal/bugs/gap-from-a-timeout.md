@@ -16,7 +16,7 @@ A gap that a connected peer has not denied has `"awaited": true`. Its sales foll
 A new `reason` was rejected. Programs that know `missed-payments`, such as the example processor, would have taken it for a wider gap.
 
 **What is left.** A peer that pays the chain's fee for 4,000 bytes a second [still puts a gap off](stranger-put-off-gap.md). It looks exactly like an honest holder, whose payments the promise forbids to call a gap.
-At 12 kbit/s, a holder's 8 s of payments did not arrive in time in the relay's test network. That was not traced.
+Holders at 12 kbit/s or less [had another bug](slow-holder-seemed-dead.md).
 
 **Cost.** A stranger that hands over one payment every 10 s gets a gap put off to 29 s.
 

@@ -27,6 +27,7 @@ class RequestWindow {
   std::size_t load() const {
     return outstanding_ - std::min(outstanding_, tuning::kLeastRequestWindow * 3 / 2);
   }
+  void make_narrowest() { size_ = tuning::kLeastRequestWindow; }
   void requested(std::size_t ids) {
     outstanding_ += ids;
     ++requests_;
