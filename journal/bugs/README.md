@@ -86,6 +86,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One wrong clock decided what had expired
 
+- [A gateway named its wrong clock's minute](gateway-named-its-wall-clock.md)
 - [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
 - [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
 - [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
@@ -117,6 +118,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A gateway that got no blocks hid a payment, with no gap](gateway-without-blocks-hid-a-payment.md)
 - [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
 - [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)

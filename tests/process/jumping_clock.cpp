@@ -1,6 +1,6 @@
 // Loaded into an unchanged node with LD_PRELOAD. Its wall clock reads the Unix seconds in the file
 // $JUMPING_CLOCK, and its other clocks are left alone. With $SLEPT_AN_HOUR, the machine seems to have done
-// so.
+// so. With $SLEEPS_AT, it does once that file exists.
 //
 // libfaketime 0.9.10 won't do: it shifts absolute times on a monotonic timerfd too, which stops Asio's
 // timers.
@@ -15,6 +15,8 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   if (clock != CLOCK_REALTIME) {
     const auto status = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
     if (clock == CLOCK_BOOTTIME && std::getenv("SLEPT_AN_HOUR") != nullptr) time->tv_sec += 3600;
+    const char* signal = clock == CLOCK_BOOTTIME ? std::getenv("SLEEPS_AT") : nullptr;
+    if (signal != nullptr && access(signal, F_OK) == 0) time->tv_sec += 3600;
     return status;
   }
   *time = {};

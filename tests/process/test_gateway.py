@@ -13,6 +13,7 @@ from pages import follow
 from payments import Wallet, tx_id
 from ports import claim_port
 from raw_peer import STEM, RawPeer, carried_in
+from test_clock_jumps import WallClock
 
 GUIDE = ROOT / "docs/operators/gateway.md"
 PAY = "/v1/transactions"
@@ -274,3 +275,23 @@ def test_an_ipv6_network_is_one_caller_and_so_is_each_circuit_of_tor(network):
 
 def test_the_guide_does_what_it_shows(tmp_path):
     follow(GUIDE, tmp_path)
+
+
+def test_a_payee_is_told_of_a_gap_when_the_gateway_has_long_had_no_block(network, tmp_path):
+    clock = WallClock(tmp_path / "clock")
+    node = gateway(network, network.public(), flags=CHAIN, env=clock.env | {"SLEEPS_AT": str(tmp_path / "sleep")})
+    node.wait_ready()
+    payments = "/v1/payments?payee_prefix=00&wait=2&after="
+    before = ask(node, payments + wait_for(lambda: ask(node, payments).body.get("next_after"), "a list")).body
+    assert "gap" not in before
+    (tmp_path / "sleep").touch()
+    wait_for(lambda: ask(node, payments + before["next_after"]).body.get("gap"), "the gap")
+
+
+def test_a_gateway_names_the_minute_that_it_goes_by(network, tmp_path):
+    clock = WallClock(tmp_path / "clock")
+    clock.set(clock.true_minute - 60)
+    node = gateway(network, flags=CHAIN, env=clock.env)
+    for height in range(1, 6):
+        node.take_block(height, time=clock.true_minute * 60)
+    wait_for(lambda: ask(node, "/v1/fees").body.get("minute", 0) >= clock.true_minute, "the chain's minute")

@@ -8,7 +8,7 @@
 // since that reader's cursor is beyond it.
 //
 // A *gap* says that some payment may never be listed: a block has confirmed one that no peer could supply, or
-// the node has not kept up with its peers for as long as a payment may live.
+// the node has not kept up with its peers or its chain for as long as a payment may live.
 //
 // An entry costs 16 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
 // After a start the older entries are read again, newest first, while new ones are already being published.

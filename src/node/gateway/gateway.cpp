@@ -69,7 +69,10 @@ void Gateway::publish() {
   if (due) {
     next_batch_at_ = now + publishing::kPeriod;
     bulletin_.note_end();
-    bulletin_.publish_gaps(now, relay_.ready(read_clocks()));
+    // An old ledger turns away the payments of newly funded payers.
+    const bool has_blocks =
+        !api_.health.settings.chain_ledger || api_.health.watch.ledger_age().is_recent(now);
+    bulletin_.publish_gaps(now, has_blocks && relay_.ready(read_clocks()));
   }
   const bool has_more = bulletin_.work(now);
   const bool between_blocks = !api_.health.watch.half_applied();
@@ -84,7 +87,7 @@ void Gateway::turn_pages(Time now) {
     const boost::json::object fresh = boost::json::parse(each.write(policy_)).as_object();
     boost::json::object& shown = pages_[each.path];
     shown = std::exchange(drafts_.try_emplace(each.path, fresh).first->second, fresh);
-    shown["minute"] = read_clocks().minute;
+    shown["minute"] = keeper_.agreed(read_clocks()).minute;
     shown["network"] = api_.health.config.network;
     shown["ledger"] = api_.health.settings.chain_ledger ? "chain" : "open";
     shown["prefix_bits"] = bulletin_.prefix_bits(now);
