@@ -69,7 +69,7 @@ void Gateway::publish() {
   if (due) {
     next_batch_at_ = now + publishing::kPeriod;
     bulletin_.note_end();
-    // An old ledger turns away the payments of newly funded payers.
+    // An old ledger turns away the payments of newly funded senders.
     const bool has_blocks =
         !api_.health.settings.chain_ledger || api_.health.watch.ledger_age().is_recent(now);
     bulletin_.publish_gaps(now, has_blocks && relay_.ready(read_clocks()));
