@@ -399,6 +399,7 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.pool_is_shown = config.settings.takes_guests;
   options.most_expired = config.settings.pool_bytes;
+  options.needs_ledger = config.settings.chain_ledger;
   if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
   options.repaired = [](std::string_view event, std::string_view sentence) {
     log_event(spdlog::level::err, event, {}, sentence);

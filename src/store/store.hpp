@@ -57,6 +57,8 @@ struct StoreOptions {
   // Memory forgets most of the confirmed entries, but for those in this many of the newest files. Set it only
   // if the policy holds senders to their accounts: pool_index.hpp.
   std::size_t warm_segments = SIZE_MAX;
+  // The node takes payments only once it has a ledger. So if it has none, it may have lost one.
+  bool needs_ledger = false;
   // Called by `open` for what it has found damaged, with an event and a sentence for the log: repairs.hpp.
   std::function<void(std::string_view, std::string_view)> repaired = [](std::string_view, std::string_view) {
   };
@@ -138,7 +140,8 @@ class Store {
   store::Placement place_block(const Block& block);
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
-  // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last.
+  // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last. If that
+  // is a repeat, give it to this.
   void save_part(Block part);
   // The ledger takes it once it is synced. Its height is above the ledger's.
   void save_block(Block block);

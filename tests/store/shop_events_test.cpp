@@ -135,6 +135,26 @@ void expect_knows_all(const NaiveShop& shop, Life& life, const std::vector<Trans
   }
 }
 
+TEST(ShopEvents, ALateBlockConfirmsASaleThatAFloodCrowdedOut) {
+  const auto sale = [](std::uint64_t serial) { return make({.serial = serial, .expiry = 10, .payee = 1}); };
+  FragileFolder folder;
+  Life life(folder, /*kept_bytes=*/1 << 30);
+  const StreamNumber stream = life.events.follow(kShop);
+  for (std::uint64_t serial = 0; serial <= PaymentRecords::kMostExpired; ++serial)
+    life.pool.append(sale(serial), false);
+  for (const Minute minute : {0, 10, 12}) {
+    life.pool.expire(life.minute = minute);
+    while (!life.catch_up()) ASSERT_FALSE(life.failure);
+  }
+  ASSERT_TRUE(eventually([&] { return life.update(), life.state(sale(0).id()) == "unknown"; }));
+  life.confirm(sale(0).id());
+  life.events.missed(1, sale(0).id());
+  const std::uint64_t last = life.events.log().last_seq(stream);
+  ASSERT_TRUE(life.catch_up());
+  ASSERT_EQ(life.events.log().last_seq(stream), last + 1);
+  EXPECT_EQ(life.events.log().at(stream, last + 1)->event.type, kConfirmed);
+}
+
 TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
   bool deleted_any = false;
   for (std::uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
@@ -602,6 +622,22 @@ TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTh
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
+TEST_F(OneSale, ASnapshotsHeightIsNotGivenAsItsBlocksOnceTheLedgerHasForgottenThat) {
+  life->take(complete({10, {sale.id()}}));
+  for (std::uint64_t height = 11; height < 120; ++height) {
+    life->minute = 10;
+    life->take({height});
+  }
+  run_to(100);
+  ASSERT_TRUE(eventually([&] { return life->pool.synced_final_minute() > DurableLedger::kKeptMinutes; }));
+  life->take({120});
+  news();
+  restart(100);
+  ASSERT_GT(life->ledger.oldest_kept(), 10U);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(life->store.history(sale.id()).height, 0U);
+}
+
 TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
   life->take(complete({10}));
   EXPECT_THAT(news(), IsEmpty());
@@ -609,7 +645,7 @@ TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
   restart(100);
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   restart(100);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -618,7 +654,7 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItOnceTheLedger
   restart(100);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   run_to(300);
   sync_pool();
   for (std::uint64_t height = 501; height <= 602; ++height) life->take({height});
@@ -631,7 +667,7 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
   restart(100);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   life.reset();
   life.emplace(folder, kept_bytes, 100);
   life->replace_by_account(0);  // before it looks at its clock
@@ -648,7 +684,7 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
   EXPECT_TRUE(life->ledger.spent_unlisted(sale.header()));
   EXPECT_THAT(news(), ElementsAre(kGap));
   run_to(75);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
+  EXPECT_THAT(news(), ElementsAre(kUnknown));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
   EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kOpen);
@@ -671,7 +707,7 @@ TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAndDoesNotReplaceIt) {
   run_to(75);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}, .since = 2});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -681,7 +717,7 @@ TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAfterAForkToo) {
   run_to(75);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}, .since = 2}, 1);
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
 }
 
 TEST_F(OneSale, APlainBlockReplacesItWhileTheClockIsAhead) {
@@ -781,7 +817,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowTheOneThatConfirmedIt) {
   news();
   life->take({.height = 999, .accounts = {{sale.sender(), {0, 1}}}}, 1);
   const std::vector<EventType> told = news();
-  EXPECT_THAT(told, Contains(kExpired));
+  EXPECT_THAT(told, Contains(kUnknown));
   EXPECT_THAT(told, ::testing::Not(Contains(kReplaced)));
 }
 
@@ -808,7 +844,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFollowsTheFor
   news();
   life->take({.height = 8, .accounts = {{sale.sender(), {0, 1}}}}, 2);
   restart(72);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
 }
 
 TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQueued) {
@@ -825,7 +861,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQ
   life->update();
   ASSERT_TRUE(eventually([&] { return !life->page(cursor).events.empty(); }));
   restart(72);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
 }
 
 // The new branch may have spent the nonce on the sale itself.
@@ -845,7 +881,7 @@ TEST(ShopEvents, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheN
     ASSERT_THAT(life->news(cursor), ElementsAre(kReplaced));
     life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}}, 1);
     if (crash) life.emplace(folder, 1 << 20, 72).pool.expire(72);
-    EXPECT_THAT(life->news(cursor), ElementsAre(kGap, kUnsettled, kExpired)) << crash;
+    EXPECT_THAT(life->news(cursor), ElementsAre(kGap, kUnsettled, kUnknown)) << crash;
     life.emplace(folder, 1 << 20, 72).pool.expire(72);
     EXPECT_THAT(life->news(cursor), IsEmpty()) << crash;
   }
@@ -1105,7 +1141,7 @@ TEST_F(OneSale, APeerBringsNoSecondReportOfItThoughAFastClockHasMadeTheNodeForge
   life->take({2, {sale.id()}});
   life->pool.confirmed_after_drop(sale);
   life->events.missed(2, sale.id());
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kConfirmed));
 }
 
 // The snapshot lists the rival, which no pool has.
@@ -1154,7 +1190,7 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewIdsIsAGapAndDoesNotReplaceIt) {
   restart();
   EXPECT_THAT(news(), IsEmpty());
   restart(10);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
+  EXPECT_THAT(news(), ElementsAre(kUnknown));
   restart(10);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -1263,7 +1299,7 @@ TEST_F(OneSkippedSale, AfterAResetASnapshotThatListsTooFewPutsAnOldReplacementIn
   reset_ledger(100);
   life->take(complete({.height = 2, .accounts = {{sale.sender(), {9, 0}}}}));
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kUnknown));
 }
 
 // The last block of each branch is empty and has no hash, so a start can't tell that the chain has forked.
@@ -1278,7 +1314,7 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewPutsAReplacementInDoubtThoughACra
   life->take({.height = 4, .accounts = {{sale.sender(), {5, 1}}}}, 2);
   life->take({5});
   restart(100);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
 }
 
 // The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.

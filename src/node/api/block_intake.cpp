@@ -46,6 +46,9 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
       return out_of_step(store, "block-differs",
                          "It has a different block at that height. To replace that one, send `hash` and "
                          "`parent` with every block.");
+    case kMissingPart:
+      return out_of_step(store, "missing-part",
+                         "It lacks an earlier part of this snapshot. Start again from part 1.");
     case kNoRoom:
       return HttpResponse::problem(
           503, "queue-full",
@@ -139,8 +142,9 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
     if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - posts_.front().came_at);
     hear_time_(time, !answer && !behind);
   }
-  if (answer) return finish(std::move(*answer));
+  if (answer && (answer->status != 204 || !posted->block.since)) return finish(std::move(*answer));
   saving_ = Saving{};
+  if (answer) return store_.save_part(std::move(posted->block));
   if (placement.after != height) dropped_height_ = height;
   if (placement.after != height || monotonic_time() < branch_goes_on_until_) {
     branch_goes_on_until_ = kNever;

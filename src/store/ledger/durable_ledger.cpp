@@ -40,6 +40,10 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   strays_.forget_beyond(options_.most_strays);
   while (sweep_strays()) continue;
   pool_.restored_all(*this);
+  if (incomplete_.newest() != 0) pool_.doubt_set_aside();
+  std::erase_if(unnoted_, [&](const FateRecord& latecomer) { return came_late(latecomer.id); });
+  if (auto notes = std::exchange(unnoted_, {}); !notes.empty() && pool_.takes_confirmed())
+    write({.later = std::move(notes)}, nullptr);
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) { strays_.add(id.fingerprint(), height); });
 }
@@ -50,7 +54,9 @@ DurableLedger::~DurableLedger() {
 }
 
 Placement DurableLedger::place(const Block& block) const {
-  const Placement placement = recent_.place(block, height_);
+  const Placement placement = recent_.place(block, height_, parts_.contents_before(block));
+  if (placement.kind == Placement::Kind::kNew && parts_.lacks_some_of(block))
+    return {Placement::Kind::kMissingPart};
   const bool is_kept = placement.kind == Placement::Kind::kNew ||
                        (placement.kind == Placement::Kind::kRepeat && block.partial);
   const bool too_large = is_kept && !parts_.fits(block);
@@ -60,6 +66,11 @@ Placement DurableLedger::place(const Block& block) const {
 std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
   const BlockHeader* header = recent_.at(height);
   return header != nullptr ? header->hash : std::nullopt;
+}
+
+bool DurableLedger::lists_several_blocks(std::uint64_t height) const {
+  const BlockHeader* header = recent_.at(height);
+  return header != nullptr && header->since.value_or(height - 1) != height - 1;
 }
 
 std::uint64_t DurableLedger::mark_at(std::uint64_t height) const {
@@ -125,6 +136,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     const auto position = one.expiry == FateRecord::kUnknownExpiry ? pool_.find(id) : std::nullopt;
     const Minute expiry = position ? entry_at(pool_, *position).expiry : one.expiry;
     if (position) keep_block_for(record.height, expiry);
+    if (position) unnoted_.push_back({id, expiry, Fate::kConfirmed});
     if (expiry != FateRecord::kUnknownExpiry) soonest = std::min(soonest, expiry);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
@@ -334,12 +346,15 @@ void DurableLedger::make_room() {
 }
 
 void DurableLedger::save_part(Block part) {
-  enqueue(parts_.keep(std::move(part)));
+  enqueue(part.partial ? parts_.keep(std::move(part)) : parts_.end(part));
   wake_();
 }
 
 void DurableLedger::save(Block block) {
-  record_ = {.header = BlockHeader::of(block, height_)};
+  enqueue(parts_.end(block));
+  BlockHeader header = BlockHeader::of(block, height_);
+  header.contents += parts_.contents_before(block);
+  record_ = {.header = header};
   block.history = record_->history = height_ == 0 && block.height > 1 && pool_.minute() < new_until_;
   block.complete = !record_->is_incomplete();
   end_at_last_block_ = pool_.end();
@@ -410,8 +425,12 @@ std::optional<Block> DurableLedger::take_piece() {
   if (piece.partial) {
     wake_();
   } else {
-    // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
-    if (!block.complete) keep_block_for(block.height, pool_.latest_expiry());
+    if (!block.complete) {
+      // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
+      keep_block_for(block.height, pool_.latest_expiry());
+      pool_.doubt_all_expired();
+      pool_.doubt_set_aside();
+    }
     height_ = block.height;
     incoming_.reset();
   }

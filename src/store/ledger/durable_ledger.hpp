@@ -61,6 +61,7 @@ struct LedgerOptions {
   std::function<void(const MissedPayment&)> crowded_out = [](const MissedPayment&) {};
   // The blocks from this height on are kept for `read_missed`.
   std::function<std::uint64_t()> lowest_unread = [] { return UINT64_MAX; };
+  bool is_needed = false;  // as `StoreOptions::needs_ledger`
 };
 
 struct BlockMark {
@@ -93,6 +94,10 @@ class DurableLedger final : public Ledger {
   bool confirmed(const TxId& id) const override { return height_of(id) != 0; }
   // Of the block by which that holds, or 0.
   std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }
+  // Whether the node needs one and has none, as after a reset. Its accounts of zeros then prove nothing.
+  bool is_lacking() const { return options_.is_needed && height_ == 0; }
+  // Whether it keeps a snapshot at this height, which may list ids of the blocks before it too.
+  bool lists_several_blocks(std::uint64_t height) const;
   // Whether it has forgotten no id that a block has confirmed since this minute.
   bool remembers_since(Minute minute) const {
     return crowded_at_ < minute && pool_.minute() < minute + kKeptMinutes;
@@ -140,7 +145,8 @@ class DurableLedger final : public Ledger {
   void stop_being_new() { new_until_ = 0; }
   // Deletes the old blocks, which otherwise waits for a new one. Not while it is `busy`.
   void make_room();
-  // Keeps a part of a snapshot that is not the last. Nothing of it shows yet.
+  // Keeps a part of a snapshot that is not the last. Nothing of it shows yet. The last part of a block
+  // that the ledger has already only ends the others.
   void save_part(Block part);
   // Its height is above the ledger's. A snapshot is joined with its earlier parts.
   void save(Block block);
@@ -212,6 +218,7 @@ class DurableLedger final : public Ledger {
   std::map<Minute, std::uint64_t> recovered_expiries_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
   std::set<Fingerprint> unreported_;  // during recovery: latecomers, as in `DurablePool::is_unreported`
+  std::vector<FateRecord> unnoted_;   // likewise: those whose notes a crash may have cost
   using Latecomers = ShardedMap<Fingerprint, bool, FreshHasher>;
   Latecomers came_late_;
   Latecomers came_late_before_;  // `came_late_since_`

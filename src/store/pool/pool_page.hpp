@@ -16,8 +16,8 @@ struct Delivery {
 };
 
 struct PoolFilter {
-  // Only payments to this key, and alerts: later rivals of such a payment, whomever they pay. A
-  // rival that came first is no entry of its own, since the payment's `conflicts` name it from the start.
+  // Only payments to this key, and alerts: the rivals of such a payment, whomever they pay. A reader
+  // that passed a rival before the payment came finds it in the payment's `conflicts`.
   std::optional<Recipient> payee;
   bool settled = false;  // whether entries that the chain has settled show too
   // Whether entries that only one clock calls expired show too.
@@ -53,9 +53,10 @@ struct TxHistory {
     kUnknown,
     kSaving,   // an own payment that is not on disk yet
     kOwn,      // one that is, and that no peer has shown
-    kSyncing,  // in the pool, and on no page yet
+    kSyncing,  // in the pool, and it or a rival is on no page yet
     kSeen,
     kExpired,     // it has a record, or is one of the last 131,072 to expire in the pool
+    kUndecided,   // it has a record and has expired, and a block that the node lacks may have confirmed it
     kUnreadable,  // the pool may have it in a file that is damaged
   };
   State state = State::kUnknown;

@@ -20,7 +20,8 @@ enum State : std::uint8_t {
   kConfirmed = 4,
   kReplaced = 8,
   kExpired = 16,
-  kUnknown = 32
+  kUnknown = 32,   // 404, or no event
+  kUndecided = 64  // the state or the event `unknown`
 };
 using States = unsigned;
 State parse_state(std::string_view name);
@@ -44,8 +45,7 @@ struct History {
   bool called_replaced = false;    // under that verdict
   Duration aside_at{};             // when the pool last may have set it aside
   std::optional<Duration> first_listed_at;
-  Duration listed_at{};      // when the node was told so, if it is confirmed
-  bool listed_late = false;  // it may have seemed expired then
+  Duration listed_at{};  // when the node was told so, if it is confirmed
   States before_reset = 0;
 
   std::set<std::uint64_t> gap_was_allowed;  // at these heights
@@ -73,6 +73,8 @@ struct Model {
 
   // Of a payment that the node holds. `kSeen` stands for both open states.
   States states(const Payment& payment) const;
+  // `kUndecided` if a reset may have left it so, and otherwise nothing.
+  States unvouched(const Payment& payment) const;
   bool may_be_expired(const Payment& payment) const;
   bool is_in_pool(const Payment& payment) const { return of(payment).seq != 0 && !may_be_expired(payment); }
   // Whether the node must still have its record, as an own payment, or as that or a sale.
@@ -96,8 +98,10 @@ struct Model {
   Duration closed_through{};  // the pool may refuse what expires by then
   Duration in_doubt_at{};     // when its date last was
   Duration crashed_at{};
+  Duration forked_at{};
   Duration started_at{};
   bool trusts_its_clock = false;
+  bool disk_is_short = false;
   std::optional<Duration> current_at;  // when the last post came, if that was the chain's newest block
 };
 
