@@ -17,6 +17,6 @@ And a chain without hashes went on with a snapshot that it had begun for the old
 
 A part of a snapshot is not given up. The last part does not count the others, so the snapshot would be taken without it. The API would need an answer that has the chain send every part again.
 
-**Cost.** A bad sector in the ledger costs a snapshot. One in the events costs all streams and watches, as does a read error that passes only after 10 s. The old files keep their room until the operator removes them. A chain that names no parents has one good snapshot refused.
+**Cost.** A bad sector in the ledger costs a snapshot. One in the events costs all streams and watches, as does a read error that passes only after 10 s. The old files keep their room until the operator removes them. A chain that names no parents has a good snapshot refused if that is its first post.
 
 **Test.** tests/process/test_repairs.py, and the suite `Repairs`, which damages random files and cuts the power during the repair.

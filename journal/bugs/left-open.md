@@ -27,6 +27,9 @@ One rule might cure the rest, and was not tried: on a dated chain, answer `503` 
 
 - A false gap while fresh payments fill a shop's line, with one peer at six speeds from 6 to 24 kB/s. That is now an ordinary test. A slow sole holder caused one only beside other peers that denied the payments.
 - A needless gap after a restart with an empty book. A node with no peer now reports none: `Gaps.ANodeWithNoPeerReportsNone…`.
+- A node that [lacks the last fork after 120 s](../outside-checks/ninth.md). Cold `quiet` 19042 held with its recorder unchanged, in one run on three busy cores.
+- A wallet that waits over a second. On those cores it waited 0.09 s at worst in `bench/full_pool.py`, which rolls back 350,000 ids. While blocks made ten million accounts it waited 0.2 s. A rollback of millions was not run.
+  Each account took 67 to 84 bytes, and a start with them 15 s and briefly 1.1 GiB. A stop during a block of 245 MB took 2 s. Each figure is from one run.
 - Seeds 9089, 18906 and 12326 of the shops' swarm, which were once late.
 
 One case is no bug. After an upgrade, a sale that an older version called `replaced` by a guess [is open again](../migrations.md). That takes back an answer which had no proof.
@@ -36,7 +39,6 @@ One case is no bug. After an upgrade, a sale that an older version called `repla
 None was tried again, and none has a test.
 
 - A home node was [once found dead](silent-deaths.md) after a pause.
-- A node [lacked the last fork after 120 s](../outside-checks/ninth.md), perhaps because its recorder slowed it.
 - [One soak](../outside-checks/tenth.md) had three misses by `lookup`, and four needless `queue-full`.
 - A replaced payment was `seen` after a return to a branch over 70 minutes old, and a count stuck at 6 s: [the fifth](../outside-checks/fifth.md) and [the sixth check](../outside-checks/sixth.md).
 - [An hour at 10,000 a second](../cold-entries.md) had 9,436 refusals. [Older runs across machines](../../results/cluster/README.md) broke deadlines under outages, and later ones did not.

@@ -77,22 +77,16 @@ struct FileGroup {
 constexpr FileGroup kLedgerGroup{"ledger-", "ledger-moving", LostLedger::kNote};
 constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving", nullptr};
 
-// The operator may have files that are named just like those of the events, and that look like damage. A run
-// of numbers is the node's own if it starts at 1, or has a sound mark.
+// The operator may have files that are named just like those of the events, by a date for example. One is
+// taken for that, and not for damage, if it has no sound mark and its number is far beyond the one before.
 void demand_own_events(Folder& folder, std::span<const std::string> names) {
-  const auto number_of = [&](std::size_t index) { return kEventsName.number_in(names[index]).value_or(0); };
-  const auto has_mark = [&](const std::string& name) {
-    try {
-      return RecordFile::synced_length(*folder.open(name), name) != 0;
-    } catch (const Unreadable&) {
-      return true;
-    }
-  };
-  for (std::size_t first = 0, end = 0; first < names.size(); first = end) {
-    while (end < names.size() && number_of(end) - number_of(first) == end - first) ++end;
-    if (number_of(first) != 1 && std::ranges::none_of(names.subspan(first, end - first), has_mark))
-      throw DiskError(names[first] +
-                      " has the name of a file of events, and is none. Move it out of the folder");
+  constexpr std::uint64_t kFar = 1'000'000;
+  std::uint64_t last = 0;
+  for (const std::string& name : names) {
+    const std::uint64_t number = kEventsName.number_in(name).value_or(0);
+    if (number - std::exchange(last, number) > kFar &&
+        RecordFile::synced_length(*folder.open(name), name) == 0)
+      throw DiskError(name + " has the name of a file of events, and is none. Move it out of the folder");
   }
 }
 
@@ -116,7 +110,7 @@ struct Repairs {
     tell("pool-repaired", error.what(),
          lost ? "The pool may have lost entries, which peers will bring again. Its readers are told to start "
                 "again"
-              : "Nothing is lost");
+              : "This repair has lost nothing");
   }
 
   void mend_ledger(const DamagedLedger& error) const {

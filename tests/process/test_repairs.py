@@ -107,7 +107,7 @@ def test_files_that_are_given_up_are_kept_under_other_names(shop):
 
 @pytest.mark.parametrize("fresh", [{"height": 10}, {"since": 3}, {"parent": "0" * 64}])
 def test_a_snapshot_that_was_begun_for_the_lost_ledger_is_refused(shop, wallet, fresh):
-    snapshot = {"height": 9, "snapshot": True, "since": 7}
+    snapshot = {"height": 9, "snapshot": True, "since": 0}
     cut_short(shop.data / "ledger-accounts")
     shop.start()
     for _ in range(2):
@@ -116,6 +116,12 @@ def test_a_snapshot_that_was_begun_for_the_lost_ledger_is_refused(shop, wallet, 
             assert refusal(answer) == (409, "unknown-parent") and answer.body["height"] == 0
     assert shop.post_block(snapshot | fresh | {"accounts": [wallet.account(10**6, 6)]}).status == 204
     shop.accept([wallet.pay()])
+
+
+def test_any_snapshot_is_taken_once_the_chain_has_heard_of_the_reset(shop):
+    cut_short(shop.data / "ledger-accounts")
+    assert refusal(shop.start().post_block({"height": 8})) == (409, "height-gap")
+    shop.take_block(8, snapshot=True, since=5)
 
 
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):

@@ -1,8 +1,8 @@
 // Sees to it that the chain hears of a reset that damage has forced.
 //
-// A snapshot with no parent does not say what it builds on. The first to come may be one that was begun for
-// the old ledger, and that lacks most accounts. So it is refused, however often it comes. Its poster then
-// learns that the height is 0, and makes another.
+// A snapshot with no parent does not say what it builds on. If it is a run's first post, it may have been
+// begun for the old ledger, and lack most accounts. So it is refused, however often it comes. Any refusal
+// tells the poster that the height is 0, so its next snapshot is whole.
 #pragma once
 
 #include "larkspur/ledger.hpp"
@@ -20,16 +20,16 @@ class LostLedger {
   }
 
   bool may_build_on_it(const Block& block) {
-    const std::pair reach(block.since.value_or(0), block.height);
-    if (!is_noted_ || ledger_.height() > 0 || block.parent || reach.first == 0) return false;
+    if (!is_noted_ || ledger_.height() > 0) return false;
+    const std::pair reach(block.since, block.height);
     if (!first_) first_ = reach;
-    return first_ == reach;
+    return block.since && !block.parent && first_ == reach;
   }
 
  private:
   const Ledger& ledger_;
   bool is_noted_;
-  std::optional<std::pair<std::uint64_t, std::uint64_t>> first_;
+  std::optional<std::pair<std::optional<std::uint64_t>, std::uint64_t>> first_;
 };
 
 }  // namespace larkspur::store
