@@ -239,6 +239,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One version misread another's data
 
+- [After an upgrade, a sale's last `confirmed` still named a dropped block](upgrade-kept-a-dropped-block.md)
 - [An upgrade kept a `confirmed` that `3fb37f5` gave by missing a fork](upgrade-kept-a-missed-fork.md)
 - [An older node called a sound folder damaged](format-number.md)
 - [An upgrade hid a long absence](upgrade-hid-an-absence.md)

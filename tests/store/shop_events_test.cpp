@@ -622,6 +622,31 @@ TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTh
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
+TEST_F(OneSale, AnOlderLogThatNamesADroppedBlockIsMendedOnce) {
+  life->take({.height = 2, .confirmed = {sale.id()}, .hash = BlockHash{2}});
+  news();
+  life.reset();
+  {
+    Alarm alarm([] {});
+    PaymentRecords records(larkspur_chain(), folder, alarm, {.monotonic = [] { return Time{}; }});
+    EventLog log(larkspur_chain(), records);
+    log.add({.type = kConfirmed, .id = sale.id(), .height = 2, .hash = BlockHash{9}}, 0);
+    PaymentRecord record = records.find(sale.id().fingerprint()).value();
+    record.sale->tellings.front().last = 0;
+    records.update(record);
+    EventLog::Notes notes = log.notes();
+    notes.is_audited = 0;
+    log.set_notes(notes);
+    log.seal();
+    records.shop_log().flush();
+  }
+  restart();
+  EXPECT_THAT(news(), ElementsAre(kConfirmed, kUnsettled, kConfirmed));
+  EXPECT_EQ(life->page().events.back().event.hash, BlockHash{2});
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 TEST_F(OneSale, ASnapshotsHeightIsNotGivenAsItsBlocksOnceTheLedgerHasForgottenThat) {
   life->take(complete({10, {sale.id()}}));
   for (std::uint64_t height = 11; height < 120; ++height) {

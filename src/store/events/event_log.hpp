@@ -48,6 +48,7 @@ class EventLog {
     std::uint64_t oldest_file = 0;  // nothing else would show that a watch's first keys had been lost
     // The ledger's first height after its last reset; UINT64_MAX until it has one.
     std::uint64_t reset_through = 0;
+    std::uint64_t is_audited = 0;  // 1 if it needs no `ConfirmationAudit`
 
     bool operator==(const Notes&) const = default;
   };

@@ -105,8 +105,9 @@ void ShopEvents::start() {
 
 StreamNumber ShopEvents::begin_stream(const std::function<StreamNumber()>& add_to_log) {
   if (!follows_any())
-    log_.set_notes(
-        {.snapshot = ledger_.last_incomplete().height, .snapshot_mark = ledger_.last_incomplete().mark});
+    log_.set_notes({.snapshot = ledger_.last_incomplete().height,
+                    .snapshot_mark = ledger_.last_incomplete().mark,
+                    .is_audited = 1});
   log_.reach(ledger_.height());
   const StreamNumber stream = add_to_log();
   add({.type = EventType::kStart, .stream = stream});
@@ -404,6 +405,7 @@ void ShopEvents::update(const IsCovered& covered) {
   updated_at_height_ = ledger_.height();
   bool more = !search_.idle() && search();
   more |= log_.keys().sweep();
+  more |= log_.notes().is_audited == 0 && audit();
   for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
     timed_.erase(timers_.begin()->second);
     changed(timers_.begin()->second);
@@ -493,6 +495,23 @@ bool ShopEvents::search() {
     return true;
   });
   return more;
+}
+
+// Likewise.
+bool ShopEvents::audit() {
+  const auto tell_again = [&](StreamNumber stream, Fingerprint id) {
+    auto record = records_.find(id);
+    if (!record || !record->sale) return;
+    for (Telling& telling : record->sale->tellings)
+      telling.block_dropped |= telling.stream == stream && telling.told == Told::kConfirmed;
+    records_.update(*record);
+    changed(id);
+  };
+  if (audit_.step(log_, ledger_, tell_again)) return true;
+  EventLog::Notes notes = log_.notes();
+  notes.is_audited = 1;
+  log_.set_notes(notes);
+  return false;
 }
 
 // A count never leaps ahead, so one timer is enough, whatever happens meanwhile.

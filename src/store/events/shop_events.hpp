@@ -20,6 +20,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "store/events/confirmation_audit.hpp"
 #include "store/events/event_log.hpp"
 #include "store/events/pool_search.hpp"
 #include "store/records/settlements.hpp"
@@ -121,6 +122,7 @@ class ShopEvents {
   void recall_blocks();
   void meet_ledger();
   bool search();
+  bool audit();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
   bool note_delivered(std::vector<MissedPayment> absent);
@@ -146,6 +148,7 @@ class ShopEvents {
   EventLog log_;
   std::deque<Fingerprint> queue_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> queued_;
+  ConfirmationAudit audit_;
   PoolSearch search_{chain_, pool_};
   std::map<StreamNumber, std::uint64_t> searching_;  // watches, each with the search for its newest key
   bool has_met_ledger_ = false;                      // between two blocks, while a key was followed
