@@ -403,7 +403,7 @@ void ShopEvents::update(const IsCovered& covered) {
   follow_clock();
   report_snapshot();
   updated_at_height_ = ledger_.height();
-  bool more = !search_.idle() && search();
+  bool more = !search_.idle() && log_.has_room_for_sales() && search();
   more |= log_.keys().sweep();
   more |= log_.notes().is_audited == 0 && audit();
   for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
