@@ -322,7 +322,9 @@ TxHistory Store::history(const TxId& id) const {
       state == kConfirmed && !record->settlement.is_upper_bound ? if_exact(record->settlement.height) : 0;
   if (history.state != State::kSyncing) history.state = State::kSeen;
   if (state == kExpired) history.state = State::kExpired;
-  if (is_undecided) history.state = State::kUndecided;
+  // A wallet that has had 202 takes anything but `expired` for a success.
+  if (is_undecided) history.state = state == kUnknown && record->own ? State::kExpired : State::kUnknown;
+  history.is_undecided = is_undecided;
   history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
   if (!is_settled(history.fate) && state != kSeen && record->own &&

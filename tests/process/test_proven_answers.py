@@ -10,6 +10,7 @@ from test_disk_trouble import troubled
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 SHOP = bytes([7]) * 32
+UNDECIDED = ("expired", "unknown"), (None, "unknown"), (None, None)  # An own payment, a sale, and a stranger's.
 
 
 @pytest.fixture
@@ -33,6 +34,11 @@ def reset_ledger(node):
 
 def events(node):
     return node.get(f"/v1/events?payee={SHOP.hex()}")["events"]
+
+
+def said(node, *payments):
+    answers = [node.request("GET", f"/v1/transactions/{tx_id(each)}").body for each in payments]
+    return [(answer.get("state"), answer.get("outcome")) for answer in answers]
 
 
 def told(node, sale):
@@ -63,7 +69,7 @@ def test_a_payment_that_skipped_blocks_may_have_made_is_not_called_expired(payin
         node.start()
     pass_minutes(node, clock, 9)
     wait_for(lambda: (told(node, sale)[-1], told(node, unpaid)[-1]) == ("unknown", "expired"), "the expiry")
-    assert [node.state(each) for each in (own, sale, strangers, unpaid)] == ["unknown", "unknown", None, "expired"]
+    assert said(node, own, sale, strangers, unpaid) == [*UNDECIDED, ("expired", None)]
     assert is_late or "expired" not in told(node, sale)
     node.take_block(999, [own, sale], snapshot=True, since=0, time=(clock.true_minute + 9) * 60)
     wait_for(lambda: told(node, sale)[-2:] == ["unknown", "confirmed"], "the confirmation")
@@ -77,7 +83,7 @@ def test_a_reset_of_the_ledger_leaves_a_confirmed_payment_known_and_not_expired(
     pass_minutes(node, clock, minutes)
     wait_for(lambda: told(node, sale)[-1] == "confirmed" and node.state(unpaid) == "expired", "the expiry")
     reset_ledger(node)
-    assert [node.state(each) for each in (own, sale, strangers)] == ["unknown", "unknown", None]
+    assert said(node, own, sale, strangers) == [UNDECIDED[0 if minutes < 60 else 1], *UNDECIDED[1:]]
     node.take_block(9, [own, sale, strangers], spent, snapshot=True, since=0, time=(clock.true_minute + minutes) * 60)
     wait_for(lambda: told(node, unpaid)[-1] == "expired", "the new ledger's word")
     assert node.state(own) == "confirmed" and "expired" not in told(node, sale)

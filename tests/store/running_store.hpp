@@ -64,7 +64,8 @@ struct RunningStore {
   std::string state(const TxId& id) const {
     const TxHistory history = store.history(id);
     if (is_settled(history.fate)) return history.fate == Fate::kConfirmed ? "confirmed" : "replaced";
-    constexpr std::array kNames{"unknown", "saving", "relaying", "seen", "seen", "expired", "undecided"};
+    if (history.is_undecided) return "undecided";
+    constexpr std::array kNames{"unknown", "saving", "relaying", "seen", "seen", "expired"};
     return kNames.at(static_cast<std::size_t>(history.state));
   }
 

@@ -14,8 +14,8 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
-  if (history.state == State::kUndecided) state = "unknown";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
+  if (history.is_undecided) body += R"(,"outcome":"unknown")";
   if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);
   if (watch != nullptr) {
@@ -39,6 +39,11 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
   if (history.state == State::kUnreadable && !is_settled(history.fate)) {
     return HttpResponse::problem(503, "disk-failed",
                                  "The disk failed. Ask again later, or ask another node.");
+  }
+  if (history.state == State::kUnknown && history.is_undecided) {
+    return HttpResponse::problem(404, "not-found",
+                                 "It has expired, and this node can't tell whether it was made.",
+                                 {{"outcome", "unknown"}});
   }
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");

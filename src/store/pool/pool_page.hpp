@@ -56,7 +56,6 @@ struct TxHistory {
     kSyncing,  // in the pool, and it or a rival is on no page yet
     kSeen,
     kExpired,     // it has a record, or is one of the last 131,072 to expire in the pool
-    kUndecided,   // it has a record and has expired, and a block that the node lacks may have confirmed it
     kUnreadable,  // the pool may have it in a file that is damaged
   };
   State state = State::kUnknown;
@@ -65,6 +64,7 @@ struct TxHistory {
   std::vector<TxId> conflicts;  // other entries of the pool with its sender and conflict key, settled or not
   std::optional<RawTx> raw;     // if the pool or the outbox has it
   bool hosted = false;          // a gateway's guest has submitted it
+  bool is_undecided = false;  // its record has expired, and a block that the node lacks may have confirmed it
 };
 
 }  // namespace larkspur

@@ -156,7 +156,9 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
   if (answer.status != 200 && answer.status != 404)
     return model_.transcript.wrong("lookup: " + answer.code());
 
-  const State state = answer.status == 404 ? kUnknown : parse_state(answer.body.at("state").as_string());
+  State state = answer.status == 404 ? kUnknown : parse_state(answer.body.at("state").as_string());
+  if (state == kUndecided) model_.transcript.wrong("lookup: a state that the interface lacks");
+  if ((state == kUnknown || state == kExpired) && answer.body.contains("outcome")) state = kUndecided;
   Said& said = said_.at(payment.number);
   if (state != said.state) model_.transcript.note("    p{} is {}", payment.number, names_of(state));
   if (const States allowed = allowed_states(payment); (allowed & state) == 0) {

@@ -49,7 +49,8 @@ class Readers:
             id = txs[-1 - int(len(txs) * self.draw.random() ** 3)].id
         asked = now()
         answer = json.loads((await self.node.call(f"/v1/transactions/{id}"))[1])
-        self.r.lookups.append((asked, now(), id, answer.get("state") or answer["code"], answer.get("height"),
+        state = answer.get("outcome") or answer.get("state") or answer["code"]
+        self.r.lookups.append((asked, now(), id, state, answer.get("height"),
                                answer.get("covered")))
 
     async def read_events(self, key=None):
