@@ -6,7 +6,7 @@
 
 **Cause.** Nothing in a part said how many came before it. The node gets the same bytes in the right and the wrong case.
 
-**Fix.** A part may give its number. The last is then joined with the newest of each lower number, and is refused if one is missing.
+**Fix.** A part may give its number. The last is then joined with the newest of each lower number, and is refused if one is missing. A numbered part joins nothing that has no number.
 
 **Cost.** A chain must send `part` to gain this. Demanding it would stop every chain that follows the last release's guide.
 

@@ -173,30 +173,6 @@ def test_a_post_that_stalls_half_sent_ends_watching_until_it_is_taken(network):
     wait_for(lambda: node.status()["watching"], "the node to watch again")
 
 
-@pytest.mark.parametrize("crash", [False, True])
-@pytest.mark.parametrize("parent", [None, "00"])
-def test_a_snapshot_takes_in_no_part_of_the_wrong_one_that_it_replaces(network, wallet, parent, crash):
-    node, other = network.public(flags=CHAIN), Wallet()
-
-    def post(parts, parent="00"):
-        for index, accounts in enumerate(parts, 1):
-            more = index < len(parts)
-            node.take_block(9, accounts=accounts, snapshot=True, since=0, more=more, **named("09", parent))
-            if crash:
-                node.kill()
-                node.start()
-        return balance(node, wallet), balance(node, other)
-
-    for _ in range(2):
-        assert post([[wallet.account(500)], []], parent) == (500, 0)
-    if parent is None:
-        assert post([[]]) == (0, 0)
-    for _ in range(3):
-        assert post([[other.account(7)], []]) == (0, 7)
-    assert post([[]]) == (0, 7), "its last part alone is a repeat"
-    assert len(list(node.data.glob("ledger-part-*"))) <= 4
-
-
 def test_numbered_parts_show_that_one_was_lost_or_that_the_chain_began_again(network, wallet):
     node, other = network.public(flags=CHAIN), Wallet()
     head = {"snapshot": True, "since": 0} | named("09", "00")
@@ -214,3 +190,32 @@ def test_numbered_parts_show_that_one_was_lost_or_that_the_chain_began_again(net
         assert (balance(node, wallet), balance(node, other)) == (0, 7)
     node.take_block(9, part=1, **head)
     assert balance(node, other) == 0
+
+
+def test_a_snapshot_from_zeros_takes_in_no_part_of_one_with_another_parent(network, wallet):
+    node = network.public(flags=CHAIN)
+    for _ in range(3):
+        node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True, **named("09"))
+        node.take_block(9, snapshot=True, since=0, **named("09"))
+        node.kill()
+        node.start()
+    assert len(list(node.data.glob("ledger-part-*"))) == 2
+    node.take_block(9, snapshot=True, since=0, **named("09", "00"))
+    assert balance(node, wallet) == 0
+
+
+def test_a_last_part_that_is_sent_again_in_halves_loses_no_account_though_it_lands_between_them(network):
+    node, wallets = network.public(flags=CHAIN), [Wallet() for _ in range(3)]
+    first, second, third = (each.account(7) for each in wallets)
+    for accounts, more in ([first], True), ([second], True), ([second, third], False), ([third], False):
+        node.take_block(9, accounts=accounts, snapshot=True, since=0, more=more, **named("09", "00"))
+    assert [balance(node, each) for each in wallets] == [7, 7, 7]
+
+
+def test_a_numbered_part_joins_no_snapshot_that_has_no_number(network, wallet):
+    node = network.public(flags=CHAIN)
+    head = {"snapshot": True, "since": 0} | named("09", "00")
+    node.take_block(9, accounts=[wallet.account(500)], part=1, more=True, **head)
+    assert node.post_block({"height": 9} | head).body["code"] == "missing-part"
+    node.take_block(9, **head | {"since": 1})
+    assert balance(node, wallet) == 0

@@ -47,8 +47,9 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
                          "It has a different block at that height. To replace that one, send `hash` and "
                          "`parent` with every block.");
     case kMissingPart:
-      return out_of_step(store, "missing-part",
-                         "It lacks an earlier part of this snapshot. Start again from part 1.");
+      return out_of_step(
+          store, "missing-part",
+          "It lacks an earlier part of this snapshot, or this one's number. Start again from `part` 1.");
     case kNoRoom:
       return HttpResponse::problem(
           503, "queue-full",

@@ -24,7 +24,7 @@ std::uint64_t checksum_of(const Block& block);
 struct BlockHeader {
   std::uint64_t height = 0;
   std::uint64_t previous_height = 0;  // the ledger's, before it: one less, unless it skips heights
-  std::uint64_t contents = 0;         // its checksum; format 3 has that of its last part
+  std::uint64_t contents = 0;         // its checksum, without earlier parts that have no number
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
   std::optional<std::uint64_t> since;

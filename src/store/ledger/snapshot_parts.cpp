@@ -98,28 +98,30 @@ SnapshotParts::Labels SnapshotParts::siblings_of(const Block& part) const {
   if (all.empty()) return {};
   const Label own = Label::of(part);
   if (own.part != 0) return numbered_before(all, own);
-  const auto open_or_ended_from = [&](std::uint64_t first) {
-    Labels found;
-    std::set<std::uint64_t> contents;
-    for (const auto& each : all) {
-      const auto& [number, label] = each;
-      const bool is_recalled = number >= first && (label.base == 0 || label.base == own.base);
-      if (label.ends == 0 && (is_recalled || !is_ended(all, each)) && contents.insert(label.contents).second)
-        found.insert(each);
-    }
-    return found;
-  };
-  if (const auto end = last_end(all, own.base); end != all.rend()) {
-    Labels with_ended = open_or_ended_from(end->first - end->second.ends);
-    std::uint64_t rest = own.contents;
-    for (const auto& [number, label] : with_ended)
-      rest += number > end->first && label.base == own.base ? label.contents : 0;
-    if (rest == end->second.contents) return with_ended;
+  Labels found;
+  std::set<std::uint64_t> contents;
+  for (const auto& each : all) {
+    const Label& label = each.second;
+    const bool may_be_its = label.base == 0 || label.base == own.base || !is_ended(all, each);
+    if (label.ends == 0 && label.part == 0 && may_be_its && contents.insert(label.contents).second)
+      found.insert(each);
   }
-  return open_or_ended_from(next_number_);
+  return found;
+}
+
+bool SnapshotParts::lacks_some_of(const Block& last) const {
+  if (last.partial) return false;
+  if (last.part != 0) return siblings_of(last).size() + 1 < last.part;
+  // It may be the last of these, or a whole snapshot in their place.
+  const Labels all = of_same_block(last);
+  const std::uint64_t base = all.empty() ? 0 : Label::of(last).base;
+  return std::ranges::any_of(all, [&](const auto& each) {
+    return each.second.part != 0 && each.second.base == base && !is_ended(all, each);
+  });
 }
 
 std::uint64_t SnapshotParts::contents_before(const Block& last) const {
+  if (last.part == 0) return 0;
   std::uint64_t sum = 0;
   for (const auto& [number, label] : siblings_of(last)) sum += label.contents;
   return sum;
@@ -174,7 +176,8 @@ SnapshotParts::Work SnapshotParts::end(const Block& last) {
     return {};
   const Labels siblings = siblings_of(last);
   const auto is_outdated = [&](const auto& each) {
-    return all.contains(each.first) && has_its_base(each) && !siblings.contains(each.first);
+    const bool is_of_its_kind = (each.second.part == 0) == (label.part == 0);
+    return all.contains(each.first) && has_its_base(each) && is_of_its_kind && !siblings.contains(each.first);
   };
   if (siblings.empty()) return remove(is_outdated);
   label.ends = next_number_ - siblings.begin()->first;

@@ -8,8 +8,8 @@
 // Parts belong together if they have one height, and no two have different hashes. The last one gives `since`
 // and `parent`. Of two entries for an account, the later counts. A part that comes twice counts once.
 //
-// The chain may correct a snapshot by another of the same block. So a last part *ends* the earlier ones with
-// its `parent` and `since`. They then join only a repeat of it, which may itself be split.
+// A last part *ends* the earlier ones with its `parent` and `since`. They then join no snapshot with others.
+// They still join one with the same, since that may be the rest of a retry.
 //
 // Only *numbered* parts show that some were lost with the disk, or that the chain has begun again. Such a
 // part takes the place of any other with its number, `parent` and `since`, and joins only the lower ones.
@@ -40,10 +40,8 @@ class SnapshotParts {
   bool fits(const Block& part) const;
   // How many ids and accounts it has, with its earlier parts.
   std::pair<std::size_t, std::size_t> size_with(const Block& part) const;
-  bool lacks_some_of(const Block& last) const {
-    return !last.partial && siblings_of(last).size() + 1 < last.part;
-  }
-  // The checksum of the parts that it would be joined with.
+  bool lacks_some_of(const Block& last) const;
+  // The checksum of the numbered parts that it would be joined with.
   std::uint64_t contents_before(const Block& last) const;
   // These four return nothing if there is nothing to do.
   Work keep(Block part);
