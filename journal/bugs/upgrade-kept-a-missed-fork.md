@@ -4,11 +4,11 @@
 
 **How it showed.** A sale of a dropped branch stayed `confirmed` after the upgrade.
 
-**Cause.** That release took a snapshot with an unknown parent on top of its blocks. One that went on from them, and one of another branch, leave the same bytes.
+**Cause.** That release took a snapshot with an unknown parent on top of its blocks. One that went on from them, and one of another branch, leave the same bytes, and two hours later not even those.
 
-**Fix.** The fork can't be found, but the answer can be withdrawn. The upgrade resets a ledger of format 1 if a snapshot's parent is not the block before it, and shops get `ledger-reset`.
-Resetting for every snapshot would also hit a new node's first one, and chains with no hashes, which can't fork. Neither can hide anything.
+**Fix.** None. One was tried and undone: the upgrade reset a ledger of format 1 if a snapshot's parent was not the block before it. Nearly all such ledgers are sound. An outside check showed one losing every account, and then taking a partial snapshot for the whole. That is worse than the bug.
+An operator who knows of such a fork can [reset the ledger](../../docs/chains/blocks.md#reorganisations).
 
-**Cost.** Such a node takes no payment until its chain posts a snapshot of every account, even if there was no fork. A snapshot that the folder no longer has shows nothing.
+**Cost.** None.
 
-**Test.** `OldSnapshot.AnUpgradeTakesBack…`.
+**Test.** `KnownIssue.AnUpgradeTakesBackWhatAMissedForkHadConfirmed` is expected to fail.

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "relay/admission/agreed_clock.hpp"
+#include "store/migrations/old_ledger.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 #include "tests/store/running_pool.hpp"
@@ -52,6 +53,30 @@ TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   DroppedIds after_restart(0);
   after_restart.recover(notes, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
+}
+
+// The snapshot is of another branch, on which nothing has spent the payment's nonce.
+TEST(KnownIssue, AnUpgradeTakesBackWhatAMissedForkHadConfirmed) {
+  FragileFolder folder;
+  const TxId paid = make({0}).id();
+  RecordFile blocks = RecordFile::draft(folder, "ledger-blocks-00000000000000000000");
+  const auto add_old_block = [&](std::uint64_t height, std::uint64_t after,
+                                 const std::vector<Confirmation>& ids) {
+    const std::uint32_t one = 1;
+    const std::uint32_t none = 0;
+    blocks.add(encode_fields(height, none, one, height, after, height, none, none, ids, none, none, false),
+               {});
+  };
+  add_old_block(1, 0, {{paid}});
+  add_old_block(5, 1, {});
+  blocks.sync();
+  RecordFile accounts = RecordFile::draft(folder, "ledger-accounts");
+  accounts.add(bytes_of(LedgerHead{5, 0, 1}), {});
+  accounts.sync();
+  MigrationLoss loss;
+  migrate_ledger_blocks({larkspur_chain(), folder, 1, loss});
+  const RunningPool node(folder);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.ledger.confirmed(paid)), "confirmed");
 }
 
 TEST(PoolPage, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {

@@ -93,36 +93,5 @@ TEST_F(OldLedger, ARecordOfAnotherFormIsDamage) {
   EXPECT_THAT([&] { migrate(); }, testing::ThrowsMessage<DiskError>(testing::HasSubstr("is damaged")));
 }
 
-// Whether what block 1 confirmed still stands, after an upgrade of a ledger with a snapshot on this parent.
-bool survives_upgrade(int format, const BlockHash& parent) {
-  FragileFolder folder;
-  const TxId paid = make({0}).id();
-  RecordFile blocks = RecordFile::draft(folder, "ledger-blocks-00000000000000000000");
-  const auto add_old_block = [&](std::uint64_t height, std::uint64_t after, const BlockHash& its_parent,
-                                 const std::vector<Confirmation>& ids) {
-    const std::uint32_t one = 1;
-    const std::uint32_t none = 0;
-    const BlockHash hash{static_cast<std::uint8_t>(height)};
-    blocks.add(encode_fields(height, none, one, height, after, height, one, hash, one, its_parent, ids, none,
-                             none, false),
-               {});
-  };
-  add_old_block(1, 0, {}, {{paid}});
-  add_old_block(5, 1, parent, {});
-  blocks.sync();
-  RecordFile accounts = RecordFile::draft(folder, "ledger-accounts");
-  accounts.add(bytes_of(LedgerHead{5, 0, 1}), {});
-  accounts.sync();
-  MigrationLoss loss;
-  migrate_ledger_blocks({larkspur_chain(), folder, format, loss});
-  return RunningPool(folder).ledger.confirmed(paid);
-}
-
-TEST(OldSnapshot, AnUpgradeTakesBackWhatAMissedForkMayHaveConfirmedAndNothingElse) {
-  EXPECT_FALSE(survives_upgrade(1, BlockHash{4}));
-  EXPECT_TRUE(survives_upgrade(1, BlockHash{1}));
-  EXPECT_TRUE(survives_upgrade(2, BlockHash{4}));
-}
-
 }  // namespace
 }  // namespace larkspur::store

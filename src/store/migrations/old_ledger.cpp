@@ -67,22 +67,12 @@ void complete_old_snapshots(std::vector<BlockRecord>& records, Accounts& account
   }
 }
 
-// Format 1 took a snapshot on top of its blocks, whatever its parent. Without hashes no chain can fork.
-bool may_hide_a_fork(const std::map<std::uint64_t, BlockHeader>& headers) {
-  return std::ranges::any_of(headers | std::views::values, [&](const BlockHeader& header) {
-    if (!header.hash || header.previous_height == 0 || !header.is_snapshot()) return false;
-    const auto base = headers.find(header.previous_height);
-    return base != headers.end() && base->second.hash && base->second.hash != header.parent;
-  });
-}
-
 }  // namespace
 
 void migrate_ledger_blocks(const Migration& migration) {
   constexpr NumberedName kOldBlocksName{"ledger-blocks-", 20};
   Accounts accounts;
   const LedgerHead head = LedgerFiles(migration.folder, accounts).head();  // that file has not changed
-  std::map<std::uint64_t, BlockHeader> headers;
   for (std::uint64_t generation = head.end_generation; generation-- > head.first_generation;) {
     const std::string name = kOldBlocksName.of(generation);
     std::vector<BlockRecord> records;
@@ -95,16 +85,9 @@ void migrate_ledger_blocks(const Migration& migration) {
     });
     complete_old_snapshots(records, accounts);
     RecordFile file = RecordFile::draft(migration.folder, name);
-    for (const BlockRecord& record : records) {
-      file.add(record.encode(), {});
-      if (record.header) headers[record.height] = *record.header;
-    }
+    for (const BlockRecord& record : records) file.add(record.encode(), {});
     file.sync();
   }
-  if (migration.from != 1 || !may_hide_a_fork(headers)) return;
-  migration.folder.remove("ledger-accounts");
-  for (std::uint64_t generation = head.first_generation; generation < head.end_generation; ++generation)
-    migration.folder.remove(kOldBlocksName.of(generation));
 }
 
 }  // namespace larkspur::store

@@ -3,9 +3,6 @@
 // Their snapshots did not say what they covered, so each becomes an incomplete one. A payment that one of
 // them replaced may in truth be confirmed. It loses that fate, and gets it again if the pool holds its
 // confirmed rival.
-//
-// Format 1 also took a snapshot whose parent it did not know, and so may have missed a fork. Such a ledger is
-// reset, since neither its confirmations nor its accounts can be trusted.
 #pragma once
 
 #include "store/migrations/migrations.hpp"
