@@ -11,6 +11,7 @@
 **Cause.** Only a ring in memory knew that the pool had had a payment. And a sale that had left memory was never looked for on disk.
 
 **Fix.** The shops' log notes each payment that is no sale, and that expires unconfirmed or comes after its block. The pool deletes its file only after that. A gap first asks the log, which also brings back a sale that was crowded out.
+A note counts for nothing if a key's own stream began after that payment's expiry. At first it did, and an outside check showed that hiding a true gap.
 
 The model, without its excuse, found two more ways. A crash could cost the ledger's note of a latecomer, so a start now writes that again (seed 3258). And an own payment to a key that was followed only after its expiry is now told as a sale, since the node has its bytes (seed 1741).
 

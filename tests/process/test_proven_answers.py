@@ -125,8 +125,8 @@ def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path
     assert answer.status == 503 or tx_id(rival) in node.start().pool_ids()
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_late_block_of_payments_to_others_gives_a_shop_no_gap(network, wallet, clock, restarts):
+@pytest.mark.parametrize("restarts, new_key", [(False, False), (True, False), (True, True)])
+def test_a_late_block_of_payments_to_others_is_a_gap_only_for_a_newer_key(network, wallet, clock, restarts, new_key):
     hub = network.public(flags=CHAIN, env=clock.env)
     node = network.public(hub, flags=CHAIN, env=clock.env)
     for each in hub, node:
@@ -139,6 +139,8 @@ def test_a_late_block_of_payments_to_others_gives_a_shop_no_gap(network, wallet,
     if restarts:
         node.stop()
         node.start()
+    if new_key:
+        node.get("/v1/events?payee=" + "08" * 32)
     node.wait_ready().take_block(5, [*paid, nobodys], [wallet.account(10**5, 1)], time=(clock.true_minute + 9) * 60)
     gaps = wait_for(lambda: [event["ids"] for event in events(node) if event["type"] == "gap"], "the gap", 60)
-    assert gaps == [[tx_id(nobodys)]]
+    assert list(map(set, gaps)) == [set(map(tx_id, [nobodys, *paid] if new_key else [nobodys]))]

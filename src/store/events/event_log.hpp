@@ -48,7 +48,8 @@ class EventLog {
     std::uint64_t oldest_file = 0;  // nothing else would show that a watch's first keys had been lost
     // The ledger's first height after its last reset; UINT64_MAX until it has one.
     std::uint64_t reset_through = 0;
-    std::uint64_t is_audited = 0;  // 1 if it needs no `ConfirmationAudit`
+    std::uint32_t is_audited = 0;  // 1 if it needs no `ConfirmationAudit`
+    Minute keys_began_after = 0;   // the newest key's own stream may have missed what expires by then
 
     bool operator==(const Notes&) const = default;
   };

@@ -118,7 +118,11 @@ StreamNumber ShopEvents::follow(const Recipient& key) {
   if (const auto known = log_.stream_of_key(key)) return *known;
   search_.want(key);
   options_.wake();
-  return begin_stream([&] { return log_.add_payee(key); });
+  const StreamNumber stream = begin_stream([&] { return log_.add_payee(key); });
+  EventLog::Notes notes = log_.notes();
+  notes.keys_began_after = std::max({notes.keys_began_after, pool_.expired_through(), pool_.minute() + 1});
+  log_.set_notes(notes);
+  return stream;
 }
 
 StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipient> added,
@@ -362,7 +366,8 @@ std::optional<Minute> ShopEvents::recall(const TxId& id) {
   const auto forgotten = log.get(ItemKind::kSale, id.fingerprint());
   if (!forgotten) {
     const auto passed = known ? std::nullopt : log.get(ItemKind::kPassed, id.fingerprint());
-    return passed ? std::optional(passed->as<Minute>()) : std::nullopt;
+    const Minute expiry = passed ? passed->as<Minute>() : 0;
+    return expiry > log_.notes().keys_began_after ? std::optional(expiry) : std::nullopt;
   }
   // After that time its shop may have forgotten it too.
   if (forgotten->expiry + EventLog::kMinutesFollowed <= pool_.minute() || !ledger_.confirmed(id))

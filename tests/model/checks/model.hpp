@@ -99,6 +99,7 @@ struct Model {
   Duration in_doubt_at{};     // when its date last was
   Duration crashed_at{};
   Duration forked_at{};
+  Duration key_asked_by{};  // the latest that a shop began to follow one, by any clock
   Duration started_at{};
   bool trusts_its_clock = false;
   bool disk_is_short = false;

@@ -16,6 +16,8 @@ bool change_watch(TestedNode& node, std::string_view name, std::string_view list
 
 void Shop::check(TestedNode& node) {
   has_asked_ = true;
+  if (!followed_at_)
+    model_.key_asked_by = std::max({model_.key_asked_by, model_.dates.latest(), model_.closed_through});
   if (!watch_.empty() && !followed_at_ && !change_watch(node, watch_, "add", payee_))
     return wrong("a key is refused");
   // A cursor never changes its meaning, so after a restart it reads everything again.
@@ -148,7 +150,8 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
   // others, after a reset or if that expired before the key came (shops.md).
   const bool forgotten =
       history.may_be_unfollowed ||
-      (history.may_be_deleted && (was_reset_ || (!history.reported && payment.expiry <= key_came_by_)));
+      (history.may_be_deleted &&
+       (was_reset_ || (!history.reported && payment.expiry <= model_.key_asked_by + 1min)));
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
   // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
