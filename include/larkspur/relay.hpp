@@ -38,7 +38,7 @@ struct PeerStatus {
 };
 
 struct RelayStatus {
-  bool ready = false;   // as `Relay::ready` says
+  bool ready = false;   // as `Relay::ready` says, and it has what it declined before its first block
   bool behind = false;  // has peers, and is over 5 s behind most of them
   // It has shown that it holds all that half of its peers held this long ago. Or it started then.
   Duration behind_by{};

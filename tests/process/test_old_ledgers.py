@@ -1,6 +1,7 @@
 """A node gives no final refusal by a ledger that may be old, and says what its other refusals rest on."""
 
 import json
+import signal
 import time
 
 import pytest
@@ -121,3 +122,21 @@ def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for
         return [entry["id"] for entry in node.get("/v1/pool/best?max_bytes=9999")["entries"]]
 
     wait_for(lambda: best() == list(map(tx_id, lower)), "both to be fit for a block")
+
+
+def test_nor_does_its_first_block_make_it_ready_before_it_has_fetched_them(network):
+    hub, payers = network.public(flags=CHAIN), [Wallet() for _ in range(3)]
+    accounts = [payer.account(10**9) for payer in payers]
+    hub.take_block(1, accounts=accounts)
+    plant(hub, [payment for payer in payers for payment in payer.pay_many(800)])
+    node = network.home(hub, flags=CHAIN)
+    wait_for(lambda: "larkspur_declined_transactions 2400\n" in node.request("GET", "/metrics").body
+             and not node.status()["behind"], "the node to decline them all")
+    hub.process.send_signal(signal.SIGSTOP)
+    try:
+        node.take_block(1, accounts=accounts)
+        status = node.status()
+    finally:
+        hub.process.send_signal(signal.SIGCONT)
+    assert status["pool"]["transactions"] == 2400 or not (status["ready"] or status["watching"])
+    assert node.wait_ready().status()["pool"]["transactions"] == 2400

@@ -109,6 +109,9 @@ class TallyChecker {
   // The same of one peer.
   bool complete_with(Time now, PeerId peer, Duration within) const;
   bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
+  bool awaits_whole_round(PeerId peer) const {
+    return catching_up(peer) || peers_[peer].resync_since != kNever;
+  }
   // Whether a whole round has kept ordinary tallies with this peer waiting for over a period.
   bool held_up(Time now, PeerId peer) const {
     return catching_up(peer) && now - peers_[peer].asked_at > context_.settings.tally_period;
