@@ -172,6 +172,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [A very slow holder was dropped in the middle of every answer](slow-holder-seemed-dead.md)
 - [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
@@ -283,6 +284,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
+- [Another program's upload makes a home node a minute late](upload-next-door.md)
+- [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
 ## Catching up was slow, stuck or incomplete
@@ -358,6 +361,13 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node on a thin line showed which payments were its own](thin-line-showed-own-payments.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
+- [A relay passed a stem on up to seven times](stem-passed-on-twice.md)
+- [A flood with a payer for each stem cut others' stems short](flood-with-many-payers.md)
+- [A flapping line gave a payment to an ordinary peer](flapping-line-third-hop.md)
+- [A payment that was on an evicted link went to the second hop](evicted-with-a-payment.md)
+- [After a heal, a sender launched its own backlog](backlog-launched-by-its-sender.md)
+- [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
+- [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 - [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
