@@ -105,8 +105,9 @@ void ShopEvents::start() {
 
 StreamNumber ShopEvents::begin_stream(const std::function<StreamNumber()>& add_to_log) {
   if (!follows_any())
-    log_.set_notes(
-        {.snapshot = ledger_.last_incomplete().height, .snapshot_mark = ledger_.last_incomplete().mark});
+    log_.set_notes({.snapshot = ledger_.last_incomplete().height,
+                    .snapshot_mark = ledger_.last_incomplete().mark,
+                    .is_audited = 1});
   log_.reach(ledger_.height());
   const StreamNumber stream = add_to_log();
   add({.type = EventType::kStart, .stream = stream});
@@ -117,7 +118,11 @@ StreamNumber ShopEvents::follow(const Recipient& key) {
   if (const auto known = log_.stream_of_key(key)) return *known;
   search_.want(key);
   options_.wake();
-  return begin_stream([&] { return log_.add_payee(key); });
+  const StreamNumber stream = begin_stream([&] { return log_.add_payee(key); });
+  EventLog::Notes notes = log_.notes();
+  notes.keys_began_after = std::max({notes.keys_began_after, pool_.expired_through(), pool_.minute() + 1});
+  log_.set_notes(notes);
+  return stream;
 }
 
 StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipient> added,
@@ -363,7 +368,8 @@ std::optional<Minute> ShopEvents::recall(const TxId& id) {
   const auto forgotten = log.get(ItemKind::kSale, id.fingerprint());
   if (!forgotten) {
     const auto passed = known ? std::nullopt : log.get(ItemKind::kPassed, id.fingerprint());
-    return passed ? std::optional(passed->as<Minute>()) : std::nullopt;
+    const Minute expiry = passed ? passed->as<Minute>() : 0;
+    return expiry > log_.notes().keys_began_after ? std::optional(expiry) : std::nullopt;
   }
   // After that time its shop may have forgotten it too.
   if (forgotten->expiry + EventLog::kMinutesFollowed <= pool_.minute() || !ledger_.confirmed(id))
@@ -408,6 +414,7 @@ void ShopEvents::update(const IsCovered& covered) {
   updated_at_height_ = ledger_.height();
   bool more = !search_.idle() && log_.has_room_for_sales() && search();
   more |= log_.keys().sweep();
+  more |= log_.notes().is_audited == 0 && audit();
   for (; !timers_.empty() && timers_.begin()->first <= options_.monotonic(); timers_.erase(timers_.begin())) {
     timed_.erase(timers_.begin()->second);
     changed(timers_.begin()->second);
@@ -497,6 +504,23 @@ bool ShopEvents::search() {
     return true;
   });
   return more;
+}
+
+// Likewise.
+bool ShopEvents::audit() {
+  const auto tell_again = [&](StreamNumber stream, Fingerprint id) {
+    auto record = records_.find(id);
+    if (!record || !record->sale) return;
+    for (Telling& telling : record->sale->tellings)
+      telling.block_dropped |= telling.stream == stream && telling.told == Told::kConfirmed;
+    records_.update(*record);
+    changed(id);
+  };
+  if (audit_.step(log_, ledger_, tell_again)) return true;
+  EventLog::Notes notes = log_.notes();
+  notes.is_audited = 1;
+  log_.set_notes(notes);
+  return false;
 }
 
 // A count never leaps ahead, so one timer is enough, whatever happens meanwhile.
