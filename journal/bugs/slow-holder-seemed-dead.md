@@ -6,9 +6,10 @@
 
 **Cause.** Only a whole message is a sign of life, and an answer's may have 8 KiB. Each new link asked for as much again.
 
-**Fix.** A peer whose link ended in a long answer of confirmed payments starts again with the narrowest window, so its messages have eight payments at most.
+**Fix.** A peer whose link ended in a long answer of confirmed payments starts again with 256 requests of four ids, so its messages are short. It has 2 s to return, and any gap says `awaited`.
+The first cure narrowed the window instead. A second check showed that denials of other ids opened that again before the sales had their turn.
 Counting part of a message as life was rejected, since a stranger could then hold a link with a byte now and then.
 
-**Cost.** After such a break, a fast peer's window takes three more round trips to open. A peer that can't send eight payments in 5 s still counts as gone.
+**Cost.** About 6 kB each way after such a break. A peer that can't send four payments in 5 s still counts as gone, and so may one whose sales come after over 1,000 other ids.
 
 **Test.** `Gaps.NoneIsReportedForAHolderThatOneLongAnswer…`.

@@ -504,20 +504,21 @@ TEST(Gaps, NoneIsReportedForWhatASlowSoleHolderDeliversInTime) {
 }
 
 TEST(Gaps, NoneIsReportedForAHolderThatOneLongAnswerMakesSeemDead) {
-  for (const std::size_t speed : {800, 1000, 1200, 1500}) {
+  for (const auto& [speed, unknown] : {std::pair{800U, 0U}, {1000, 0}, {1500, 0}, {1000, 100}, {1200, 300}}) {
     TestNetwork network;
     const auto paid = payments(0, speed * 8 / payment(0).size());
     TestNode& shop = network.add(home());
     TestNode& holder = *holders(network, 1, paid)[0];
     for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
-    confirm(network, {&shop}, paid);
+    confirm(network, {&shop}, payments(0, paid.size() + unknown));
     TestLink* link = nullptr;
     for (Duration passed{}; passed < kReturn; passed += 250ms) {
       if (link == nullptr || !link->open) (link = &network.dial(shop, holder))->back.bytes_per_second = speed;
       network.run(250ms);
     }
     EXPECT_EQ(shop.pool.end(), paid.size()) << speed;
-    EXPECT_EQ(shop.gaps.size(), 0) << speed;
+    EXPECT_EQ(shop.gaps.size(), unknown) << speed;
+    EXPECT_TRUE(std::ranges::all_of(shop.gaps, &action::ReportGap::awaited));
   }
 }
 

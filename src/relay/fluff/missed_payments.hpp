@@ -80,6 +80,8 @@ class MissedPayments {
   bool poll_reminded() { return std::exchange(reminded_, false); }
 
   void connected(PeerId peer);
+  // One that leaves in the middle of an answer has denied nothing, and gets a moment to return.
+  void disconnected(PeerId peer);
   // It may have got payments that it will never mention.
   void may_have_more(PeerId peer) { peers_[peer].may_have_more = !groups_.empty(); }
   // Notes the peer's answer if that is complete, and asks it for more. A peer that is `catching_up` is asked
@@ -111,6 +113,7 @@ class MissedPayments {
     boost::container::flat_set<PeerId> answered;  // in this round
     bool from_old_block = false;
     bool awaited = false;     // a peer was given up on
+    Duration held_until{};    // for a peer that has left
     std::vector<TxId> shown;  // these join `ids` at `kReported`, once there is room
 
     bool takes(const MissedPayment& missed, Duration at) const {
