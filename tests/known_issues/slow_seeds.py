@@ -12,11 +12,6 @@ def seeds(numbers, *kinds):
     return [pytest.param(number, marks=fails_by(*kinds)) for number in numbers]
 
 
-@pytest.mark.parametrize("seed", seeds([62004558], "missed_sale"))
-def test_a_shop_gets_no_gap_for_a_held_payment_among_wrong_clocks_and_wiped_nodes(seed):
-    swarm(f"--shops --seed {seed}")
-
-
 @pytest.mark.parametrize("seed", seeds([62015105], "late") + seeds([62013859, 62019440], "refused_needlessly"))
 def test_rare_swarms_with_shops_keep_their_promises(seed):
     swarm(f"--shops --seed {seed}")

@@ -126,12 +126,15 @@ void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Sho
   const Settlements& settlements = evidence.record.settlements;
   const Duration at = gap.span.begin;
   if (at > judged_until(evidence, gap.tx)) return;
-  const auto is_too_far_ahead = [&](const NodePlan& node) {
-    return node.honest() &&
-           at < expiry_of(evidence, gap.tx) - node.clock_skew - kFurthestExpiry + kReach99Limit;
+  const auto is_too_far_ahead = [&](Duration skew) {
+    return at < expiry_of(evidence, gap.tx) - skew - kFurthestExpiry + kReach99Limit;
   };
-  if (is_too_far_ahead(evidence.plan.nodes[shop.node])) return;
-  const bool travels = std::ranges::none_of(evidence.plan.nodes, is_too_far_ahead);
+  const Duration skew = evidence.plan.nodes[shop.node].clock_skew;
+  const bool goes_by_blocks = evidence.plan.scenario.chain.time && skew > tuning::kClocksAgree;
+  if (is_too_far_ahead(goes_by_blocks ? Duration{} : skew)) return;
+  const bool travels = std::ranges::none_of(evidence.plan.nodes, [&](const NodePlan& node) {
+    return node.honest() && is_too_far_ahead(node.clock_skew);
+  });
   Duration since = at - kReach99Limit;
   for (const Settling& settling : settlements.history(gap.tx)) {
     const Duration heard = settlements.heard_of(shop.node, gap.disk, settling.in).begin;
