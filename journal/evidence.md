@@ -151,4 +151,4 @@ A link asks about 160 entries a second, from a random start. Two default pools c
 - **The node between must hold the sale.** A cheat can date the sale so that it does not, if its clock is over two minutes fast or five minutes slow, and its blocks carry no time. Then it is as good as a partition. So is a hostile node there.
 - **A count of a few seconds proves little.** A cheat who holds a sale up beyond the shop's peers gets about 3 s. News from *k* links away takes *k* round trips in any design. Starting the count later would only rename a longer wait.
 - **A rival can go straight to whoever makes the blocks.** No relay sees it, so no relay can tell of it.
-- **Evidence can be queued.** One link carries 64 pieces in a round trip, and a node checks 1,000 a second. A cheat with ten thousand funded entries and a rival to each can hold the piece that matters up for ten seconds. He still needs the lone node with a wrong clock.
+- **Evidence can be queued.** One link carries 64 pieces in a round trip, and a node checks 1,000 a second. A cheat with ten thousand funded entries and a rival to each can hold the piece that matters up for ten seconds. Shops now [show no count meanwhile](bugs/queued-evidence.md).

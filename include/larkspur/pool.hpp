@@ -9,6 +9,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 
 #include "larkspur/transaction.hpp"
 
@@ -68,6 +69,11 @@ struct DroppedRange {
 struct ClockMemory {
   Minute minute = 0;   // two clocks agreed that it had come
   bool dated = false;  // the chain's was one of them
+  // The chain's time when the monotonic clock of this `Settings::boot` showed zero. Boot 0 means unknown.
+  std::uint64_t boot = 0;
+  std::chrono::microseconds booted_at{};
+  // What expires after `minute` may be alive, whatever the wall clock says. It need not survive a restart.
+  bool in_doubt = false;
 
   bool operator==(const ClockMemory&) const = default;
 };

@@ -89,8 +89,12 @@ class Relay final : public Endpoint {
   // The ledger has just taken this block.
   void settle(Now now, const Block& block);
   // A block has been posted, with this `time` or none. It is `fresh` if it is new and no newer one exists.
-  void hear_time(Now now, std::optional<std::chrono::sys_seconds> time, bool fresh);
-  // The time that the relay goes by. Don't pass it back to `tick` or `hear_time`.
+  // One that `repeats_newest` is how a node learns that the chain has halted.
+  void hear_time(Now now, std::optional<std::chrono::sys_seconds> time, bool fresh,
+                 bool repeats_newest = false);
+  // Call before asking the pool or the policy for an answer. The clock may have jumped since the last tick.
+  void follow_clock(Now now);
+  // The time that the relay goes by. Don't pass it back to `tick` or to those two.
   Now agreed(Now now) const;
   ClockStatus clock(Now now) const;
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
@@ -125,14 +129,15 @@ class Relay final : public Endpoint {
   // Whether it has peers, hears most of them, has caught up, has room in its pool, and has no
   // `closed_minutes`. This and the next are cheap, and are right even as the first call after a freeze.
   bool ready(Now now) const;
-  // Whether it is ready, and is at most 5 s behind most of its outbound peers. If it was told to dial
-  // several, it must once have had half of them. `ready` waits ten seconds for that.
+  // Whether it is ready, is sure of the time, and is at most 5 s behind most of its outbound peers. If it was
+  // told to dial several, it must once have had half of them. `ready` waits ten seconds for that.
   bool keeps_up(Now now) const;
   // Whether this is a home node that can't take transactions in as fast as the network makes them. It then
   // does not keep up.
   bool line_too_thin() const;
   // Since when most of its peers have vouched for this covered entry, or `kNever`. A peer vouches if it
-  // holds the entry and all that it rests on, would hear of a rival, and knows of none.
+  // holds the entry and all that it rests on, would hear of a rival, and knows of none. It is also `kNever`
+  // while a flood may hold evidence of a rival up. Once that is all in, the time is what it was before.
   Time vouched_since(const TxId& id) const;
   VouchChanges vouch_changes() const;
   // The senders that the last of its `reports` concerned.

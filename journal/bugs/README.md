@@ -108,6 +108,10 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An expired payment was delivered and forwarded](expired-stem.md)
 - [Expired own payments blocked their payers](expired-outbox-blocked-payers.md)
 - [Blocks without a time left a node with one clock](undated-blocks.md)
+- [After a start, a node acted on a time that nothing bore out](time-that-nothing-bore-out.md)
+- [Just after a fast clock was put back, a node still went by it](answers-just-after-a-clock-went-back.md)
+- [The judge held a shop's gap against a clock that its node did not go by](judge-went-by-an-overruled-clock.md)
+- [A shop's count ran while the evidence against it was queued](queued-evidence.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)
 - [A shop's stream said `seen` twice after the pool was removed](sale-seen-twice-after-a-refill.md)

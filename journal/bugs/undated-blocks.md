@@ -9,7 +9,7 @@
 **Fix.** A node that checks accounts refuses a block without `time`, unless its network is for tests. An embedder whose chain has no usable time says so with `blocks_lack_time`. Of a snapshot's parts only the last needs it, since only its time is used.
 Peers' clocks were not taken as a second opinion: nobody is authenticated, so strangers would have a say in what is deleted.
 
-This is half of the cure. Until its first blocks after a start, a node still goes by its own clock alone. The known issues have that.
+This is half of the cure. Until its first blocks after a start, a node [still went by its own clock alone](time-that-nothing-bore-out.md).
 
 **Cost.** A chain's software that sent no `time` must add it. Undated blocks on disk stay good.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <fstream>
 
 namespace larkspur {
 
@@ -22,6 +23,13 @@ Duration read_clock(clockid_t clock) {
 // `steady_clock` stands still while the machine is suspended, so a laptop would wake and not know that it
 // slept.
 Time monotonic_time() { return Time{read_clock(CLOCK_BOOTTIME)}; }
+
+std::uint64_t this_boot() {
+  std::string boot, offsets;
+  if (!std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), boot)) return 0;
+  std::getline(std::ifstream("/proc/self/timens_offsets"), offsets, '\0');  // a container may have its own
+  return std::hash<std::string>{}(boot + offsets);
+}
 
 Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 

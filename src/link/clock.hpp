@@ -13,6 +13,8 @@ namespace larkspur {
 
 Time monotonic_time();
 Now read_clocks();
+// The same in all processes whose `monotonic_time` has one zero, and 0 if the system won't say.
+std::uint64_t this_boot();
 // What the calling thread has used so far.
 Duration thread_cpu_time();
 

@@ -71,11 +71,11 @@ class Node {
         batches_(io, *config.chain, submissions_, workers_),
         blocks_(
             io, program, store, watch_,
-            [this](std::optional<std::chrono::sys_seconds> time, bool fresh) {
-              relay_.hear_time(read_clocks(), time, fresh);
+            [this](std::optional<std::chrono::sys_seconds> time, bool fresh, bool newest) {
+              relay_.hear_time(read_clocks(), time, fresh, newest);
               relay_changed();
             },
-            config.settings.chain_ledger && !config.for_tests && !program.blocks_lack_time),
+            config.settings.dated_blocks),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
         api_{program,
              keeper_,

@@ -309,7 +309,9 @@ TxHistory Store::history(const TxId& id) const {
   history.fate = state == kConfirmed ? Fate::kConfirmed : state == kReplaced ? Fate::kReplaced : Fate::kOpen;
   history.height = state == kConfirmed ? record->settlement.height : 0;
   if (history.state != State::kSyncing) history.state = State::kSeen;
-  if (state == kExpired) history.state = State::kExpired;
+  if (state == kExpired)
+    history.state =
+        record->expiry > parts.pool.surely_lapsed_through() ? State::kSeemsExpired : State::kExpired;
   history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
   if (!is_settled(history.fate) && state != kSeen && record->own &&

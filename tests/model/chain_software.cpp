@@ -68,6 +68,7 @@ void ChainSoftware::send(TestedNode& node) {
   const Duration time = post.made_at + (wild ? std::chrono::hours(chance(2) == 0 ? -7 : 7) : Duration{});
   if (wild) model_.transcript.note("    its time is {}", time_text(time));
   if (counts) model_.dates.block_said(time);
+  if (newest) model_.dates.newest_was_made_at(post.made_at);
 
   auto requests = chain_.requests(post, model_.payments, post.since ? parts_ : 1,
                                   with_time_ ? std::optional(time) : std::nullopt);

@@ -13,8 +13,8 @@ class Player {
   void play() {
     while (true) {
       std::optional<Stop> stop;
-      const auto refusal =
-          TestedNode::run(disk_, stage_.network(), [&](TestedNode& node) { stop = live(node); });
+      const auto refusal = TestedNode::run(disk_, stage_.network(), stage_.next_start(),
+                                           [&](TestedNode& node) { stop = live(node); });
       if (refusal && !disk_.dead())
         return transcript_.wrong("node: it does not start, or its store fails", *refusal);
       if (!stop && !disk_.dead()) return;

@@ -26,6 +26,7 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
       model_{transcript},
       software_(model_, shops_, chain_, disk_, script) {
   model_.payments.reserve(kMostPayments);
+  model_.dates.blocks_have_time = script.blocks_have_time;
   if (!script.has_watches) return;
   shops_[0].use_a_watch();
   processor_.emplace(model_, shops_);
@@ -108,6 +109,9 @@ void Stage::stopped(const Stop& stop) {
     for (Shop& shop : shops_) shop.ledger_reset();
     model_.reset_ledger();
   }
+  const bool boots = stop.how == Stop::How::kPowerCut;
+  boot_ += boots ? 1 : 0;
+  model_.dates.node_stops(boots);
   skip_time(stop.lasts + 1s);
   if (stop.sets_clock_ahead) set_clock(*stop.sets_clock_ahead);
   model_.dates.node_stopped();

@@ -25,6 +25,7 @@ class Stage {
   Stage(Transcript& transcript, const Script& script, Disk& disk);
 
   Network& network() { return model_.peers; }
+  TestedNode::Start next_start() const { return {model_.dates.blocks_have_time, boot_}; }
   // These three throw `Died` if the node does.
   void started(TestedNode& node);
   std::optional<Stop> perform(TestedNode& node, const Step& step);
@@ -54,6 +55,7 @@ class Stage {
 
   Disk& disk_;
   bool has_crowd_;
+  std::uint64_t boot_ = 1;
   Model model_;
   PoolReader pool_reader_{model_};
   Wallet wallet_{model_};

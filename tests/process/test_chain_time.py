@@ -40,6 +40,11 @@ def restart_at(node, clock, minutes):
     return node.start()
 
 
+def boot_at(node, clock, minutes):
+    clock.boot()
+    return restart_at(node, clock, minutes)
+
+
 @pytest.mark.parametrize("minutes", [-10, 30])
 def test_a_node_with_a_wrong_clock_takes_just_what_its_peers_would(network, wallet, clock, chain, minutes):
     hub = chain.grow(network.public(flags=CHAIN))
@@ -64,7 +69,7 @@ def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network
     node = chain.grow(network.public(flags=CHAIN, env=clock.env))
     payments = [plant(node, [wallet.pay(minutes=minutes)])[0] for minutes in (55, 10, 55)]
     before = node.pool()
-    chain.grow(restart_at(node, clock, 30), blocks)
+    chain.grow(boot_at(node, clock, 30), blocks)
     middle = before[1] if blocks else {**before[1], "state": "expired"}
     assert node.get("/v1/pool") == {"entries": [before[0], middle, before[2]], "next_after": 3}
     chain.grow(node)
@@ -83,8 +88,10 @@ def test_a_start_takes_no_third_spend_until_a_block_shows_that_another_has_expir
         plant(node, [first, second])
     else:
         assert replace(node, first) == replace(node, second) == (202, None)
-    restart_at(node, clock, 15)
-    assert replace(node, third) == (503, "ledger-behind")
+    assert replace(restart_at(node, clock, 15), third) == (409, "conflict")
+    assert replace(boot_at(node, clock, 15), third) == (503, "ledger-behind")
+    assert replace(chain.grow(node, 1), third) == (503, "ledger-behind")
+    assert not in_pool or node.submit(third).body["code"] == "ledger-behind"
     node.accept([wallet.pay(nonce=1, minutes=55)])
     assert replace(node, wallet.pay(nonce=1, minutes=55, fee=600)) == (202, None)
     chain.grow(node, minutes_ahead=15 if clock_is_right else 0)

@@ -26,6 +26,10 @@ class WallClock:
         draft.write_text(str(round(minute * 60)))
         draft.replace(self.file)
 
+    def boot(self):
+        """The next start finds that the machine has booted, so the monotonic clock says nothing of the time between."""
+        self.file.with_suffix(".boot").write_text(f"{time.monotonic_ns()}\n")
+
 
 @pytest.fixture
 def clock(tmp_path):

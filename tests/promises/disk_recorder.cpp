@@ -145,7 +145,9 @@ int ftruncate(int file, off_t size) noexcept {
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<int (*)(clockid_t, timespec*)>(dlsym(RTLD_NEXT, "clock_gettime"));
   static const char* const shift = std::getenv("CLOCK_SHIFT");
+  static const char* const slept = std::getenv("SLEPT");
   const int result = real(clock, time);
+  if (clock == CLOCK_BOOTTIME && slept != nullptr) time->tv_sec += std::atol(slept);
   if (clock == CLOCK_REALTIME && shift != nullptr) time->tv_sec += std::atol(shift) + clock_step();
   return result;
 }

@@ -20,12 +20,23 @@ struct Machine {
   Now wall() const { return Now::at(Time(running), kOrigin + elapsed + error); }
   Minute true_minute() const { return Now::at({}, kOrigin + elapsed).minute; }
   Minute minute() const { return clock->read(wall()).minute; }
-  void start(ClockMemory memory) { clock.emplace(wall(), tuning::kClockProbation, memory); }
+  void start(ClockMemory memory) { clock.emplace(wall(), settings, memory); }
   void restart_after(Duration stop) {
     const ClockMemory memory = clock->memory();
     elapsed += stop;
     running = {};
+    ++settings.boot;
     start(memory);
+  }
+  void restart_in_the_same_boot(Duration stop) {
+    const ClockMemory memory = clock->memory();
+    elapsed += stop;
+    running += stop;
+    start(memory);
+  }
+  bool acknowledges(int minutes) const {
+    const ExpiryRange sure = clock->for_wallets(clock->read(wall())).sure;
+    return sure.earliest <= true_minute() + minutes && true_minute() + minutes <= sure.latest;
   }
   void run(Duration time) {
     for (const Duration end = elapsed + time; elapsed < end; clock->follow(wall())) {
@@ -42,6 +53,7 @@ struct Machine {
     for (; count > 0; --count, run(2s)) block(ahead);
   }
 
+  Settings settings{.boot = 1};
   Duration error;
   Duration elapsed{};
   Duration running{};
@@ -189,6 +201,71 @@ TEST(AgreedClock, AStartNeverGoesBehindWhatTheChainHadBorneOut) {
   machine.error = -3h;
   machine.restart_after(0s);
   EXPECT_EQ(machine.minute(), machine.true_minute());
+}
+
+TEST(AgreedClock, ARestartInTheSameBootCarriesTheAgreedTimeOn) {
+  for (const Duration error : {-3h, 0h, 3h}) {
+    Machine machine;
+    machine.blocks(1);
+    machine.error = error;
+    for (int restart = 0; restart < 2; ++restart) {
+      machine.restart_in_the_same_boot(5h);
+      EXPECT_FALSE(machine.clock->in_doubt());
+      EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+      EXPECT_TRUE(machine.acknowledges(5) && machine.acknowledges(60));
+      EXPECT_FALSE(machine.acknowledges(4) || machine.acknowledges(61));
+    }
+  }
+}
+
+TEST(AgreedClock, ANewNodeStopsTrustingItsClockWithTheFirstBlockThatHasATime) {
+  Machine machine(3h);
+  machine.clock.emplace(machine.wall(), machine.settings, ClockMemory{}, /*holds_nothing=*/true);
+  machine.blocks(1);
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+  machine.restart_after(1s);
+  EXPECT_TRUE(machine.clock->in_doubt());
+}
+
+TEST(AgreedClock, OldBlocksThatAgreeWithAClockThatStoodStillDoNotBearItOut) {
+  Machine machine;
+  machine.blocks(5);
+  machine.error = -1h;
+  machine.restart_after(1h);
+  for (int block = 0; block < 5; ++block) machine.block(-1h, /*fresh=*/false);
+  EXPECT_TRUE(machine.clock->in_doubt());
+  EXPECT_FALSE(machine.acknowledges(-30));
+}
+
+// The wall clock is wrong by any amount and for any time, through boots, restarts and absences of the chain.
+TEST(AgreedClock, NothingFinalRestsOnAWrongWallClock) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](int least, int most) { return std::uniform_int_distribution(least, most)(random); };
+    Machine machine(1min * draw(-600, 600));
+    machine.settings.dated_blocks = true;
+    machine.settings.clock_probation = 2min;
+    machine.settings.block_timeout = 24h;  // it never takes the chain to have halted
+    machine.start({});
+    for (int step = 0; step < 300; ++step) {
+      const int act = draw(0, 5);
+      if (act == 0) machine.error = draw(0, 1) * (draw(0, 1) * 2 - 1) * draw(2, 600) * 1min;
+      if (act == 1) machine.restart_after(draw(0, 7200) * 1s);
+      if (act == 2) machine.restart_in_the_same_boot(draw(0, 7200) * 1s);
+      if (act == 3) machine.blocks(draw(1, 3));
+      if (act == 4) machine.block(-draw(0, 600) * 1min, /*fresh=*/false);
+      machine.run(act == 5 ? 3min : 1s);
+
+      const Minute minute = machine.true_minute();
+      const auto [possible, sure] = machine.clock->for_wallets(machine.clock->read(machine.wall()));
+      ASSERT_LE(machine.clock->gone(), minute) << "seed " << seed;
+      ASSERT_TRUE(possible.earliest <= minute + 5 && possible.latest >= minute + 60) << "seed " << seed;
+      ASSERT_GE(sure.earliest, minute + 5) << "seed " << seed << ", step " << step << ", act " << act;
+      ASSERT_LE(sure.latest, minute + 70) << "seed " << seed;
+      ASSERT_TRUE(machine.clock->in_doubt() || machine.clock->expired() == minute) << "seed " << seed;
+      ASSERT_FALSE(act == 3 && machine.error == 0s && machine.clock->in_doubt()) << "seed " << seed;
+    }
+  }
 }
 
 // One clock at a time goes wrong, for less than the probation, through restarts and halts of the chain.

@@ -119,7 +119,7 @@ TEST(Expiry, ABriefLeapOfTheClockLosesNothingAndWhatWasTurnedAwayIsFetchedAfterI
 
 TEST(Expiry, ASleepIsNoLeapOfTheClockThoughALeapDuringASleepIs) {
   for (const Minute leap : {0, 2}) {
-    AgreedClock clock({.time = Time{59s}, .minute = kToday}, /*probation=*/{});
+    AgreedClock clock({.time = Time{59s}, .minute = kToday}, {.clock_probation = {}});
     clock.follow({.time = Time{10min + 1s}, .minute = kToday + 10 + leap});
     EXPECT_EQ(clock.expired(), leap == 0 ? kToday + 10 : kToday + 9);
   }

@@ -97,7 +97,7 @@ TEST(ExpiredEntries, AFloodUnderAFastClockDoesNotCloseThePool) {
   RunningPool(folder).pool.append(make({.serial = 0, .expiry = 100}), false);
   RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/1000);
   const Now wall{.minute = 121};
-  AgreedClock clock(wall, tuning::kClockProbation, {.minute = 90, .dated = true});
+  AgreedClock clock(wall, Settings{}, {.minute = 90, .dated = true});
   for (int block = 0; block < 3; ++block) clock.hear(wall, std::chrono::sys_seconds(90min), /*fresh=*/true);
   for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
   clock.follow({.time = Time(5min), .minute = 126});

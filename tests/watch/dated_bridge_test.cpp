@@ -11,7 +11,9 @@ constexpr std::uint64_t kCheat = 1;
 
 // The shop is at the first node of the line, and most nodes are at the last.
 struct DatedBridge {
-  DatedBridge() {
+  explicit DatedBridge(bool shops_side_dials = false) : shop(*line.shops[shops_side_dials ? 1 : 0]) {
+    between.settings.boot = 1;
+    restart_between();
     for (int count = 0; count < 6; ++count)
       network.dial(*line.all.emplace_back(&network.add(chained(listening()))), far);
     line.settle_all(network.dated(funding(kCheat, 5000)));
@@ -22,6 +24,15 @@ struct DatedBridge {
     network.restart(between);
     line.heal();
   }
+  void restart_shop() {
+    network.restart(shop);
+    network.dial(shop, *line.line[0]);
+    watch.emplace(*shop.relay, shop.settings);
+  }
+  void boot_between() {
+    ++between.settings.boot;
+    restart_between();
+  }
   // A block comes every two seconds.
   Duration longest_count(Duration during) {
     Duration longest{};
@@ -29,10 +40,10 @@ struct DatedBridge {
       for (TestNode* node : line.all) {
         if (node != &between || between_hears_blocks) network.settle(*node, network.dated());
       }
-      watch.block_taken(network.now(shop), network.time());
+      watch->block_taken(network.now(shop), network.time());
       const auto note = [&] {
         for (const RawTx& sale : sales)
-          longest = std::max(longest, watch.covered_for(network.now(shop), sale.id()));
+          longest = std::max(longest, watch->covered_for(network.now(shop), sale.id()));
         return false;
       };
       network.run_until(note, 2s);
@@ -47,10 +58,10 @@ struct DatedBridge {
 
   LineOfNodes line;
   TestNetwork& network = line.network;
-  TestNode& shop = *line.shops[0];
+  TestNode& shop;
   TestNode& between = *line.line[2];
   TestNode& far = *line.line[4];
-  Watch watch{*shop.relay, shop.settings};
+  std::optional<Watch> watch{std::in_place, *shop.relay, shop.settings};
   std::vector<RawTx> sales;
   bool between_hears_blocks = true;
 };
@@ -62,12 +73,12 @@ TEST(DatedBridge, ASaleThatAWrongClockWouldTurnAwayStillMeetsItsRival) {
   for (const auto& [error, life] : kWrongClocks) {
     DatedBridge town;
     town.between.clock_error = error;
-    town.restart_between();
+    town.boot_between();
     town.longest_count(kSettle);
     town.cheat(life);
     EXPECT_EQ(town.longest_count(30s) / 1ms, 0) << error;
     EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
-    EXPECT_TRUE(town.watch.watching(town.network.now(town.shop))) << error;
+    EXPECT_TRUE(town.watch->watching(town.network.now(town.shop))) << error;
   }
 }
 
@@ -75,18 +86,44 @@ TEST(DatedBridge, NoShopShipsJustAfterSuchAStartIfBlocksComeAtOnce) {
   for (const auto& [error, life] : kWrongClocks) {
     DatedBridge town;
     town.between.clock_error = error;
-    town.restart_between();
+    town.boot_between();
     town.cheat(life);
     EXPECT_LT(town.longest_count(30s) / 1ms, 10'000) << error;
     EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
   }
 }
 
-TEST(KnownIssue, NoShopShipsWhileTheOnlyWayAcrossHasAFastClockAndAwaitsItsBlocks) {
+TEST(DatedBridge, NoShopShipsWhileTheOnlyWayAcrossHasAWrongClockAndAwaitsItsBlocks) {
+  for (const auto& [error, life] : kWrongClocks) {
+    DatedBridge town;
+    town.between.clock_error = error;
+    town.between_hears_blocks = false;
+    town.restart_between();
+    town.cheat(life);
+    EXPECT_LT(town.longest_count(20s) / 1ms, 3000) << error;
+    EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
+  }
+}
+
+// The shop's side depends on it here. The sale is one that its clock lets through.
+TEST(DatedBridge, ANodeVouchesForNothingAfterABootUntilBlocksBearItsTimeOut) {
+  DatedBridge town(/*shops_side_dials=*/true);
+  town.between.clock_error = 10;
+  town.between_hears_blocks = false;
+  town.boot_between();
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(town.far, town.sales);
+  EXPECT_LT(town.longest_count(20s) / 1ms, 3000);
+  town.between_hears_blocks = true;
+  EXPECT_GE(town.longest_count(30s) / 1ms, 10'000);
+}
+
+// Nobody on the shop's side has dialled it, so its silence is no more than that of a node which is down.
+TEST(KnownIssue, NoShopShipsWhileAStrangerThatHasJustBootedIsTheOnlyWayAcross) {
   DatedBridge town;
   town.between.clock_error = 10;
   town.between_hears_blocks = false;
-  town.restart_between();
+  town.boot_between();
   town.cheat(7);
   const auto count_ms = town.longest_count(20s) / 1ms;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
@@ -97,7 +134,7 @@ TEST(KnownIssue, NoShopShipsWhileTheOnlyWayAcrossHasAFastClockAndAwaitsItsBlocks
 
 // The clock is too little off for blocks to overrule it, and turns away only the rivals. A piece of evidence
 // has any place in the queue, so the cheat buys several things.
-TEST(KnownIssue, ThousandsOfFundedRivalsHoldUpNoEvidence) {
+TEST(DatedBridge, NoShopShipsWhileThousandsOfFundedRivalsHoldUpEvidence) {
   constexpr std::uint64_t kSales = 30;
   const auto count_ms_behind = [](std::uint64_t decoys) {
     DatedBridge town;
@@ -116,10 +153,38 @@ TEST(KnownIssue, ThousandsOfFundedRivalsHoldUpNoEvidence) {
     town.network.inject(town.far, rivals);
     EXPECT_TRUE(town.far.has(rivals));
     const Duration count = town.longest_count(16s);
+    EXPECT_TRUE(town.watch->watching(town.network.now(town.shop)));
     return count / 1ms;
   };
   ASSERT_LT(count_ms_behind(0), 3000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms_behind(14'000), 10'000), "count_ms_behind");
+  EXPECT_LT(count_ms_behind(14'000), 6000);
+}
+
+TEST(DatedBridge, NoShopShipsOnceRivalsHaveUsedUpTheRoomForEvidence) {
+  constexpr std::uint64_t kDecoys = 1100;
+  DatedBridge town;
+  town.between.clock_ahead = -50s;
+  for (TestNode* node : {&town.between, &town.shop})
+    node->settings.pool_bytes = 8 * tuning::kLeastRoomForRivals;
+  town.restart_between();
+  town.restart_shop();
+  Block funds;
+  std::vector<RawTx> firsts, rivals;
+  for (std::uint64_t payer = 100; payer < 100 + kDecoys; ++payer) {
+    funds.accounts.push_back(funding(payer, 5000).accounts[0]);
+    firsts.push_back(spend(payer, 0));
+    rivals.push_back(sized(payer, 0, 1024, 2000, 2, kToday + 71));
+  }
+  town.line.settle_all(town.network.dated(funds));
+  town.network.inject(town.far, firsts);
+  town.longest_count(1min - town.network.time().time_since_epoch());
+  town.network.inject(town.far, rivals);
+  town.longest_count(10s);
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(*town.line.line[0], town.sales);
+  town.network.inject(town.far, {sized(kCheat, 0, 1024, 2000, 2, kToday + 71)});
+  EXPECT_LT(town.longest_count(16s) / 1ms, 3000);
+  EXPECT_TRUE(town.watch->watching(town.network.now(town.shop)));
 }
 
 TEST(KnownIssue, RivalsWithOnlyFullPoolsBetweenThemDoNotBothStayCovered) {

@@ -35,6 +35,7 @@ struct ClockStatus {
   std::optional<Duration> wall_ahead;  // of chain time, if blocks have given that
   std::optional<Duration> instead;     // the Unix time to go by, if that is not the wall clock's
   bool dated = false;                  // the chain gives its time, or did before the restart
+  bool in_doubt = false;               // it has yet to bear out the time that the relay goes by
 };
 
 }  // namespace larkspur

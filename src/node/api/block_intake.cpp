@@ -137,7 +137,7 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (!answer || answer->status == 204) {
     auto time = posted->block.time;
     if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - posts_.front().came_at);
-    hear_time_(time, !answer && !behind);
+    hear_time_(time, !answer && !behind, posts_.front().is_newest);
   }
   if (answer) return finish(std::move(*answer));
   saving_ = Saving{};

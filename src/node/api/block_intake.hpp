@@ -44,11 +44,11 @@ class BlockIntake {
   static constexpr Duration kUnannouncedBlockWait = 500ms;
 
   // As `Relay::hear_time`.
-  using HearTime = std::function<void(std::optional<std::chrono::sys_seconds>, bool fresh)>;
+  using HearTime = std::function<void(std::optional<std::chrono::sys_seconds>, bool fresh, bool newest)>;
 
   BlockIntake(
       boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch,
-      HearTime hear_time = [](auto, bool) {}, bool needs_time = false)
+      HearTime hear_time = [](auto, bool, bool) {}, bool needs_time = false)
       : io_(io),
         program_(program),
         store_(store),

@@ -68,6 +68,7 @@ HttpResponse Health::status() const {
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
   const ClockStatus clock = relay.clock(read_clocks());
   if (clock.dated) document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
+  if (clock.in_doubt) document["clock"].as_object()["in_doubt"] = true;
   if (clock.wall_ahead) document["clock"].as_object()["wall_ahead_seconds"] = *clock.wall_ahead / 1s;
   if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);
   document["traffic"] = to_json(links.traffic());
@@ -110,10 +111,12 @@ HttpResponse Health::readiness(const HttpRequest& request) const {
   if (disk_failed || (now.ready && (must_watch == "false" || watch.watching(clocks)))) return liveness();
   if (relay.line_too_thin())
     return not_ready("Payments are made faster than the node can take them in. Its line may be too thin.");
-  if (now.ready && relay.keeps_up(clocks))
+  if (now.ready && (relay.keeps_up(clocks) || relay.clock(clocks).in_doubt))
     return not_ready("The node is not watching, since its ledger may lack the chain's newest block.");
   if (now.ready)
-    return not_ready("The node is not watching, since it is behind its peers or has met too few.");
+    return not_ready(
+        "The node is not watching, since it is behind its peers, has met too few, or is flooded with "
+        "evidence of rivals.");
   if (now.peers.empty()) return not_ready("The node has no peers.");
   if (!pool.takes_more())
     return not_ready("The node's disk is almost full, or is far behind with its writes.");

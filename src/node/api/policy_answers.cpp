@@ -49,7 +49,9 @@ const NodeProgram::Page* chain_page(const NodeProgram& program, std::string_view
 }
 
 void PolicyAnswers::follow_clock() {
-  parts_.relay.policy().set_time(agreed_time(parts_.relay, read_clocks()));
+  const Now wall = read_clocks();
+  parts_.relay.follow_clock(wall);
+  parts_.relay.policy().set_time(agreed_time(parts_.relay, wall));
 }
 
 void PolicyAnswers::when_current(HttpReply reply, std::function<HttpResponse()> answer) {

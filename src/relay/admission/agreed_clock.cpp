@@ -17,17 +17,22 @@ bool within(Duration most, Duration one, Duration other) { return std::chrono::a
 
 }  // namespace
 
-AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool holds_nothing)
-    : probation_(probation),
-      dated_(memory.dated),
+AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory, bool holds_nothing)
+    : probation_(settings.clock_probation),
+      block_timeout_(settings.block_timeout),
+      boot_(settings.boot),
+      dated_(memory.dated || settings.dated_blocks),
       followed_(offset_of(wall)),
       believed_(followed_),
       reckoning_(holds_nothing && !dated_ ? followed_
                                           : offset_of(wall.time, std::chrono::minutes(memory.minute))),
       believed_from_(wall.time),
-      on_trust_until_(wall.time + probation),
+      on_trust_until_(wall.time + probation_),
       step_stands_at_(on_trust_until_) {
-  if (dated_) chain_ = passed_ = reckoning_;
+  if (memory.dated) {
+    stands_ = boot_ != 0 && memory.boot == boot_;
+    chain_ = passed_ = stands_ ? std::max(reckoning_, memory.booted_at) : reckoning_;
+  }
   followed_ = offset_of(read(wall));
   follow(wall);
 }
@@ -39,15 +44,18 @@ bool AgreedClock::disagrees(Now wall) const {
   // the wall clock out alone, but not a slow one, if that block may simply have come late.
   const bool newest_counts = !blocks_.empty() && (own > *chain_ || went_back_);
   if (within(most, own, *chain_) || (newest_counts && within(most, own, blocks_.back()))) return false;
-  return own < *chain_ || has_quorum_;
+  return own < *chain_ || stands_;
 }
 
-void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh) {
+void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh,
+                       bool repeats_newest) {
+  newest_since_ = fresh ? wall.time : repeats_newest ? std::min(newest_since_, wall.time) : kNever;
   if (fresh && (blocks_.size() == tuning::kDatingBlocks || (!time && !blocks_.empty())))
     blocks_.erase(blocks_.begin());
   if (time) {
     const Offset offset =
         offset_of(wall.time, std::min<Duration>(time->time_since_epoch(), tuning::kLatestChainTime));
+    if (!dated_) reckoning_ = std::min(reckoning_, offset);  // it has rested on the wall clock alone
     passed_ = fresh ? offset : std::max(offset, passed_.value_or(offset));
     if (fresh) {
       blocks_.push_back(offset);
@@ -60,32 +68,42 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
 }
 
 void AgreedClock::take_median() {
-  has_quorum_ = false;
+  stands_ &= !blocks_.empty();
   if (blocks_.empty()) return chain_.reset();
   auto sorted = blocks_;
   std::ranges::sort(sorted);
   const Offset median = sorted[(sorted.size() - 1) / 2];
   const auto agrees = [&](Offset block) { return within(tuning::kClocksAgree, block, median); };
-  has_quorum_ = std::cmp_greater(std::ranges::count_if(blocks_, agrees), tuning::kDatingBlocks / 2);
+  if (std::cmp_greater(std::ranges::count_if(blocks_, agrees), tuning::kDatingBlocks / 2)) {
+    stands_ = true;
+  } else if (stands_ && median > *chain_ + tuning::kClocksAgree) {
+    stands_ = false;
+  } else if (stands_ && median < *chain_) {
+    return;  // they may have come late
+  }
   if (!chain_ || !within(tuning::kChainTimeJitter, median, *chain_)) chain_ = median;
 }
 
 bool AgreedClock::follow(Now wall) {
   const Time now = wall.time;
+  if (!stands_ && !blocks_.empty() && !overruled(wall) &&
+      within(tuning::kClocksAgree, offset_of(wall), blocks_.back())) {
+    stands_ = true;
+    chain_ = blocks_.back();
+  }
   overruled_ = overruled(wall);
   const Offset offset = overruled_ ? *chain_ : offset_of(wall);
-  confirmed_ = has_quorum_ && within(tuning::kClocksAgree, offset, *chain_);
+  confirmed_ = stands_ && within(tuning::kClocksAgree, offset, *chain_);
   const auto leaps_from = [&](Offset earlier) { return offset > earlier + tuning::kClockLeap; };
   const auto steps_from = [&](Offset earlier) { return offset > earlier + tuning::kChainTimeJitter; };
   if (steps_from(followed_)) step_stands_at_ = now + probation_;
   if (leaps_from(std::exchange(followed_, offset))) believed_from_ = now + tuning::kClockLeapBelievedAfter;
 
   // A block that is far ahead of both the wall clock and the other blocks bears out nothing.
-  const bool is_wild = has_quorum_ && passed_ > std::max(offset_of(wall), *chain_) + tuning::kClocksAgree;
+  const bool is_wild = stands_ && passed_ > std::max(offset_of(wall), *chain_) + tuning::kClocksAgree;
   if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), is_wild ? *chain_ : *passed_));
-  const bool has_stood = now - believed_from_ >= probation_ && (confirmed_ || !overruled_);
-  if (leaps_from(reckoning_) ? has_stood : !steps_from(reckoning_) || now >= step_stands_at_)
-    reckoning_ = offset;
+  const Time on_probation_until = leaps_from(reckoning_) ? believed_from_ + probation_ : step_stands_at_;
+  if (!steps_from(reckoning_) || (now >= on_probation_until && !in_doubt())) reckoning_ = offset;
   believed_ = std::max(believed_, reckoning_);
   if (!leaps_from(believed_) || now >= believed_from_ || confirmed()) believed_ = offset;
 
@@ -93,13 +111,33 @@ bool AgreedClock::follow(Now wall) {
   const Minute minute = read(wall).minute;
   expired_ = believed_ == offset ? minute : minute_by(believed_, now);
   agreed_ = {.minute = reckoning_ == offset ? minute : minute_by(reckoning_, now),
-             .dated = dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap};
+             .dated = stands_ || (dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap),
+             .in_doubt = in_doubt()};
+  if (stands_) {
+    agreed_.boot = boot_;
+    agreed_.booted_at = confirmed_ || blocks_.empty() ? *chain_ : blocks_.back();
+  }
   return std::pair(expired_, agreed_) != before;
 }
 
+AgreedClock::ForWallets AgreedClock::for_wallets(Now now) const {
+  const ExpiryRange usual = ExpiryRange::from_wallet(now.minute);
+  if (!in_doubt()) return {usual, usual};
+  const ExpiryRange possible{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX};
+  // A wall clock that is known to be slow may be so by any amount.
+  const bool is_slow = (overruled_ && blocks_.empty()) || passed_ > offset_of(now) + tuning::kClocksAgree;
+  if (newest_since_ == kNever || !passed_ || is_slow) return {possible, {.earliest = UINT32_MAX}};
+  // Once the chain is seen to have halted, its old block is no sign that the wall clock is fast.
+  const bool has_halted = blocks_.size() <= 1 && now.time - newest_since_ >= block_timeout_;
+  const Minute earliest = has_halted ? now.minute : minute_by(*passed_, now.time);
+  return {possible,
+          {usual.earliest + static_cast<Minute>(tuning::kUnprovenClockMargin / 1min),
+           std::min(usual.latest, ExpiryRange::from_peer(earliest).latest)}};
+}
+
 ClockStatus AgreedClock::status(Now wall) const {
-  ClockStatus status{.dated = dated_};
-  if (!blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
+  ClockStatus status{.dated = dated_, .in_doubt = in_doubt()};
+  if (stands_ || !blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
   if (overruled(wall)) status.instead = wall.time.time_since_epoch() + *chain_;
   return status;
 }

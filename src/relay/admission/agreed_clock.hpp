@@ -12,6 +12,12 @@
 // What can be undone goes by the wall clock, unless chain time is over a minute away. A block can come late
 // but not early. So one block shows that the wall clock is slow, and it takes three to show that it is fast.
 //
+// Chain time *stands* once three blocks agree, or a fresh one and the wall clock. The monotonic clock carries
+// it on through a halt of the chain, and through a restart unless the machine has booted. Until it stands,
+// the time is *in doubt*, if the chain gives one at all. The node then deletes nothing by its wall clock,
+// calls nothing expired by it, and vouches for nothing. It answers a wallet only if every time that is still
+// possible gives the same answer. No time is too late to be possible until the chain names its newest block.
+//
 // A transaction is *gone* once two clocks agree that it has expired. Until then it is at most *hidden*, and
 // comes back if the time does. A leap hides nothing for two minutes, unless blocks bear it out. A start
 // hides at once, or each restart would take back the answer `expired`.
@@ -23,8 +29,7 @@
 #include <optional>
 
 #include "larkspur/pool.hpp"
-#include "larkspur/protocol/time.hpp"
-#include "larkspur/protocol/tuning.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur {
 
@@ -32,14 +37,14 @@ class AgreedClock {
  public:
   // Without chain time, a node that starts with no pool entry and no block has nothing to lose by its wall
   // clock.
-  AgreedClock(Now wall, Duration probation, ClockMemory memory = {}, bool holds_nothing = false);
+  AgreedClock(Now wall, const Settings& settings, ClockMemory memory = {}, bool holds_nothing = false);
 
   // The time to go by.
   Now read(Now wall) const {
     return overruled(wall) ? Now::at(wall.time, wall.time.time_since_epoch() + *chain_) : wall;
   }
   // A block has come. Any but a `fresh` one shows only that its time has passed.
-  void hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh);
+  void hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh, bool repeats_newest = false);
   // Call it several times a second. Returns whether `expired` or `memory` has changed.
   bool follow(Now wall);
 
@@ -48,7 +53,13 @@ class AgreedClock {
   Minute gone() const { return agreed_.minute; }
   ClockMemory memory() const { return agreed_; }
 
-  // Whether three blocks agree with the time to go by.
+  bool in_doubt() const { return dated_ && !stands_; }
+  struct ForWallets {
+    ExpiryRange possible;  // any other expiry is refused for good
+    ExpiryRange sure;      // no other is acknowledged
+  };
+  ForWallets for_wallets(Now now) const;
+  // Whether chain time stands, and agrees with the time to go by.
   bool confirmed() const { return confirmed_; }
   // Whether a second clock has yet to bear that time out. An empty pool is no excuse here.
   bool may_be_ahead(Time now) const { return gone() < expired_ || (now < on_trust_until_ && !confirmed()); }
@@ -63,11 +74,14 @@ class AgreedClock {
   void take_median();
 
   Duration probation_;
+  Duration block_timeout_;
+  std::uint64_t boot_;
   boost::container::static_vector<Offset, tuning::kDatingBlocks> blocks_;  // the oldest first
   std::optional<Offset> chain_;
   std::chrono::sys_seconds latest_;  // of the blocks that chain time still goes by
   bool went_back_ = false;           // the newest is dated before that
-  bool has_quorum_ = false;
+  bool stands_ = false;
+  Time newest_since_ = kNever;    // since when the chain has called one block its newest
   std::optional<Offset> passed_;  // by the blocks, the time is no earlier than this
   bool dated_;                    // the chain gives its time, as far as is known
   bool overruled_ = false;

@@ -79,8 +79,7 @@ void DisputeLog::improve(const wire::Contest& contest, Entry entry, Rival rival,
   // Peers that came while it was of no use have had no answer.
   if (!stands(dispute) || std::holds_alternative<std::monostate>(dispute.rival)) dispute.told = 0;
   bytes_ -= size_of(dispute.rival);
-  const std::size_t room = std::max(context_.settings.pool_bytes / 8, tuning::kLeastRoomForRivals);
-  dispute.rival = bytes_ + size_of(rival) <= room ? std::move(rival) : Rival{};
+  dispute.rival = bytes_ + size_of(rival) <= room() ? std::move(rival) : Rival{};
   bytes_ += size_of(dispute.rival);
   dispute.entry = entry.position;
   dispute.until = lasts;

@@ -18,7 +18,8 @@
 // then most of them have had both spends, and ask for nothing.
 //
 // A dispute takes about 200 bytes. Rivals that the pool lacks take an eighth of the pool's size at most.
-// Beyond that they still end a cover here, and are not passed on. The last `tuning::kMostLooseRivals` bodies
+// Beyond that they still end a cover here, and are not passed on. So shops show no count once that room
+// is nearly full. The last `tuning::kMostLooseRivals` bodies
 // that had no entry are kept in case one comes.
 //
 // Making a piece of evidence costs about as much as checking a signature, and every peer may ask. So the
@@ -82,6 +83,9 @@ class DisputeLog {
   // Whether a peer's evidence is of another spend of this valid transaction's conflict key.
   bool has_evidence_against(const RawTx& spend) const;
 
+  // Whether the room for rivals is nearly used up. A node before this one may then have had none left.
+  bool is_crowded() const { return bytes_ > room() / 4 * 3; }
+
   // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom
   // news, so those are let out together, once in each tally period.
   std::uint64_t end() const { return released_; }
@@ -105,6 +109,7 @@ class DisputeLog {
     bool contested = false;
   };
 
+  std::size_t room() const { return std::max(context_.settings.pool_bytes / 8, tuning::kLeastRoomForRivals); }
   static std::size_t size_of(const Rival& rival);
   Piece piece_of(Dispute& dispute, Fingerprint id, const std::function<std::optional<RawTx>()>& body);
   void improve(const wire::Contest& contest, Entry entry, Rival rival, Minute expiry);

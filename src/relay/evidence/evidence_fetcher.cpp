@@ -82,7 +82,8 @@ void EvidenceFetcher::consider(Now now, PeerId peer, Offer offer, wire::GetEvide
 
 void EvidenceFetcher::ask_for_evidence(Now now, PeerId peer) {
   Source& source = *sources_[peer];
-  if (!source.asked.empty() || checks_.exceeds(now.time, tuning::kReviewInterval)) return;
+  if (!source.asked.empty() || source.queued == 0) return;
+  if (checks_.exceeds(now.time, tuning::kReviewInterval)) return flow_.checks_ran_out(now.time);
   wire::GetEvidence request;
   for (std::size_t turn = 0; turn < 2 * wire::kMaxDisputes && request.wanted.size() < wire::kMaxWanted;
        ++turn) {
@@ -133,6 +134,7 @@ void EvidenceFetcher::receive(Now now, PeerId peer, wire::Evidence&& evidence) {
   release(peer, asked->contest);
   if (take(now, peer, *asked, std::move(evidence.bytes))) {
     context_.budgets.waive(peer, wire::kWantedSize);
+    flow_.news_came(now.time);
   } else {
     context_.budgets.charge(peer, Flow::kTaken, bytes, Drop::Why::kUnwanted);
   }

@@ -21,6 +21,7 @@
 #include "relay/containers/timers.hpp"
 #include "relay/containers/token_bucket.hpp"
 #include "relay/evidence/dispute_log.hpp"
+#include "relay/evidence/evidence_flow.hpp"
 
 namespace larkspur {
 
@@ -40,6 +41,8 @@ class EvidenceFetcher {
   bool busy(PeerId peer) const {
     return sources_[peer] && (sources_[peer]->queued > 0 || !sources_[peer]->asked.empty());
   }
+  // Whether evidence may be held up or dropped on its way here.
+  bool may_lack_some(Time now) const { return flow_.is_flood(now) || log_.is_crowded(); }
   // Offers that were passed over may be wanted after all.
   void start_over();
   // Call several times a second, with what `DisputeLog::review` returns.
@@ -88,6 +91,7 @@ class EvidenceFetcher {
   std::vector<PeerId> turns_;                 // the same
   boost::unordered_flat_map<wire::Contest, Claim, SaltedHasher> claims_;
   TokenBucket checks_;
+  EvidenceFlow flow_;
   std::uint64_t log_end_ = 1;  // at the last review
   Minute minute_ = 0;
 };

@@ -409,7 +409,8 @@ void ShopEvents::follow_clock() {
   if (std::exchange(final_minute_, pool_.synced_final_minute()) != pool_.synced_final_minute())
     forget_unpaid(final_minute_);
   const Minute before = std::exchange(clock_, now);
-  if (now == before) return;
+  const Minute surely = pool_.surely_lapsed_through();
+  if (std::exchange(sure_clock_, surely) == surely && now == before) return;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
          return record.sale &&
                 (state_of(record, now) == PaymentState::kExpired) != (record.sale->told() == Told::kExpired);
@@ -491,7 +492,9 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
       telling.told = Told::kOpen;
       tell(telling, {.type = EventType::kUnsettled, .id = record.id});
     }
-    const Told truth = to_be_told(state_of(record, clock_), is_covered, telling.told);
+    // While the time is in doubt, `expired` is neither told nor taken back.
+    const Minute minute = telling.told == Told::kExpired ? clock_ : sure_clock_;
+    const Told truth = to_be_told(state_of(record, minute), is_covered, telling.told);
     while (const auto type = next_event(telling, truth, rivals)) {
       Event event{.type = *type, .id = record.id};
       if (type == EventType::kConflict) event.others = rivals;

@@ -155,6 +155,7 @@ class ShopEvents {
   std::uint64_t rollbacks_ = 0;
   Minute hidden_from_scans_ = 0;
   Minute clock_ = 0;
+  Minute sure_clock_ = 0;
   Minute final_minute_ = 0;
   Place written_through_;            // the end of the last batch
   std::optional<Position> awaited_;  // the pool's end when the batch was sealed, until that is written

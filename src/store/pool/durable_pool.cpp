@@ -484,6 +484,10 @@ TxHistory DurablePool::history(const TxId& id) const {
     const auto fate = expired_.find(id.fingerprint(), index_.fate_if_leaving(id.fingerprint()));
     // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.
     if (gone_through() > minute()) return {.fate = fate.value_or(Fate::kOpen)};
+    if (const auto hidden =
+            fate && clock_memory().in_doubt ? index_.find_stored(id.fingerprint()) : std::nullopt;
+        hidden && index_.stored_at(*hidden).expiry > surely_lapsed_through())
+      return {.state = State::kSeemsExpired, .fate = *fate};
     return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
   }
   TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,

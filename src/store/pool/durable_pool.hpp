@@ -205,6 +205,8 @@ class DurablePool final : public Pool {
   Minute lapsed_through() const {
     return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
   }
+  // The same, but without what only a clock that is in doubt calls expired.
+  Minute surely_lapsed_through() const { return clock_memory().in_doubt ? final_minute_ : lapsed_through(); }
   // No entry expires later, hidden or not.
   Minute latest_expiry() const { return log_.latest_expiry(); }
   // Nothing that expires by this minute can come back.

@@ -203,6 +203,7 @@ Minute PoolLog::latest_expiry() const {
 void PoolLog::remember(ClockMemory memory) {
   const ClockMemory before = std::exchange(manifest_.clock, memory);
   clock_changed_ = before != memory && (before.dated || memory.dated || !latest_expiry_.empty());
+  boot_changed_ |= before.boot != memory.boot;
 }
 
 void PoolLog::release(Minute expired_through, Minute minute) {
@@ -224,6 +225,7 @@ void PoolLog::release(Minute expired_through, Minute minute) {
   count_expired();
   readers_.clear();  // a deleted file keeps its space for as long as it is open
   writer_->enqueue(manifest_);
+  if (std::exchange(boot_changed_, false)) writer_->hurry();  // or a restart would doubt the time again
 }
 
 void PoolLog::count_expired() {

@@ -131,6 +131,7 @@ class PoolLog {
   PoolManifest manifest_;
   Minute recovered_expiry_ = 0;
   bool clock_changed_ = false;
+  bool boot_changed_ = false;
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;

@@ -17,7 +17,7 @@ constexpr NumberedName kSegmentName{"pool-segment-", 20};
 
 // Its first record is `expired_through`, the segments, and then the clock's memory if there is one: twice its
 // minute, plus one if it is dated. The second is empty, or `seq_base` and a zero byte. Older versions wrote
-// another there, whose size is even.
+// another there, whose size is even. A third has the clock's boot and when that was, if it knows.
 using Records = std::vector<Bytes>;
 
 Records encode_manifest(const PoolManifest& manifest) {
@@ -33,6 +33,10 @@ Records encode_manifest(const PoolManifest& manifest) {
   }
   if (manifest.clock.minute != 0)
     put(records[0], Minute{2 * manifest.clock.minute + (manifest.clock.dated ? 1 : 0)});
+  if (manifest.clock.boot != 0) {
+    put(records.emplace_back(), manifest.clock.boot);
+    put(records.back(), manifest.clock.booted_at.count());
+  }
   return records;
 }
 
@@ -47,6 +51,11 @@ PoolManifest decode_manifest(const Records& records) {
   if (record.size() % sizeof(Segment) == 2 * sizeof(Minute)) {
     const auto clock = load<Minute>(record, record.size() - sizeof(Minute));
     manifest.clock = {clock / 2, clock % 2 == 1};
+  }
+  if (records.size() > 2 && records[2].size() == 2 * sizeof(std::uint64_t)) {
+    manifest.clock.boot = load<std::uint64_t>(records[2], 0);
+    manifest.clock.booted_at =
+        std::chrono::microseconds(load<std::int64_t>(records[2], sizeof(std::uint64_t)));
   }
   if (records.size() > 1 && records[1].size() == sizeof manifest.seq_base + 1)
     manifest.seq_base = load<std::uint64_t>(records[1], 0);

@@ -22,6 +22,18 @@ void Dates::set_wall_clock(Duration ahead) {
   set_wall_clock_ahead(ahead_ = ahead);
 }
 
+void Dates::newest_was_made_at(Duration time) { had_old_block_ |= time < true_date() - kSlack; }
+
+void Dates::block_taken() {
+  if (++blocks_taken_ == kBlocksOfChainTime) learnt_at_ = true_date();
+}
+
+// What the node has only just learnt may not be on its disk.
+void Dates::node_stops(bool machine_boots) {
+  carried_ = !machine_boots && has_chain_time() && (carried_ || true_date() > learnt_at_ + 1s);
+  had_old_block_ &= !machine_boots;
+}
+
 void Dates::node_stopped() {
   block_errors_.clear();
   blocks_taken_ = 0;
@@ -47,6 +59,15 @@ DateRange Dates::believed() const {
   const Duration tolerated = std::chrono::abs(ahead_) <= 1min + kSlack ? ahead_ : 0s;
   return {true_date() + std::min<Duration>(tolerated, 0s) - kSlack,
           true_date() + std::max<Duration>(tolerated, 0s) + kSlack};
+}
+
+DateRange Dates::for_final_answers() const {
+  DateRange range = believed();
+  if (!may_be_in_doubt()) return range;
+  range.latest = std::min(range.latest, true_date() + 1min + kSlack);
+  // Excuse: nothing shows that a clock is slow if the chain has halted since before the boot (limits.md).
+  if (!had_old_block_) range.earliest = std::max(range.earliest, true_date() - 1min - kSlack);
+  return range;
 }
 
 // Excuse: a leap of the clock hides nothing for two minutes, unless blocks bear it out (operating.md).

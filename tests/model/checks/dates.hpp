@@ -14,18 +14,27 @@ struct DateRange {
 
 class Dates {
  public:
+  bool blocks_have_time = false;
+
   void set_wall_clock(Duration ahead);
   // A new block has brought this `time`, and did not say `catching_up`.
   void block_said(Duration time);
   // The node has taken it.
-  void block_taken() { ++blocks_taken_; }
+  void block_taken();
+  // The chain has called a block its newest, whether or not the node had it.
+  void newest_was_made_at(Duration time);
+  void node_stops(bool machine_boots);
   void node_stopped();
 
   Duration wall() const;
   // For how long the wall clock has been ahead without a break.
   Duration ahead_for() const;
-  // Whether enough blocks of this run have told the true time.
-  bool has_chain_time() const { return has_had_enough_blocks() && wrong_blocks() <= 2; }
+  // Whether enough blocks have told the true time since the machine booted.
+  bool has_chain_time() const { return (carried_ || has_had_enough_blocks()) && wrong_blocks() <= 2; }
+  // Whether it may withhold an answer that depends on the time.
+  bool may_be_in_doubt() const { return blocks_have_time && !has_chain_time(); }
+  // The date by which it may acknowledge a payment, refuse it for good, or call it expired.
+  DateRange for_final_answers() const;
   bool last_blocks_were_right() const { return has_had_enough_blocks() && wrong_blocks() == 0; }
   // The date by which it admits payments and covers them.
   DateRange believed() const;
@@ -46,6 +55,9 @@ class Dates {
   Duration leapt_at_{};
   std::deque<Duration> block_errors_;
   std::size_t blocks_taken_ = 0;
+  Duration learnt_at_{};
+  bool carried_ = false;  // it had chain time before its restart
+  bool had_old_block_ = false;
 };
 
 }  // namespace larkspur::model

@@ -26,12 +26,15 @@ const Payment* confirmed_rival(const Model& model, const Payment& payment) {
   return found == model.payments.end() ? nullptr : &*found;
 }
 
-// Excuse: a wrong clock that is put right within 70 minutes deletes nothing, but later it may (operating.md).
+// Excuse: if blocks have no time, a clock that is wrong for over 70 minutes may delete payments
+// (operating.md).
 void observe_expiry(Model& model, const Payment& payment) {
   History& history = model.of(payment);
   const Duration now = true_date() + 3s;
+  const bool has_stood = model.dates.ahead_for() >= 69min || now - *history.given_at >= 69min;
   const bool clock_may_be_trusted =
-      model.trusts_its_clock || model.dates.ahead_for() >= 69min || now - *history.given_at >= 69min;
+      model.trusts_its_clock ||
+      (has_stood && (!model.dates.blocks_have_time || model.dates.wall() <= now + 1min));
   const Duration date = clock_may_be_trusted ? model.dates.latest() : now;
   if (date >= payment.expiry) history.may_be_deleted = true;
   if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
@@ -111,7 +114,8 @@ void Model::reset_ledger() {
 // restart (operating.md). Its first block may have been lost with it.
 void Model::node_started() {
   started_at = true_date();
-  trusts_its_clock |= ledger.tip().builds_on == 0 && std::ranges::none_of(payments, [&](const Payment& each) {
+  trusts_its_clock |= !dates.blocks_have_time && ledger.tip().builds_on == 0 &&
+                      std::ranges::none_of(payments, [&](const Payment& each) {
                         return of(each).seq != 0 && !of(each).may_be_deleted;
                       });
   observe();

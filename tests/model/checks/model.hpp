@@ -74,6 +74,10 @@ struct Model {
   // Of a payment that the node holds. `kSeen` stands for both open states.
   States states(const Payment& payment) const;
   bool may_be_expired(const Payment& payment) const;
+  // A node that has a second clock may hide such a payment sooner than it may say so.
+  bool may_be_called_expired(const Payment& payment) const {
+    return of(payment).may_be_deleted || dates.for_final_answers().latest >= payment.expiry;
+  }
   bool is_in_pool(const Payment& payment) const { return of(payment).seq != 0 && !may_be_expired(payment); }
   // Whether the node must still have its record, as an own payment, or as that or a sale.
   bool is_own(const Payment& payment) const;

@@ -54,7 +54,8 @@ std::optional<std::string_view> Wallet::fault_in(const Payment& payment, const s
   }
   // The node may hold it already, and then this is a repeat.
   if (!is_new || verdict == Verdict::kConfirmed) return std::nullopt;
-  if (!suits_a_wallet(payment, date.earliest, date.latest)) return "for a bad expiry";
+  if (!suits_a_wallet(payment, model_.dates.for_final_answers().earliest, date.latest))
+    return "for a bad expiry";
   if (verdict != Verdict::kNone) return "for a spent nonce";
   if (payment.cost > model_.ledger.account_of(payment).balance) return "for an unfunded payment";
   const auto is_pooled_rival = [&](const Payment* other) {
@@ -66,7 +67,7 @@ std::optional<std::string_view> Wallet::fault_in(const Payment& payment, const s
 
 std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
                                                          const std::string& code) const {
-  const DateRange date = model_.dates.believed();
+  const DateRange date = model_.dates.for_final_answers();
   const std::uint64_t balance = model_.ledger.account_of(payment).balance;
   const Duration ledger_age = true_date() - model_.current_at.value_or(Duration{});
   const bool short_of_funds = cost_up_to(model_, payment, UINT64_MAX) > balance;
@@ -75,8 +76,7 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       std::ranges::count(model_.unsettled_with(payment), payment.nonce, &Payment::nonce) > 1;
   bool is_true = false;
   if (code == "bad-expiry") {
-    is_true = !suits_a_wallet(payment, date.latest, date.earliest) || model_.may_be_expired(payment) ||
-              payment.expiry <= model_.closed_through;
+    is_true = !suits_a_wallet(payment, date.latest, date.earliest) || payment.expiry <= model_.closed_through;
   } else if (code == "conflict") {
     is_true = conflicts;
   } else if (code == "unfunded") {
@@ -85,12 +85,13 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       return "for higher nonces' sake";
     is_true = short_of_funds;
   } else if (code == "ledger-behind") {
-    is_true = short_of_funds;
+    // Excuse: no block has borne out the clock since the machine booted (operating.md).
+    is_true = short_of_funds || model_.dates.may_be_in_doubt();
   } else if (code == "pool-full" || code == "queue-full") {
     // Excuse: a pool that a wrong clock has closed (operating.md); "try again" in place of a final refusal
     // (api.md).
     is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right() || short_of_funds ||
-              (code == "queue-full" && conflicts);
+              (code == "queue-full" && (conflicts || model_.dates.may_be_in_doubt()));
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }
@@ -144,6 +145,9 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
   if (true_date() != asked_at) model_.observe();
   // Excuse: a payment that is not on the node's disk yet (api.md).
   if (answer.code() == "queue-full" && model_.of(payment).submitted && !model_.of(payment).kept()) return;
+  // Excuse: only a clock that is in doubt calls it expired (api.md).
+  if (answer.code() == "ledger-behind" && model_.dates.may_be_in_doubt() && model_.may_be_expired(payment))
+    return;
   if (answer.status != 200 && answer.status != 404)
     return model_.transcript.wrong("lookup: " + answer.code());
 
@@ -158,6 +162,8 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
                   : fmt::format("lookup: {}, not {}", names_of(state), names_of(best != 0 ? best : allowed)),
         fmt::format("It is p{}.", payment.number));
   }
+  if (state == kExpired && !model_.may_be_called_expired(payment))
+    model_.transcript.wrong("lookup: expired by one clock", fmt::format("It is p{}.", payment.number));
   said = {state, true_date()};
   model_.of(payment).called_expired |= state == kExpired;
   model_.of(payment).called_replaced |= state == kReplaced;

@@ -49,11 +49,12 @@ std::string Answer::code() const {
   return code != nullptr ? std::string(code->as_string()) : std::to_string(status);
 }
 
-std::optional<std::string> TestedNode::run(Disk& disk, Network& network,
+std::optional<std::string> TestedNode::run(Disk& disk, Network& network, Start start,
                                            const std::function<void(TestedNode&)>& live) {
-  NodeProgram program = larkspur_node();
-  program.blocks_lack_time = true;  // as they do in some stories
-  const auto outcome = serve_without_sockets(program, config(), [&](const NodeDoors& doors) {
+  NodeConfig its_config = config();
+  its_config.settings.dated_blocks = start.blocks_have_time;
+  its_config.settings.boot = start.boot;
+  const auto outcome = serve_without_sockets(larkspur_node(), its_config, [&](const NodeDoors& doors) {
     TestedNode node(doors, disk, network);
     live(node);
   });

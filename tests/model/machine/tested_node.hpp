@@ -35,8 +35,12 @@ class Network {
 
 class TestedNode {
  public:
+  struct Start {
+    bool blocks_have_time = false;
+    std::uint64_t boot = 1;  // of the machine
+  };
   // Starts a node on the disk, and stops it when `live` returns. The error is why it would not start.
-  static std::optional<std::string> run(Disk& disk, Network& network,
+  static std::optional<std::string> run(Disk& disk, Network& network, Start start,
                                         const std::function<void(TestedNode&)>& live);
 
   Answer get(std::string_view path, std::string_view query = {});

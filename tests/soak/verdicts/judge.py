@@ -24,8 +24,8 @@ class Judge:
             self.rivals[tx.payer, tx.nonce].append(tx)
         self.dated = not any(error for _, error in node.clocks) and not r.sleeps  # Otherwise `at_ms` is of no use.
         self.arrived = {id: at * self.dated for _, _, id, at in node.entries}
-        thirds = (r.txs[paid.id] for paid in r.paid if paid.kind == "third" and paid.code is None)
-        self.cheats = {(tx.payer, tx.nonce) for tx in thirds}  # A fast clock may hide a nonce's earlier spends.
+        told = [post.answered for post in node.posts if post.asked > node.new_from and not post.behind]
+        self.knows_the_time = min(told[SETTLING - 1:], default=NEVER)
         for n, _, answered, id, code in r.answers:
             if n == node.index and code is None:
                 self.acknowledged.setdefault(id, answered)
@@ -53,15 +53,13 @@ class Judge:
         return t + sum(seconds for at, seconds in self.r.sleeps if at < t)
 
     def clock_error(self, t):
-        """How wrong its clock is, unless blocks have since told it the time."""
-        start, error = self.node.clocks[bisect.bisect(self.node.clocks, (t,)) - 1]
-        told = sum(start < p.asked and p.answered < t and not p.behind for p in self.node.posts) if error else 0
-        return error if told < SETTLING else 0
+        """How wrong its clock is, until its first blocks have told it the time. No restart or step undoes that."""
+        return self.node.clocks[bisect.bisect(self.node.clocks, (t,)) - 1][1] if t < self.knows_the_time else 0
 
     def may_say(self, tx, a, b):
         """The verdicts, with `expired` where an open payment may or must be so."""
         verdicts, error = self.verdicts(tx, a, b), self.clock_error(a)
-        if "open" in verdicts and tx.expiry * 60 <= self.time(b) + max(error, 0) + 5:
+        if "open" in verdicts and tx.expiry * 60 <= self.time(b) + 5:
             verdicts.add("expired")
             if tx.expiry * 60 < self.time(a) + min(error, 0) - 5:
                 verdicts.remove("open")
@@ -153,6 +151,8 @@ class Judge:
     def refusal_is_true(self, tx, code, a, b):
         views, chain = self.held_views(a, b), self.r.chain
         poor = any(chain.account(tx.payer, view.hashes)[0] < tx.cost for view in views)
+        if code == "ledger-behind" and a < self.knows_the_time and (self.clock_error(a) or self.r.plan.upgrades):
+            return True
         if code in ("unfunded", "ledger-behind"):
             return poor and (code == "ledger-behind") in self.may_be_behind(a, b)
         if code == "conflict":  # Only against the pool or the chain, and never against a stem.
@@ -160,7 +160,7 @@ class Judge:
             return any(self.may_hold(other.id, b) for other in self.rivals[tx.payer, tx.nonce] if other != tx) or any(
                 winner != tx.id or block.height not in view.listed for view, block, winner in spends if block)
         if code == "bad-expiry":
-            return self.clock_error(a) or tx.expiry * 60 < self.time(b) + 305
+            return tx.expiry * 60 < self.time(b) + 305
         if code == "queue-full":  # It is stopping, or halfway through a reorganisation, or its clock has just stepped.
             stepped = self.clock_error(a) and any(f.kind == "step" and a - 10 < f.start < b for f in self.node.faults)
             return stepped or self.struck(a, b) or self.may_be_reorganising(a, b)
@@ -295,7 +295,7 @@ class Judge:
         for id in {id for *_, id, code in self.r.answers if code is None} - ids:
             tx = self.r.txs[id]
             unspent = not any(self.r.chain.spend(tx, view)[0] for view in self.held_views(asked, answered))
-            if unspent and self.may_say(tx, asked, answered) == {"open"} and (tx.payer, tx.nonce) not in self.cheats:
+            if unspent and self.may_say(tx, asked, answered) == {"open"}:
                 self.flag("acknowledged-and-not-in-the-pool", asked, id)
         for id, count in collections.Counter(id for _, _, id, _ in self.node.entries).items():
             if count > 1:

@@ -197,9 +197,9 @@ class Run:
         node.flags += GATEWAY * (node.public and not node.old and GATEWAY[0] not in node.flags)
         for _ in range(cut_short):
             with contextlib.suppress(asyncio.TimeoutError):
-                await asyncio.wait_for(node.start(), self.draw.uniform(0.01, 0.6))
+                await asyncio.wait_for(node.start(self.slept), self.draw.uniform(0.01, 0.6))
             await self.lose_power(node)
-        await node.start()
+        await node.start(self.slept)
 
     @staticmethod
     async def lose_power(node):

@@ -66,8 +66,7 @@ class ServiceJudge(Judge):
         for paid in self.r.paid:
             tx, times = self.r.txs[paid.id], (paid.asked, paid.answered)
             if paid.code is None and self.is_open(tx, self.r.end, self.node.read) and paid.id not in found:
-                if (tx.payer, tx.nonce) not in self.cheats:
-                    self.flag("acknowledged-and-not-found", paid.asked, paid)
+                self.flag("acknowledged-and-not-found", paid.asked, paid)
             if paid.node != self.node.index:
                 continue
             self.counts[f"{'gateway' if paid.gateway else 'own'} {paid.kind}: {paid.code or 202}"] += 1

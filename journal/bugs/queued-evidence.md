@@ -1,0 +1,23 @@
+# A shop's count ran while the evidence against it was queued
+
+**Found by.** Known at `a106f72f`, as one of [the limits of evidence](../evidence.md#what-is-left).
+
+**How it showed.** The only node between a shop and most of the network was 50 s slow. A cheat with 14,000 funded payments sent a rival to each, which that node turned away.
+Their evidence crossed at 1,000 pieces a second, and the count of a sale at the end of the queue passed 10 s. A node whose room for rivals was used up dropped such evidence for good.
+
+**Cause.** A node took silence for an answer while a bound was holding the answer up.
+
+**Fix.** A node shows no count while new evidence has been coming at over 30 pieces a second for 3.5 s, or while it can't check all that is offered, or while three quarters of its room for rivals are used.
+What leaves a queue goes on to every node that holds the entries, so each sees the flood for itself. Only checked pieces count, so offers that cost nothing stop no shop.
+
+| tried or weighed | why not |
+| --- | --- |
+| Stop only where evidence is queued, and say so as deafness | The queue is at one peer of many, and the nodes after it keep pace. No majority forms. |
+| End `watching` in a flood | Built first. Every count then began again, and two tests of `CheatWithManyAccounts` failed. A short flood every 10 s would also have stopped all shops, and processors with them. A count now resumes where it would be, since all the evidence is then in. |
+| Serve payers in turn | Each decoy has its own payer. |
+
+**Cost.** A cheat who keeps up 30 funded double spends a second, whose rivals travel only as evidence, makes honest sales wait for their blocks.
+
+**Not covered.** A queue that drains at under 30 pieces a second, or one of decoys that only the node between holds. Neither was tried.
+
+**Test.** `DatedBridge.NoShopShipsWhileThousandsOfFundedRivals…` and `DatedBridge.NoShopShipsOnceRivalsHaveUsedUp…`.

@@ -1,0 +1,150 @@
+"""A wrong clock gets no wrong answer from a real node whose blocks carry their time, even just after a start."""
+
+import time
+
+import pytest
+
+from nodes import wait_for
+from payments import tx_id
+from raw_peer import plant
+from test_chain_time import CHAIN, Chain, boot_at, restart_at
+from test_clock_jumps import WallClock
+
+
+@pytest.fixture
+def clock(tmp_path):
+    return WallClock(tmp_path / "clock")
+
+
+@pytest.fixture
+def chain(wallet):
+    return Chain(wallet)
+
+
+@pytest.fixture
+def node(network, clock, chain):
+    """It has had three blocks, under a clock that was right."""
+    return chain.grow(network.public(flags=[*CHAIN, "--block-timeout", 600], env=clock.env))
+
+
+def final_answer(node, payment):
+    """None if the wallet is told to try again."""
+    answer = node.submit(payment)
+    return None if answer.status == 503 else answer.body.get("code", "acknowledged")
+
+
+def lookup(node, payment):
+    body = node.request("GET", f"/v1/transactions/{tx_id(payment)}").body
+    return body.get("state") or body["code"]
+
+
+@pytest.mark.parametrize("blocks", [0, 1, 3])
+def test_a_start_with_a_slow_clock_acknowledges_nothing_that_has_expired(network, wallet, clock, chain, blocks):
+    """Its clock stood still for the half hour that it was off, as on a machine with no battery."""
+    clock.set(clock.true_minute - 30)
+    node = chain.grow(network.public(flags=CHAIN, env=clock.env), minutes_ahead=-30)
+    boot_at(node, clock, -30).take_block(4, time=int(time.time()) - 1800, catching_up=True)
+    chain.grow(node, blocks)
+    assert final_answer(node, wallet.pay(minutes=-3)) == ("bad-expiry" if blocks == 3 else None)
+    assert final_answer(node, wallet.pay(nonce=0)) == ("acknowledged" if blocks else None)
+
+
+@pytest.mark.parametrize("blocks", [0, 2])
+def test_a_restart_with_a_fast_clock_changes_no_answer(node, wallet, clock, chain, blocks):
+    [payment] = plant(node, [wallet.pay()])
+    chain.grow(restart_at(node, clock, 180), blocks)
+    assert lookup(node, payment) == "seen"
+    assert final_answer(node, wallet.pay()) == "acknowledged"
+    assert final_answer(node, wallet.pay(minutes=200)) == "bad-expiry"
+
+
+@pytest.mark.parametrize("blocks", [0, 2])
+def test_a_boot_with_a_fast_clock_gives_no_answer_that_rests_on_it(node, wallet, clock, chain, blocks):
+    payments = [*plant(node, [wallet.pay()]), *node.accept([wallet.pay()])]
+    good, early = wallet.pay(), wallet.pay(minutes=200)
+    chain.grow(boot_at(node, clock, 180), blocks)
+    assert node.status()["clock"]["in_doubt"]
+    assert {lookup(node, payment) for payment in payments} == {"ledger-behind"}
+    assert {node.submit(payment).body["code"] for payment in (good, early)} == {"ledger-behind"}
+    assert final_answer(node, payments[1]) == "acknowledged"
+    assert final_answer(node, wallet.pay(minutes=-3)) == "bad-expiry"
+
+    chain.grow(node, 3 - blocks)
+    assert {lookup(node, payment) for payment in payments} <= {"seen", "relaying"}
+    assert wait_for(lambda: final_answer(node, good), "an answer") == "acknowledged"
+    assert final_answer(node, early) == "bad-expiry"
+
+
+@pytest.mark.parametrize("clock_is_right", [True, False])
+def test_a_shop_hears_of_an_expiry_only_once_a_block_bears_it_out(node, wallet, clock, chain, clock_is_right):
+    sale, marker = wallet.pay(minutes=10), wallet.pay(minutes=55)
+    path = f"/v1/events?payee={sale[37:69].hex()}"
+
+    def told(payment):
+        return [event["type"] for event in node.get(path)["events"] if event.get("id") == tx_id(payment)]
+
+    assert not told(sale)
+    plant(node, [sale])
+    wait_for(lambda: told(sale), "the sale")
+    plant(boot_at(node, clock, 30), [marker])
+    wait_for(lambda: told(marker), "the marker")
+    assert "expired" not in told(sale)
+    chain.grow(node, minutes_ahead=30 if clock_is_right else 0)
+    wait_for(lambda: told(sale)[-1] == ("expired" if clock_is_right else "covered"), "the sale's true state")
+    assert "unsettled" not in told(sale)
+
+
+def test_the_first_answers_after_a_fast_clock_is_put_back_are_right(node, wallet, clock, chain):
+    [payment] = plant(node, [wallet.pay()])
+    chain.grow(boot_at(node, clock, 180), 1)
+    clock.set(time.time() / 60)
+    assert lookup(node, payment) == "seen"
+    assert final_answer(node, wallet.pay()) == "acknowledged"
+
+
+def test_a_halted_chain_stops_no_wallet(network, wallet, clock, chain):
+    clock.set(time.time() / 60 - 120)
+    node = network.public(flags=[*CHAIN, "--block-timeout", 1], env=clock.env)
+    last = {"accounts": chain.accounts, "time": int(time.time()) - 7200}
+    node.take_block(1, **last)
+    restart_at(node, clock, -120).accept([wallet.pay(nonce=1, minutes=7 - 120)])
+    boot_at(node, clock, 0).take_block(1, **last)
+    payment = wallet.pay(nonce=0)
+    assert wait_for(lambda: final_answer(node, payment), "an answer") == "acknowledged"
+
+
+@pytest.mark.parametrize("minutes", [-180, 30, 24 * 60])
+def test_a_leap_under_a_running_node_and_its_end_change_no_answer(node, wallet, clock, minutes):
+    [payment] = plant(node, [wallet.pay()])
+    for minute in clock.true_minute + minutes, clock.true_minute:
+        clock.set(minute)
+        assert node.state(payment) == "seen"
+        for life, answer in (20, "acknowledged"), (-3, "bad-expiry"), (85, "bad-expiry"):
+            signed = wallet.pay(minutes=life)
+            assert wait_for(lambda: final_answer(node, signed), "an answer") == answer
+
+
+def test_a_clock_that_stays_fast_beyond_its_probation_closes_no_pool(network, wallet, clock, chain, tmp_path):
+    (config := tmp_path / "brief.toml").write_text("[protocol]\nclock_probation = 0.01\n")
+    node = chain.grow(network.public(flags=[*CHAIN, "--config", config], env=clock.env))
+    payments = plant(node, wallet.pay_many(5))
+    for minutes in 180, 181, 182, 0:
+        clock.set(clock.true_minute + minutes)
+        payments += plant(chain.grow(node), [wallet.pay()])
+    assert node.status()["closed_minutes"] == 0
+    assert {node.state(payment) for payment in payments} == {"seen"}
+
+
+@pytest.mark.parametrize("start", [restart_at, boot_at])
+def test_a_fast_start_whose_chain_stays_away_beyond_the_probation_closes_no_pool(
+        node, wallet, clock, chain, tmp_path, start):
+    payments = plant(node, wallet.pay_many(5))
+    (config := tmp_path / "brief.toml").write_text("[protocol]\nclock_probation = 0.01\n")
+    node.flags += ["--config", config]
+    start(node, clock, 30)
+    time.sleep(0.1)  # ten probations
+    clock.set(clock.true_minute + 31)
+    node.take_block(3, accounts=chain.accounts, time=int(time.time()) - 60, catching_up=True)  # has it read its clock
+    chain.grow(start(node, clock, 0))
+    assert node.status()["closed_minutes"] == 0
+    assert {node.state(payment) for payment in payments} == {"seen"}
