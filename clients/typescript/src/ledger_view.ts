@@ -2,7 +2,7 @@
 import type { Account } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
-import type { Spend } from "./orders.js";
+import { REPLACED, type Spend } from "./orders.js";
 import { type Payment, thisMinute } from "./payment.js";
 import { isHeld, isTrusted, send } from "./sending.js";
 import type { Book } from "./wallet_book.js";
@@ -55,6 +55,11 @@ export class LedgerView {
     return isTrusted(this.backend) ? this.isSpent(spend) || spend.expiry <= this.minute : spend.isOver(this.minute);
   }
 
+  /** Whether it has ended, and nothing shows that a block did not take it. */
+  mayBeForgotten(spend: Spend): boolean {
+    return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED && this.isHolder(spend);
+  }
+
   async checkClock(dead: Spend): Promise<void> {
     for (const { id } of dead.payments) {
       const state = await this.backend.state(id);
@@ -78,6 +83,15 @@ export class LedgerView {
     const more = cost - (open.find((spend) => spend.nonce === nonce)?.cost ?? 0n);
     const fits = more <= 0n ? cost <= balance : more <= available && open.reduce((sum, spend) => sum + spend.cost, more) <= balance;
     if (this.hasChain && !fits) throw notAffordable(this.isWatching);
+  }
+
+  /** Those in the way of this nonce that never got out, and that no pool takes any more without a bump. */
+  underpriced(nonce: bigint, minFee: number): Spend[] {
+    return [...this.#holders.values()]
+      .filter((spend) => this.hasChain && pendingNonceOf(this.account) <= spend.nonce && spend.nonce < nonce)
+      .filter((spend) => this.isOpen(spend) && !spend.order.finished && !spend.replacement)
+      .filter(({ payment }) => payment.fee < (minFee * payment.hex.length) / 2)
+      .sort((one, other) => Number(one.nonce - other.nonce));
   }
 
   /** Sees that a payment is out for each unspent nonce below this one. Without them no block could take it. */
