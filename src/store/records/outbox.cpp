@@ -303,8 +303,8 @@ void Outbox::remove_old_files(Minute now) {
   const auto holds_payments = [&](std::uint32_t file) { return log_.files().at(file).expiry != 0; };
   // The notes are always kept twice. They move to a new file when theirs has become useless.
   for (const std::uint32_t file : {records_.file_of_notes(), log_.open_file().value_or(0)}) {
-    if (log_.files().contains(file) && holds_payments(file) && is_over(file) &&
-        folder_.space().available > 8192)
+    if (log_.files().contains(file) && (holds_payments(file) || file != records_.file_of_notes()) &&
+        is_over(file) && folder_.space().available > 8192)
       records_.set_notes(records_.notes());
   }
   std::vector<std::uint32_t> closed;
