@@ -18,7 +18,7 @@ If it was the only way to a shop, it turned away a sale and its rival, and the s
 | --- | --- |
 | Refuse after every start until a new block comes | A restart in a halt would stop wallets, and so would one whose chain's software is late. |
 | Let any block bear the wall clock out | A clock that stood still while the machine was off agrees with the first blocks of the catch-up. |
-| Refuse after a boot for as long as the chain has halted | If all nodes boot, a chain that makes blocks only for payments never resumes. The node goes by its clock then, with ten minutes to spare. That leaves [a limit](../../docs/limits.md#the-promises). |
+| Refuse after a boot for as long as the chain has halted | If all nodes boot, a chain that makes blocks only for payments never resumes. The node goes by its clock then, with five more minutes to spare. Ten refused good payments between clocks that were 3 minutes off either way. That leaves [a limit](../../docs/limits.md#the-promises). |
 | Hide nothing while in doubt | With a right clock, the node would offer expired payments, and take `expired` back. It hides them, and withholds only the word. |
 | Go by the earliest possible time | After an hour off, a node with a right clock would take nothing from its peers. |
 | Sync the time before a block is answered | A kill in those milliseconds only brings the doubt back. |
@@ -28,7 +28,7 @@ The store's model found two faults in the first version. One late block made the
 **Left open.** A node that has just booted with a wrong clock still takes from peers by that clock, until its first blocks. It says that it is deaf, but only nodes that have dialled it listen.
 If none on the shop's side has, it is as good as down, and the shop is behind a partition. Taking whatever may be valid would have a right clock accept expired payments.
 
-**Cost.** After a boot, wallets are refused until the chain posts its newest block. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
+**Cost.** After a boot, wallets are refused until the chain posts its newest block. The lab's judge allows that until a node's first blocks. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
 
 **Test.** `test_wrong_clocks.py`, `AgreedClock.NothingFinalRestsOnAWrongWallClock`, `DatedBridge.NoShopShipsWhileTheOnlyWayAcross…` and `DatedBridge.ANodeVouchesForNothingAfterABoot…`.
 In the store's model a power cut is now a boot, and no final answer may rest on the wall clock if blocks have a time. The soak's judge of verdicts no longer excuses `expired`, `bad-expiry` or a third spend after a start.

@@ -327,6 +327,20 @@ TEST(Settlement, LedgerBehindIsExcusedOnlyWhereUnfundedWouldBe) {
   }
 }
 
+TEST(Settlement, ANodeMayDoubtTheTimeOnlyUntilItsFirstDatedBlocks) {
+  for (const auto& [skew, blocks, broken] :
+       {std::tuple(0min, 1, "refused_needlessly"), {3min, 2, ""}, {3min, 3, "refused_needlessly"}}) {
+    ChainedRun run;
+    run.plan.scenario.chain.time = true;
+    run.plan.nodes[3].clock_skew = skew;
+    for (int block = 0; block < blocks; ++block) run.block(2 * block, {});
+    const TxIndex tx = run.acknowledge(2, 5.5);
+    run.deliver_to_all_but(tx, 8);
+    run.repeat(tx, 3, 6, "ledger-behind");
+    EXPECT_EQ(run.broken(), broken) << blocks;
+  }
+}
+
 TEST(Settlement, ARepeatMayFindTheQueueFullOnlyAtANodeThatLacksABlockAndHoldsAHigherNonce) {
   struct Case {
     double higher_sent, higher_comes, repeated;
