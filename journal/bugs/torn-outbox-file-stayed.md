@@ -4,9 +4,9 @@
 
 **How it showed.** A power cut tore the first write to a new file of the outbox. No wallet paid afterwards, and 30 hours later that file was still there, beside the one with the notes.
 
-**Cause.** The open file goes only once the notes have moved on, and they moved only if it held payments.
+**Cause.** A file goes only once its middle lies before the end of what is synced. The middle of an empty last file is that end.
 
-**Fix.** They also move if the open file is over and does not hold them.
+**Fix.** That counts as synced too.
 
 **Cost.** None.
 

@@ -303,13 +303,13 @@ void Outbox::remove_old_files(Minute now) {
   const auto holds_payments = [&](std::uint32_t file) { return log_.files().at(file).expiry != 0; };
   // The notes are always kept twice. They move to a new file when theirs has become useless.
   for (const std::uint32_t file : {records_.file_of_notes(), log_.open_file().value_or(0)}) {
-    if (log_.files().contains(file) && (holds_payments(file) || file != records_.file_of_notes()) &&
-        is_over(file) && folder_.space().available > 8192)
+    if (log_.files().contains(file) && holds_payments(file) && is_over(file) &&
+        folder_.space().available > 8192)
       records_.set_notes(records_.notes());
   }
   std::vector<std::uint32_t> closed;
   for (const auto& [file, summed] : log_.files()) {
-    if (file != log_.open_file() && log_.is_synced({file, summed.bytes / 2})) closed.push_back(file);
+    if (file != log_.open_file() && log_.is_synced_up_to({file, summed.bytes / 2})) closed.push_back(file);
   }
   for (const std::uint32_t file : closed) {
     const bool has_notes = file == records_.file_of_notes();
