@@ -131,7 +131,7 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now now) const {
   const bool has_halted = blocks_.size() <= 1 && now.time - newest_since_ >= block_timeout_;
   const Minute earliest = has_halted ? now.minute : minute_by(*passed_, now.time);
   return {possible,
-          {usual.earliest + static_cast<Minute>(tuning::kUnprovenClockMargin / 1min),
+          {usual.earliest + static_cast<Minute>(tuning::kUnprovenClockMargin / std::chrono::minutes(1)),
            std::min(usual.latest, ExpiryRange::from_peer(earliest).latest)}};
 }
 
