@@ -167,6 +167,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
+- [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
 - [They were still false on a short disk](gaps-on-a-short-disk.md)
@@ -408,6 +410,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A gateway with a stale ledger made wallets call a funded payer unfunded](stale-gateway-said-unfunded.md)
 - [A bump that could not be afforded used up the one replacement](unaffordable-bump.md)
 - [An old order was called paid because its nonce was spent](forgotten-order-called-paid.md)
+- [A paid order was called not paid, since its bump had lost](beaten-bump-meant-not-paid.md)
+- [With a slow clock, a wallet reported payments behind an expired nonce](slow-clock-paid-behind-a-gap.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -423,6 +427,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Two tabs paid the same unfinished orders twice](two-tabs-paid-twice.md)
 - [Six faults in the first orders with ids](first-order-ids.md)
 - [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
+- [`--give-up`, run again, paid an id twice](repeated-give-up-paid-twice.md)
+- [After `unfinished()`, a call without an id took an order that had one](listed-order-was-taken-over.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -432,6 +438,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An editor's save lost the payment of a running command](saved-wallet-lost-a-payment.md)
 - [Over plain HTTP, one tab erased another's payment](tabs-without-locks.md)
 - [Two first commands drew two lists of gateways](two-lists-of-gateways.md)
+- [The command line could send a payment whose line was not on the disk](failed-sync-was-trusted.md)
+- [The web wallet lost a key that had been paid](web-wallet-lost-its-key.md)
 
 ## A light wallet took silence for an answer, or one gateway for two
 
@@ -446,6 +454,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A checker that was down hid what two other gateways said](silent-checker-hid-a-state.md)
 - [One gateway could show a payment to the wallet as confirmed](arrival-confirmed-by-one-gateway.md)
 - [Anybody on the path could pose as all of the command line's gateways](light-wallet-had-no-tls.md)
+- [A light wallet with a fast clock showed no payment to it, and no gap](fast-clock-hid-arrivals.md)
+- [An own gateway that got no blocks overruled two that said `confirmed`](stale-gateway-overruled-two.md)
+- [Through a proxy, the wallet struck out gateways that shared a port](proxy-struck-out-gateways.md)
 
 ## A client's waits or bounds were wrong
 
@@ -471,6 +482,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A short page passed for caught up](short-page-passed-for-caught-up.md)
 - [After a change of nodes, a removed key's sale had neither an end nor a gap](removed-keys-sale-was-lost.md)
 - [`Watch` stayed at a node whose chain repeated its last block](watch-stayed-at-a-stuck-chain.md)
+- [`Watch` never took a spare that got each block a little later](watch-never-took-a-late-spare.md)
 
 ## The suggested fee was wrong
 
