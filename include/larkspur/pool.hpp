@@ -72,6 +72,7 @@ struct ClockMemory {
   // The chain's time when the monotonic clock of this `Settings::boot` showed zero. Boot 0 means unknown.
   std::uint64_t boot = 0;
   std::chrono::microseconds booted_at{};
+  bool by_quorum = false;  // three blocks agreed on that
   // What expires after `minute` may be alive, whatever the wall clock says. It need not survive a restart.
   bool in_doubt = false;
 

@@ -129,7 +129,7 @@ class Relay final : public Endpoint {
   // Whether it has peers, hears most of them, has caught up, has room in its pool, and has no
   // `closed_minutes`. This and the next are cheap, and are right even as the first call after a freeze.
   bool ready(Now now) const;
-  // Whether it is ready, is sure of the time, and is at most 5 s behind most of its outbound peers. If it was
+  // Whether it is ready, and is at most 5 s behind most of its outbound peers. If it was
   // told to dial several, it must once have had half of them. `ready` waits ten seconds for that.
   bool keeps_up(Now now) const;
   // Whether this is a home node that can't take transactions in as fast as the network makes them. It then
@@ -137,7 +137,8 @@ class Relay final : public Endpoint {
   bool line_too_thin() const;
   // Since when most of its peers have vouched for this covered entry, or `kNever`. A peer vouches if it
   // holds the entry and all that it rests on, would hear of a rival, and knows of none. It is also `kNever`
-  // while a flood may hold evidence of a rival up. Once that is all in, the time is what it was before.
+  // while the time is in doubt, and while a flood may hold evidence of a rival up. Once that is all in, the
+  // time is what it was before.
   Time vouched_since(const TxId& id) const;
   VouchChanges vouch_changes() const;
   // The senders that the last of its `reports` concerned.

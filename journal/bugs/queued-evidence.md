@@ -7,13 +7,14 @@ Their evidence crossed at 1,000 pieces a second, and the count of a sale at the 
 
 **Cause.** A node took silence for an answer while a bound was holding the answer up.
 
-**Fix.** A node shows no count while new evidence has been coming at over 30 pieces a second for 3.5 s, or while it can't check all that is offered, or while three quarters of its room for rivals are used.
+**Fix.** A node shows no count while new evidence has been coming at over 30 pieces a second for 3.5 s, or while it can't check all that is offered, or while its rivals would fill three quarters of the least room that a node has. That room grew from 1 to 12 MiB.
 What leaves a queue goes on to every node that holds the entries, so each sees the flood for itself. Only checked pieces count, so offers that cost nothing stop no shop.
 
 | tried or weighed | why not |
 | --- | --- |
 | Stop only where evidence is queued, and say so as deafness | The queue is at one peer of many, and the nodes after it keep pace. No majority forms. |
 | End `watching` in a flood | Built first. Every count then began again, and two tests of `CheatWithManyAccounts` failed. A short flood every 10 s would also have stopped all shops, and processors with them. A count now resumes where it would be, since all the evidence is then in. |
+| Go by the node's own room for rivals | An outside check gave the node between a smaller pool than the shop's, and the shop shipped. |
 | Serve payers in turn | Each decoy has its own payer. |
 
 **Cost.** A cheat who keeps up 30 funded double spends a second, whose rivals travel only as evidence, makes honest sales wait for their blocks.

@@ -10,8 +10,8 @@ If it was the only way to a shop, it turned away a sale and its rival, and the s
 
 **Fix.** Chain time *stands* once three blocks agree, or one fresh block and the wall clock. Two rules follow.
 
-- The boot clock carries a time that stands through a restart, as it did through a halt of the chain. The pool's manifest keeps the id of the boot, and the chain's time at its zero. So a restart changes no answer, whatever the wall clock shows.
-- After a boot, or on a new disk, the time is *in doubt* until it stands again. The node then deletes nothing by the wall clock, says `expired` of nothing by it, is not `watching`, and vouches for nothing.
+- The boot clock carries a time that stands through a restart, as it did through a halt of the chain. The pool's manifest keeps the id of the boot, and the chain's time at its zero. So after a restart the node takes from its peers what they do, whatever the wall clock shows.
+- After a boot, or on a new disk, the time is *in doubt* until it stands again. The node then deletes nothing by the wall clock, says `expired` of nothing by it, shows no count, and vouches for nothing.
   A wallet gets an answer only if it holds for every time that is still possible, and `503 ledger-behind` otherwise.
 
 | tried or weighed | why not |
@@ -24,6 +24,16 @@ If it was the only way to a shop, it turned away a sale and its rival, and the s
 | Sync the time before a block is answered | A kill in those milliseconds only brings the doubt back. |
 
 The store's model found two faults in the first version. One late block made the node forget that its chain gives a time. And the outbox gave a payment up by a clock that was in doubt.
+
+An outside check of the second version, on real nodes, found five more.
+
+| fault | cure |
+| --- | --- |
+| One old block bore out a clock that had stood still, and then overruled it when it was put right. | Only three blocks overrule. An agreement with the wall clock ends when that leaps. |
+| A restart carried on the time of a paused virtual machine, against the wall clock and old blocks. | Either of those puts it in doubt. |
+| A node in doubt was not `watching`, so after a boot in a halt no wallet could use a nonce again. | It is, and withholds only counts. `expired` comes as much later as the machine was off. |
+| An open ledger that had once had dated blocks waited for more. | It has no doubt. |
+| A clock 3 minutes slow refused everything after a boot in a halt. | Up to 5 minutes, the block's time is used. |
 
 **Left open.** A node that has just booted with a wrong clock still takes from peers by that clock, until its first blocks. It says that it is deaf, but only nodes that have dialled it listen.
 If none on the shop's side has, it is as good as down, and the shop is behind a partition. Taking whatever may be valid would have a right clock accept expired payments.

@@ -99,16 +99,6 @@ def test_it_also_mends_a_ledger_that_came_from_such_a_snapshot_of_the_same_block
         assert balance(node, wallet) == stated
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
-def test_it_takes_in_no_part_of_the_wrong_snapshot_that_it_replaces(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True, **named("09"))
-    node.take_block(9, snapshot=True, since=0, **named("09"))
-    node.take_block(9, snapshot=True, since=0, **named("09", "00"))
-    if balance(node, wallet) == 500:
-        pytest.fail("an account that only the wrong snapshot listed keeps its balance")
-
-
 def refused_at_its_head(length, more=""):
     def post(node):
         with closing(connect(node.api)) as link:
@@ -170,3 +160,57 @@ def test_a_poster_that_closes_its_side_after_each_post_can_drop_blocks(lone):
         with closing(sent(lone, block)) as link:
             link.shutdown(socket.SHUT_WR)
             assert link.recv(12) == b"HTTP/1.1 204"
+
+
+def test_a_post_that_stalls_half_sent_ends_watching_until_it_is_taken(network):
+    _, node = network.watching_pair()
+    body = json.dumps({"height": 2}).ljust(100_000).encode()
+    with closing(connect(node.api)) as link:
+        link.sendall(head_of_post(node, len(body)) + body[:10])
+        wait_for(lambda: not node.status()["watching"], "the node to stop watching", seconds=30)
+        link.sendall(body[10:])
+        assert link.recv(12) == b"HTTP/1.1 204"
+    wait_for(lambda: node.status()["watching"], "the node to watch again")
+
+
+@pytest.mark.parametrize("crash", [False, True])
+@pytest.mark.parametrize("parent", [None, "00"])
+def test_a_snapshot_takes_in_no_part_of_the_wrong_one_that_it_replaces(network, wallet, parent, crash):
+    node, other = network.public(flags=CHAIN), Wallet()
+
+    def post(parts, parent="00"):
+        for index, accounts in enumerate(parts, 1):
+            more = index < len(parts)
+            node.take_block(9, accounts=accounts, snapshot=True, since=0, more=more, **named("09", parent))
+            if crash:
+                node.kill()
+                node.start()
+        return balance(node, wallet), balance(node, other)
+
+    for _ in range(2):
+        assert post([[wallet.account(500)], []], parent) == (500, 0)
+    if parent is None:
+        assert post([[]]) == (0, 0)
+    for _ in range(3):
+        assert post([[other.account(7)], []]) == (0, 7)
+    assert post([[]]) == (0, 7), "its last part alone is a repeat"
+    assert len(list(node.data.glob("ledger-part-*"))) <= 4
+
+
+def test_numbered_parts_show_that_one_was_lost_or_that_the_chain_began_again(network, wallet):
+    node, other = network.public(flags=CHAIN), Wallet()
+    head = {"snapshot": True, "since": 0} | named("09", "00")
+    node.take_block(9, accounts=[other.account(7)], part=1, more=True, **head)
+    node.stop()
+    shutil.rmtree(node.data)
+    answer = node.start().post_block({"height": 9, "part": 2} | head)
+    assert (answer.status, answer.body["code"], answer.body["height"]) == (409, "missing-part", 0)
+    for part in 1, 2:
+        node.take_block(9, accounts=[wallet.account(500 + part)], part=part, more=True, **head)
+    node.take_block(9, accounts=[other.account(7)], part=1, more=True, **head)
+    for _ in range(2):
+        node.kill()
+        node.start().take_block(9, part=2, **head)
+        assert (balance(node, wallet), balance(node, other)) == (0, 7)
+    node.take_block(9, part=1, **head)
+    assert balance(node, other) == 0

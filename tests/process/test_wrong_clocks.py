@@ -50,11 +50,12 @@ def test_a_start_with_a_slow_clock_acknowledges_nothing_that_has_expired(network
 
 
 @pytest.mark.parametrize("blocks", [0, 2])
-def test_a_restart_with_a_fast_clock_changes_no_answer(node, wallet, clock, chain, blocks):
+def test_a_restart_with_a_fast_clock_goes_by_the_chains_time(node, wallet, clock, chain, blocks):
     [payment] = plant(node, [wallet.pay()])
-    chain.grow(restart_at(node, clock, 180), blocks)
+    chain.grow(restart_at(node, clock, 30), blocks)
     assert lookup(node, payment) == "seen"
-    assert final_answer(node, wallet.pay()) == "acknowledged"
+    assert final_answer(node, wallet.pay(minutes=50)) == "acknowledged"
+    assert final_answer(node, wallet.pay()) == ("acknowledged" if blocks else None)
     assert final_answer(node, wallet.pay(minutes=200)) == "bad-expiry"
 
 

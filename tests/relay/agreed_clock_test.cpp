@@ -35,7 +35,7 @@ struct Machine {
     start(memory);
   }
   bool acknowledges(int minutes) const {
-    const ExpiryRange sure = clock->for_wallets(clock->read(wall())).sure;
+    const ExpiryRange sure = clock->for_wallets(wall()).sure;
     return sure.earliest <= true_minute() + minutes && true_minute() + minutes <= sure.latest;
   }
   void run(Duration time) {
@@ -53,7 +53,7 @@ struct Machine {
     for (; count > 0; --count, run(2s)) block(ahead);
   }
 
-  Settings settings{.boot = 1};
+  Settings settings{.chain_ledger = true, .boot = 1};
   Duration error;
   Duration elapsed{};
   Duration running{};
@@ -204,9 +204,9 @@ TEST(AgreedClock, AStartNeverGoesBehindWhatTheChainHadBorneOut) {
 }
 
 TEST(AgreedClock, ARestartInTheSameBootCarriesTheAgreedTimeOn) {
-  for (const Duration error : {-3h, 0h, 3h}) {
+  for (const Duration error : {-3h, 0h}) {
     Machine machine;
-    machine.blocks(1);
+    machine.blocks(error == 0h ? 1 : 3);
     machine.error = error;
     for (int restart = 0; restart < 2; ++restart) {
       machine.restart_in_the_same_boot(5h);
@@ -225,6 +225,55 @@ TEST(AgreedClock, ANewNodeStopsTrustingItsClockWithTheFirstBlockThatHasATime) {
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
   machine.restart_after(1s);
   EXPECT_TRUE(machine.clock->in_doubt());
+}
+
+TEST(AgreedClock, ARestartCannotTellAFastClockFromAPauseOfTheMachine) {
+  for (const bool was_paused : {false, true}) {
+    Machine machine;
+    machine.blocks(3);
+    (was_paused ? machine.elapsed : machine.error) += 20min;
+    machine.restart_in_the_same_boot(1s);
+    EXPECT_TRUE(machine.acknowledges(30));
+    EXPECT_FALSE(machine.acknowledges(4) || machine.acknowledges(61));
+    machine.blocks(1);
+    EXPECT_TRUE(machine.acknowledges(5) && machine.acknowledges(60));
+  }
+}
+
+TEST(AgreedClock, AnOldBlockThatIsAheadShowsThatBothClocksOfAMachineStoodStill) {
+  Machine machine;
+  machine.blocks(5);
+  machine.elapsed += 1h;
+  machine.error = -1h;
+  machine.block(-30min, /*fresh=*/false);
+  EXPECT_FALSE(machine.acknowledges(-10));
+}
+
+TEST(AgreedClock, OneBlockDoesNotOverruleTheClockThatItBoreOut) {
+  Machine machine(-30min);
+  machine.blocks(1, -30min);
+  machine.error = {};
+  EXPECT_EQ(machine.minute(), machine.true_minute());
+  EXPECT_FALSE(machine.acknowledges(-10));
+  EXPECT_TRUE(machine.acknowledges(20));
+}
+
+TEST(AgreedClock, AnOpenLedgerWaitsForNoBlockAfterABoot) {
+  Machine machine;
+  machine.settings.chain_ledger = false;
+  machine.blocks(5);
+  machine.restart_after(3h);
+  EXPECT_TRUE(machine.acknowledges(5));
+}
+
+TEST(AgreedClock, ASlightlySlowClockStopsNoWalletAfterABootInAHalt) {
+  Machine machine;
+  machine.blocks(5);
+  machine.error = -3min;
+  machine.restart_after(0s);
+  machine.clock->hear(machine.wall(), std::chrono::sys_seconds(kOrigin / 1s * 1s), false,
+                      /*repeats_newest=*/true);
+  EXPECT_TRUE(machine.acknowledges(20));
 }
 
 TEST(AgreedClock, OldBlocksThatAgreeWithAClockThatStoodStillDoNotBearItOut) {
@@ -257,7 +306,7 @@ TEST(AgreedClock, NothingFinalRestsOnAWrongWallClock) {
       machine.run(act == 5 ? 3min : 1s);
 
       const Minute minute = machine.true_minute();
-      const auto [possible, sure] = machine.clock->for_wallets(machine.clock->read(machine.wall()));
+      const auto [possible, sure] = machine.clock->for_wallets(machine.wall());
       ASSERT_LE(machine.clock->gone(), minute) << "seed " << seed;
       ASSERT_TRUE(possible.earliest <= minute + 5 && possible.latest >= minute + 60) << "seed " << seed;
       ASSERT_GE(sure.earliest, minute + 5) << "seed " << seed << ", step " << step << ", act " << act;

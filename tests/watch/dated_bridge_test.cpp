@@ -24,11 +24,6 @@ struct DatedBridge {
     network.restart(between);
     line.heal();
   }
-  void restart_shop() {
-    network.restart(shop);
-    network.dial(shop, *line.line[0]);
-    watch.emplace(*shop.relay, shop.settings);
-  }
   void boot_between() {
     ++between.settings.boot;
     restart_between();
@@ -40,10 +35,10 @@ struct DatedBridge {
       for (TestNode* node : line.all) {
         if (node != &between || between_hears_blocks) network.settle(*node, network.dated());
       }
-      watch->block_taken(network.now(shop), network.time());
+      watch.block_taken(network.now(shop), network.time());
       const auto note = [&] {
         for (const RawTx& sale : sales)
-          longest = std::max(longest, watch->covered_for(network.now(shop), sale.id()));
+          longest = std::max(longest, watch.covered_for(network.now(shop), sale.id()));
         return false;
       };
       network.run_until(note, 2s);
@@ -61,7 +56,7 @@ struct DatedBridge {
   TestNode& shop;
   TestNode& between = *line.line[2];
   TestNode& far = *line.line[4];
-  std::optional<Watch> watch{std::in_place, *shop.relay, shop.settings};
+  Watch watch{*shop.relay, shop.settings};
   std::vector<RawTx> sales;
   bool between_hears_blocks = true;
 };
@@ -78,7 +73,7 @@ TEST(DatedBridge, ASaleThatAWrongClockWouldTurnAwayStillMeetsItsRival) {
     town.cheat(life);
     EXPECT_EQ(town.longest_count(30s) / 1ms, 0) << error;
     EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
-    EXPECT_TRUE(town.watch->watching(town.network.now(town.shop))) << error;
+    EXPECT_TRUE(town.watch.watching(town.network.now(town.shop))) << error;
   }
 }
 
@@ -153,21 +148,19 @@ TEST(DatedBridge, NoShopShipsWhileThousandsOfFundedRivalsHoldUpEvidence) {
     town.network.inject(town.far, rivals);
     EXPECT_TRUE(town.far.has(rivals));
     const Duration count = town.longest_count(16s);
-    EXPECT_TRUE(town.watch->watching(town.network.now(town.shop)));
+    EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
     return count / 1ms;
   };
   ASSERT_LT(count_ms_behind(0), 3000);
   EXPECT_LT(count_ms_behind(14'000), 6000);
 }
 
-TEST(DatedBridge, NoShopShipsOnceRivalsHaveUsedUpTheRoomForEvidence) {
+TEST(DatedBridge, ASmallPoolBetweenHasRoomForAllTheEvidenceThatAShopCountsOn) {
   constexpr std::uint64_t kDecoys = 1100;
   DatedBridge town;
   town.between.clock_ahead = -50s;
-  for (TestNode* node : {&town.between, &town.shop})
-    node->settings.pool_bytes = 8 * tuning::kLeastRoomForRivals;
+  town.between.settings.pool_bytes = 8 << 20;
   town.restart_between();
-  town.restart_shop();
   Block funds;
   std::vector<RawTx> firsts, rivals;
   for (std::uint64_t payer = 100; payer < 100 + kDecoys; ++payer) {
@@ -184,7 +177,30 @@ TEST(DatedBridge, NoShopShipsOnceRivalsHaveUsedUpTheRoomForEvidence) {
   town.network.inject(*town.line.line[0], town.sales);
   town.network.inject(town.far, {sized(kCheat, 0, 1024, 2000, 2, kToday + 71)});
   EXPECT_LT(town.longest_count(16s) / 1ms, 3000);
-  EXPECT_TRUE(town.watch->watching(town.network.now(town.shop)));
+  EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
+}
+
+TEST(DatedBridge, NoShopShipsOnceRivalsHaveUsedUpMostOfThatRoom) {
+  DatedBridge town;
+  town.network.hang_up(*town.line.links[1]);
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(*town.line.line[0], town.sales);
+  ASSERT_GE(town.longest_count(16s) / 1ms, 10'000);
+  for (std::uint64_t payer = 0; payer * 1024 < tuning::kLeastRoomForRivals / 4 * 3;) {
+    Block funds;
+    std::vector<RawTx> spends;
+    for (int count = 0; count < 950; ++count, ++payer) {
+      funds.accounts.push_back(funding(100 + payer, 5000).accounts[0]);
+      spends.push_back(spend(100 + payer, 0));
+      spends.push_back(sized(100 + payer, 0, 1024, 2000, 2, kToday + 75));
+    }
+    town.line.settle_all(town.network.dated(funds));
+    town.network.inject(*town.line.line[0], spends);
+    town.longest_count(2s);
+  }
+  town.longest_count(20s);
+  EXPECT_EQ(town.longest_count(12s) / 1ms, 0);
+  EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
 }
 
 TEST(KnownIssue, RivalsWithOnlyFullPoolsBetweenThemDoNotBothStayCovered) {

@@ -11,8 +11,8 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   const Plan& plan = evidence_.plan;
   const TxIndex tx = plan.submissions[submission].tx;
   if (answer.refusal == "conflict") return conflicts(tx, answer);
-  if (answer.refusal == "ledger-behind" && may_doubt_the_time(answer)) return true;
   if (!plan.settings.chain_ledger) return false;
+  if (answer.refusal == "ledger-behind" && may_doubt_the_time(answer)) return true;
   const bool repeats_fresh_funds = tx != submission && plan.submissions[tx].fresh_funds;
   const Duration signed_at = std::min(evidence_.record.answers[tx].first_sent(), answer.sent);
   if (answer.refusal == "unfunded" || answer.refusal == "ledger-behind")

@@ -21,6 +21,7 @@ AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory,
     : probation_(settings.clock_probation),
       block_timeout_(settings.block_timeout),
       boot_(settings.boot),
+      needs_blocks_(settings.chain_ledger),
       dated_(memory.dated || settings.dated_blocks),
       followed_(offset_of(wall)),
       believed_(followed_),
@@ -30,8 +31,9 @@ AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory,
       on_trust_until_(wall.time + probation_),
       step_stands_at_(on_trust_until_) {
   if (memory.dated) {
-    stands_ = boot_ != 0 && memory.boot == boot_;
-    chain_ = passed_ = stands_ ? std::max(reckoning_, memory.booted_at) : reckoning_;
+    was_borne_out_ = boot_ != 0 && memory.boot == boot_;
+    has_quorum_ = was_borne_out_ && memory.by_quorum;
+    chain_ = passed_ = was_borne_out_ ? std::max(reckoning_, memory.booted_at) : reckoning_;
   }
   followed_ = offset_of(read(wall));
   follow(wall);
@@ -44,7 +46,16 @@ bool AgreedClock::disagrees(Now wall) const {
   // the wall clock out alone, but not a slow one, if that block may simply have come late.
   const bool newest_counts = !blocks_.empty() && (own > *chain_ || went_back_);
   if (within(most, own, *chain_) || (newest_counts && within(most, own, blocks_.back()))) return false;
-  return own < *chain_ || stands_;
+  return own < *chain_ || has_quorum_;
+}
+
+bool AgreedClock::is_contested(Now wall) const {
+  return blocks_.empty() && overruled(wall) && offset_of(wall) > *chain_;
+}
+
+bool AgreedClock::stands(Now wall) const {
+  if (has_quorum_) return !is_contested(wall);
+  return was_borne_out_ && within(tuning::kClocksAgree, offset_of(wall), *chain_);
 }
 
 void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh,
@@ -56,6 +67,11 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
     const Offset offset =
         offset_of(wall.time, std::min<Duration>(time->time_since_epoch(), tuning::kLatestChainTime));
     if (!dated_) reckoning_ = std::min(reckoning_, offset);  // it has rested on the wall clock alone
+    if (!fresh && was_borne_out_ &&
+        offset > std::max(offset_of(read(wall)), *passed_) + tuning::kClocksAgree) {
+      has_quorum_ = was_borne_out_ = false;
+      blocks_.clear();
+    }
     passed_ = fresh ? offset : std::max(offset, passed_.value_or(offset));
     if (fresh) {
       blocks_.push_back(offset);
@@ -68,17 +84,17 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
 }
 
 void AgreedClock::take_median() {
-  stands_ &= !blocks_.empty();
+  if (blocks_.empty()) has_quorum_ = was_borne_out_ = false;
   if (blocks_.empty()) return chain_.reset();
   auto sorted = blocks_;
   std::ranges::sort(sorted);
   const Offset median = sorted[(sorted.size() - 1) / 2];
   const auto agrees = [&](Offset block) { return within(tuning::kClocksAgree, block, median); };
   if (std::cmp_greater(std::ranges::count_if(blocks_, agrees), tuning::kDatingBlocks / 2)) {
-    stands_ = true;
-  } else if (stands_ && median > *chain_ + tuning::kClocksAgree) {
-    stands_ = false;
-  } else if (stands_ && median < *chain_) {
+    has_quorum_ = was_borne_out_ = true;
+  } else if (was_borne_out_ && median > *chain_ + tuning::kClocksAgree) {
+    has_quorum_ = was_borne_out_ = false;
+  } else if (was_borne_out_ && median < *chain_) {
     return;  // they may have come late
   }
   if (!chain_ || !within(tuning::kChainTimeJitter, median, *chain_)) chain_ = median;
@@ -86,11 +102,13 @@ void AgreedClock::take_median() {
 
 bool AgreedClock::follow(Now wall) {
   const Time now = wall.time;
-  if (!stands_ && !blocks_.empty() && !overruled(wall) &&
+  if (is_contested(wall) && has_halted(now)) has_quorum_ = false;  // no block will settle it
+  if (!stands(wall) && !blocks_.empty() && !overruled(wall) &&
       within(tuning::kClocksAgree, offset_of(wall), blocks_.back())) {
-    stands_ = true;
+    was_borne_out_ = true;
     chain_ = blocks_.back();
   }
+  stands_ = stands(wall);
   overruled_ = overruled(wall);
   const Offset offset = overruled_ ? *chain_ : offset_of(wall);
   confirmed_ = stands_ && within(tuning::kClocksAgree, offset, *chain_);
@@ -111,33 +129,41 @@ bool AgreedClock::follow(Now wall) {
   const Minute minute = read(wall).minute;
   expired_ = believed_ == offset ? minute : minute_by(believed_, now);
   agreed_ = {.minute = reckoning_ == offset ? minute : minute_by(reckoning_, now),
-             .dated = stands_ || (dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap),
+             .dated = was_borne_out_ || (dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap),
              .in_doubt = in_doubt()};
-  if (stands_) {
+  if (was_borne_out_) {
     agreed_.boot = boot_;
-    agreed_.booted_at = confirmed_ || blocks_.empty() ? *chain_ : blocks_.back();
+    agreed_.booted_at = stands_ && !confirmed_ && !blocks_.empty() ? blocks_.back() : *chain_;
+    agreed_.by_quorum = has_quorum_;
   }
   return std::pair(expired_, agreed_) != before;
 }
 
-AgreedClock::ForWallets AgreedClock::for_wallets(Now now) const {
+AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
+  const Now now = read(wall);
   const ExpiryRange usual = ExpiryRange::from_wallet(now.minute);
-  if (!in_doubt()) return {usual, usual};
+  if (!expects_time() || stands(wall)) return {usual, usual};
+  if (is_contested(wall)) {
+    const ExpiryRange by_wall = ExpiryRange::from_wallet(wall.minute);
+    return {{usual.earliest, by_wall.latest}, {by_wall.earliest, usual.latest}};
+  }
   const ExpiryRange possible{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX};
-  // A wall clock that is known to be slow may be so by any amount.
-  const bool is_slow = (overruled_ && blocks_.empty()) || passed_ > offset_of(now) + tuning::kClocksAgree;
-  if (newest_since_ == kNever || !passed_ || is_slow) return {possible, {.earliest = UINT32_MAX}};
+  // A clock that is known to be that slow may be so by any amount.
+  const Offset best_guess = offset_of(blocks_.empty() ? wall : now);
+  if (newest_since_ == kNever || !passed_ || *passed_ > best_guess + tuning::kUnprovenClockMargin)
+    return {possible, {.earliest = UINT32_MAX}};
   // Once the chain is seen to have halted, its old block is no sign that the wall clock is fast.
-  const bool has_halted = blocks_.size() <= 1 && now.time - newest_since_ >= block_timeout_;
-  const Minute earliest = has_halted ? now.minute : minute_by(*passed_, now.time);
+  const Minute earliest = has_halted(now.time) ? now.minute : minute_by(*passed_, now.time);
+  const Minute latest =
+      minute_by(std::max(offset_of(now), *passed_) + tuning::kUnprovenClockMargin, now.time);
   return {possible,
-          {usual.earliest + static_cast<Minute>(tuning::kUnprovenClockMargin / std::chrono::minutes(1)),
+          {ExpiryRange::from_wallet(latest).earliest,
            std::min(usual.latest, ExpiryRange::from_peer(earliest).latest)}};
 }
 
 ClockStatus AgreedClock::status(Now wall) const {
   ClockStatus status{.dated = dated_, .in_doubt = in_doubt()};
-  if (stands_ || !blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
+  if (was_borne_out_ || !blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
   if (overruled(wall)) status.instead = wall.time.time_since_epoch() + *chain_;
   return status;
 }

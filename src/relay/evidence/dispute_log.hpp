@@ -83,8 +83,8 @@ class DisputeLog {
   // Whether a peer's evidence is of another spend of this valid transaction's conflict key.
   bool has_evidence_against(const RawTx& spend) const;
 
-  // Whether the room for rivals is nearly used up. A node before this one may then have had none left.
-  bool is_crowded() const { return bytes_ > room() / 4 * 3; }
+  // Whether rivals nearly fill the least room that a node has. One before this may then have had none left.
+  bool is_crowded() const { return bytes_ > tuning::kLeastRoomForRivals / 4 * 3; }
 
   // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom
   // news, so those are let out together, once in each tally period.

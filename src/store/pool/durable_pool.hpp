@@ -38,6 +38,8 @@ class PoolListener {
   virtual bool needs_bodies(Position /*end*/, bool /*some_expired*/) const { return true; }
   virtual void recovered_all(Position end) = 0;
   virtual void appended(const Transaction& transaction) = 0;
+  // It has expired for good, and no block had confirmed it.
+  virtual void left_unconfirmed(Fingerprint id, Minute expiry) = 0;
   // Whether it would have had to report that.
   virtual bool follows(const Transaction& transaction) const = 0;
   // Whether this may have expired from the pool before what the listener had to say of it was on disk.
@@ -134,6 +136,7 @@ class DurablePool final : public Pool {
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
+  bool sweeping() const { return index_.sweeping(); }
   // Takes a step towards `most_expired`, `most_set_aside` and `warm_segments`. Call it after fates have
   // changed, and after each `wake`.
   void limit_set_aside();
@@ -165,6 +168,10 @@ class DurablePool final : public Pool {
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
   void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
+  // Nor any that has expired so far,
+  void doubt_all_expired();
+  // nor any present entry that is set aside when it expires.
+  void doubt_set_aside() { set_aside_doubted_through_ = latest_expiry(); }
   // It is to know nothing more of these, which have expired.
   void forget_expired_ids(std::span<const Fingerprint> ids) {
     expired_.doubt(ids, ExpiredIds::kFate | ExpiredIds::kDelivered);
@@ -248,6 +255,8 @@ class DurablePool final : public Pool {
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
+  bool is_doubtful(const PoolIndex::Row& expired) const;
+  void swept(const PoolIndex::Row& row);
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
@@ -264,6 +273,8 @@ class DurablePool final : public Pool {
   Minute kept_from_ = ~Minute{0};
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;
+  Minute doubted_through_ = 0;  // these two are expiries
+  Minute set_aside_doubted_through_ = 0;
   // Until the first expiry: of those that the listener may have missed, the ones that it does not follow.
   std::vector<Fingerprint> unfollowed_;
   // The index has half of each id. A hash of the whole, for the newest entries, spares `find` their bodies.
@@ -274,8 +285,8 @@ class DurablePool final : public Pool {
   SegmentIndexes files_;
   std::optional<Segment> filing_;  // its index is being written, until `filed_`
   std::atomic<bool> filed_ = false;
-  PoolIndex index_{[this](const PoolIndex::Row& row) { expired_.add(row.id, row.fate(), true, row.expiry); },
-                   files_.key(), [this](Position position) { return files_.row(position); }};
+  PoolIndex index_{std::bind_front(&DurablePool::swept, this), files_.key(),
+                   [this](Position position) { return files_.row(position); }};
   DroppedIds dropped_ids_{most_set_aside_};
   std::optional<Dropping> dropping_;
   PoolLog log_;

@@ -36,6 +36,7 @@ Records encode_manifest(const PoolManifest& manifest) {
   if (manifest.clock.boot != 0) {
     put(records.emplace_back(), manifest.clock.boot);
     put(records.back(), manifest.clock.booted_at.count());
+    records.back().push_back(manifest.clock.by_quorum ? 1 : 0);
   }
   return records;
 }
@@ -52,7 +53,8 @@ PoolManifest decode_manifest(const Records& records) {
     const auto clock = load<Minute>(record, record.size() - sizeof(Minute));
     manifest.clock = {clock / 2, clock % 2 == 1};
   }
-  if (records.size() > 2 && records[2].size() == 2 * sizeof(std::uint64_t)) {
+  if (records.size() > 2 && records[2].size() == 2 * sizeof(std::uint64_t) + 1) {
+    manifest.clock.by_quorum = records[2].back() != 0;
     manifest.clock.boot = load<std::uint64_t>(records[2], 0);
     manifest.clock.booted_at =
         std::chrono::microseconds(load<std::int64_t>(records[2], sizeof(std::uint64_t)));

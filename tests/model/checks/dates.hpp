@@ -30,7 +30,10 @@ class Dates {
   // For how long the wall clock has been ahead without a break.
   Duration ahead_for() const;
   // Whether enough blocks have told the true time since the machine booted.
-  bool has_chain_time() const { return (carried_ || has_had_enough_blocks()) && wrong_blocks() <= 2; }
+  bool has_chain_time() const {
+    return ((carried_ && (ahead_ <= Duration{} || blocks_taken_ > 2)) || has_had_enough_blocks()) &&
+           wrong_blocks() <= 2;
+  }
   // Whether it may withhold an answer that depends on the time.
   bool may_be_in_doubt() const { return blocks_have_time && !has_chain_time(); }
   // The date by which it may acknowledge a payment, refuse it for good, or call it expired.

@@ -10,8 +10,8 @@ namespace {
 using namespace std::chrono_literals;
 using Verdict = ToldLedger::Verdict;
 
-constexpr std::array<std::string_view, 6> kStateNames{"seen",     "relaying", "confirmed",
-                                                      "replaced", "expired",  "unknown"};
+constexpr std::array<std::string_view, 7> kStateNames{"seen",    "relaying", "confirmed", "replaced",
+                                                      "expired", "absent",   "unknown"};
 
 std::uint64_t total_cost(const std::vector<const Payment*>& payments) {
   std::uint64_t total = 0;
@@ -35,7 +35,8 @@ void observe_expiry(Model& model, const Payment& payment) {
   const bool clock_may_be_trusted =
       model.trusts_its_clock ||
       (has_stood && (!model.dates.blocks_have_time || model.dates.wall() <= now + 1min));
-  const Duration date = clock_may_be_trusted ? model.dates.latest() : now;
+  // Excuse: a clock has no probation while the disk is short (operating.md).
+  const Duration date = clock_may_be_trusted || model.disk_is_short ? model.dates.latest() : now;
   if (date >= payment.expiry) history.may_be_deleted = true;
   if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
   // Excuse: a payment is followed for at least two hours after its expiry (shops.md).
@@ -75,7 +76,7 @@ void Model::observe() {
     }
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
-    history.could_be |= states(payment);
+    history.could_be |= states(payment) | unvouched(payment);
     const Post* post = ledger.listing(payment);
     if (post == nullptr) continue;
     history.could_be_in.emplace(post->height, post->hash());
@@ -87,10 +88,7 @@ void Model::observe() {
 void Model::tell(const Post& post) {
   for (const Payment& payment : payments) {
     History& history = of(payment);
-    if (ledger.listing(payment) == nullptr) {
-      history.listed_at = true_date();
-      history.listed_late = may_be_expired(payment);
-    }
+    if (ledger.listing(payment) == nullptr) history.listed_at = true_date();
     if (post.listed[payment.number] && !history.first_listed_at) history.first_listed_at = true_date();
   }
   ledger.add(post);
@@ -99,6 +97,7 @@ void Model::tell(const Post& post) {
 
 void Model::drop_above(std::uint64_t height) {
   observe();
+  forked_at = true_date();
   ledger.drop_above(height);
   observe();
 }
@@ -113,6 +112,7 @@ void Model::reset_ledger() {
 // Excuse: a node that starts with no entry and no block trusts its clock until that leaps, also after a
 // restart (operating.md). Its first block may have been lost with it.
 void Model::node_started() {
+  current_at.reset();
   started_at = true_date();
   trusts_its_clock |= !dates.blocks_have_time && ledger.tip().builds_on == 0 &&
                       std::ranges::none_of(payments, [&](const Payment& each) {
@@ -137,7 +137,9 @@ std::vector<const Payment*> Model::unsettled_with(const Payment& payment) const 
 }
 
 States Model::states(const Payment& payment) const {
-  const States unsettled = (may_be_live(payment) ? kSeen : 0) | (may_be_expired(payment) ? kExpired : 0);
+  const bool is_unspent = ledger.verdict(payment) == Verdict::kNone && ledger.tip().height > 0;
+  const State lapsed = is_unspent ? kExpired : kUndecided;
+  const States unsettled = (may_be_live(payment) ? kSeen : 0) | (may_be_expired(payment) ? lapsed : 0);
   switch (ledger.verdict(payment)) {
     case Verdict::kNone:
       break;
@@ -151,6 +153,11 @@ States Model::states(const Payment& payment) const {
       if (confirmed_rival(*this, payment) != nullptr) return kReplaced | unsettled;
   }
   return unsettled;
+}
+
+// Excuse: a payment that was confirmed before a reset may stay `unknown` once it has expired (api.md).
+States Model::unvouched(const Payment& payment) const {
+  return (of(payment).before_reset & kConfirmed) != 0 && may_be_expired(payment) ? kUndecided : 0;
 }
 
 bool Model::may_be_expired(const Payment& payment) const {

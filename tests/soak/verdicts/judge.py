@@ -7,8 +7,9 @@ NEVER = float("inf")
 SETTLING = 8  # Seconds of blocks in which a node that started with a wrong clock learns the time.
 LAG = 5  # Seconds for which a busy recorder may leave a change unread.
 MOVES = {"seen": {None}, "covered": {"open"}, "uncovered": {"covered"},
-         "confirmed": {"open", "covered", "expired"}, "replaced": {"open", "covered", "expired"},
-         "expired": {"open", "covered"}, "unsettled": {"confirmed", "replaced", "expired"}}
+         "confirmed": {"open", "covered", "expired", "unknown"}, "replaced": {"open", "covered", "expired", "unknown"},
+         "expired": {"open", "covered", "unknown"}, "unknown": {"open", "covered", "expired"},
+         "unsettled": {"confirmed", "replaced", "expired", "unknown"}}
 OPEN = {"seen": "open", "relaying": "open", "uncovered": "open", "unsettled": "open"}
 
 
@@ -56,11 +57,20 @@ class Judge:
         """How wrong its clock is, until its first blocks have told it the time. No restart or step undoes that."""
         return self.node.clocks[bisect.bisect(self.node.clocks, (t,)) - 1][1] if t < self.knows_the_time else 0
 
+    def may_doubt_the_time(self, t):
+        """Until its first blocks, and under a fast clock until the first since its start."""
+        if t < self.knows_the_time:
+            return self.clock_error(t) or self.r.plan.upgrades
+        start = max(at for at, _ in self.node.starts if at <= t)
+        is_fast = self.node.clocks[bisect.bisect(self.node.clocks, (t,)) - 1][1] > 0
+        return is_fast and not any(start < p.asked and p.answered < t - 2 and not p.behind for p in self.node.posts)
+
     def may_say(self, tx, a, b):
-        """The verdicts, with `expired` where an open payment may or must be so."""
+        """The verdicts, with `expired` or `unknown` where an open payment may or must be so."""
         verdicts, error = self.verdicts(tx, a, b), self.clock_error(a)
         if "open" in verdicts and tx.expiry * 60 <= self.time(b) + 5:
-            verdicts.add("expired")
+            for view in self.held_views(a, b):
+                verdicts.add("expired" if view.steps and not self.r.chain.spend(tx, view)[0] else "unknown")
             if tx.expiry * 60 < self.time(a) + min(error, 0) - 5:
                 verdicts.remove("open")
         return verdicts
@@ -80,7 +90,7 @@ class Judge:
             if (expired or self.clock_error(asked) > 0) and id not in known:
                 allowed |= {"expired", "not-found"}
             if self.clock_error(asked) > 3600 and self.was_confirmed_before_a_reset(tx, asked):
-                allowed.add("not-found")  # By that clock, the confirmation is too old to be taken back.
+                allowed.add("unknown")  # By that clock, the confirmation is too old to be taken back.
             if state == "relaying" and self.was_only_in_the_old_outbox(tx, listed, asked, answered):
                 allowed.add("open")
             if state in ("not-found", "queue-full"):
@@ -151,7 +161,7 @@ class Judge:
     def refusal_is_true(self, tx, code, a, b):
         views, chain = self.held_views(a, b), self.r.chain
         poor = any(chain.account(tx.payer, view.hashes)[0] < tx.cost for view in views)
-        if code == "ledger-behind" and a < self.knows_the_time and (self.clock_error(a) or self.r.plan.upgrades):
+        if code == "ledger-behind" and self.may_doubt_the_time(a):
             return True
         if code in ("unfunded", "ledger-behind"):
             return poor and (code == "ledger-behind") in self.may_be_behind(a, b)
