@@ -94,7 +94,7 @@ class Relay final : public Endpoint {
                  bool repeats_newest = false);
   // Call before asking the pool or the policy for an answer. The clock may have jumped since the last tick.
   void follow_clock(Now now);
-  // The time that the relay goes by. Don't pass it back to `tick` or to those two.
+  // The time that the relay goes by. Don't pass it back to the relay.
   Now agreed(Now now) const;
   ClockStatus clock(Now now) const;
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.

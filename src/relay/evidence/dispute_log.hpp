@@ -17,7 +17,7 @@
 // entry counts only after `Settings::grace`, so peers learn nothing that the fluff has not long told them. By
 // then most of them have had both spends, and ask for nothing.
 //
-// A dispute takes about 200 bytes. Rivals that the pool lacks take an eighth of the pool's size at most.
+// A dispute takes about 200 bytes. Rivals that the pool lacks take an eighth of the pool's size, or 12 MiB.
 // Beyond that they still end a cover here, and are not passed on. So shops show no count once that room
 // is nearly full. The last `tuning::kMostLooseRivals` bodies
 // that had no entry are kept in case one comes.
