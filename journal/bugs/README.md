@@ -86,6 +86,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One wrong clock decided what had expired
 
+- [A gateway named its wrong clock's minute](gateway-named-its-wall-clock.md)
 - [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
 - [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
 - [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
@@ -122,6 +123,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A gateway that got no blocks hid a payment, with no gap](gateway-without-blocks-hid-a-payment.md)
 - [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
 - [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
@@ -175,6 +177,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [A very slow holder was dropped in the middle of every answer](slow-holder-seemed-dead.md)
 - [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
@@ -239,6 +242,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
 - [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
+- [A shop's own events filled a short disk, and the node stopped at every start](sales-filled-a-short-disk.md)
+- [A node with a short disk used up its allowance at every peer](short-disk-used-up-its-allowance.md)
 
 ## One version misread another's data
 
@@ -283,6 +288,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
+- [Another program's upload makes a home node a minute late](upload-next-door.md)
+- [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
 ## Catching up was slow, stuck or incomplete
@@ -358,6 +365,13 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node on a thin line showed which payments were its own](thin-line-showed-own-payments.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
+- [A relay passed a stem on up to seven times](stem-passed-on-twice.md)
+- [A flood with a payer for each stem cut others' stems short](flood-with-many-payers.md)
+- [A flapping line gave a payment to an ordinary peer](flapping-line-third-hop.md)
+- [A payment that was on an evicted link went to the second hop](evicted-with-a-payment.md)
+- [After a heal, a sender launched its own backlog](backlog-launched-by-its-sender.md)
+- [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
+- [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 - [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 
