@@ -7,8 +7,9 @@ Their evidence crossed at 1,000 pieces a second, and the count of a sale at the 
 
 **Cause.** A node took silence for an answer while a bound was holding the answer up.
 
-**Fix.** A node shows no count while new evidence has been coming at over 30 pieces a second for 3.5 s, or while it can't check all that is offered, or while its rivals would fill three quarters of the least room that a node has. That room grew from 1 to 12 MiB.
+**Fix.** A node shows no count while new evidence has been coming at over 8 kB a second for 3.5 s, or while it can't check all that is offered, or while its rivals would fill three quarters of the least room that a node has. That room grew from 1 to 12 MiB.
 What leaves a queue goes on to every node that holds the entries, so each sees the flood for itself. Only checked pieces count, so offers that cost nothing stop no shop.
+An outside check then put a home node between, whose budget let evidence out too slowly to look like a flood. It now lends for a new piece, as for an entry.
 
 | tried or weighed | why not |
 | --- | --- |
@@ -17,8 +18,8 @@ What leaves a queue goes on to every node that holds the entries, so each sees t
 | Go by the node's own room for rivals | An outside check gave the node between a smaller pool than the shop's, and the shop shipped. |
 | Serve payers in turn | Each decoy has its own payer. |
 
-**Cost.** A cheat who keeps up 30 funded double spends a second, whose rivals travel only as evidence, makes honest sales wait for their blocks.
+**Cost.** A cheat who keeps up 8 kB a second of funded rivals that travel only as evidence makes honest sales wait for their blocks.
 
-**Not covered.** A queue that drains at under 30 pieces a second, or one of decoys that only the node between holds. Neither was tried.
+**Left open.** A queue that drains at under 8 kB a second, or one of decoys that only the node between holds. Neither was tried.
 
 **Test.** `DatedBridge.NoShopShipsWhileThousandsOfFundedRivals…` and `DatedBridge.NoShopShipsOnceRivalsHaveUsedUp…`.

@@ -68,6 +68,28 @@ std::size_t bytes_about_evidence(const Pipe& pipe) {
   return bytes;
 }
 
+TEST(EvidenceOnALine, CrossesAHomeNodeAsFastAsItsLineAllows) {
+  TestNetwork network;
+  TestNode &near = network.add(chained()), &far = network.add(chained());
+  TestNode& between = network.add(chained(home()));
+  std::vector<RawTx> sales, rivals;
+  Block funds;
+  for (std::uint64_t payer = 0; payer < 900; ++payer) {
+    funds.accounts.push_back(funding(payer, 5000).accounts[0]);
+    sales.push_back(spend(payer, 0));
+    rivals.push_back(sized(payer, 0, 1024, 2000, 2, kToday + 75));
+  }
+  for (TestNode* node : {&near, &far, &between}) network.settle(*node, funds);
+  for (TestNode* node : {&near, &far}) network.dial(between, *node);
+  network.inject(near, sales);
+  network.inject(far, sales);
+  network.run(kSettle);
+  network.inject(far, rivals);
+  network.run(5s);
+  EXPECT_EQ(std::ranges::count_if(sales, [&](const RawTx& sale) { return covered(near, sale); }), 0);
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 TEST(EvidenceOnALine, CostsNoByteWhileNobodyCheatsAndOnlyAnOfferForAnOrdinaryDoubleSpend) {
   LineOfNodes line;
   line.settle_all(funding(kPayer, kRich));

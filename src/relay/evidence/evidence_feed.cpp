@@ -18,7 +18,6 @@ void EvidenceFeed::receive(PeerId peer, const wire::GetEvidence& question) {
   reader.free_pieces -= reader.free_asked;
   context_.budgets.charge_waste(
       peer, wire::kFrameOverhead + 2 + (reader.wanted.size() - reader.free_asked) * wire::kWantedSize);
-  if (!context_.settings.listens) reader.free_asked = 0;
   if (owes(peer)) context_.links.wake(peer, Lane::kFresh);
 }
 
@@ -31,7 +30,9 @@ bool EvidenceFeed::owes_page(PeerId peer) const {
 
 bool EvidenceFeed::owes_evidence(PeerId peer) const {
   const Reader& reader = readers_[peer];
-  return !reader.wanted.empty() && (reader.free_asked > 0 || context_.budgets.can_spare(peer, Flow::kGiven));
+  if (reader.wanted.empty()) return false;
+  if (reader.free_asked == 0) return context_.budgets.can_spare(peer, Flow::kGiven);
+  return context_.settings.listens || !context_.budgets.spent(peer, Flow::kGiven);
 }
 
 bool EvidenceFeed::owes(PeerId peer) const {
@@ -56,6 +57,10 @@ wire::Evidence EvidenceFeed::next_evidence(PeerId peer) {
                             std::max(tuning::kPriceOfRemadeEvidence, evidence.bytes.size()));
   } else if (reader.free_asked > 0) {
     --reader.free_asked;
+    if (!context_.settings.listens) {
+      context_.budgets.gave_first_copy(peer, wire::kFrameOverhead + evidence.bytes.size());
+      context_.budgets.charge(peer, Flow::kGiven, wire::kFrameOverhead + evidence.bytes.size());
+    }
   } else if (context_.settings.listens && !evidence.bytes.empty()) {
     context_.budgets.charge_copy(peer, Flow::kGiven, evidence.bytes.size());
   } else {

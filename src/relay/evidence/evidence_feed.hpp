@@ -5,9 +5,10 @@
 // which a peer is given on a new link and whenever it asks again. All of it goes behind fresh payments.
 //
 // A new dispute is free to offer, like a push. At a public node it also earns each peer one free piece of
-// evidence, and an older one costs what a body does. All else is paid from the peer's budget, and waits
-// unless that has plenty to spare. So a flood of evidence never stops the answers to a peer's requests for
-// payments. A piece that is made for one peer alone is never free, and ends the peer's free ones.
+// evidence, and an older one costs what a body does. A home node lends for that piece, as for an entry's
+// first copy. All else is paid from the peer's budget, and waits unless that has plenty to spare. So a flood
+// of evidence never stops the answers to a peer's requests for payments. A piece that is made for one peer
+// alone is never free, and ends the peer's free ones.
 #pragma once
 
 #include "relay/evidence/dispute_log.hpp"

@@ -134,7 +134,7 @@ void EvidenceFetcher::receive(Now now, PeerId peer, wire::Evidence&& evidence) {
   release(peer, asked->contest);
   if (take(now, peer, *asked, std::move(evidence.bytes))) {
     context_.budgets.waive(peer, wire::kWantedSize);
-    flow_.news_came(now.time);
+    flow_.news_came(now.time, bytes);
   } else {
     context_.budgets.charge(peer, Flow::kTaken, bytes, Drop::Why::kUnwanted);
   }

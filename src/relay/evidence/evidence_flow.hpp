@@ -16,7 +16,9 @@ namespace larkspur {
 
 class EvidenceFlow {
  public:
-  void news_came(Time now) { extend(now, tuning::kPaceOfQueuedEvidence); }
+  void news_came(Time now, std::size_t bytes) {
+    extend(now, tuning::kPaceOfQueuedEvidence * static_cast<std::int64_t>(bytes));
+  }
   // An offer must wait, since the node is checking as many pieces as it can.
   void checks_ran_out(Time now) { extend(now, tuning::kLongestPauseInEvidence); }
   bool is_flood(Time now) const { return now < ends_at_ && now - began_at_ >= tuning::kFloodOfEvidence; }
