@@ -325,6 +325,9 @@ TxHistory Store::history(const TxId& id) const {
   // A wallet that has had 202 takes anything but `expired` for a success.
   if (is_undecided) history.state = state == kUnknown && record->own ? State::kExpired : State::kUnknown;
   history.is_undecided = is_undecided;
+  if ((state == kExpired || is_undecided) && record->expiry > parts.pool.surely_lapsed_through() &&
+      record->expiry <= parts.pool.lapsed_through())
+    history.state = State::kSeemsExpired;
   history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
   if (!is_settled(history.fate) && state != kSeen && record->own &&

@@ -11,7 +11,9 @@ constexpr std::uint64_t kCheat = 1;
 
 // The shop is at the first node of the line, and most nodes are at the last.
 struct DatedBridge {
-  DatedBridge() {
+  explicit DatedBridge(bool shops_side_dials = false) : shop(*line.shops[shops_side_dials ? 1 : 0]) {
+    between.settings.boot = 1;
+    restart_between();
     for (int count = 0; count < 6; ++count)
       network.dial(*line.all.emplace_back(&network.add(chained(listening()))), far);
     line.settle_all(network.dated(funding(kCheat, 5000)));
@@ -21,6 +23,10 @@ struct DatedBridge {
   void restart_between() {
     network.restart(between);
     line.heal();
+  }
+  void boot_between() {
+    ++between.settings.boot;
+    restart_between();
   }
   // A block comes every two seconds.
   Duration longest_count(Duration during) {
@@ -47,7 +53,7 @@ struct DatedBridge {
 
   LineOfNodes line;
   TestNetwork& network = line.network;
-  TestNode& shop = *line.shops[0];
+  TestNode& shop;
   TestNode& between = *line.line[2];
   TestNode& far = *line.line[4];
   Watch watch{*shop.relay, shop.settings};
@@ -62,7 +68,7 @@ TEST(DatedBridge, ASaleThatAWrongClockWouldTurnAwayStillMeetsItsRival) {
   for (const auto& [error, life] : kWrongClocks) {
     DatedBridge town;
     town.between.clock_error = error;
-    town.restart_between();
+    town.boot_between();
     town.longest_count(kSettle);
     town.cheat(life);
     EXPECT_EQ(town.longest_count(30s) / 1ms, 0) << error;
@@ -75,18 +81,44 @@ TEST(DatedBridge, NoShopShipsJustAfterSuchAStartIfBlocksComeAtOnce) {
   for (const auto& [error, life] : kWrongClocks) {
     DatedBridge town;
     town.between.clock_error = error;
-    town.restart_between();
+    town.boot_between();
     town.cheat(life);
     EXPECT_LT(town.longest_count(30s) / 1ms, 10'000) << error;
     EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
   }
 }
 
-TEST(KnownIssue, NoShopShipsWhileTheOnlyWayAcrossHasAFastClockAndAwaitsItsBlocks) {
+TEST(DatedBridge, NoShopShipsWhileTheOnlyWayAcrossHasAWrongClockAndAwaitsItsBlocks) {
+  for (const auto& [error, life] : kWrongClocks) {
+    DatedBridge town;
+    town.between.clock_error = error;
+    town.between_hears_blocks = false;
+    town.restart_between();
+    town.cheat(life);
+    EXPECT_LT(town.longest_count(20s) / 1ms, 3000) << error;
+    EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
+  }
+}
+
+// The shop's side depends on it here. The sale is one that its clock lets through.
+TEST(DatedBridge, ANodeVouchesForNothingAfterABootUntilBlocksBearItsTimeOut) {
+  DatedBridge town(/*shops_side_dials=*/true);
+  town.between.clock_error = 10;
+  town.between_hears_blocks = false;
+  town.boot_between();
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(town.far, town.sales);
+  EXPECT_LT(town.longest_count(20s) / 1ms, 3000);
+  town.between_hears_blocks = true;
+  EXPECT_GE(town.longest_count(30s) / 1ms, 10'000);
+}
+
+// Nobody on the shop's side has dialled it, so its silence is no more than that of a node which is down.
+TEST(KnownIssue, NoShopShipsWhileAStrangerThatHasJustBootedIsTheOnlyWayAcross) {
   DatedBridge town;
   town.between.clock_error = 10;
   town.between_hears_blocks = false;
-  town.restart_between();
+  town.boot_between();
   town.cheat(7);
   const auto count_ms = town.longest_count(20s) / 1ms;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
@@ -97,7 +129,7 @@ TEST(KnownIssue, NoShopShipsWhileTheOnlyWayAcrossHasAFastClockAndAwaitsItsBlocks
 
 // The clock is too little off for blocks to overrule it, and turns away only the rivals. A piece of evidence
 // has any place in the queue, so the cheat buys several things.
-TEST(KnownIssue, ThousandsOfFundedRivalsHoldUpNoEvidence) {
+TEST(DatedBridge, NoShopShipsWhileThousandsOfFundedRivalsHoldUpEvidence) {
   constexpr std::uint64_t kSales = 30;
   const auto count_ms_behind = [](std::uint64_t decoys) {
     DatedBridge town;
@@ -116,10 +148,59 @@ TEST(KnownIssue, ThousandsOfFundedRivalsHoldUpNoEvidence) {
     town.network.inject(town.far, rivals);
     EXPECT_TRUE(town.far.has(rivals));
     const Duration count = town.longest_count(16s);
+    EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
     return count / 1ms;
   };
   ASSERT_LT(count_ms_behind(0), 3000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms_behind(14'000), 10'000), "count_ms_behind");
+  EXPECT_LT(count_ms_behind(14'000), 6000);
+}
+
+TEST(DatedBridge, ASmallPoolBetweenHasRoomForAllTheEvidenceThatAShopCountsOn) {
+  constexpr std::uint64_t kDecoys = 1100;
+  DatedBridge town;
+  town.between.clock_ahead = -50s;
+  town.between.settings.pool_bytes = 8 << 20;
+  town.restart_between();
+  Block funds;
+  std::vector<RawTx> firsts, rivals;
+  for (std::uint64_t payer = 100; payer < 100 + kDecoys; ++payer) {
+    funds.accounts.push_back(funding(payer, 5000).accounts[0]);
+    firsts.push_back(spend(payer, 0));
+    rivals.push_back(sized(payer, 0, 1024, 2000, 2, kToday + 71));
+  }
+  town.line.settle_all(town.network.dated(funds));
+  town.network.inject(town.far, firsts);
+  town.longest_count(1min - town.network.time().time_since_epoch());
+  town.network.inject(town.far, rivals);
+  town.longest_count(10s);
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(*town.line.line[0], town.sales);
+  town.network.inject(town.far, {sized(kCheat, 0, 1024, 2000, 2, kToday + 71)});
+  EXPECT_LT(town.longest_count(16s) / 1ms, 3000);
+  EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
+}
+
+TEST(DatedBridge, NoShopShipsOnceRivalsHaveUsedUpMostOfThatRoom) {
+  DatedBridge town;
+  town.network.hang_up(*town.line.links[1]);
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(*town.line.line[0], town.sales);
+  ASSERT_GE(town.longest_count(16s) / 1ms, 10'000);
+  for (std::uint64_t payer = 0; payer * 1024 < tuning::kLeastRoomForRivals / 4 * 3;) {
+    Block funds;
+    std::vector<RawTx> spends;
+    for (int count = 0; count < 950; ++count, ++payer) {
+      funds.accounts.push_back(funding(100 + payer, 5000).accounts[0]);
+      spends.push_back(spend(100 + payer, 0));
+      spends.push_back(sized(100 + payer, 0, 1024, 2000, 2, kToday + 75));
+    }
+    town.line.settle_all(town.network.dated(funds));
+    town.network.inject(*town.line.line[0], spends);
+    town.longest_count(2s);
+  }
+  town.longest_count(20s);
+  EXPECT_EQ(town.longest_count(12s) / 1ms, 0);
+  EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
 }
 
 TEST(KnownIssue, RivalsWithOnlyFullPoolsBetweenThemDoNotBothStayCovered) {

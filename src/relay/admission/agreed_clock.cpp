@@ -17,17 +17,24 @@ bool within(Duration most, Duration one, Duration other) { return std::chrono::a
 
 }  // namespace
 
-AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool holds_nothing)
-    : probation_(probation),
-      dated_(memory.dated),
+AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory, bool holds_nothing)
+    : probation_(settings.clock_probation),
+      block_timeout_(settings.block_timeout),
+      boot_(settings.boot),
+      needs_blocks_(settings.chain_ledger),
+      dated_(memory.dated || settings.dated_blocks),
       followed_(offset_of(wall)),
       believed_(followed_),
       reckoning_(holds_nothing && !dated_ ? followed_
                                           : offset_of(wall.time, std::chrono::minutes(memory.minute))),
       believed_from_(wall.time),
-      on_trust_until_(wall.time + probation),
+      on_trust_until_(wall.time + probation_),
       step_stands_at_(on_trust_until_) {
-  if (dated_) chain_ = passed_ = reckoning_;
+  if (memory.dated) {
+    was_borne_out_ = boot_ != 0 && memory.boot == boot_;
+    has_quorum_ = was_borne_out_ && memory.by_quorum;
+    chain_ = passed_ = was_borne_out_ ? std::max(reckoning_, memory.booted_at) : reckoning_;
+  }
   followed_ = offset_of(read(wall));
   follow(wall);
 }
@@ -42,12 +49,29 @@ bool AgreedClock::disagrees(Now wall) const {
   return own < *chain_ || has_quorum_;
 }
 
-void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh) {
+bool AgreedClock::is_contested(Now wall) const {
+  return blocks_.empty() && overruled(wall) && offset_of(wall) > *chain_;
+}
+
+bool AgreedClock::stands(Now wall) const {
+  if (has_quorum_) return !is_contested(wall);
+  return was_borne_out_ && within(tuning::kClocksAgree, offset_of(wall), *chain_);
+}
+
+void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh,
+                       bool repeats_newest) {
+  newest_since_ = fresh ? wall.time : repeats_newest ? std::min(newest_since_, wall.time) : kNever;
   if (fresh && (blocks_.size() == tuning::kDatingBlocks || (!time && !blocks_.empty())))
     blocks_.erase(blocks_.begin());
   if (time) {
     const Offset offset =
         offset_of(wall.time, std::min<Duration>(time->time_since_epoch(), tuning::kLatestChainTime));
+    if (!dated_) reckoning_ = std::min(reckoning_, offset);  // it has rested on the wall clock alone
+    if (!fresh && was_borne_out_ &&
+        offset > std::max(offset_of(read(wall)), *passed_) + tuning::kClocksAgree) {
+      has_quorum_ = was_borne_out_ = false;
+      blocks_.clear();
+    }
     passed_ = fresh ? offset : std::max(offset, passed_.value_or(offset));
     if (fresh) {
       blocks_.push_back(offset);
@@ -60,32 +84,44 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
 }
 
 void AgreedClock::take_median() {
-  has_quorum_ = false;
+  if (blocks_.empty()) has_quorum_ = was_borne_out_ = false;
   if (blocks_.empty()) return chain_.reset();
   auto sorted = blocks_;
   std::ranges::sort(sorted);
   const Offset median = sorted[(sorted.size() - 1) / 2];
   const auto agrees = [&](Offset block) { return within(tuning::kClocksAgree, block, median); };
-  has_quorum_ = std::cmp_greater(std::ranges::count_if(blocks_, agrees), tuning::kDatingBlocks / 2);
+  if (std::cmp_greater(std::ranges::count_if(blocks_, agrees), tuning::kDatingBlocks / 2)) {
+    has_quorum_ = was_borne_out_ = true;
+  } else if (was_borne_out_ && median > *chain_ + tuning::kClocksAgree) {
+    has_quorum_ = was_borne_out_ = false;
+  } else if (was_borne_out_ && median < *chain_) {
+    return;  // they may have come late
+  }
   if (!chain_ || !within(tuning::kChainTimeJitter, median, *chain_)) chain_ = median;
 }
 
 bool AgreedClock::follow(Now wall) {
   const Time now = wall.time;
+  if (is_contested(wall) && has_halted(now)) has_quorum_ = false;  // no block will settle it
+  if (!stands(wall) && !blocks_.empty() && !overruled(wall) &&
+      within(tuning::kClocksAgree, offset_of(wall), blocks_.back())) {
+    was_borne_out_ = true;
+    chain_ = blocks_.back();
+  }
+  stands_ = stands(wall);
   overruled_ = overruled(wall);
   const Offset offset = overruled_ ? *chain_ : offset_of(wall);
-  confirmed_ = has_quorum_ && within(tuning::kClocksAgree, offset, *chain_);
+  confirmed_ = stands_ && within(tuning::kClocksAgree, offset, *chain_);
   const auto leaps_from = [&](Offset earlier) { return offset > earlier + tuning::kClockLeap; };
   const auto steps_from = [&](Offset earlier) { return offset > earlier + tuning::kChainTimeJitter; };
   if (steps_from(followed_)) step_stands_at_ = now + probation_;
   if (leaps_from(std::exchange(followed_, offset))) believed_from_ = now + tuning::kClockLeapBelievedAfter;
 
   // A block that is far ahead of both the wall clock and the other blocks bears out nothing.
-  const bool is_wild = has_quorum_ && passed_ > std::max(offset_of(wall), *chain_) + tuning::kClocksAgree;
+  const bool is_wild = stands_ && passed_ > std::max(offset_of(wall), *chain_) + tuning::kClocksAgree;
   if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), is_wild ? *chain_ : *passed_));
-  const bool has_stood = now - believed_from_ >= probation_ && (confirmed_ || !overruled_);
-  if (leaps_from(reckoning_) ? has_stood : !steps_from(reckoning_) || now >= step_stands_at_)
-    reckoning_ = offset;
+  const Time on_probation_until = leaps_from(reckoning_) ? believed_from_ + probation_ : step_stands_at_;
+  if (!steps_from(reckoning_) || (now >= on_probation_until && !in_doubt())) reckoning_ = offset;
   believed_ = std::max(believed_, reckoning_);
   if (!leaps_from(believed_) || now >= believed_from_ || confirmed()) believed_ = offset;
 
@@ -93,13 +129,41 @@ bool AgreedClock::follow(Now wall) {
   const Minute minute = read(wall).minute;
   expired_ = believed_ == offset ? minute : minute_by(believed_, now);
   agreed_ = {.minute = reckoning_ == offset ? minute : minute_by(reckoning_, now),
-             .dated = dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap};
+             .dated = was_borne_out_ || (dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap),
+             .in_doubt = in_doubt()};
+  if (was_borne_out_) {
+    agreed_.boot = boot_;
+    agreed_.booted_at = stands_ && !confirmed_ && !blocks_.empty() ? blocks_.back() : *chain_;
+    agreed_.by_quorum = has_quorum_;
+  }
   return std::pair(expired_, agreed_) != before;
 }
 
+AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
+  const Now now = read(wall);
+  const ExpiryRange usual = ExpiryRange::from_wallet(now.minute);
+  if (!expects_time() || stands(wall)) return {usual, usual};
+  if (is_contested(wall)) {
+    const ExpiryRange by_wall = ExpiryRange::from_wallet(wall.minute);
+    return {{usual.earliest, by_wall.latest}, {by_wall.earliest, usual.latest}};
+  }
+  const ExpiryRange possible{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX};
+  // A clock that is known to be that slow may be so by any amount.
+  const Offset best_guess = offset_of(blocks_.empty() ? wall : now);
+  if (newest_since_ == kNever || !passed_ || *passed_ > best_guess + tuning::kUnprovenClockMargin)
+    return {possible, {.earliest = UINT32_MAX}};
+  // Once the chain is seen to have halted, its old block is no sign that the wall clock is fast.
+  const Minute earliest = has_halted(now.time) ? now.minute : minute_by(*passed_, now.time);
+  const Minute latest =
+      minute_by(std::max(offset_of(now), *passed_) + tuning::kUnprovenClockMargin, now.time);
+  return {possible,
+          {ExpiryRange::from_wallet(latest).earliest,
+           std::min(usual.latest, ExpiryRange::from_peer(earliest).latest)}};
+}
+
 ClockStatus AgreedClock::status(Now wall) const {
-  ClockStatus status{.dated = dated_};
-  if (!blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
+  ClockStatus status{.dated = dated_, .in_doubt = in_doubt()};
+  if (was_borne_out_ || !blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
   if (overruled(wall)) status.instead = wall.time.time_since_epoch() + *chain_;
   return status;
 }
