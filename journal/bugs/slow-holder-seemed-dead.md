@@ -10,6 +10,8 @@
 The first cure narrowed the window instead. A second check showed that denials of other ids opened that again before the sales had their turn.
 Counting part of a message as life was rejected, since a stranger could then hold a link with a byte now and then.
 
-**Cost.** About 6 kB each way after such a break. A peer that can't send four payments in 5 s still counts as gone, and so may one whose sales come after over 1,000 other ids.
+**Cost.** About 6 kB each way after such a break. A peer that can't send four payments in 5 s still counts as gone.
+
+**What is left.** Behind 600 ids that nobody has, the short requests ran out on real nodes, and the sales did not come. Their gap said `awaited`.
 
 **Test.** `Gaps.NoneIsReportedForAHolderThatOneLongAnswer…`.

@@ -503,23 +503,32 @@ TEST(Gaps, NoneIsReportedForWhatASlowSoleHolderDeliversInTime) {
   }
 }
 
-TEST(Gaps, NoneIsReportedForAHolderThatOneLongAnswerMakesSeemDead) {
-  for (const auto& [speed, unknown] : {std::pair{800U, 0U}, {1000, 0}, {1500, 0}, {1000, 100}, {1200, 300}}) {
-    TestNetwork network;
-    const auto paid = payments(0, speed * 8 / payment(0).size());
-    TestNode& shop = network.add(home());
-    TestNode& holder = *holders(network, 1, paid)[0];
-    for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
-    confirm(network, {&shop}, payments(0, paid.size() + unknown));
-    TestLink* link = nullptr;
-    for (Duration passed{}; passed < kReturn; passed += 250ms) {
-      if (link == nullptr || !link->open) (link = &network.dial(shop, holder))->back.bytes_per_second = speed;
-      network.run(250ms);
-    }
-    EXPECT_EQ(shop.pool.end(), paid.size()) << speed;
-    EXPECT_EQ(shop.gaps.size(), unknown) << speed;
-    EXPECT_TRUE(std::ranges::all_of(shop.gaps, &action::ReportGap::awaited));
+// The holder's line takes 8 s for its payments. Their block has `unknown` more, which nobody holds.
+std::size_t false_gaps_beside_a_holder_of(std::size_t speed, std::size_t unknown) {
+  TestNetwork network;
+  const auto paid = payments(0, speed * 8 / payment(0).size());
+  TestNode& shop = network.add(home());
+  TestNode& holder = *holders(network, 1, paid)[0];
+  for (TestNode* other : holders(network, 3, {})) network.dial(shop, *other);
+  confirm(network, {&shop}, payments(0, paid.size() + unknown));
+  TestLink* link = nullptr;
+  for (Duration passed{}; passed < kReturn; passed += 250ms) {
+    if (link == nullptr || !link->open) (link = &network.dial(shop, holder))->back.bytes_per_second = speed;
+    network.run(250ms);
   }
+  EXPECT_GE(shop.gaps.size() + shop.pool.end(), paid.size() + unknown);
+  EXPECT_TRUE(std::ranges::all_of(shop.gaps, &action::ReportGap::awaited));
+  return shop.gaps.size() - unknown;
+}
+
+TEST(Gaps, NoneIsReportedForAHolderThatOneLongAnswerMakesSeemDead) {
+  for (const auto& [speed, unknown] : {std::pair{800U, 0U}, {1000, 0}, {1500, 0}, {1000, 100}, {1200, 300}})
+    EXPECT_EQ(false_gaps_beside_a_holder_of(speed, unknown), 0) << speed << " " << unknown;
+}
+
+TEST(KnownIssue, AVerySlowHolderDeliversAfterManyDenials) {
+  const std::size_t false_gaps = false_gaps_beside_a_holder_of(1000, 1200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(false_gaps, 0), "false_gaps");
 }
 
 TEST(Gaps, PeersThatWithholdTheirAnswersPutOffNoGap) {
