@@ -21,3 +21,8 @@ Each check records what clients send and get back while real nodes fail under lo
 | [A day](a-day.md) | A day of the nodes' time, with a busy shop, a gateway and absences of hours, at `831a808e` |
 | [The clients again](clients-again.md) | Give-ups, wrong clocks, stale gateways, Tor, TLS and makers of blocks, at `831a808e` |
 | [Upgrades and lines](upgrades-and-lines.md) | Folders that every release wrote under load, the token, and far or full lines, at `831a808e` |
+| [The repairs](repairs-fixes.md) | Damaged folders, pinned keys, spare peers and slow holders |
+| [The wallets' second fixes](wallets-fixes-again.md) | Proofs of payment, kills at the return, and TLS |
+| [The fixes to clocks](clocks-fixes.md) | Boots, paused machines, halted chains and queued evidence |
+| [The fixes to answers](answers-fixes.md) | Unknown outcomes, parts of snapshots, and older programs |
+| [The fixes to stems](stems-fixes.md) | Witnesses, stems that come again, and gaps on thin lines |
