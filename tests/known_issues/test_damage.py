@@ -9,7 +9,8 @@ SHOP = bytes([7]) * 32
 
 
 @fails_by("blocks_lost")
-def test_a_damaged_ledger_keeps_its_blocks(lone, wallet):
+def test_a_damaged_ledger_keeps_its_blocks(network, wallet):
+    lone = network.public()
     lone.take_block(1, accounts=[wallet.account(5)])
     lone.stop()
     cut_short(lone.data / "ledger-accounts")
@@ -17,7 +18,8 @@ def test_a_damaged_ledger_keeps_its_blocks(lone, wallet):
 
 
 @fails_by("sale_missed")
-def test_the_loss_of_the_newest_file_of_events_is_noticed(lone, wallet):
+def test_the_loss_of_the_newest_file_of_events_is_noticed(network, wallet):
+    lone = network.public()
     change(lone, add=[bytes([1]) * 32])
     cursor = read(lone)[1]
     lone.stop()
