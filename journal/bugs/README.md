@@ -86,6 +86,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One wrong clock decided what had expired
 
+- [A gateway named its wrong clock's minute](gateway-named-its-wall-clock.md)
 - [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
 - [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
 - [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
@@ -110,6 +111,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An expired payment was delivered and forwarded](expired-stem.md)
 - [Expired own payments blocked their payers](expired-outbox-blocked-payers.md)
 - [Blocks without a time left a node with one clock](undated-blocks.md)
+- [After a start, a node acted on a time that nothing bore out](time-that-nothing-bore-out.md)
+- [Just after a fast clock was put back, a node still went by it](answers-just-after-a-clock-went-back.md)
+- [The judge held a shop's gap against a clock that its node did not go by](judge-went-by-an-overruled-clock.md)
+- [A shop's count ran while the evidence against it was queued](queued-evidence.md)
+- [An outbox file whose first write was torn stayed for ever](torn-outbox-file-stayed.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)
 - [A shop's stream said `seen` twice after the pool was removed](sale-seen-twice-after-a-refill.md)
@@ -117,6 +123,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A gateway that got no blocks hid a payment, with no gap](gateway-without-blocks-hid-a-payment.md)
 - [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
 - [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
@@ -170,6 +177,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [A very slow holder was dropped in the middle of every answer](slow-holder-seemed-dead.md)
 - [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
@@ -239,6 +247,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One version misread another's data
 
+- [After an upgrade, a sale's last `confirmed` still named a dropped block](upgrade-kept-a-dropped-block.md)
 - [An upgrade kept a `confirmed` that `3fb37f5` gave by missing a fork](upgrade-kept-a-missed-fork.md)
 - [An older node called a sound folder damaged](format-number.md)
 - [An upgrade hid a long absence](upgrade-hid-an-absence.md)
@@ -280,6 +289,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
+- [Another program's upload makes a home node a minute late](upload-next-door.md)
+- [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
 ## Catching up was slow, stuck or incomplete
@@ -355,6 +366,13 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node on a thin line showed which payments were its own](thin-line-showed-own-payments.md)
 - [A used first hop was replaced after a wrong greeting or a crash](used-hops-changed-too-easily.md)
 - [After a flood, a gateway showed which payments were its own](gateway-kept-its-own-after-a-flood.md)
+- [A relay passed a stem on up to seven times](stem-passed-on-twice.md)
+- [A flood with a payer for each stem cut others' stems short](flood-with-many-payers.md)
+- [A flapping line gave a payment to an ordinary peer](flapping-line-third-hop.md)
+- [A payment that was on an evicted link went to the second hop](evicted-with-a-payment.md)
+- [After a heal, a sender launched its own backlog](backlog-launched-by-its-sender.md)
+- [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
+- [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 - [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 

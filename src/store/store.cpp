@@ -72,9 +72,9 @@ struct Store::Parts final : store::PoolListener {
     events.changed(id);
     if (outbox) outbox->look_again(id);
   }
-  void report_gap(std::uint64_t height, const TxId& id) {
+  void report_gap(std::uint64_t height, const TxId& id, bool awaited = false) {
     if (events.follows_any()) gaps.add(height);
-    events.missed(height, id);
+    events.missed(height, id, awaited);
   }
   void keep_recovered(const MissedPayment& payment) {
     if (events.follows_any()) missed.push(payment);
@@ -186,7 +186,7 @@ void Store::prefetch_own(const Header& header) const {
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;
   gap.may_be_held_until ? parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until})
-                        : parts_->report_gap(gap.height, gap.id);
+                        : parts_->report_gap(gap.height, gap.id, gap.awaited);
 }
 
 void Store::keep_blocks_from(std::uint64_t height) { parts_->missed.relay_seeks_from(height); }
@@ -322,7 +322,12 @@ TxHistory Store::history(const TxId& id) const {
       state == kConfirmed && !record->settlement.is_upper_bound ? if_exact(record->settlement.height) : 0;
   if (history.state != State::kSyncing) history.state = State::kSeen;
   if (state == kExpired) history.state = State::kExpired;
-  if (is_undecided) history.state = State::kUndecided;
+  // A wallet that has had 202 takes anything but `expired` for a success.
+  if (is_undecided) history.state = state == kUnknown && record->own ? State::kExpired : State::kUnknown;
+  history.is_undecided = is_undecided;
+  if ((state == kExpired || is_undecided) && record->expiry > parts.pool.surely_lapsed_through() &&
+      record->expiry <= parts.pool.lapsed_through())
+    history.state = State::kSeemsExpired;
   history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
   if (!is_settled(history.fate) && state != kSeen && record->own &&

@@ -313,7 +313,7 @@ void Outbox::remove_old_files(Minute now) {
   }
   std::vector<std::uint32_t> closed;
   for (const auto& [file, summed] : log_.files()) {
-    if (file != log_.open_file() && log_.is_synced({file, summed.bytes / 2})) closed.push_back(file);
+    if (file != log_.open_file() && log_.is_synced_up_to({file, summed.bytes / 2})) closed.push_back(file);
   }
   for (const std::uint32_t file : closed) {
     const bool has_notes = file == records_.file_of_notes();
@@ -332,7 +332,7 @@ Outbox::News Outbox::poll() {
     const bool went_back = std::exchange(went_back_, false);
     // What the pool only hides, or has yet to hide after a leap, still needs its record.
     const bool hides = pool_.expired_through() > pool_.gone_through();
-    const Minute gone = std::min(*now, hides ? pool_.gone_through() : pool_.lapsed_through());
+    const Minute gone = std::min(*now, hides ? pool_.gone_through() : pool_.surely_lapsed_through());
     unneeded_through_ = give_up_old(gone, news);
     records_.running_time().save();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });

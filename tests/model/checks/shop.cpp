@@ -16,6 +16,8 @@ bool change_watch(TestedNode& node, std::string_view name, std::string_view list
 
 void Shop::check(TestedNode& node) {
   has_asked_ = true;
+  if (!followed_at_)
+    model_.key_asked_by = std::max({model_.key_asked_by, model_.dates.latest(), model_.closed_through});
   if (!watch_.empty() && !followed_at_ && !change_watch(node, watch_, "add", payee_))
     return wrong("a key is refused");
   // A cursor never changes its meaning, so after a restart it reads everything again.
@@ -102,6 +104,9 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
   } else if (type == "confirmed" || type == "replaced" || type == "expired" || type == "unknown") {
     const State state = parse_state(type);
     if ((history.could_be & state) == 0) wrong("a false " + names_of(state), &payment);
+    if (state == kExpired && model_.dates.blocks_have_time && !history.may_be_deleted &&
+        payment.expiry > true_date() + 63s)
+      wrong("expired by one clock", &payment);
     if ((sale.state & (kConfirmed | kReplaced | state)) != 0 && (history.could_be & ~sale.state) == 0)
       wrong(fmt::format("{} follows {}", type, names_of(sale.state)), &payment);
     if (state == kConfirmed && (history.could_be & state) != 0 &&
@@ -148,7 +153,8 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
   // others, after a reset or if that expired before the key came (shops.md).
   const bool forgotten =
       history.may_be_unfollowed ||
-      (history.may_be_deleted && (was_reset_ || (!history.reported && payment.expiry <= key_came_by_)));
+      (history.may_be_deleted &&
+       (was_reset_ || (!history.reported && payment.expiry <= model_.key_asked_by + 1min)));
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
   // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
@@ -164,6 +170,9 @@ States Shop::allowed_states(const Payment& payment) const {
   States allowed = model_.states(payment) | model_.unvouched(payment);
   // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (shops.md).
   if (history.may_be_unfollowed) allowed |= kExpired | kReplaced | kUndecided;
+  // Excuse: an expiry is told only once a block has borne the node's clock out (shops.md).
+  if ((model_.states(payment) & (kExpired | kUndecided)) != 0 && model_.dates.may_be_in_doubt())
+    allowed |= kSeen;
   // Excuse: after a reset, nothing more is said of an old `confirmed` (shops.md).
   if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
   return allowed;

@@ -61,7 +61,8 @@ std::optional<std::string_view> Wallet::fault_in(const Payment& payment, const s
   }
   // The node may hold it already, and then this is a repeat.
   if (!is_new || verdict == Verdict::kConfirmed) return std::nullopt;
-  if (!suits_a_wallet(payment, date.earliest, date.latest)) return "for a bad expiry";
+  if (!suits_a_wallet(payment, model_.dates.for_final_answers().earliest, date.latest))
+    return "for a bad expiry";
   if (verdict != Verdict::kNone) return "for a spent nonce";
   if (payment.cost > model_.ledger.account_of(payment).balance) return "for an unfunded payment";
   const auto is_pooled_rival = [&](const Payment* other) {
@@ -73,7 +74,7 @@ std::optional<std::string_view> Wallet::fault_in(const Payment& payment, const s
 
 std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
                                                          const std::string& code) const {
-  const DateRange date = model_.dates.believed();
+  const DateRange date = model_.dates.for_final_answers();
   const std::uint64_t balance = model_.ledger.account_of(payment).balance;
   const Duration ledger_age = true_date() - model_.current_at.value_or(Duration{});
   const bool short_of_funds = cost_up_to(model_, payment, UINT64_MAX) > balance;
@@ -82,8 +83,7 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       std::ranges::count(model_.unsettled_with(payment), payment.nonce, &Payment::nonce) > 1;
   bool is_true = false;
   if (code == "bad-expiry") {
-    is_true = !suits_a_wallet(payment, date.latest, date.earliest) || model_.may_be_expired(payment) ||
-              payment.expiry <= model_.closed_through;
+    is_true = !suits_a_wallet(payment, date.latest, date.earliest) || payment.expiry <= model_.closed_through;
   } else if (code == "conflict") {
     is_true = conflicts;
   } else if (code == "unfunded") {
@@ -92,15 +92,16 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       return "for higher nonces' sake";
     is_true = short_of_funds;
   } else if (code == "ledger-behind") {
-    // Excuse: it stands for `unfunded` while the ledger may be old (api.md).
-    is_true = short_of_funds && ledger_age > kBlockTimeout - 3s;
+    // Excuse: it stands for `unfunded` while the ledger may be old, and for any answer that rests on a time
+    // in doubt (api.md).
+    is_true = (short_of_funds && ledger_age > kBlockTimeout - 3s) || model_.dates.may_be_in_doubt();
   } else if (code == "pool-full") {
     // Excuse: a pool that a wrong clock has closed (operating.md).
     is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right();
   } else if (code == "queue-full") {
     // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (api.md).
     const bool may_change = true_date() < model_.forked_at + 6s || true_date() < model_.in_doubt_at + 3min;
-    is_true = (may_change && (short_of_funds || conflicts)) ||
+    is_true = (may_change && (short_of_funds || conflicts || model_.dates.may_be_in_doubt())) ||
               (short_of_funds && may_be_crowded_out(model_, payment, conflicts));
   }
   return is_true ? std::nullopt : std::optional("needlessly");
@@ -153,10 +154,15 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
   if (true_date() != asked_at) model_.observe();
   // Excuse: a payment that is not on the node's disk yet (api.md).
   if (answer.code() == "queue-full" && model_.of(payment).submitted && !model_.of(payment).kept()) return;
+  // Excuse: only a clock that is in doubt calls it expired (api.md).
+  if (answer.code() == "ledger-behind" && model_.dates.may_be_in_doubt() && model_.may_be_expired(payment))
+    return;
   if (answer.status != 200 && answer.status != 404)
     return model_.transcript.wrong("lookup: " + answer.code());
 
-  const State state = answer.status == 404 ? kUnknown : parse_state(answer.body.at("state").as_string());
+  State state = answer.status == 404 ? kUnknown : parse_state(answer.body.at("state").as_string());
+  if (state == kUndecided) model_.transcript.wrong("lookup: a state that the interface lacks");
+  if ((state == kUnknown || state == kExpired) && answer.body.contains("outcome")) state = kUndecided;
   Said& said = said_.at(payment.number);
   if (state != said.state) model_.transcript.note("    p{} is {}", payment.number, names_of(state));
   if (const States allowed = allowed_states(payment); (allowed & state) == 0) {
@@ -167,6 +173,8 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
                   : fmt::format("lookup: {}, not {}", names_of(state), names_of(best != 0 ? best : allowed)),
         fmt::format("It is p{}.", payment.number));
   }
+  if (state == kExpired && !model_.may_be_called_expired(payment))
+    model_.transcript.wrong("lookup: expired by one clock", fmt::format("It is p{}.", payment.number));
   said = {state, true_date()};
   model_.of(payment).called_expired |= state == kExpired || state == kUndecided;
   model_.of(payment).called_replaced |= state == kReplaced;
