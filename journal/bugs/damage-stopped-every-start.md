@@ -13,10 +13,11 @@ Keeping the rest was weighed. A ledger without one block would call that block's
 The first version took an operator's file with a name like `events-2026010112` for damage, and would have deleted everything. That still stops a start.
 
 A check of this fix found two more faults. A read error of 0.3 s made it delete sound files. So reads are now tried again for 10 s, and nothing is deleted.
-And a chain without hashes went on with a snapshot that it had begun for the old ledger. The node took it, and called funded payers `unfunded`. [It now refuses that one](../../src/store/ledger/lost_ledger.hpp).
+And a chain without hashes went on with a snapshot that it had begun for the old ledger. The node took it, and called funded payers `unfunded`. [It now refuses any without a parent](../../src/store/ledger/lost_ledger.hpp).
+Two milder rules were tried: going by its `since`, and refusing only the first post. Each let a stale snapshot in.
 
 A part of a snapshot is not given up. The last part does not count the others, so the snapshot would be taken without it. The API would need an answer that has the chain send every part again.
 
-**Cost.** A bad sector in the ledger costs a snapshot. One in the events costs all streams and watches, as does a read error that passes only after 10 s. The old files keep their room until the operator removes them. A chain that names no parents has a good snapshot refused if that is its first post.
+**Cost.** A bad sector in the ledger costs a snapshot. One in the events costs all streams and watches, as does a read error that passes only after 10 s. The old files keep their room until the operator removes them. A chain that names no parents must give zeros as one, or wait for the operator.
 
 **Test.** tests/process/test_repairs.py, and the suite `Repairs`, which damages random files and cuts the power during the repair.

@@ -17,6 +17,16 @@ def test_a_damaged_ledger_keeps_its_blocks(network, wallet):
     demand(lone.start().status()["chain"]["height"], 1, blocks_lost=0)
 
 
+@fails_by("refused_needlessly")
+def test_a_reset_ledger_takes_a_whole_snapshot_that_has_no_parent(network, wallet):
+    lone = network.public()
+    lone.take_block(1, accounts=[wallet.account(5)])
+    lone.stop()
+    cut_short(lone.data / "ledger-accounts")
+    answer = lone.start().post_block({"height": 2, "snapshot": True, "since": 0, "accounts": [wallet.account(5)]})
+    demand(answer.status, 204, refused_needlessly=409)
+
+
 @fails_by("sale_missed")
 def test_the_loss_of_the_newest_file_of_events_is_noticed(network, wallet):
     lone = network.public()

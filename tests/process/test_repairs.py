@@ -105,23 +105,16 @@ def test_files_that_are_given_up_are_kept_under_other_names(shop):
     assert {path.name: path.read_bytes() for path in shop.start().data.glob("damaged-*")} == before
 
 
-@pytest.mark.parametrize("fresh", [{"height": 10}, {"since": 3}, {"parent": "0" * 64}])
-def test_a_snapshot_that_was_begun_for_the_lost_ledger_is_refused(shop, wallet, fresh):
-    snapshot = {"height": 9, "snapshot": True, "since": 0}
+def test_a_snapshot_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):
     cut_short(shop.data / "ledger-accounts")
     shop.start()
-    for _ in range(2):
+    for since in 0, 7:
         shop.kill(), shop.start()
-        for answer in shop.post_block(snapshot), shop.post_block(snapshot):
-            assert refusal(answer) == (409, "unknown-parent") and answer.body["height"] == 0
-    assert shop.post_block(snapshot | fresh | {"accounts": [wallet.account(10**6, 6)]}).status == 204
+        assert refusal(shop.post_block({"height": 7})) == (409, "height-gap")
+        answer = shop.post_block({"height": 9, "snapshot": True, "since": since})
+        assert refusal(answer) == (409, "unknown-parent") and answer.body["height"] == 0
+    shop.take_block(9, accounts=[wallet.account(10**6, 6)], snapshot=True, since=7, parent="0" * 64)
     shop.accept([wallet.pay()])
-
-
-def test_any_snapshot_is_taken_once_the_chain_has_heard_of_the_reset(shop):
-    cut_short(shop.data / "ledger-accounts")
-    assert refusal(shop.start().post_block({"height": 8})) == (409, "height-gap")
-    shop.take_block(8, snapshot=True, since=5)
 
 
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):
