@@ -26,3 +26,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The fixes to clocks](clocks-fixes.md) | Boots, paused machines, halted chains and queued evidence |
 | [The fixes to answers](answers-fixes.md) | Unknown outcomes, parts of snapshots, and older programs |
 | [The fixes to stems](stems-fixes.md) | Witnesses, stems that come again, and gaps on thin lines |
+| [The second cures](second-cures.md) | What was changed after those five checks, at `ef0b7a02` |

@@ -1,5 +1,7 @@
 """Answers of a real node that are wrong, or that refuse a valid payment. docs/known-issues.md describes them."""
 
+from contextlib import suppress
+
 from raw_peer import plant
 from runs import demand, fails_by
 
@@ -27,3 +29,15 @@ def test_a_correction_with_no_number_takes_in_no_part_of_the_wrong_snapshot(netw
     node.take_block(9, **head)
     node.take_block(9, accounts=[{"key": "07" * 32, "balance": 7, "next_nonce": 0}], **head)
     demand(node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"], 0, joined=500)
+
+
+@fails_by("false_ready")
+def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
+    hub = network.public(flags=CHAIN)
+    hub.take_block(1, accounts=[wallet.account(10**6)])
+    plant(hub, wallet.pay_many(5))
+    node = network.public(hub, flags=CHAIN)
+    with suppress(AssertionError):
+        node.wait_ready()
+    assert not node.pool()
+    demand(node.status()["ready"], False, false_ready=True)

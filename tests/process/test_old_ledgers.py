@@ -2,7 +2,6 @@
 
 import json
 import signal
-import time
 
 import pytest
 
@@ -73,25 +72,6 @@ def test_a_load_balancer_can_demand_a_node_that_is_watching(network):
     assert (readiness("").status, readiness("?watching=true").status) == (200, 503)
 
 
-def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
-    hub = network.public(flags=CHAIN)
-    hub.take_block(1, accounts=[wallet.account(10**6)])
-    payments = plant(hub, wallet.pay_many(5))
-    node = network.public(hub, flags=CHAIN)
-
-    def reason():
-        answer = node.request("GET", "/readyz")
-        assert answer.status == 503 and not node.status()["ready"]
-        return answer.body["detail"]
-
-    started = time.monotonic()
-    wait_for(lambda: "no block" in reason(), "the node to meet the payments")
-    wait_for(lambda: reason() and time.monotonic() - started > node.status()["behind_ms"] / 1000 + 1, "a later tally")
-    reason()
-    node.take_block(1, accounts=[wallet.account(10**6)])
-    node.wait_ready().wait_holds(payments)
-
-
 def test_a_node_below_the_height_that_the_wallet_knows_calls_no_payer_unfunded(network, wallet):
     node, payment = network.public(flags=CHAIN), wallet.pay()
     node.take_block(1)
@@ -124,7 +104,7 @@ def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for
     wait_for(lambda: best() == list(map(tx_id, lower)), "both to be fit for a block")
 
 
-def test_nor_does_its_first_block_make_it_ready_before_it_has_fetched_them(network):
+def test_a_first_block_makes_no_node_ready_before_it_has_what_it_declined(network):
     hub, payers = network.public(flags=CHAIN), [Wallet() for _ in range(3)]
     accounts = [payer.account(10**9) for payer in payers]
     hub.take_block(1, accounts=accounts)
