@@ -349,6 +349,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After a heal, a sender launched its own backlog](backlog-launched-by-its-sender.md)
 - [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
 - [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
+- [Hops that named ever new heights filled their sender's upload](false-heights-filled-an-upload.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 - [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 

@@ -43,6 +43,7 @@ struct HeardSender : Star {
     hop.out.tamper = [this, &hop, why](wire::Message& message) {
       const auto* stem = std::get_if<wire::Stem>(&message);
       if (stem == nullptr) return true;
+      swallowed += stem->transactions.size();
       if (why)
         hop.back.in_flight.push_back(
             {network.time(), wire::Declined{*why, offer_of(stem->transactions).ids}});
@@ -77,6 +78,7 @@ struct HeardSender : Star {
 
   std::vector<TestNode*> others = hubs;
   std::vector<TestLink*> hops;
+  std::size_t swallowed = 0;
 };
 
 TEST(Hearing, ASenderWhoseBlockIsLateShowsWhatThatHasSettledToNoPeerAndBlamesNobody) {
@@ -138,6 +140,17 @@ TEST(Hearing, AnOldRefusalHoldsUpNoPaymentOfASenderWhoseChainHasStalled) {
   world.tell_others({});
   world.network.run(1s);
   EXPECT_TRUE(world.is_out(spend(9, 0)));
+}
+
+TEST(Hearing, HopsThatNameEverNewHeightsGetOneMoreCopyEach) {
+  HeardSender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, Why::kLedger);
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  for (std::uint64_t height = 1; height < 100; ++height, world.network.run(100ms)) {
+    for (TestLink* hop : world.hops) world.network.say(*hop, wire::Height{height});
+  }
+  EXPECT_TRUE(world.is_out(spend(1, 0)));
+  EXPECT_EQ(world.swallowed, 4);
 }
 
 // The payment is valid by the newest ledger, so its time runs.

@@ -29,6 +29,9 @@ struct OwnPayment {
     Time at;
     StemHop hop;
     bool quiet;
+    // A hop that has refused it may have it again from that height or that time. Heights cost a liar nothing.
+    std::uint64_t again_at_height;
+    Time again_at;
     std::optional<wire::Declined::Why> declined{};
     std::uint64_t height = 0;  // of the hop's ledger, when it last had the payment to judge
     Time due = kNever;         // once its timer has run out: when the sources should have had the payment
