@@ -350,6 +350,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sudden queue sent a first payment to the second hop](first-payment-in-a-sudden-queue.md)
 - [Two lying hops held up the payment of a sender that lacked a block](two-lying-hops.md)
 - [Hops that named ever new heights filled their sender's upload](false-heights-filled-an-upload.md)
+- [A public sender is the first to pass on an echo](echo-names-a-public-sender.md)
+- [What still shows a sender](left-open-in-privacy.md)
 - [The sides of many partitions name a busy key](sides-of-partitions.md)
 - [Anybody on the line could pose as the trusted first hop](impostor-as-first-hop.md)
 

@@ -15,6 +15,10 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
 
+def test_spies_that_probe_for_quiet_links_name_under_a_fifth():
+    simulate("../../../scenarios/probing-spies")
+
+
 def test_spies_name_under_a_fifth_through_eight_short_partitions():
     simulate("short-partitions", "--seed", "713", "--set", "load.rate=160")
 

@@ -254,8 +254,8 @@ TEST(Hearing, ALineThatReturnsForMomentsBringsOnNoThirdHop) {
   for (int returns = 1; returns <= 8; ++returns) EXPECT_FALSE(shown_after_an_outage(returns)) << returns;
 }
 
-TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
-  HeardSender world;
+// An outage holds back as much as the upload carries in 7 s.
+bool backlog_is_out_in_time(HeardSender& world, bool hop_swallows_its_end = false) {
   for (const auto& links : {world.feeds, world.hops}) {
     for (TestLink* link : links) world.network.hang_up(*link);
   }
@@ -271,10 +271,25 @@ TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
   for (const auto& links : {world.feeds, world.hops}) {
     for (TestLink* link : links) link->out.line = &upload;
   }
-  world.network.run(kPromised);
-  EXPECT_TRUE(world.hubs.front()->has(backlog));
+  world.network.run(5s);
+  for (TestLink* hop : world.hops) {
+    if (hop_swallows_its_end) world.corrupt(*hop, std::nullopt);
+  }
+  world.network.run(kPromised - 5s);
+  return world.hubs.front()->has(backlog);
+}
+
+TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
+  HeardSender world;
+  EXPECT_TRUE(backlog_is_out_in_time(world));
   for (const TestLink* feed : world.feeds)
     EXPECT_EQ(bodies_in(feed->out) + feed->out.all<wire::Stem>().size(), 0);
+}
+
+TEST(KnownIssue, HopsThatSwallowOnlyTheEndOfABacklogMakeNoneOfItLate) {
+  HeardSender world;
+  const bool in_time = backlog_is_out_in_time(world, /*hop_swallows_its_end=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
 TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateThoughAllPeersButOneBackThem) {
