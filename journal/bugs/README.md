@@ -5,6 +5,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A snapshot did not say what it covered
 
+- [The last part of a snapshot passed for the whole after a wipe](lost-part-went-unnoticed.md)
 - [A snapshot hid sales with no gap](snapshot-hid-sales.md)
 - [A snapshot that left out a sale made it `replaced`](snapshot-left-out-an-id.md)
 - [A fork inside a recent snapshot could not be followed](snapshot-lost-its-base.md)
@@ -59,6 +60,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A payment's state was put together from several places
 
+- [A payment that was made was called `expired`](expired-without-proof.md)
 - [After a crash, a dropped sale stayed confirmed](crash-kept-confirmation.md)
 - [After a crash, an expired sale stayed `replaced`](crash-kept-replacement.md)
 - [A crash turned a confirmed sale into a replaced one](crash-replaced-sale.md)
@@ -115,6 +117,10 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
+- [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
+- [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
+- [A node with no ledger said `ready`](ready-without-a-ledger.md)
 - [A wallet was judged by the balance at a fork](unfunded-at-the-fork.md)
 - [A funded payment was refused as `unfunded`](unfunded-before-review.md)
 - [A wallet was judged by the first blocks of a new branch](unfunded-within-a-branch.md)
@@ -160,6 +166,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The search for missed sales gave up too soon, or too late
 
+- [A late block was a gap, though the node had had its payments](gap-for-an-expired-payment.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
@@ -178,6 +185,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A pool miscounted or forgot what it had declined or set aside
 
+- [`/v1/pool` left out entries in silence](pool-left-out-in-silence.md)
 - [A declined payment was never asked of the only peer that held it](declined-and-never-asked-again.md)
 - [An honest payment waited a minute behind a cheat's declined spends](forgotten-beyond-the-quota.md)
 - [After a restart, a pool refused spends that it had never held](dropped-ids-forgotten.md)
@@ -194,6 +202,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The disk was full, slow or damaged
 
+- [An own payment that the pool had lost was not sent again on a nearly full disk](lost-payment-waited-for-room.md)
+- [A crash erased the rival for which a wallet had got `409`](conflict-with-an-unsynced-rival.md)
 - [Confirmed payments could fill the disk that the pool had left free](confirmed-fill-the-disk.md)
 - [Expired entries filled the disk](expired-entries-fill-the-disk.md)
 - [The outbox could fill the disk that the pool had left free](outbox-fills-the-disk.md)
@@ -224,9 +234,12 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
 - [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
+- [A shop's own events filled a short disk, and the node stopped at every start](sales-filled-a-short-disk.md)
+- [A node with a short disk used up its allowance at every peer](short-disk-used-up-its-allowance.md)
 
 ## One version misread another's data
 
+- [An upgrade kept a `confirmed` that `3fb37f5` gave by missing a fork](upgrade-kept-a-missed-fork.md)
 - [An older node called a sound folder damaged](format-number.md)
 - [An upgrade hid a long absence](upgrade-hid-an-absence.md)
 - [An upgrade called a paid sale `replaced`](upgrade-replaced-a-sale.md)
@@ -477,6 +490,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A reader took a page or a cursor for more than it said
 
+- [A sale that changed between two pages was told twice](told-twice-from-a-height.md)
 - [A `confirmed` from half a backlog outlived a change of nodes](confirmed-outlived-its-node.md)
 - [A stream of the pool lost its epoch when it resumed](event-source-lost-its-epoch.md)
 - [shop.mjs saved no first cursor, and misread a price](javascript-shop-first-cursor-and-prices.md)

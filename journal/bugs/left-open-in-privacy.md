@@ -32,6 +32,6 @@ A valid payment that both hops can't or won't pass on must go by somebody else. 
 
 - **Busy public senders** had 21.5% named in one long run. A few keys decide such a run, so it needs many, and none was made.
 - **Over 16,384 payments wait for funds.** The rest are set aside in the pool, and later leave with no stem. Keeping them out needs a shelf on disk.
-- **Spies look for quiet links** [by handshake tables, by an older hop's slots, or from the sender's own address](../quiet-discovery.md#what-is-left). `probing-spies.toml` has only the probes of addresses and of free slots.
+- **Spies look for quiet links** [by handshake tables, by an older hop's slots, or from the sender's own address](../quiet-discovery.md#what-is-left). `probing-spies.toml` has only the probes of addresses and of free slots. They name 9.7% on seed 1.
 - **A gateway's beat** was never loaded beyond a turn of 50 ms.
 - **Four attacks have only been named:** timing a signature check, mapping routes with a spy's own payments, the gap that a stem leaves in a full upload, and a swallowing gateway whose checker is its accomplice.

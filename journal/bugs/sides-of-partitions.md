@@ -20,7 +20,8 @@ It can't see a cut at once either, so one variant also holds every payment for 2
 | so, and always for 2 s first | 27, 46, 95% | 14, 22, 39 s | 37 on seed 3 |
 
 None gets under 20%, and each breaks the second promise. One peer that stalls on purpose would also set the hold off.
-And spies choose how long a cut lasts. Once that is well over 10 s, a payment is either late or surfaces on its sender's side. So no hold can keep both promises. A fresh key for each payment defeats the attack, but that is the wallet's choice.
+And spies choose how long a cut lasts. With ten of 20 s on seed 1, the hold of 7.5 s left 78% named, against 89%.
+Once a cut is well over 10 s, a payment is either late or surfaces on its sender's side. So no hold can keep both promises. A fresh key for each payment defeats the attack, but that is the wallet's choice.
 
 **Cost.** In runs with a partition, the estimators search for origins twice.
 

@@ -1,9 +1,13 @@
 """A node gives no final refusal by a ledger that may be old, and says what its other refusals rest on."""
 
+import json
+import time
+
 import pytest
 
 from nodes import wait_for
-from payments import Wallet
+from payments import Wallet, tx_id
+from raw_peer import plant
 
 CHAIN = ["--ledger", "chain"]
 
@@ -43,18 +47,6 @@ def test_so_does_one_that_knows_of_a_newer_block(network, wallet, block):
     assert outcome(node.submit(wallet.pay()))[:2] == (503, "ledger-behind")
 
 
-def test_a_payment_that_only_higher_nonces_crowd_out_is_told_to_try_again(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(1, accounts=[wallet.account(1000)])
-    node.accept([wallet.pay(nonce=1, amount=400)])
-    lower = wallet.pay(nonce=0, amount=400)
-    assert outcome(node.submit(lower))[:2] == (503, "queue-full")
-    for hopeless in wallet.pay(nonce=2, amount=400), wallet.pay(nonce=0, amount=701):
-        assert outcome(node.submit(hopeless)) == (422, "unfunded", 1)
-    node.take_block(2, accounts=[wallet.account(1400)])
-    node.accept([lower])
-
-
 def test_a_conflict_says_whether_the_chain_has_spent_the_nonce(network, wallet):
     hub, home = network.watching_pair(wallet.account(10**6, next_nonce=5))
     hub.wait_holds(home.accept([wallet.pay(nonce=5)]))
@@ -78,3 +70,54 @@ def test_a_load_balancer_can_demand_a_node_that_is_watching(network):
     assert readiness("?watching=true").status == 200
     node.take_block(2, catching_up=True)
     assert (readiness("").status, readiness("?watching=true").status) == (200, 503)
+
+
+def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
+    hub = network.public(flags=CHAIN)
+    hub.take_block(1, accounts=[wallet.account(10**6)])
+    payments = plant(hub, wallet.pay_many(5))
+    node = network.public(hub, flags=CHAIN)
+
+    def reason():
+        answer = node.request("GET", "/readyz")
+        assert answer.status == 503 and not node.status()["ready"]
+        return answer.body["detail"]
+
+    started = time.monotonic()
+    wait_for(lambda: "no block" in reason(), "the node to meet the payments")
+    wait_for(lambda: reason() and time.monotonic() - started > node.status()["behind_ms"] / 1000 + 1, "a later tally")
+    reason()
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    node.wait_ready().wait_holds(payments)
+
+
+def test_a_node_below_the_height_that_the_wallet_knows_calls_no_payer_unfunded(network, wallet):
+    node, payment = network.public(flags=CHAIN), wallet.pay()
+    node.take_block(1)
+
+    def submit(height):
+        return node.request("POST", f"/v1/transactions?min_height={height}", payment,
+                            {"Content-Type": "application/octet-stream"})
+
+    assert [outcome(submit(height)) for height in (1, 2, "x")] == [
+        (422, "unfunded", 1), (503, "ledger-behind", 1), (400, "bad-request", None)]
+    batch = node.request("POST", "/v1/transactions/batch?min_height=2", json.dumps({"transactions": [payment.hex()]}),
+                         {"Content-Type": "application/json"})
+    assert batch.body["results"][0]["code"] == "ledger-behind"
+    node.take_block(2, accounts=[wallet.account(10**6)])
+    assert submit(3).status == 202
+
+
+def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for_it(network, wallet):
+    node, _ = network.watching_pair(wallet.account(1400))
+    plant(node, [wallet.pay(nonce=nonce, amount=400) for nonce in (2, 3)])
+    lower = [wallet.pay(nonce=nonce, amount=400) for nonce in (0, 1)]
+    assert outcome(node.submit(lower[1]))[:2] == (503, "queue-full")
+    for hopeless in wallet.pay(nonce=4, amount=400), wallet.pay(nonce=0, amount=1101):
+        assert outcome(node.submit(hopeless)) == (422, "unfunded", 1)
+    assert [node.submit(payment).status for payment in lower] == [202, 202]
+
+    def best():
+        return [entry["id"] for entry in node.get("/v1/pool/best?max_bytes=9999")["entries"]]
+
+    wait_for(lambda: best() == list(map(tx_id, lower)), "both to be fit for a block")

@@ -263,7 +263,7 @@ bool backlog_is_out_in_time(HeardSender& world, bool hop_swallows_its_end = fals
   for (std::uint64_t payer = 1; payer <= 3; ++payer)
     std::ranges::copy(spends(payer, 0, 1000), std::back_inserter(backlog));
   for (const RawTx& raw : backlog) {
-    ASSERT_TRUE(world.network.submit(world.leaf, raw));
+    EXPECT_TRUE(world.network.submit(world.leaf, raw));
     world.network.run(3ms);
   }
   Line upload{.bytes_per_second = backlog.size() * backlog.front().size() / 7};

@@ -236,6 +236,23 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
   }
 }
 
+void DurablePool::doubt_all_expired() {
+  expired_.doubt_all();
+  doubted_through_ = std::max(doubted_through_, expired_through());
+}
+
+bool DurablePool::is_doubtful(const PoolIndex::Row& expired) const {
+  return expired.fate() == Fate::kDeferred
+             ? expired.expiry <= set_aside_doubted_through_
+             : expired.fate() == Fate::kOpen && expired.expiry <= doubted_through_;
+}
+
+void DurablePool::swept(const PoolIndex::Row& row) {
+  is_doubtful(row) ? expired_.add_doubtful(row.id, /*delivered=*/true, row.expiry)
+                   : expired_.add(row.id, row.fate(), /*delivered=*/true, row.expiry);
+  if (listener_ != nullptr && row.fate() != Fate::kConfirmed) listener_->left_unconfirmed(row.id, row.expiry);
+}
+
 Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
   const Minute expiry = index_.claim(id, height);
   if (expiry != 0 && listener_ != nullptr) listener_->confirmed(id, height);
@@ -448,7 +465,7 @@ std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter&
   if (contested(position)) {
     for (const Rival& rival : rivals(entry.raw.header())) {
       entry.conflicts.push_back(rival.transaction.id());
-      wanted |= rival.position < position && chain_.recipient(rival.transaction.raw()) == filter.payee;
+      wanted |= rival.position < synced() && chain_.recipient(rival.transaction.raw()) == filter.payee;
     }
   }
   return wanted ? std::optional(std::move(entry)) : std::nullopt;
@@ -481,7 +498,10 @@ TxHistory DurablePool::history(const TxId& id) const {
   const auto position = find(id);
   if (!position && files_.lost_rows()) return {.state = State::kUnreadable};
   if (!position) {
-    const auto fate = expired_.find(id.fingerprint(), index_.fate_if_leaving(id.fingerprint()));
+    const auto leaving = index_.fate_if_leaving(id.fingerprint());
+    const auto fate =
+        expired_.find(id.fingerprint(), leaving,
+                      leaving && is_doubtful(index_.stored_at(index_.find_stored(id.fingerprint()).value())));
     // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.
     if (gone_through() > minute()) return {.fate = fate.value_or(Fate::kOpen)};
     return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
@@ -490,7 +510,11 @@ TxHistory DurablePool::history(const TxId& id) const {
                     .fate = index_.at(*position).fate()};
   if (history.fate == Fate::kConfirmed) history.height = height_at(*position);
   history.raw = body(*position);
-  if (history.raw) history.conflicts = conflicting_ids(*history.raw);
+  if (!history.raw) return history;
+  for (const Rival& rival : rivals(history.raw->header())) {
+    history.conflicts.push_back(rival.transaction.id());
+    if (rival.position >= synced()) history.state = State::kSyncing;
+  }
   return history;
 }
 
