@@ -7,6 +7,7 @@
 **Cause.** That was by design. Somebody who has heard a launch could otherwise replay it with one hop left, and tell the stem's relays by their silence.
 
 **Fix.** A relay passes a stem on once while it holds it. Each arrival keeps its own timer, so a copy with fewer hops left is launched as soon as before.
+The lab's textbook baseline routes by the incoming link, and passes one copy to each next hop.
 
 The old rule guarded little. With quiet links a stem has one relay, which the launch reaches in one crossing. A replay needs two.
 And a replay through the sender still fares as one through a bystander, since a sender's own copy is not counted.
