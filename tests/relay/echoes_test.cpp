@@ -94,8 +94,8 @@ TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
   }
 }
 
-TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHops) {
-  for (const std::size_t witnesses : {1, 2, 3}) {
+TEST(Echo, AfterASecondAttemptItTakesTwoWitnessesBesideTheHops) {
+  for (const std::size_t witnesses : {1, 2}) {
     Watched world(listening());
     world.pay(kSecret);
     ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
@@ -104,7 +104,7 @@ TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHops) {
       if (std::ranges::count(hops, peer) > 0 || ++others <= witnesses)
         world.network.say(*peer, wire::Bodies{{kSecret}});
     }
-    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses < 3);
+    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses == 1);
   }
 }
 
@@ -142,7 +142,7 @@ TEST(Echo, OfAnyNumberOfAccomplicesAfterASecondAttemptKeepsThePaymentFromNoHones
       link.out.frozen = false;
       ASSERT_FALSE(honest.has(kSecret));
       if (world.node.outbox.empty()) {
-        EXPECT_GE(accomplices, 3);
+        EXPECT_GE(accomplices, 2);
         ++fooled;
         if (restarts) {
           world.restart();
