@@ -86,6 +86,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One wrong clock decided what had expired
 
+- [A gateway named its wrong clock's minute](gateway-named-its-wall-clock.md)
 - [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
 - [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
 - [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
@@ -117,6 +118,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A gateway that got no blocks hid a payment, with no gap](gateway-without-blocks-hid-a-payment.md)
 - [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
 - [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
@@ -170,6 +172,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sale that turned up after its gap was never shown](sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
+- [A very slow holder was dropped in the middle of every answer](slow-holder-seemed-dead.md)
 - [Gaps were late on a far line](gaps-late-on-a-far-line.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
@@ -239,6 +242,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One version misread another's data
 
+- [After an upgrade, a sale's last `confirmed` still named a dropped block](upgrade-kept-a-dropped-block.md)
 - [An upgrade kept a `confirmed` that `3fb37f5` gave by missing a fork](upgrade-kept-a-missed-fork.md)
 - [An older node called a sound folder damaged](format-number.md)
 - [An upgrade hid a long absence](upgrade-hid-an-absence.md)
@@ -280,6 +284,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
+- [Another program's upload makes a home node a minute late](upload-next-door.md)
+- [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
 ## Catching up was slow, stuck or incomplete

@@ -20,6 +20,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "store/events/confirmation_audit.hpp"
 #include "store/events/event_log.hpp"
 #include "store/events/pool_search.hpp"
 #include "store/records/settlements.hpp"
@@ -93,7 +94,7 @@ class ShopEvents {
   void rolled_back(std::uint64_t height);
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
   // had it before it expired, and so knew whom it paid, or has reported it already.
-  void missed(std::uint64_t height, const TxId& id);
+  void missed(std::uint64_t height, const TxId& id, bool awaited = false);
   // Notes which of a block's payments the pool has had and deleted. A restart could no longer tell.
   void taken(const Block& piece);
 
@@ -121,6 +122,7 @@ class ShopEvents {
   void recall_blocks();
   void meet_ledger();
   bool search();
+  bool audit();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
   bool note_delivered(std::vector<MissedPayment> absent);
@@ -146,6 +148,7 @@ class ShopEvents {
   EventLog log_;
   std::deque<Fingerprint> queue_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> queued_;
+  ConfirmationAudit audit_;
   PoolSearch search_{chain_, pool_};
   std::map<StreamNumber, std::uint64_t> searching_;  // watches, each with the search for its newest key
   bool has_met_ledger_ = false;                      // between two blocks, while a key was followed
@@ -154,6 +157,7 @@ class ShopEvents {
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
   std::vector<MissedPayment> missed_;
+  std::set<std::uint64_t> undenied_;  // the heights of those that a peer may yet send
   std::vector<std::pair<Fingerprint, Minute>>
       unnoted_;                                      // until `start`: a crash kept these from `note_passed`
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
