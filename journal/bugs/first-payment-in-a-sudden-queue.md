@@ -17,6 +17,8 @@ These ran on seed 81, and `black-holes` with 2,100 nodes. `3eaa16d8` has the las
 | for any answer to a question 0.25 s later | 12.4% | 1.18 / 3.3 s |
 | for the tallies, as after an earlier payment | 8.8% | 3.19 / 5.6 s |
 
+On the fresh seeds 7201 to 7205, spies then named 13.3 to 14.7% in the spike, and 9.6 to 11.1% in `uneven-delays`.
+
 **Cost.** A tenth of a second at p99 among black holes.
 
 **What is left.** Spies who hold back just this payment still bring on the second hop. Only the last row stops that, since the sender sees the same as with a black hole. It triples the p99.

@@ -14,5 +14,6 @@ And the seconds before a silence is noticed counted against a payment's waits, s
 **Cost.** Such a payment may wait 1.5 s longer, as after any outage.
 
 A line that [returns only for moments](flapping-line-third-hop.md) needed a further fix.
+After that, one run of the check's script on a crowded machine had a third hop for 2 payments of 36. Two further runs had none, and the cause was not traced.
 
 **Test.** `Hearing.AfterAShortOutage…`, and the story `four_seconds_without_a_line`.
