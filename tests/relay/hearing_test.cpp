@@ -43,6 +43,7 @@ struct HeardSender : Star {
     hop.out.tamper = [this, &hop, why](wire::Message& message) {
       const auto* stem = std::get_if<wire::Stem>(&message);
       if (stem == nullptr) return true;
+      swallowed += stem->transactions.size();
       if (why)
         hop.back.in_flight.push_back(
             {network.time(), wire::Declined{*why, offer_of(stem->transactions).ids}});
@@ -77,6 +78,7 @@ struct HeardSender : Star {
 
   std::vector<TestNode*> others = hubs;
   std::vector<TestLink*> hops;
+  std::size_t swallowed = 0;
 };
 
 TEST(Hearing, ASenderWhoseBlockIsLateShowsWhatThatHasSettledToNoPeerAndBlamesNobody) {
@@ -138,6 +140,17 @@ TEST(Hearing, AnOldRefusalHoldsUpNoPaymentOfASenderWhoseChainHasStalled) {
   world.tell_others({});
   world.network.run(1s);
   EXPECT_TRUE(world.is_out(spend(9, 0)));
+}
+
+TEST(Hearing, HopsThatNameEverNewHeightsGetOneMoreCopyEach) {
+  HeardSender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, Why::kLedger);
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  for (std::uint64_t height = 1; height < 100; ++height, world.network.run(100ms)) {
+    for (TestLink* hop : world.hops) world.network.say(*hop, wire::Height{height});
+  }
+  EXPECT_TRUE(world.is_out(spend(1, 0)));
+  EXPECT_EQ(world.swallowed, 4);
 }
 
 // The payment is valid by the newest ledger, so its time runs.
@@ -241,8 +254,8 @@ TEST(Hearing, ALineThatReturnsForMomentsBringsOnNoThirdHop) {
   for (int returns = 1; returns <= 8; ++returns) EXPECT_FALSE(shown_after_an_outage(returns)) << returns;
 }
 
-TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
-  HeardSender world;
+// An outage holds back as much as the upload carries in 7 s.
+bool backlog_is_out_in_time(HeardSender& world, bool hop_swallows_its_end = false) {
   for (const auto& links : {world.feeds, world.hops}) {
     for (TestLink* link : links) world.network.hang_up(*link);
   }
@@ -250,7 +263,7 @@ TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
   for (std::uint64_t payer = 1; payer <= 3; ++payer)
     std::ranges::copy(spends(payer, 0, 1000), std::back_inserter(backlog));
   for (const RawTx& raw : backlog) {
-    ASSERT_TRUE(world.network.submit(world.leaf, raw));
+    EXPECT_TRUE(world.network.submit(world.leaf, raw));
     world.network.run(3ms);
   }
   Line upload{.bytes_per_second = backlog.size() * backlog.front().size() / 7};
@@ -258,10 +271,25 @@ TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
   for (const auto& links : {world.feeds, world.hops}) {
     for (TestLink* link : links) link->out.line = &upload;
   }
-  world.network.run(kPromised);
-  EXPECT_TRUE(world.hubs.front()->has(backlog));
+  world.network.run(5s);
+  for (TestLink* hop : world.hops) {
+    if (hop_swallows_its_end) world.corrupt(*hop, std::nullopt);
+  }
+  world.network.run(kPromised - 5s);
+  return world.hubs.front()->has(backlog);
+}
+
+TEST(Hearing, ABacklogThatTakesTheUploadLongerThanTheDeadlineIsShownToNoPeer) {
+  HeardSender world;
+  EXPECT_TRUE(backlog_is_out_in_time(world));
   for (const TestLink* feed : world.feeds)
     EXPECT_EQ(bodies_in(feed->out) + feed->out.all<wire::Stem>().size(), 0);
+}
+
+TEST(KnownIssue, HopsThatSwallowOnlyTheEndOfABacklogMakeNoneOfItLate) {
+  HeardSender world;
+  const bool in_time = backlog_is_out_in_time(world, /*hop_swallows_its_end=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
 }
 
 TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateThoughAllPeersButOneBackThem) {
