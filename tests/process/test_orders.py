@@ -513,6 +513,20 @@ class TestPythonClient:
         self.run(stage, "larkspur.Node(api, timeout=0.9).fees()")
         assert stage.servers[0].asked == ["fees"]
 
+    def test_a_signals_exception_as_the_book_is_closed_does_not_count_as_an_answer(self, stage):
+        source = (
+            "import contextlib, sys; real = larkspur.wallet.open_book\n"
+            "@contextlib.contextmanager\n"
+            "def interrupted(*given):\n"
+            "    with real(*given) as book: yield book\n"
+            "    sys.exit(143)\n"
+            "larkspur.wallet.open_book = interrupted\n"
+            f"larkspur.Wallet(larkspur.Key('{SEED}'), larkspur.Node(api), network='test', file=file).pay('{SHOP}', 25)"
+        )
+        assert self.run(stage, source).returncode == 143
+        stage.chain.block()
+        assert order_to_finish(stage.pay(25).said)
+
     @only("sync", *range(1, 6))
     def test_a_disk_error_is_raised_only_if_the_retry_pays_once(self, stage, sync):
         source = (

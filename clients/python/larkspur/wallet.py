@@ -5,7 +5,7 @@ docs/shops-and-wallets/orders.md has the rules, which the command line and the T
 
 import operator
 import os
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -44,7 +44,7 @@ class Wallet:
             raise ValueError(f"order must be a string of 1 to {LONGEST_ORDER_ID} bytes")
         text = memo.encode() if isinstance(memo, str) else memoryview(memo).tobytes()
         terms = bytes.fromhex(payee).hex(), operator.index(amount), text
-        with self._open() as book:
+        with ExitStack() as returning, self._open() as book:
             meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
             is_new = not book.spends_of(meant)
             try:
@@ -61,9 +61,9 @@ class Wallet:
             if not meant.finished or meant.may_be_unheard or newest.given_up:
                 newest.given_up = False  # it was paid after all
                 note_confirmations(self._backend, book, ledger)
-                book.finish(meant, may_be_unheard=not book.is_named(meant))
+                book.finish(meant, None if book.is_named(meant) else returning)
             self._listed.discard(meant.id)
-            return payment
+        return payment
 
     def unfinished(self) -> list[Payment]:
         """What earlier calls left. Give each to `pay` again, by its payee, amount, memo and `order`."""

@@ -9,7 +9,7 @@ import json
 import os
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -116,17 +116,21 @@ class Book:
         os.replace(f"{self._file}.new", self._file)
         _sync_folder(self._file.parent)
 
-    def finish(self, order: Order, may_be_unheard: bool = False) -> None:
-        """A call's last step. An error invites a retry, so there is none once the next call would find it finished."""
+    def finish(self, order: Order, returning: ExitStack | None = None) -> None:
+        """A call's last step. An error invites a retry, so there is none once the next call would find it finished.
+
+        `returning` ends as the call returns, if it matters whether its caller hears.
+        """
         handover = Handover(self._file, self.spends_of(order)[-1].payment)
-        with handover.around_last_save() if may_be_unheard else nullcontext():
-            order.finished = True
-            try:
-                self.save()
-            except OSError:
-                if self._file.read_text() != self._text():
-                    raise
-        if not may_be_unheard:
+        if returning:
+            returning.enter_context(handover.around_last_save())
+        order.finished = True
+        try:
+            self.save()
+        except OSError:
+            if self._file.read_text() != self._text():
+                raise
+        if not returning:
             handover.end()
 
     def _text(self) -> str:
