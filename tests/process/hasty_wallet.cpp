@@ -1,6 +1,6 @@
 // Loaded into an unchanged wallet with LD_PRELOAD. Its pauses take a fiftieth of their time, while its
 // timeouts stay as they are. It is killed at its Nth sync if $DIE_AT_SYNC is N.
-// $FAIL_AT_SYNC only makes that one fail.
+// $FAIL_AT_SYNC only makes that one fail. With $DIE_AT_EXIT, it is killed as it exits.
 // With $SLOW_LOOKUPS, a name takes longer to look up than a gateway may take to answer.
 #include <dlfcn.h>
 #include <netdb.h>
@@ -26,6 +26,10 @@ extern "C" int fsync(int file) {
   if (last != nullptr && count == std::atoi(last)) std::raise(SIGKILL);
   if (failing != nullptr && count == std::atoi(failing)) file = -1;
   return static_cast<int>(syscall(SYS_fsync, file));
+}
+
+[[gnu::destructor]] static void die_at_exit() {
+  if (std::getenv("DIE_AT_EXIT") != nullptr) std::raise(SIGKILL);
 }
 
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {

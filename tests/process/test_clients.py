@@ -347,8 +347,10 @@ def test_it_can_abort_a_fetch_that_holds_its_own_controller_weakly(installed):
     subprocess.run(["node", "--expose-gc", driver], check=True, timeout=60)
 
 
-def test_a_wait_ends_once_the_node_calls_its_payment_unknown(client, lone):
-    with FaultyProxy(lone, GET=[plain(200, json.dumps({"id": SHOP.hex(), "state": "unknown"}))]) as proxy:
+@pytest.mark.parametrize("status, more", [(200, {"state": "expired"}), (404, {"code": "not-found", "detail": "No."})])
+def test_a_wait_ends_once_the_node_calls_its_outcome_unknown(client, lone, status, more):
+    answer = json.dumps({"status": status, "outcome": "unknown"} | more)
+    with FaultyProxy(lone, GET=[plain(status, answer, "application/problem+json")]) as proxy:
         assert client.ask(proxy.api, "wait", payment=SHOP.hex(), payee=SHOP.hex(), amount=1) == error("Forgotten")
 
 

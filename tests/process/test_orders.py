@@ -125,6 +125,19 @@ class TestAProgramsEnd:
         assert stage.paid(25) != first
 
 
+@only("gateways", 0)
+@only("kind", "command-line", "python")
+def test_a_caller_that_fails_after_the_wallets_last_write_pays_once_without_an_id(stage, kind, request):
+    stage.env["DIE_AT_EXIT"] = "1"
+    assert not stage.call(*(["pay_and", "fail"] if kind == "python" else ["pay"]), SHOP, 25)[0]
+    del stage.env["DIE_AT_EXIT"]
+    stage.chain.block()
+    assert stage.chain.confirmed
+    stage.pay(25)
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue"))
+    assert len(stage.chain.posted) == 1
+
+
 def test_an_expired_payment_is_no_success_and_is_signed_again_with_its_nonce(stage):
     first = stage.fail_to_pay(25)
     stage.let_minutes_pass(22)

@@ -109,7 +109,8 @@ class Node:
 
     def transaction(self, payment_id: str) -> dict | None:
         """Its `state`, `covered_for_ms` and fields, or None if the node knows no such payment."""
-        return self._transaction(payment_id, _deadline(self._timeout))
+        answer = self._lookup(payment_id, _deadline(self._timeout))
+        return None if answer.get("code") == "not-found" else answer
 
     def state(self, payment_id: str) -> str:
         """Its `state` alone, or `unknown`."""
@@ -199,7 +200,8 @@ class Node:
         deadline, terms, all_fetched, watched_since = _deadline(timeout), {}, False, math.inf
         expired_by = time.monotonic() + LONGEST_LIFE_SECONDS
         while True:
-            payment = self._transaction(payment_id, deadline) or {}  # one that is on its way is unknown
+            answer = self._lookup(payment_id, deadline)
+            payment = answer if "state" in answer else {}  # one that is on its way is not found
             state = payment.get("state")
             status = self._get("/v1/status", deadline) if state == "expired" else None
             if state == "replaced":
@@ -220,7 +222,7 @@ class Node:
                 # 0 also means that it is not covered at all.
                 if state == "confirmed" or payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
                     return terms | payment
-            if state == "unknown":
+            if answer.get("outcome") == "unknown":
                 raise self._end_of_expired(payment_id, {}, deadline)
             if not payment and (time.time() >= terms["expiry"] * 60 if terms else time.monotonic() >= expired_by):
                 raise Forgotten(f"the node has forgotten payment {payment_id}; go by its events")
@@ -275,13 +277,14 @@ class Node:
                 doubt.note_refusal(payment.id)
         return [answer.get("id") or Refused(answer) for answer in answers]
 
-    def _transaction(self, payment_id, deadline):
+    def _lookup(self, payment_id, deadline):
+        """The transaction, or else the problem `not-found`."""
         try:
             return self._get(f"/v1/transactions/{quote(payment_id, safe='')}", deadline)
         except Refused as refused:
             if refused.code != "not-found":
                 raise
-            return None
+            return refused.problem
 
     def _get(self, target, deadline, body=None):
         def ask():

@@ -47,7 +47,9 @@ export interface Terms {
 /** It has the payment's fields while the node has its bytes. */
 export interface Transaction extends Partial<Terms> {
   id: string;
-  state: "relaying" | "seen" | "confirmed" | "replaced" | "expired" | "unknown";
+  state: "relaying" | "seen" | "confirmed" | "replaced" | "expired";
+  /** It has expired, and the node can't say whether a block took it. */
+  outcome?: "unknown";
   /** Of the block that confirmed it. */
   height?: number;
   conflicts: string[];
@@ -78,6 +80,7 @@ export interface Problem {
   detail: string;
   field?: string;
   min_fee?: number;
+  outcome?: "unknown";
 }
 
 /** All are for each byte. */

@@ -93,7 +93,7 @@ export class LarkspurNode implements Backend {
 
   /** Undefined if the node knows no such payment. */
   transaction(id: string): Promise<Transaction | undefined> {
-    return this.#transaction(id, this.#http.usualPatience());
+    return this.#lookUp(id, this.#http.usualPatience()).then(({ payment }) => payment);
   }
 
   async state(id: string): Promise<State> {
@@ -187,7 +187,7 @@ export class LarkspurNode implements Backend {
     let watchedSince = Infinity;
     const expiredBy = performance.now() + LONGEST_LIFE_MS;
     for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
-      const payment = await this.#transaction(id, until); // one that is on its way is unknown
+      const { payment, outcome } = await this.#lookUp(id, until); // one that is on its way is not found
       const status = payment?.state === "expired" ? JSON.parse(await this.#get("/v1/status", until)) : undefined;
       if (payment?.state === "replaced") throw new NotPaid(`payment ${id} is replaced`);
       // `confirmed` can follow `expired`, until the node has every block from before the expiry.
@@ -206,7 +206,7 @@ export class LarkspurNode implements Backend {
         if (payment && (payment.state === "confirmed" || (payment.covered_for_ms ?? 0) >= longEnough)) return { ...terms, ...payment };
       }
       const hasExpired = terms ? Date.now() >= terms.expiry * 60_000 : performance.now() >= expiredBy;
-      if (payment?.state === "unknown") throw await this.#endOfExpired(id, undefined, until);
+      if (outcome === "unknown") throw await this.#endOfExpired(id, undefined, until);
       if (!payment && hasExpired) throw new Forgotten(`the node has forgotten payment ${id}; go by its events`);
       if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet`);
     }
@@ -254,11 +254,12 @@ export class LarkspurNode implements Backend {
     });
   }
 
-  async #transaction(id: string, until: Patience): Promise<Transaction | undefined> {
+  async #lookUp(id: string, until: Patience): Promise<{ payment?: Transaction; outcome?: "unknown" }> {
     try {
-      return JSON.parse(await this.#get(`/v1/transactions/${encodeURIComponent(id)}`, until));
+      const payment: Transaction = JSON.parse(await this.#get(`/v1/transactions/${encodeURIComponent(id)}`, until));
+      return { payment, outcome: payment.outcome };
     } catch (error) {
-      if (error instanceof Refused && error.code === "not-found") return undefined;
+      if (error instanceof Refused && error.code === "not-found") return { outcome: error.problem.outcome };
       throw error;
     }
   }

@@ -37,7 +37,7 @@ def pay_and(end, payee, amount):
         os._exit(0)
     while end == "linger":
         time.sleep(1)
-    sys.exit()
+    sys.exit("larkspur: the answer could not be saved" if end == "fail" else 0)
 
 
 def watch():
