@@ -2,7 +2,7 @@
 import type { Account, Fees, Transaction } from "./answers.js";
 import type { Payment } from "./payment.js";
 
-export type State = Transaction["state"];
+export type State = Transaction["state"] | "unknown";
 
 export interface Backend {
   account(key: string): Promise<Account>;
