@@ -29,7 +29,10 @@ def start_twice():
 
 
 def pay_and(end, payee, amount):
-    print(json.dumps(pay(payee, amount)), flush=True)
+    answer = pay(payee, amount)
+    if end == "fail":
+        sys.exit("larkspur: the answer could not be saved")
+    print(json.dumps(answer), flush=True)
     if end == "pay":
         given["again"] = True
         pay(payee, amount)
@@ -37,7 +40,7 @@ def pay_and(end, payee, amount):
         os._exit(0)
     while end == "linger":
         time.sleep(1)
-    sys.exit("larkspur: the answer could not be saved" if end == "fail" else 0)
+    sys.exit()
 
 
 def watch():
