@@ -29,7 +29,8 @@ Programs were always told to pass that list back when they start, so they go on 
 An outside check at `5e6c3161` showed that some sound programs never make the second note: they close their storage at once, or end by `exec`. Each later run then stopped at an order that nobody could prove any more.
 So the doubt ends with the payment's expiry, unless the wallet knows that the last sync never ended. Python knows that from one unsynced byte.
 TypeScript has no write but `setItem`. One that is killed inside its last leaves the same storage as one that closes it afterwards, so a late retry there can only pay again or stop such programs. It pays again, as it did before.
-That check also had an exit tear the late write of an asynchronous storage, which emptied the book. That note now has a name of its own.
+That check also had an exit tear the late write of an asynchronous storage, which emptied the book. That note now has a name of its own. Such a storage that ignores names gets neither note, and so no protection.
+A further check followed the refusal's advice after the expiry, and paid twice: the id was kept only while the doubt lasted. It is now saved before anybody is told it.
 
 A caller that dies after the second note has had its answer. If it had not saved that, only an id helps: the wallet can't see the caller's disk. For the command line, that includes the microseconds between its last write and its exit.
 

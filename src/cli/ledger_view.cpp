@@ -33,6 +33,9 @@ bool LedgerView::may_give_up(const NonceUse& use) const {
 
 bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
   const NonceUse& use = order.newest();
+  const WalletOrder* holder = book_.find(book_.holders.at(use.nonce).order);
+  if (!is_holder(use) && holder != nullptr && holder->newest().nonce == use.nonce && holder->confirmed())
+    return false;
   return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced;
 }
 

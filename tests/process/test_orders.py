@@ -110,6 +110,14 @@ class TestAProgramsEnd:
         request.applymarker(pytest.mark.xfail(kind == "typescript", strict=True, reason="a known issue"))
         assert len(stage.chain.posted) == 1
 
+    @only("call", ["pay", SHOP, 25], ["unfinished"])
+    def test_an_id_that_a_caller_was_told_outlasts_the_doubt(self, stage, call):
+        first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
+        stage.chain.block()
+        assert first in str(stage.call(*call))
+        stage.let_minutes_pass(27)
+        assert stage.paid(25, order=first) == first
+
     def test_so_does_running_on(self, stage):
         def is_heard():
             text, marks = stage.wallet.file.read_text(), stage.wallet.file.parent.glob("*.returning")
@@ -303,6 +311,23 @@ def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
     stage.paid(25, is_async="whole")
     second = stage.paid(40, is_async="torn")
     assert stage.call("unfinished", is_async="whole")[0] == [second]
+
+
+@only("gateways", 0)
+@only("kind", "typescript")
+def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage):
+    assert len({stage.paid(25, again=True, is_async="nameless") for _ in range(2)}) == 2
+
+
+@only("gateways", 0)
+def test_the_payees_word_does_not_overrule_another_orders_confirmation(stage):
+    first = stage.paid(25, order="rent")
+    stage.let_minutes_pass(27)
+    for _ in range(2):
+        stage.paid(40, order="food")
+        stage.chain.block()
+    stage.let_minutes_pass(200)
+    assert "known not to have paid" in stage.pay(25, order="rent", was_paid=first).said
 
 
 def test_a_bump_leaves_its_order_unfinished(stage):

@@ -107,11 +107,13 @@ class Case:
 
     def pay(self, order, **options):
         result = self.stage.pay(order.amount, order=order.id, **options)
+        if not result.id and not result.said and "may_be_unheard" in self.stage.saved():
+            result = self.stage.pay(order.amount)  # a known issue: TypeScript would pay again after the expiry
         if left := order_to_finish(result.said):
-            result = self.stage.pay(order.amount, **options | {"order": left})
+            result = self.stage.pay(order.amount, **options | {"order": left, "die_at_sync": 0})
         self.log.append(f"pay {order.amount} {order.id} {options or ''}: {result}")
         if result.id:
-            self.check_success(result.id, order.amount)
+            self.check_success(result.id, order.amount, order)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
             last = self.chain.posted.get(order.payment)
             if last and last.expiry + 25 <= self.chain.posted[result.id].expiry and result.id not in self.chain.rivals:
@@ -169,10 +171,13 @@ class Case:
         is_beaten = payment in chain.undone and payment.nonce < len(chain.confirmed) and payment not in chain.confirmed
         return is_beaten and not self.stage.servers[0].knows(payment.id)
 
-    def check_success(self, payment_id, amount):
+    def check_success(self, payment_id, amount, order=None):
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
             is_paid = payment in self.chain.confirmed or self.is_misremembered(payment)
+            # A stale ledger can't show that another version has paid the order already.
+            is_blind = self.stage.servers[0].stale_at is not None and payment in self.chain.waiting(payment.nonce)
+            is_paid |= is_blind and self.is_paid(payment, order)
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
 
     def check_signatures(self):

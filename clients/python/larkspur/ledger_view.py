@@ -43,6 +43,9 @@ class LedgerView:
 
     def may_be_forgotten(self, spend: Spend) -> bool:
         """Whether it has ended, and nothing shows that a block did not take it."""
+        holder = self._holders[spend.nonce]
+        if holder is not spend and holder.order.outcome in [it.id for it in holder.payments]:
+            return False
         return self.may_give_up(spend) and not self.is_dead(spend) and spend.order.outcome != REPLACED
 
     def check_clock(self, dead: Spend) -> None:

@@ -68,6 +68,7 @@ class Wallet:
     def unfinished(self) -> list[Payment]:
         """What earlier calls left. Give each to `pay` again, by its payee, amount, memo and `order`."""
         with self._open() as book:
+            book.keep_unheard_ids()
             left = [replace(spend.payment, order=spend.order.id) for spend in book.unfinished()]
             self._listed.update(payment.order for payment in left)
             return left
@@ -157,6 +158,7 @@ class Wallet:
             is_listed, is_named = order.id in self._listed, book.is_named(order)
             if (order.again or not again) and (is_listed or not is_named):
                 if is_named or (order.may_be_unheard and not is_listed):
+                    book.keep_unheard_ids()
                     why = "is for an equal order, whose caller may have had no answer. This may be its retry or not"
                     advice = f"so first finish the order {order.id}, which `unfinished` lists"
                     raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")

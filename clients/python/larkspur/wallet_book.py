@@ -98,6 +98,11 @@ class Book:
             and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
         ]
 
+    def keep_unheard_ids(self) -> None:
+        """Before a caller is told one. It must name its order even after the doubt has lapsed."""
+        if any(spend.order.may_be_unheard for spend in self.spends):
+            self.save()
+
     def prune(self, next_nonce: int, minute: int) -> None:
         """Forgets the orders that no call can name, and that say nothing of a nonce which still matters."""
         uses = Counter(spend.nonce for spend in self.spends)

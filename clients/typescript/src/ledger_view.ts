@@ -57,6 +57,8 @@ export class LedgerView {
 
   /** Whether it has ended, and nothing shows that a block did not take it. */
   mayBeForgotten(spend: Spend): boolean {
+    const holder = this.#holders.get(spend.nonce)!;
+    if (holder !== spend && holder.payments.some(({ id }) => id === holder.order.outcome)) return false;
     return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
   }
 

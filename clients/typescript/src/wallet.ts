@@ -71,7 +71,8 @@ export class Wallet {
 
   /** What earlier calls left, each with its order's id. Give each to `pay` again. */
   unfinished(): Promise<(Payment & { order: string })[]> {
-    return this.#book.open(() => {
+    return this.#book.open(async () => {
+      await this.#book.keepUnheardIds();
       const left = this.#book.unfinished().map(({ payment, order }) => ({ ...payment, order: order.id! }));
       for (const { order } of left) this.#listed.add(order);
       return left;
@@ -165,6 +166,7 @@ export class Wallet {
     const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished && !(again && spend.isOver(thisMinute())));
     const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
     if (meant && (this.#listed.has(meant.order.id) ? this.#book.isNamed(meant.order) : meant.order.mayBeUnheard)) {
+      await this.#book.keepUnheardIds();
       const why = "is for an equal order, whose caller may have had no answer. This may be its retry or not";
       throw new InDoubt(meant.payment.id, `${why}, so first finish the order ${meant.order.id}, which \`unfinished\` lists`);
     }
@@ -192,7 +194,7 @@ export class Wallet {
         newest.givenUp = false; // it was paid after all
         await noteConfirmations(ledger);
         // A page makes up its ids, and has nowhere else to keep them.
-        await this.#book.finish(order, !this.#book.isNamed(order) || this.#book.isInBrowser);
+        await this.#book.finish(order, this.#book.isInBrowser || (!this.#book.isNamed(order) && (await this.#book.canNoteHeard())));
       }
       this.#listed.delete(order.id);
       return payment;

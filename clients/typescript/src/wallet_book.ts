@@ -102,6 +102,17 @@ export class Book {
     return this.newestSpends().filter((spend) => (!spend.order.finished || spend.order.mayBeUnheard) && !isWithdrawn(spend));
   }
 
+  /** Before a caller is told one. It must name its order even after the doubt has lapsed. */
+  async keepUnheardIds(): Promise<void> {
+    if (this.spends.some((spend) => spend.order.mayBeUnheard)) await this.save();
+  }
+
+  /** An asynchronous storage that ignores names has no safe place for that note. */
+  async canNoteHeard(): Promise<boolean> {
+    const note = this.#storage.getItem(this.#name + HEARD);
+    return !(note instanceof Promise) || (await note) !== this.#stored;
+  }
+
   /** Forgets the orders that no call can name, and that say nothing of a nonce which still matters. */
   prune(nextNonce: bigint, minute: number): void {
     const holders = this.holders();

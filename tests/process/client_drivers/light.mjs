@@ -27,7 +27,7 @@ const storage = {
   },
 };
 if (given.is_async) {
-  const at = (name) => (name.endsWith(key.public) ? given.file : `${given.file}.${name}`);
+  const at = (name) => (name.endsWith(key.public) || given.is_async === "nameless" ? given.file : `${given.file}.${name}`);
   storage.getItem = (name) => readFile(at(name), "utf8").catch(() => null);
   storage.setItem = (name, text) => writeFile(at(name), hasAnswer && given.is_async === "torn" ? "" : text);
 }
