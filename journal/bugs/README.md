@@ -86,6 +86,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One wrong clock decided what had expired
 
+- [A gateway named its wrong clock's minute](gateway-named-its-wall-clock.md)
 - [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
 - [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
 - [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
@@ -110,6 +111,11 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An expired payment was delivered and forwarded](expired-stem.md)
 - [Expired own payments blocked their payers](expired-outbox-blocked-payers.md)
 - [Blocks without a time left a node with one clock](undated-blocks.md)
+- [After a start, a node acted on a time that nothing bore out](time-that-nothing-bore-out.md)
+- [Just after a fast clock was put back, a node still went by it](answers-just-after-a-clock-went-back.md)
+- [The judge held a shop's gap against a clock that its node did not go by](judge-went-by-an-overruled-clock.md)
+- [A shop's count ran while the evidence against it was queued](queued-evidence.md)
+- [An outbox file whose first write was torn stayed for ever](torn-outbox-file-stayed.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)
 - [A shop's stream said `seen` twice after the pool was removed](sale-seen-twice-after-a-refill.md)
@@ -117,6 +123,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A node judged by an old or missing ledger
 
+- [A gateway that got no blocks hid a payment, with no gap](gateway-without-blocks-hid-a-payment.md)
 - [A payer's higher nonces used up its balance, and the lowest was refused](payer-stuck-behind-higher-nonces.md)
 - [A half-sent block left the node `watching`](stalled-post-left-ledger-current.md)
 - [A node that was a block behind called a funded payer `unfunded`](unfunded-a-block-behind.md)
@@ -240,6 +247,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One version misread another's data
 
+- [After an upgrade, a sale's last `confirmed` still named a dropped block](upgrade-kept-a-dropped-block.md)
 - [An upgrade kept a `confirmed` that `3fb37f5` gave by missing a fork](upgrade-kept-a-missed-fork.md)
 - [An older node called a sound folder damaged](format-number.md)
 - [An upgrade hid a long absence](upgrade-hid-an-absence.md)

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "relay/admission/agreed_clock.hpp"
+#include "store/migrations/old_ledger.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 #include "tests/store/running_pool.hpp"
@@ -54,6 +55,30 @@ TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
 }
 
+// The snapshot is of another branch, on which nothing has spent the payment's nonce.
+TEST(KnownIssue, AnUpgradeTakesBackWhatAMissedForkHadConfirmed) {
+  FragileFolder folder;
+  const TxId paid = make({0}).id();
+  RecordFile blocks = RecordFile::draft(folder, "ledger-blocks-00000000000000000000");
+  const auto add_old_block = [&](std::uint64_t height, std::uint64_t after,
+                                 const std::vector<Confirmation>& ids) {
+    const std::uint32_t one = 1;
+    const std::uint32_t none = 0;
+    blocks.add(encode_fields(height, none, one, height, after, height, none, none, ids, none, none, false),
+               {});
+  };
+  add_old_block(1, 0, {{paid}});
+  add_old_block(5, 1, {});
+  blocks.sync();
+  RecordFile accounts = RecordFile::draft(folder, "ledger-accounts");
+  accounts.add(bytes_of(LedgerHead{5, 0, 1}), {});
+  accounts.sync();
+  MigrationLoss loss;
+  migrate_ledger_blocks({larkspur_chain(), folder, 1, loss});
+  const RunningPool node(folder);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.ledger.confirmed(paid)), "confirmed");
+}
+
 TEST(PoolPage, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {
   FragileFolder folder;
   RunningPool node(folder);
@@ -72,7 +97,7 @@ TEST(ExpiredEntries, AFloodUnderAFastClockDoesNotCloseThePool) {
   RunningPool(folder).pool.append(make({.serial = 0, .expiry = 100}), false);
   RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/1000);
   const Now wall{.minute = 121};
-  AgreedClock clock(wall, tuning::kClockProbation, {.minute = 90, .dated = true});
+  AgreedClock clock(wall, Settings{}, {.minute = 90, .dated = true});
   for (int block = 0; block < 3; ++block) clock.hear(wall, std::chrono::sys_seconds(90min), /*fresh=*/true);
   for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
   clock.follow({.time = Time(5min), .minute = 126});

@@ -47,8 +47,9 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
                          "It has a different block at that height. To replace that one, send `hash` and "
                          "`parent` with every block.");
     case kMissingPart:
-      return out_of_step(store, "missing-part",
-                         "It lacks an earlier part of this snapshot. Start again from part 1.");
+      return out_of_step(
+          store, "missing-part",
+          "It lacks an earlier part of this snapshot, or this one's number. Start again from `part` 1.");
     case kNoRoom:
       return HttpResponse::problem(
           503, "queue-full",
@@ -140,7 +141,7 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (!answer || answer->status == 204) {
     auto time = posted->block.time;
     if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - posts_.front().came_at);
-    hear_time_(time, !answer && !behind);
+    hear_time_(time, !answer && !behind, posts_.front().is_newest);
   }
   if (answer && (answer->status != 204 || !posted->block.since)) return finish(std::move(*answer));
   saving_ = Saving{};
