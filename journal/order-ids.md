@@ -44,5 +44,7 @@ It has lost requests and answers, kills at each sync, two callers, bumps, cancel
 | `a106f72f` | The even ones from 0 to 28, which use no ids | 28 of 45: 25 false successes, and 3 orders signed with two nonces |
 | These rules | 10 to 69 | 3 of 180, all of seed 15. That was the model's fault: its payee took an equal order's payment for this one's. |
 | `ad674401` | 1000 to 1333, which were fresh | 0 of 1,002 |
+| `db8238e5`, with wrong clocks, another copy of the key, and kills without ids | 5000 to about 5110 | At least 13 of about 330. Ten were bumps at a stale ledger of orders that were paid, which the judge now allows again. Three were [TypeScript's late retry](bugs/killed-as-pay-returned.md), which is open, and which the story now avoids. |
+| `02ce72ef` | 6000 to 6333, which were fresh | 0 of 1,002 |
 
 Its liar never lies about an account. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).
