@@ -110,6 +110,14 @@ class TestAProgramsEnd:
         request.applymarker(pytest.mark.xfail(kind == "typescript", strict=True, reason="a known issue"))
         assert len(stage.chain.posted) == 1
 
+    @only("call", ["pay", SHOP, 25], ["unfinished"])
+    def test_an_id_that_a_caller_was_told_outlasts_the_doubt(self, stage, call):
+        first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
+        stage.chain.block()
+        assert first in str(stage.call(*call))
+        stage.let_minutes_pass(27)
+        assert stage.paid(25, order=first) == first
+
     def test_so_does_running_on(self, stage):
         def is_heard():
             text, marks = stage.wallet.file.read_text(), stage.wallet.file.parent.glob("*.returning")
@@ -123,6 +131,19 @@ class TestAProgramsEnd:
         first = stage.call("pay_and", "linger", SHOP, 25, started=started)[0]["id"]
         stage.chain.block()
         assert stage.paid(25) != first
+
+
+@only("gateways", 0)
+@only("kind", "command-line", "python")
+def test_a_caller_that_fails_after_the_wallets_last_write_pays_once_without_an_id(stage, kind, request):
+    stage.env["DIE_AT_EXIT"] = "1"
+    assert not stage.call(*(["pay_and", "fail"] if kind == "python" else ["pay"]), SHOP, 25)[0]
+    del stage.env["DIE_AT_EXIT"]
+    stage.chain.block()
+    assert stage.chain.confirmed
+    stage.pay(25)
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue"))
+    assert len(stage.chain.posted) == 1
 
 
 def test_an_expired_payment_is_no_success_and_is_signed_again_with_its_nonce(stage):
@@ -290,6 +311,23 @@ def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
     stage.paid(25, is_async="whole")
     second = stage.paid(40, is_async="torn")
     assert stage.call("unfinished", is_async="whole")[0] == [second]
+
+
+@only("gateways", 0)
+@only("kind", "typescript")
+def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage):
+    assert len({stage.paid(25, again=True, is_async="nameless") for _ in range(2)}) == 2
+
+
+@only("gateways", 0)
+def test_the_payees_word_does_not_overrule_another_orders_confirmation(stage):
+    first = stage.paid(25, order="rent")
+    stage.let_minutes_pass(27)
+    for _ in range(2):
+        stage.paid(40, order="food")
+        stage.chain.block()
+    stage.let_minutes_pass(200)
+    assert "known not to have paid" in stage.pay(25, order="rent", was_paid=first).said
 
 
 def test_a_bump_leaves_its_order_unfinished(stage):
@@ -512,6 +550,20 @@ class TestPythonClient:
         stage.servers[0].busy_for = 99
         self.run(stage, "larkspur.Node(api, timeout=0.9).fees()")
         assert stage.servers[0].asked == ["fees"]
+
+    def test_a_signals_exception_as_the_book_is_closed_does_not_count_as_an_answer(self, stage):
+        source = (
+            "import contextlib, sys; real = larkspur.wallet.open_book\n"
+            "@contextlib.contextmanager\n"
+            "def interrupted(*given):\n"
+            "    with real(*given) as book: yield book\n"
+            "    sys.exit(143)\n"
+            "larkspur.wallet.open_book = interrupted\n"
+            f"larkspur.Wallet(larkspur.Key('{SEED}'), larkspur.Node(api), network='test', file=file).pay('{SHOP}', 25)"
+        )
+        assert self.run(stage, source).returncode == 143
+        stage.chain.block()
+        assert order_to_finish(stage.pay(25).said)
 
     @only("sync", *range(1, 6))
     def test_a_disk_error_is_raised_only_if_the_retry_pays_once(self, stage, sync):

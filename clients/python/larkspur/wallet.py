@@ -5,7 +5,7 @@ docs/shops-and-wallets/orders.md has the rules, which the command line and the T
 
 import operator
 import os
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -44,7 +44,7 @@ class Wallet:
             raise ValueError(f"order must be a string of 1 to {LONGEST_ORDER_ID} bytes")
         text = memo.encode() if isinstance(memo, str) else memoryview(memo).tobytes()
         terms = bytes.fromhex(payee).hex(), operator.index(amount), text
-        with self._open() as book:
+        with ExitStack() as returning, self._open() as book:
             meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
             is_new = not book.spends_of(meant)
             try:
@@ -61,13 +61,14 @@ class Wallet:
             if not meant.finished or meant.may_be_unheard or newest.given_up:
                 newest.given_up = False  # it was paid after all
                 note_confirmations(self._backend, book, ledger)
-                book.finish(meant, may_be_unheard=not book.is_named(meant))
+                book.finish(meant, None if book.is_named(meant) else returning)
             self._listed.discard(meant.id)
-            return payment
+        return payment
 
     def unfinished(self) -> list[Payment]:
         """What earlier calls left. Give each to `pay` again, by its payee, amount, memo and `order`."""
         with self._open() as book:
+            book.keep_unheard_ids()
             left = [replace(spend.payment, order=spend.order.id) for spend in book.unfinished()]
             self._listed.update(payment.order for payment in left)
             return left
@@ -157,6 +158,7 @@ class Wallet:
             is_listed, is_named = order.id in self._listed, book.is_named(order)
             if (order.again or not again) and (is_listed or not is_named):
                 if is_named or (order.may_be_unheard and not is_listed):
+                    book.keep_unheard_ids()
                     why = "is for an equal order, whose caller may have had no answer. This may be its retry or not"
                     advice = f"so first finish the order {order.id}, which `unfinished` lists"
                     raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")

@@ -9,7 +9,7 @@ import json
 import os
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -98,6 +98,11 @@ class Book:
             and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
         ]
 
+    def keep_unheard_ids(self) -> None:
+        """Before a caller is told one. It must name its order even after the doubt has lapsed."""
+        if any(spend.order.may_be_unheard for spend in self.spends):
+            self.save()
+
     def prune(self, next_nonce: int, minute: int) -> None:
         """Forgets the orders that no call can name, and that say nothing of a nonce which still matters."""
         uses = Counter(spend.nonce for spend in self.spends)
@@ -116,17 +121,21 @@ class Book:
         os.replace(f"{self._file}.new", self._file)
         _sync_folder(self._file.parent)
 
-    def finish(self, order: Order, may_be_unheard: bool = False) -> None:
-        """A call's last step. An error invites a retry, so there is none once the next call would find it finished."""
+    def finish(self, order: Order, returning: ExitStack | None = None) -> None:
+        """A call's last step. An error invites a retry, so there is none once the next call would find it finished.
+
+        `returning` ends as the call returns, if it matters whether its caller hears.
+        """
         handover = Handover(self._file, self.spends_of(order)[-1].payment)
-        with handover.around_last_save() if may_be_unheard else nullcontext():
-            order.finished = True
-            try:
-                self.save()
-            except OSError:
-                if self._file.read_text() != self._text():
-                    raise
-        if not may_be_unheard:
+        if returning:
+            returning.enter_context(handover.around_last_save())
+        order.finished = True
+        try:
+            self.save()
+        except OSError:
+            if self._file.read_text() != self._text():
+                raise
+        if not returning:
             handover.end()
 
     def _text(self) -> str:

@@ -29,7 +29,10 @@ def start_twice():
 
 
 def pay_and(end, payee, amount):
-    print(json.dumps(pay(payee, amount)), flush=True)
+    answer = pay(payee, amount)
+    if end == "fail":
+        sys.exit("larkspur: the answer could not be saved")
+    print(json.dumps(answer), flush=True)
     if end == "pay":
         given["again"] = True
         pay(payee, amount)
