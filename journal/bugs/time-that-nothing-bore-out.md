@@ -31,7 +31,7 @@ An outside check of the second version, on real nodes, found five more.
 | --- | --- |
 | One old block bore out a clock that had stood still, and then overruled it when it was put right. | Only three blocks overrule. An agreement with the wall clock ends when that leaps. |
 | A restart carried on the time of a paused virtual machine, against the wall clock and old blocks. | Either of those puts it in doubt. |
-| A node in doubt was not `watching`, so after a boot in a halt no wallet could use a nonce again. | It is, and withholds only counts. `expired` comes as much later as the machine was off. |
+| A node in doubt was not `watching`, so after a boot in a halt no wallet could use a nonce again. | It is, and withholds only counts. That is half a cure: `expired` still comes as much later as the machine was off. |
 | An open ledger that had once had dated blocks waited for more. | It has no doubt. |
 | A clock 3 minutes slow refused everything after a boot in a halt. | Up to 5 minutes, the block's time is used. |
 
