@@ -68,10 +68,13 @@ def test_a_node_that_was_frozen_does_not_blame_peers_that_kept_talking(network, 
 
 
 def test_a_dialled_peer_pays_for_the_unfinished_frame_that_it_hangs_up_on_and_is_blamed_for_it(network):
+    hub = network.public()
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.settimeout(30)
-        home = network.home(flags=["--connect", f"127.0.0.1:{listener.getsockname()[1]}"])
+        # A node forgives a debt that most of its peers have, so it needs an honest one too.
+        home = network.home(hub, flags=["--connect", f"127.0.0.1:{listener.getsockname()[1]}"])
         with (peer := RawPeer.accept(listener)).socket:
+            wait_for(lambda: home.status()["peers"]["outbound"] == 2, "both links")
             for _ in range(26):  # all but 12 kB of what it may waste
                 peer.send(b"\x63" + bytes(60_000))
             peer.socket.sendall(b"\xff\xff" + bytes(65_000))
