@@ -14,4 +14,4 @@ The payer may be beyond the looser cap too. Or the node may not ask again for wh
 
 With a lag of 8 to 10 s the same payment is up to 2.2 s late at nodes that were both wiped and paused. That was not traced either.
 
-**Test.** `test_a_payment_that_was_over_the_cap…` is expected to fail.
+**Test.** `test_a_payment_that_was_over_the_cap…` was expected to fail, and now passes by chance.

@@ -23,6 +23,11 @@ def test_round_trips_of_a_second_among_traitors_make_no_payment_late():
     swarm("--lines --seed 1375")
 
 
+# It passes since stems take other routes, and so do 40 other seeds of its scenario. But its cause is not cured.
+def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
+    swarm("--shops --seed 14109502")
+
+
 # It passes by chance, and another run still shows that bug.
 def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
@@ -46,7 +51,7 @@ def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_sl
 # Other seeds still show each of these bugs.
 @pytest.mark.parametrize("flags", ["--shops --seed 12102793", "--shops --seed 212 --set network.pool_mb=0.1",
                                    "--uploads --lines --seed 1036", "--shops --seed 9210135", "--seed 63000796",
-                                   "--seed 63010533"])
+                                   "--seed 63010533", "--shops --seed 116 --set network.pool_mb=0.1"])
 def test_a_swarm_that_came_to_keep_every_promise_still_does(flags):
     swarm(flags)
 

@@ -11,11 +11,6 @@ def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@fails_by("late")
-def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
-    swarm("--shops --seed 14109502")
-
-
 @pytest.mark.parametrize("seed", [2, 4])
 @fails_by("late")
 def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
@@ -68,8 +63,7 @@ def test_a_payment_through_tor_is_in_time_though_two_honest_recipients_of_ninete
     swarm("--seed 702880 --set network.send_proxy=0.3")
 
 
-@pytest.mark.parametrize("seed", [pytest.param(116, marks=fails_by("refused_needlessly")),
-                                  pytest.param(299, marks=fails_by("late", "lost"))])
+@pytest.mark.parametrize("seed", [pytest.param(299, marks=fails_by("late", "lost"))])
 def test_pools_that_a_few_seconds_of_payments_fill_break_no_promise(seed):
     swarm(f"--shops --seed {seed} --set network.pool_mb=0.1")
 
