@@ -449,6 +449,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Cancelling an old payment cancelled another order](cancel-hit-another-order.md)
 - [Dropping `--fee` paid an order twice](dropped-fee-flag-paid-twice.md)
 - [A program that died as `pay` returned paid twice](killed-as-pay-returned.md)
+- [A cancellation ended the doubt about an unheard order](unheard-order-was-cancelled.md)
+- [A storage was judged by its reads, and used by its writes](half-asynchronous-storage.md)
 - [`wallet pay` offered to give up a payment that was still in the pool](live-payment-given-up.md)
 - [A newline in the payee made Python pay at every retry](newline-in-a-payee.md)
 - [The command line repeated an unconfirmed order at its own node](repeat-at-a-node-paid-again.md)

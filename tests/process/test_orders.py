@@ -315,8 +315,9 @@ def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
 
 @only("gateways", 0)
 @only("kind", "typescript")
-def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage):
-    assert len({stage.paid(25, again=True, is_async="nameless") for _ in range(2)}) == 2
+@pytest.mark.parametrize("storage", ["nameless", "nameless writes"])
+def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage, storage):
+    assert len({stage.paid(25, again=True, is_async=storage) for _ in range(2)}) == 2
 
 
 @only("gateways", 0)

@@ -8,7 +8,7 @@ from wallet_cases import failure_of
 
 
 @pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("seed", [*range(10), 70016])
 def test_a_wallet_pays_each_order_once_and_says_only_what_is_true(kind, seed, installed, tmp_path):  # noqa: F811
     if failure := failure_of(kind, seed, installed, tmp_path):
         pytest.fail(failure, pytrace=False)

@@ -153,7 +153,7 @@ class Wallet:
         left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
         # A program that always sets `again` has no other way to say that an order is new.
         recent = [spend for spend in equal[-1:] if not (again and spend.is_over(this_minute()))]
-        cancelled = [spend.order for spend in recent if not spend.order.finished]
+        cancelled = [spend.order for spend in recent if not spend.order.finished or spend.order.may_be_unheard]
         for order in sorted(left, key=lambda each: (book.is_named(each), each.again)) + cancelled:
             is_listed, is_named = order.id in self._listed, book.is_named(order)
             if (order.again or not again) and (is_listed or not is_named):

@@ -163,7 +163,7 @@ export class Wallet {
     const rank = ({ order }: Spend) => 2 * Number(this.#book.isNamed(order)) + Number(order.again);
     left.sort((one, other) => rank(one) - rank(other));
     // A program that always sets `again` has no other way to say that an order is new.
-    const cancelled = equal.slice(-1).filter((spend) => !spend.order.finished && !(again && spend.isOver(thisMinute())));
+    const cancelled = equal.slice(-1).filter((spend) => (!spend.order.finished || spend.order.mayBeUnheard) && !(again && spend.isOver(thisMinute())));
     const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
     if (meant && (this.#listed.has(meant.order.id) ? this.#book.isNamed(meant.order) : meant.order.mayBeUnheard)) {
       await this.#book.keepUnheardIds();

@@ -109,8 +109,9 @@ export class Book {
 
   /** An asynchronous storage that ignores names has no safe place for that note. */
   async canNoteHeard(): Promise<boolean> {
-    const note = this.#storage.getItem(this.#name + HEARD);
-    return !(note instanceof Promise) || (await note) !== this.#stored;
+    if (this.#savesAtOnce || (await this.#storage.getItem(this.#name + HEARD)) !== this.#stored) return true;
+    await this.save(); // a call that resumes an order may not have saved yet, and so can't tell
+    return this.#savesAtOnce;
   }
 
   /** Forgets the orders that no call can name, and that say nothing of a nonce which still matters. */

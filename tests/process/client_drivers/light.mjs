@@ -27,8 +27,8 @@ const storage = {
   },
 };
 if (given.is_async) {
-  const at = (name) => (name.endsWith(key.public) || given.is_async === "nameless" ? given.file : `${given.file}.${name}`);
-  storage.getItem = (name) => readFile(at(name), "utf8").catch(() => null);
+  const at = (name) => (name.endsWith(key.public) || /nameless/.test(given.is_async) ? given.file : `${given.file}.${name}`);
+  if (given.is_async !== "nameless writes") storage.getItem = (name) => readFile(at(name), "utf8").catch(() => null);
   storage.setItem = (name, text) => writeFile(at(name), hasAnswer && given.is_async === "torn" ? "" : text);
 }
 const backend = given.api ? new LarkspurNode(given.api, JUMPING_CLOCK ? { timeoutMs: 0 } : {}) : gateways;
