@@ -13,6 +13,8 @@
 **Fix.** A peer that delivers at any speed has until 27 s after the block. Peers that have sat on a request for 15 s count towards the half, while the line is calm and no source brings a backlog.
 A gap that a connected peer has not denied has `"awaited": true`. Its sales follow if they come.
 
+That takes one real answer. Without that condition, an older reproduction got a false gap in 11 runs of 16: after a flood, its only peer took 31 s to deliver.
+
 A new `reason` was rejected. Programs that know `missed-payments`, such as the example processor, would have taken it for a wider gap.
 
 **What is left.** A peer that pays the chain's fee for 4,000 bytes a second [still puts a gap off](stranger-put-off-gap.md). It looks exactly like an honest holder, whose payments the promise forbids to call a gap.

@@ -27,3 +27,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The fixes to answers](answers-fixes.md) | Unknown outcomes, parts of snapshots, and older programs |
 | [The fixes to stems](stems-fixes.md) | Witnesses, stems that come again, and gaps on thin lines |
 | [The second cures](second-cures.md) | What was changed after those five checks, at `ef0b7a02` |
+| [The last cures](last-cures.md) | Unheard orders, the payee's word, and changed checks, at `b652f526` |

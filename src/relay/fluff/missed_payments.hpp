@@ -19,9 +19,9 @@
 // that those bytes take on a very slow link, and never more than 10 s ahead. If they were slow, the others
 // are asked once more, so that no gap rests on old answers. These times run only while the node has peers and
 // its own line is not congested. Slow peers can fake congestion, so one prompt peer is enough for the asking
-// to go on. Nor can most peers put it off: those that have sat on a request for 15 s count towards the half.
-// One that delivers at any speed has until just before the shop's 30 s are over.
-// A gap that some peer has not denied says so, since only the time has run out.
+// to go on. Nor can most peers put it off: once one has answered, those that have sat on a request for 15 s
+// count towards the half. One that delivers at any speed has until just before the shop's 30 s are over. A
+// gap that some peer has not denied says so, since only the time has run out.
 //
 // A node with no peer reports no gap, since it can't tell whether a node in its reach holds the payment. The
 // asking starts afresh with its next peer. It waits in the same way while the disk has no room for a sale's

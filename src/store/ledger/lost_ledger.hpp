@@ -1,7 +1,7 @@
 // Sees to it that the chain hears of a reset that damage has forced.
 //
-// A snapshot with no parent does not say what it builds on. It may have been made for the old ledger, and lack
-// most accounts. So it is refused until the ledger has a block, or the operator has removed the note.
+// A snapshot with no parent does not say what it builds on. It may have been made for the old ledger, and
+// lack most accounts. So it is refused until the ledger has a block, or the operator has removed the note.
 #pragma once
 
 #include "larkspur/ledger.hpp"
