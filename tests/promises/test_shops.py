@@ -203,6 +203,7 @@ async def test_a_gap_that_a_peer_has_not_denied_says_so_also_after_a_restart(ben
     await gaps(shop)
     peer = await bench.peer(shop, listens=True)
     peer._answer = lambda *_: None
+    await bench.peer(shop, listens=True)  # No gap comes until some peer has denied it.
     await tell(shop, 2, wallet, 10**5, 2, [id_of(wallet.pay(payee=SHOP))], **link(2, 1))
     (gap,) = await until(lambda: gaps(shop), 30, "a gap")
     shop.kill()
