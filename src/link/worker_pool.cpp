@@ -91,7 +91,8 @@ bool WorkerPool::begin(const JobPtr& job) {
   if (hand_over && unfinished_ >= threads_.size()) add_thread();
   if (!hand_over || threads_.empty()) {
     carry_out({&job, 1});
-    add_load(now, job->cost);
+    // One slow job proves no heavy load. On a virtual machine, its time may include the host's own work.
+    add_load(now, std::min(job->cost, std::max(kLightBurst / 2, std::exchange(last_cost_, job->cost))));
     return true;
   }
   {

@@ -92,6 +92,7 @@ class WorkerPool {
   std::size_t most_threads_;
   std::size_t unfinished_ = 0;  // jobs
   TokenBucket load_;
+  Duration last_cost_{};  // of a job that the event loop did
   Time roused_at_ = kLongAgo;
   bool rouse_posted_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // for what is posted and has not run

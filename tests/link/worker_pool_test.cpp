@@ -59,6 +59,24 @@ TEST(WorkerPool, AForgeryEndsItsOwnJobAndNoOtherThatSharesItsLanes) {
   EXPECT_EQ(forged[8].verdict(), std::nullopt);
 }
 
+// A virtual machine charges a thread for the time in which its host ran something else.
+TEST(WorkerPool, OneJobThatSeemedSlowIsNoHeavyLoadButARunOfThemIs) {
+  GatedChain chain{8};
+  boost::asio::io_context io;
+  WorkerPool workers(io, chain, 1);
+  const auto client = std::make_shared<WorkerPool::Client>(kInbound);
+  const auto slow = [] {
+    const Duration until = thread_cpu_time() + 8ms;
+    while (thread_cpu_time() < until) continue;
+  };
+  const auto done_at_once = [&] { return workers.run(client, slow, [] {}); };
+  EXPECT_TRUE(done_at_once());
+  EXPECT_TRUE(done_at_once());
+  int more = 0;
+  while (more < 200 && done_at_once()) ++more;
+  EXPECT_LT(more, 200);
+}
+
 TEST(WorkerPool, RunsEachTaskOnceOnAWorkerAndReportsItOnTheLoop) {
   StuckPool pool(4);
   const auto client = std::make_shared<WorkerPool::Client>(kInbound);
