@@ -6,10 +6,11 @@
 
 **Cause.** The lab took a node's planned skew out of each entry's `at_ms`. But a node whose clock is over a minute off goes by the blocks' time, and has taken it out already.
 
-**Fix.** The interfaces now say which clock `at_ms` is. Where blocks may overrule a node's clock, the lab does not believe its claims: an entry counts from when the lab first read it.
+**Fix.** The interfaces now say which clock `at_ms` is. Where blocks may overrule a node's clock, an entry whose claim fits the chain's time counts from when the lab first read it.
 Only one that the node took just before a pause or a crash, too late to be read, counts from that stop.
+Any other claim is held to the node's own clock, like every node's. The first fix believed no claim of such a node, and so checked none.
 Taking the claim as true time was turned down. The chain's time is up to seconds slow, so that would have excused seconds of lateness.
 
-**Cost.** Such a node's deliveries seem up to half a second later than they were. Nothing checks that its entries show within a second of their `at_ms`.
+**Cost.** Such a node's deliveries seem up to half a second later than they were. A claim by the chain's time is checked only to within 25 s, since that clock is as slow as the blocks are late.
 
-**Test.** `test_nodes_that_go_by_the_chains_time…` in tests/process/test_testnet.py.
+**Test.** `test_nodes_that_go_by_the_chains_time…` and `test_a_node_whose_times_fit_neither…` in tests/process/test_testnet.py.

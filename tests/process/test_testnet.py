@@ -159,15 +159,29 @@ def test_a_node_whose_syncs_do_nothing_fails_a_power_loss_but_not_a_crash(lab):
     assert lab.result()["violations"]["lost"] > 0 or lab.result()["violations"]["duplicate"] > 0
 
 
-def test_nodes_that_go_by_the_chains_time_are_judged_in_true_time(lab):
+def wrong_clocks_on_a_chain(seed):
     chain = '[chain]\ninterval = 2\nledger = "chain"\nconfirms_after = 50\n'
-    lab.run_without_violations("seed = 1\n" + TINY + "clock_skew = 180\n" + chain + "[[load]]\nseconds = 8\nrate = 10\n")
+    return f"seed = {seed}\n" + TINY + "clock_skew = 180\n" + chain + "[[load]]\nseconds = 8\nrate = 10\n"
+
+
+def with_slow_clock(lab, seconds):
+    shim = 'LD_PRELOAD="$(dirname "$0")/liblarkspur-shim.so" ASAN_OPTIONS=verify_asan_link_order=0'
+    return lab.with_node_replaced(f'{shim} LARKSPUR_SHIM_SKEW_MS={-1000 * seconds} exec "$NODE" "$@"')
+
+
+def test_nodes_that_go_by_the_chains_time_are_judged_in_true_time(lab):
+    lab.run_without_violations(wrong_clocks_on_a_chain(1))
+
+
+def test_a_node_whose_times_fit_neither_its_clock_nor_the_chain_fails(lab):
+    # On this seed every clock is meant to be far off.
+    lab.start(wrong_clocks_on_a_chain(1), with_slow_clock(lab, 40))
+    lab.finish(1)
+    assert any(lab.result()["violations"].values())
 
 
 def test_a_node_that_backdates_its_deliveries_fails(lab):
-    shim = 'LD_PRELOAD="$(dirname "$0")/liblarkspur-shim.so" ASAN_OPTIONS=verify_asan_link_order=0'
-    program = lab.with_node_replaced(f'{shim} LARKSPUR_SHIM_SKEW_MS=-3000 exec "$NODE" "$@"')
-    lab.start(TINY + load(3, 50), program)
+    lab.start(TINY + load(3, 50), with_slow_clock(lab, 3))
     assert "had not shown by" in lab.finish(1)
     assert lab.result()["violations"]["late"] > 0
 

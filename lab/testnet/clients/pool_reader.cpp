@@ -76,18 +76,19 @@ void PoolReader::take_turn() {
 }
 
 // `at_ms` is by the clock that the node goes by. If its own is far off, that may be the chain's, which is
-// seconds slow. Such a node's claims are not believed, and an entry counts from when it was first seen here.
+// seconds slow. An entry whose claim fits the chain's time counts from when it was first seen here. Any other
+// claim is held to the node's own clock.
 Duration PoolReader::true_time(std::uint64_t seq, Duration claimed) {
   const Duration skew = shared_.plan.nodes[node_].clock_skew;
   if (shared_.plan.scenario.chain.interval == 0 || std::chrono::abs(skew) < tuning::kClocksAgreeAgain)
     return claimed - skew;
-  const Duration now = shared_.stopwatch.now();
-  const auto before_the_stop = [&](Duration at) {
-    return at < stopped_at_ && at > read_through_.load() - tuning::kChainTimeJitter;
-  };
-  const bool was_unread = read_through_.load() > Duration::min() && read_through_.load() < stopped_at_ &&
-                          (before_the_stop(claimed) || before_the_stop(claimed - skew));
-  return first_seen_.try_emplace({seq, claimed}, was_unread ? stopped_at_ : now).first->second;
+  const Duration now = shared_.stopwatch.now(), read_through = read_through_;
+  const bool by_the_chain =
+      claimed < now + tuning::kChainTimeJitter && claimed + tuning::kClocksAgreeAgain / 2 > read_through;
+  const bool was_unread = read_through > Duration::min() && read_through < stopped_at_ &&
+                          claimed < stopped_at_ && claimed + tuning::kChainTimeJitter > read_through;
+  const Duration seen = was_unread ? stopped_at_ : now;
+  return first_seen_.try_emplace({seq, claimed}, by_the_chain ? seen : claimed - skew).first->second;
 }
 
 std::pair<PoolHistory::Entry, TxId> PoolReader::parse(const json::value& entry) {
