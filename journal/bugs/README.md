@@ -244,6 +244,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
 - [A shop's own events filled a short disk, and the node stopped at every start](sales-filled-a-short-disk.md)
 - [A node with a short disk used up its allowance at every peer](short-disk-used-up-its-allowance.md)
+- [A gateway's slow disk raised no alert](gateways-slow-disk-raised-no-alert.md)
 
 ## One version misread another's data
 
@@ -441,6 +442,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An old order was called paid because its nonce was spent](forgotten-order-called-paid.md)
 - [A paid order was called not paid, since its bump had lost](beaten-bump-meant-not-paid.md)
 - [With a slow clock, a wallet reported payments behind an expired nonce](slow-clock-paid-behind-a-gap.md)
+- [A mistaken `--was-paid` left two orders paid by one nonce](mistaken-word-left-two-orders-paid.md)
+- [A wallet kept a confirmation that an unseen fork had undone](unseen-fork-left-an-order-paid.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -488,6 +491,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A light wallet with a fast clock showed no payment to it, and no gap](fast-clock-hid-arrivals.md)
 - [An own gateway that got no blocks overruled two that said `confirmed`](stale-gateway-overruled-two.md)
 - [Through a proxy, the wallet struck out gateways that shared a port](proxy-struck-out-gateways.md)
+- [Three gateways that swallowed a payment made it late](three-swallowers-made-a-payment-late.md)
+- [On a thin line, a light wallet showed each payment to more gateways](thin-line-showed-payments-to-the-stand-in.md)
 
 ## A client's waits or bounds were wrong
 
@@ -515,6 +520,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [After a change of nodes, a removed key's sale had neither an end nor a gap](removed-keys-sale-was-lost.md)
 - [`Watch` stayed at a node whose chain repeated its last block](watch-stayed-at-a-stuck-chain.md)
 - [`Watch` never took a spare that got each block a little later](watch-never-took-a-late-spare.md)
+- [A spare keeps a key that was removed just before a restart](spare-keeps-a-removed-key.md)
 
 ## The suggested fee was wrong
 

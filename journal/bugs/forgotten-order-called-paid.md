@@ -13,7 +13,7 @@ Through gateways it uses the prefix that the checker has seen already. A longer 
 The only way out of a doubt was to give the order up, which pays again. `--was-paid` and `mark_paid` are the other.
 
 The model then found a confirmation that outlived a fork which the wallet had seen. Every call now forgets the outcomes of payments that are open again. If only a stale ledger has the nonce unspent, the call fails and the note stays.
-A fork that comes and is forgotten between two calls leaves no trace at any node.
+A fork between two calls [needed a trace at the node](unseen-fork-left-an-order-paid.md).
 
 An outside check at `5e6c3161` found three faults in the payee's word. `mark_paid` finished the order, so the same call without an id paid again: only `pay` finishes it now.
 An order that was given up and then found paid stayed unfinished, and swallowed each equal one. And the word was refused once a lying gateway had had the nonce signed again.

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Span kFirstCheck{1500ms, 3s};
 constexpr std::array<Duration, 4> kChecksAfterFirst{0s, 1s, 3s, 5s};
+constexpr std::size_t kPatientChecks = 3;  // after which all the remaining carriers get it at once
 // Places in a wallet's list. The others only check.
 constexpr std::array<std::size_t, 4> kCarriers{0, 2, 4, 5};
 
@@ -34,11 +35,12 @@ bool LightWallets::reaches(NodeIndex wallet, NodeIndex gateway, Duration at) con
 void LightWallets::post(Duration now, Errand errand, Mailbag& mailbag) {
   const NodeIndex wallet = stage_.plan.submissions[errand.tx].node;
   const std::vector<NodeIndex>& gateways = stage_.plan.nodes[wallet].gateways;
+  bool is_given = false;
   while (errand.posts < kCarriers.size() && kCarriers.at(errand.posts) < gateways.size()) {
     const NodeIndex gateway = gateways[kCarriers.at(errand.posts++)];
-    const bool is_asked_first = errand.checks > 0;
-    // After TCP's handshake, and any question.
-    const Duration arrives = now + (is_asked_first ? 5 : 3) * stage_.latency(wallet, gateway);
+    const bool is_asked_first = errand.checks > 0 && !is_given;
+    // After TCP's handshake, and any question or earlier post.
+    const Duration arrives = now + (is_given ? 9 : is_asked_first ? 5 : 3) * stage_.latency(wallet, gateway);
     if (!reaches(wallet, gateway, arrives)) continue;
     if (is_asked_first && errand.listed_by.test(errand.posts - 1)) return;
     Answer& answer = stage_.record.answer(errand.tx);
@@ -59,8 +61,10 @@ void LightWallets::post(Duration now, Errand errand, Mailbag& mailbag) {
                     .kind = Packet::Kind::kGuest,
                     .message = wire::Stem{{stage_.catalogue.raw(errand.tx)}}});
     }
-    return plan_check(errand);
+    is_given = true;
+    if (errand.checks < kPatientChecks) break;
   }
+  if (is_given) plan_check(errand);
 }
 
 void LightWallets::plan_check(Errand errand) {

@@ -174,6 +174,12 @@ class ApiClient::Exchange {
 
   Answer read_document() {
     await_http([&](auto& stream, auto done) { http::async_read(stream, input_, parser_, done); });
+    // The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut.
+    if (std::string& body = parser_.get().body();
+        error_ && request_.target().starts_with("/v1/ids") && body.find('}') != std::string::npos) {
+      body.erase(body.rfind('}')).append(R"(}],"more":true})");
+      error_ = {};
+    }
     if (error_) return no_answer();
     const unsigned status = parser_.get().result_int();
     json::value document = json::parse(parser_.get().body(), error_);
@@ -191,6 +197,8 @@ class ApiClient::Exchange {
     if (client_.is_gateway_) refusal.message = quoted_from(address_, refusal.message);
     if (!client_.is_gateway_ && status == 401)
       refusal.message += " Give --data, or --token-file with a copy of it.";
+    if (!client_.is_gateway_ && fields->contains("height"))
+      refusal.height = fields->at("height").to_number<std::uint64_t>();
     if (status == 402 && !client_.is_gateway_)
       refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
     return tl::unexpected(std::move(refusal));

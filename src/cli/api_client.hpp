@@ -22,6 +22,7 @@ struct ApiError {
   std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
   std::string code;                      // empty unless the node itself answered, and not a proxy before it
   std::chrono::seconds retry_after{};
+  std::optional<std::uint64_t> height{};  // of the ledger, if the refusal rests on that
 
   // Whether the node surely did not take what this request carried. Only three 503s say so.
   bool is_final() const {

@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr std::chrono::milliseconds kEarliestCheck = 1500ms, kLatestCheck = 3s;
 constexpr std::chrono::milliseconds kSecondCheck = 1s, kCheckAfterResend = 2s;
 constexpr int kDeliveryRounds = 4;
+constexpr int kPatientRounds = 2;         // after which there is no time to try one carrier after another
 constexpr int kEnoughRefusals = 2;        // more carriers would only learn whose it is
 constexpr unsigned kMostPrefixBits = 12;  // right for 60,000 payments a second
 constexpr unsigned kWholeIdBits = 8 * sizeof(TxId);
@@ -161,7 +162,7 @@ tl::expected<boost::json::object, ApiError> GatewayBackend::account_of(const Pub
     return account && account->contains("watching") && account->at("watching") == false;
   };
   const auto ask = [&] {
-    const auto answer = ask_own(target);
+    const auto answer = ask_own(target, {});
     accountant_ = own_.value_or(Quote()).from;
     return read_answer(gateways_[accountant_], answer, read);
   };
@@ -257,7 +258,9 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
   };
   const auto first_check = kEarliestCheck + randombytes_uniform((kLatestCheck - kEarliestCheck) / 1ms) * 1ms;
   for (int round = 0; round < kDeliveryRounds; ++round) {
-    const bool is_last_carrier = !hand_on(delivery, payment, kind) || delivery.waiting.empty();
+    const auto is_last = [&] { return !hand_on(delivery, payment, kind) || delivery.waiting.empty(); };
+    bool is_last_carrier = is_last();
+    while (round >= kPatientRounds && !is_last_carrier) is_last_carrier = is_last();
     if (!delivery.is_taken) break;
     const bool is_out = round == 0 ? is_out_after(first_check) || is_out_after(kSecondCheck)
                                    : is_out_after(kCheckAfterResend);

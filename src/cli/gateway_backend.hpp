@@ -50,8 +50,7 @@ class GatewayBackend final : public WalletBackend {
   tl::expected<Address, ApiError> own_gateway();
   // Whose word the last `terms` took for the account.
   const Address& accountant() const { return gateways_[accountant_].address(); }
-  // Asks the own gateway, which may take `wait` longer than usual.
-  ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait = {});
+  ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) override;
 
  private:
   using Places = std::vector<std::size_t>;  // in `gateways_`

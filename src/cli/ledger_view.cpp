@@ -3,11 +3,19 @@
 #include <fmt/format.h>
 
 #include <ranges>
+#include <thread>
 
 #include "chain/spends_by_nonce.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
+namespace {
+
+constexpr std::chrono::seconds kBlockLag{5};  // that a block may take to reach a node which is `watching`
+constexpr const char* kLedgerBehind =
+    "ledger-behind: the ledger may be old. Nothing was paid. Try again once it has caught up.";
+
+}  // namespace
 
 bool LedgerView::Sent::is_on_its_way() const {
   return (state == "relaying" || state == "seen") && payment.header().expiry > read_clocks().minute;
@@ -31,12 +39,18 @@ bool LedgerView::may_give_up(const NonceUse& use) const {
   return backend_.is_trusted() ? is_spent(use) || use.expiry <= terms_.minute : is_over(use);
 }
 
+bool LedgerView::is_beaten(const WalletOrder& order, std::uint64_t nonce) const {
+  return std::ranges::any_of(book_.orders, [&](const WalletOrder& other) {
+    const auto has_it = [&](const NonceUse& use) { return use.nonce == nonce && other.has_won(use); };
+    return other.id != order.id && other.outcome == WalletLine::Kind::kConfirmed &&
+           std::ranges::any_of(other.attempts, has_it);
+  });
+}
+
 bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
   const NonceUse& use = order.newest();
-  const WalletOrder* holder = book_.find(book_.holders.at(use.nonce).order);
-  if (!is_holder(use) && holder != nullptr && holder->newest().nonce == use.nonce && holder->confirmed())
-    return false;
-  return may_give_up(use) && !is_dead(use) && order.outcome != WalletLine::Kind::kReplaced;
+  return may_give_up(use) && !is_beaten(order, use.nonce) && !is_dead(use) &&
+         order.outcome != WalletLine::Kind::kReplaced;
 }
 
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
@@ -63,6 +77,12 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
     states[payment.id()] = *state;
     if (*state == "confirmed") return save(kConfirmed, payment);
   }
+  for (const NonceUse& use : order.attempts) {
+    if (!is_spent(use)) continue;
+    if (const Outcome asked = ask_about_rivals(use); !asked) return tl::unexpected(asked.error());
+    if (order.has_won(use) && is_beaten(order, use.nonce))
+      order.outcome = kUnsettled;  // as the file now says
+  }
   const auto noted = order.confirmed();
   // One that is replaced may have lost to another of them, which nodes have forgotten.
   const auto is_replaced = [&](const RawTx& payment) { return states[payment.id()] == "replaced"; };
@@ -72,7 +92,24 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
   if (noted && terms_.chained && !is_spent(order.newest()))
     return tl::make_unexpected(
         "ledger-behind: the payment was confirmed, but a ledger that may be old has its nonce unspent.");
-  return states;
+  if (!noted || order.outcome != kConfirmed) return states;
+  const auto was_undone = backend_.was_undone(*noted);
+  if (!was_undone) return tl::unexpected(was_undone.error().message);
+  return *was_undone ? save(kUnsettled, *noted) : states;
+}
+
+Outcome LedgerView::ask_about_rivals(const NonceUse& use) {
+  for (WalletOrder& other : book_.orders) {
+    if (other.id == use.order || std::ranges::count(other.attempts, use.nonce, &NonceUse::nonce) == 0)
+      continue;
+    for (const RawTx& payment : other.payments()) {
+      if (payment.header().conflict_key != use.nonce) continue;
+      const auto state = backend_.state_of(payment.id());
+      if (!state) return tl::unexpected(state.error().message);
+      if (*state == "confirmed") return save_outcome(other, WalletLine::Kind::kConfirmed, payment);
+    }
+  }
+  return {};
 }
 
 Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) {
@@ -108,7 +145,7 @@ Outcome LedgerView::save_confirmations(std::string_view but_order) {
   return lines.empty() ? Outcome() : wallet_.add(lines);
 }
 
-Outcome LedgerView::check_acceptable(const Payment& payment) const {
+Outcome LedgerView::check_acceptable(const Payment& payment) {
   const Coins least =
       Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + payment.memo.size());
   if (!backend_.is_trusted() && payment.fee < least)
@@ -117,26 +154,41 @@ Outcome LedgerView::check_acceptable(const Payment& payment) const {
   if (const std::int64_t expiry = payment.expiry - terms_.minutes_ahead;
       expiry < range.earliest || expiry > range.latest)
     return tl::make_unexpected("the gateways' time is far from this machine's. Check the clock.");
-  if (!terms_.chained) return {};
+  return terms_.chained ? check_funds(payment) : Outcome();
+}
+
+bool LedgerView::covers(const Payment& payment) const {
   Coins others = 0;
   Coins replaced = 0;
   for (const auto& [nonce, use] : book_.holders) {
-    if (!is_open(use)) continue;
+    if (!is_open(use) || !use.payment || nonce < funds_.nonces.next_nonce) continue;
     const Coins dearest = std::max(Terms::of(*use.payment).cost, Terms::of(use.spends().back()).cost);
     (nonce == payment.nonce ? replaced : others) += dearest;
   }
-  if (backend_.is_trusted() && replaced == 0) return {};  // its refusal is final, and says more
   const Coins cost = Coins{payment.amount} + payment.fee;
-  const auto balance = terms_.account.at("balance").to_number<std::uint64_t>();
-  const boost::json::value* available = terms_.account.as_object().if_contains("available");
+  const auto balance = funds_.account.at("balance").to_number<std::uint64_t>();
+  const boost::json::value* available = funds_.account.as_object().if_contains("available");
   const Coins spare = replaced + (available != nullptr ? available->to_number<std::uint64_t>() : balance);
-  if (cost <= replaced ? cost <= balance : cost <= spare && cost + others <= balance) return {};
+  return cost <= replaced ? cost <= balance : cost <= spare && cost + others <= balance;
+}
+
+// The user may have seen the money come in a block that is still on its way here, so it waits for that.
+Outcome LedgerView::check_funds(const Payment& payment) {
+  for (std::chrono::seconds waited{}; !covers(payment) && !funds_.nonces.is_stale && waited < kBlockLag;
+       waited += kRetryPause) {
+    std::this_thread::sleep_for(kRetryPause);
+    const auto newer = backend_.terms(payer_);
+    if (!newer) return tl::unexpected(newer.error());
+    funds_ = *newer;
+  }
+  const auto held = book_.holders.find(payment.nonce);
+  const bool replaces = held != book_.holders.end() && is_open(held->second);
+  // The own node's refusal is final, and says more.
+  if (covers(payment) || (backend_.is_trusted() && !replaces)) return {};
   return tl::unexpected(fmt::format(
       "{} The balance is said to be {}. With its fee this needs {}, besides the payments that are open.",
-      terms_.nonces.is_stale
-          ? "ledger-behind: the ledger may be old. Nothing was paid. Try again once it has caught up."
-          : "unfunded: the wallet can't afford it.",
-      balance, cost));
+      funds_.nonces.is_stale ? kLedgerBehind : "unfunded: the wallet can't afford it.",
+      text(funds_.account.at("balance")), Coins{payment.amount} + payment.fee));
 }
 
 const WalletOrder* LedgerView::underpriced(std::uint64_t nonce) const {
@@ -201,7 +253,11 @@ tl::expected<LedgerView::Sent, Unsent> LedgerView::send(const RawTx& payment, Su
   if (!is_new && !backend_.is_trusted()) {
     if (const std::string state = state_if_any(); state != "unknown") return Sent{payment, state};
   }
-  if (const auto unsent = backend_.submit(payment, kind)) {
+  if (auto unsent = backend_.submit(payment, kind)) {
+    // That is not final from a ledger below the one that showed the money, as behind a proxy.
+    if (is_new && !unsent->may_travel && unsent->error.code == "unfunded" &&
+        unsent->error.height.value_or(UINT64_MAX) < funds_.account.at("height").to_number<std::uint64_t>())
+      unsent->error.message = kLedgerBehind;
     const bool may_have_spent_its_nonce = unsent->error.status == 409 && (unsent->may_travel || !is_new);
     const std::string state = may_have_spent_its_nonce ? state_if_any() : "";
     if (state == "confirmed" || state == "replaced") return Sent{payment, state};

@@ -40,12 +40,15 @@ class LedgerView {
   }
   // Through gateways, only the wallet's own clock can end a payment.
   bool may_give_up(const NonceUse& use) const;
+  // A node has shown that another order's payment has this nonce.
+  bool is_beaten(const WalletOrder& order, std::uint64_t nonce) const;
   // It has ended, and nothing shows that a block did not take it.
   bool may_be_forgotten(const WalletOrder& order) const;
   // A payment is dead by this machine's clock, which may be ahead.
   Outcome check_clock(const NonceUse& dead) const;
 
-  // Asks about the order's payments, until one is confirmed. Nodes soon forget, so its outcome is saved.
+  // Asks about the order's payments and their rivals, until one is confirmed. Nodes soon forget, so that is
+  // saved.
   tl::expected<States, std::string> update_outcome(WalletOrder& order);
   Outcome save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment);
   // A reorganisation has opened their nonces again, and anything may spend those now.
@@ -54,7 +57,7 @@ class LedgerView {
   Outcome save_confirmations(std::string_view but_order);
 
   // A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
-  Outcome check_acceptable(const Payment& payment) const;
+  Outcome check_acceptable(const Payment& payment);
   // The first in the way of this nonce that never got out, and that no pool takes any more without a bump.
   const WalletOrder* underpriced(std::uint64_t nonce) const;
   // Sees that a payment is out for each unspent nonce below this one. Without them no block could take it.
@@ -66,12 +69,16 @@ class LedgerView {
   tl::expected<Sent, Unsent> send_again(const NonceUse& use) const;
 
  private:
+  Outcome ask_about_rivals(const NonceUse& use);
+  bool covers(const Payment& payment) const;
+  Outcome check_funds(const Payment& payment);
   Outcome fill(std::uint64_t nonce) const;
 
   WalletBackend& backend_;
   LockedWallet& wallet_;
   PublicKey payer_;
   PaymentTerms terms_;
+  PaymentTerms funds_ = terms_;  // the latest answer
   OrderBook book_;
 };
 

@@ -9,6 +9,10 @@
 namespace larkspur {
 namespace {
 
+bool is_win(WalletLine::Kind outcome) {
+  return outcome == WalletLine::Kind::kConfirmed || outcome == WalletLine::Kind::kWasPaid;
+}
+
 class BookReader {
  public:
   explicit BookReader(Network network) : network_(name(network)) {}
@@ -36,6 +40,7 @@ class BookReader {
     } else if (line.kind == kPrinted) {
       orders_[named->order].printed = true;
     } else {
+      if (is_win(line.kind)) forget_winner(line.nonce);  // a nonce has only one
       orders_[named->order].outcome = line.kind;
       orders_[named->order].outcome_of = line.id;
     }
@@ -58,8 +63,8 @@ class BookReader {
   void use(const WalletLine& line) {
     NonceUse use{.nonce = line.nonce, .expiry = line.expiry, .payment = line.payment};
     if (line.payment) {
-      if (const NonceUse* last = nonces_.insert(line.nonce).second ? nullptr : find(line.nonce, ""))
-        forget_confirmation(*last);
+      if (!nonces_.insert(line.nonce).second) reused_.insert(line.nonce);
+      forget_winner(line.nonce);  // whatever was seen, it was then said to be unspent
       use.order = !line.call           ? old_order_of(*line.payment)
                   : line.order.empty() ? line.payment->id().hex()
                                        : line.order;
@@ -70,11 +75,13 @@ class BookReader {
     uses_.push_back(std::move(use));
   }
 
-  // Whatever was seen of it, its nonce was then said to be unspent.
-  void forget_confirmation(const NonceUse& use) {
-    WalletOrder& order = orders_[use.order];
-    if (order.outcome == WalletLine::Kind::kConfirmed && use.has(order.outcome_of))
-      order.outcome = WalletLine::Kind::kUnsettled;
+  void forget_winner(std::uint64_t nonce) {
+    if (!reused_.contains(nonce)) return;
+    for (const NonceUse& use : uses_) {
+      if (use.nonce != nonce) continue;
+      WalletOrder& order = orders_[use.order];
+      if (is_win(order.outcome) && use.has(order.outcome_of)) order.outcome = WalletLine::Kind::kUnsettled;
+    }
   }
 
   std::string old_order_of(const RawTx& payment) {
@@ -107,6 +114,7 @@ class BookReader {
 
   std::string_view network_;
   std::set<std::uint64_t> nonces_;
+  std::set<std::uint64_t> reused_;
   std::vector<NonceUse> uses_;                 // in the order of their signing
   std::map<std::string, WalletOrder> orders_;  // without their attempts
   std::vector<RawTx> old_firsts_;              // of older programs' unreported orders
@@ -124,7 +132,7 @@ std::vector<RawTx> WalletOrder::payments() const {
 
 std::optional<RawTx> WalletOrder::confirmed() const {
   for (const RawTx& each : payments()) {
-    if (outcome == WalletLine::Kind::kConfirmed && each.id().hex() == outcome_of) return each;
+    if (is_win(outcome) && each.id().hex() == outcome_of) return each;
   }
   return std::nullopt;
 }

@@ -18,7 +18,7 @@ struct WalletOrder {
   std::vector<NonceUse> attempts{};  // at least one, and the oldest first
   bool printed = false;              // a command came close to succeeding with it, and may have
   bool reported = false;             // one has, since it was last signed or given up
-  // What was last seen of it: `kConfirmed`, `kReplaced`, `kWithdrawn` or `kUnsettled`.
+  // What was last seen of it: `kConfirmed`, `kWasPaid`, `kReplaced`, `kWithdrawn` or `kUnsettled`.
   WalletLine::Kind outcome = WalletLine::Kind::kUnsettled;
   std::string outcome_of{};  // that payment's id
 
@@ -30,6 +30,8 @@ struct WalletOrder {
   std::vector<RawTx> payments() const;
   // As last seen. It may be the cancellation.
   std::optional<RawTx> confirmed() const;
+  // Whether that is a payment of this attempt.
+  bool has_won(const NonceUse& use) const { return confirmed() && use.has(outcome_of); }
   // For good, as far as the wallet has seen.
   bool is_cancelled() const;
   bool is_unfinished() const { return !is_cancelled() && !reported; }

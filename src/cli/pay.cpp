@@ -63,9 +63,9 @@ class Paying {
     if (named == payments.end() || !have_same_terms(*named, order_->payment())) return not_its_payment();
     if (const auto states = ledger_.update_outcome(*order_); !states) return signed_nothing(states.error());
     if (order_->confirmed()) return look_back();
-    if (!ledger_.may_be_forgotten(*order_))
+    if (!ledger_.may_be_forgotten(*order_) || ledger_.is_beaten(*order_, named->header().conflict_key))
       return signed_nothing("that payment is not in doubt, or is known not to have paid its order.");
-    return ledger_.save_outcome(*order_, WalletLine::Kind::kConfirmed, *named).and_then([&] {
+    return ledger_.save_outcome(*order_, WalletLine::Kind::kWasPaid, *named).and_then([&] {
       return report(*named, "the payee has got it", false);
     });
   }

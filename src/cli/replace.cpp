@@ -84,7 +84,7 @@ class Replacing {
     return purpose_ == Purpose::kBump ? clear : Outcome();
   }
 
-  tl::expected<RawTx, std::string> sign(const RawTx& payment) const {
+  tl::expected<RawTx, std::string> sign(const RawTx& payment) {
     const Terms old = Terms::of(payment);
     // It may have been signed under a fast clock.
     const Minute old_expiry = old.expiry <= ExpiryRange::from_wallet(terms_.minute).latest ? old.expiry : 0;

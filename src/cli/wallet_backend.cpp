@@ -27,6 +27,14 @@ PaymentTerms PaymentTerms::of(Minute minute, Network network, const boost::json:
           .fees = fees};
 }
 
+tl::expected<bool, ApiError> WalletBackend::was_undone(const RawTx& payment) {
+  const auto answer =
+      ask_own("/v1/accounts/" + to_hex(payment.header().sender) + "?payment=" + payment.id().hex(), {});
+  if (answer) return answer->as_object().contains("undone") && answer->at("undone") == true;
+  if (answer.error().status == 400) return false;  // it is older
+  return tl::unexpected(answer.error());
+}
+
 tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& payer) {
   const Minute minute = read_clocks().minute;
   const auto status = node_.get("/v1/status");

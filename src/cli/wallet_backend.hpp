@@ -46,6 +46,10 @@ class WalletBackend {
   virtual tl::expected<std::string, ApiError> state_of(const TxId& id) = 0;
   // One cheap try, which shows nobody more than paying did.
   virtual bool is_plainly_confirmed(const RawTx& payment) { return state_of(payment.id()) == "confirmed"; }
+  // Whether a fork took its confirmation back. Nodes know that long after they have forgotten the payment.
+  tl::expected<bool, ApiError> was_undone(const RawTx& payment);
+  // Asks the node or gateway that may know the wallet's key. It may take `wait` longer than usual.
+  virtual ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) = 0;
   // What may keep an acknowledged payment from leaving, after a line break. Empty if nothing is known.
   virtual std::string why_held_up() { return ""; }
 };
@@ -59,6 +63,9 @@ class NodeBackend final : public WalletBackend {
   tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) override;
   std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
   tl::expected<std::string, ApiError> state_of(const TxId& id) override;
+  ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) override {
+    return node_.get(target, wait);
+  }
   std::string why_held_up() override;
 
  private:

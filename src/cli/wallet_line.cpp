@@ -30,6 +30,7 @@ constexpr auto kFirstWords = std::to_array<FirstWord>({{"order", Kind::kUsed},
                                                        {"free-nonce", Kind::kFree},
                                                        {"given-up", Kind::kGivenUp},
                                                        {"confirmed", Kind::kConfirmed},
+                                                       {"was-paid", Kind::kWasPaid},
                                                        {"replaced", Kind::kReplaced},
                                                        {"unsettled", Kind::kUnsettled},
                                                        {"withdrawn", Kind::kWithdrawn}});

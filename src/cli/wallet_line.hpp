@@ -10,6 +10,7 @@
 //   given-up N ID .             its order may have another nonce
 //   confirmed N ID .            what was last seen of its order. Or `replaced`, or `unsettled` after a
 //                               reorganisation, or `withdrawn` if both it and its cancellation expired
+//   was-paid N ID .             as `confirmed`, but only on the payee's word
 //
 // Older programs wrote these too:
 //
@@ -44,6 +45,7 @@ struct WalletLine {
     kFree,
     kGivenUp,
     kConfirmed,
+    kWasPaid,
     kReplaced,
     kUnsettled,
     kWithdrawn

@@ -96,6 +96,7 @@ class Node {
             },
             config.settings.dated_blocks),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
+        undone_(io, config.data),
         api_{program,
              keeper_,
              store,
@@ -104,7 +105,7 @@ class Node {
              blocks_,
              PoolFeed(store, relay_),
              changes_,
-             PolicyAnswers({io, program, config.settings, relay_, keeper_, store, blocks_, watch_}),
+             PolicyAnswers({io, program, config.settings, relay_, keeper_, store, blocks_, watch_, &undone_}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_, send_proxy_.get()},
@@ -175,6 +176,8 @@ class Node {
     if (news.undone) tell_submissions(&Submissions::reorganisation_begun);
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
+    if (news.undone) undone_.take(*news.undone);
+    if (news.taken) undone_.take(*news.taken);
     if (gateway_ && news.taken) gateway_->block_taken(*news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
@@ -361,6 +364,7 @@ class Node {
   Batches batches_;
   BlockIntake blocks_;
   PoolChanges changes_;
+  UndonePayments undone_;
   Api api_;
   HttpServer server_;
   std::optional<LoopThread> api_thread_;

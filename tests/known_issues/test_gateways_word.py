@@ -33,7 +33,7 @@ def test_one_gateway_that_lies_changes_no_balance(scene):
 
 
 @fails_by("false_success")
-def test_a_confirmation_that_an_unseen_fork_undid_is_not_repeated(scene):
+def test_a_confirmation_is_not_repeated_after_a_fork_that_no_gateway_remembers(scene):
     scene.network.confirm(first := scene.wallet.paid(25, order="rent"))
     scene.wallet.paid(25, order="rent")
     del scene.network.states[first]  # and the new branch has spent its nonce otherwise
@@ -63,9 +63,8 @@ def seconds_past_three_swallowers(folder):
         return time.monotonic() - began
 
 
-@fails_by("late")
 def test_a_payment_that_three_gateways_swallow_is_out_with_three_seconds_left_to_spread(tmp_path):
     """Each wallet draws its first wait, and one in three is in time by that luck."""
     with ThreadPoolExecutor(12) as wallets:
         slowest = max(wallets.map(seconds_past_three_swallowers, (tmp_path / str(number) for number in range(12))))
-    demand(slowest < 7, True, late=False)
+    assert slowest < 7

@@ -21,7 +21,7 @@ class LightWallet:
         folder.mkdir()
         self.kind, self.seed, self.addresses = kind, seed, list(addresses)
         self.file, self.clock, self.minutes_later = folder / "wallet", WallClock(folder / "clock"), 0
-        self.env = os.environ | {"PYTHONPATH": str(installed / "site")}
+        self.env = os.environ | {"PYTHONPATH": str(installed / "site"), "XDG_STATE_HOME": str(folder / "state")}
         self.driver = (
             [sys.executable, DRIVERS / "light.py"] if kind == "python" else ["node", installed / "app/light.mjs"]
         )

@@ -60,7 +60,10 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_response(status)
             self.send_header("Content-Length", len(text))
             self.end_headers()
-            self.wfile.write(text)
+            step = self.server.bytes_per_second // 10
+            for start in range(0, len(text), step):
+                time.sleep(0.1 * bool(start))
+                self.wfile.write(text[start:start + step])
 
     do_GET = do_POST = answer
 
@@ -77,6 +80,7 @@ class MockGateway(ThreadingHTTPServer):
     fees, account = {}, {}  # members that it changes
     calls_all = None  # the state that it gives to all that is out, and to all that it was given
     hides = False
+    bytes_per_second = 10**9
     more_entries = ()
     run = "first"
 
@@ -118,7 +122,7 @@ class MockGateway(ThreadingHTTPServer):
             if int(each, 16) >> hidden << hidden == prefix
         ]
         query["matches"] = len(found)
-        return 200, {"ids": found[-limit:], "more": len(found) > limit}
+        return 200, {"ids": found[::-1][:limit], "more": len(found) > limit}
 
     def answer_payments(self, query, _):
         run, start = query.get("after", f"{self.run}-0").split("-")

@@ -20,12 +20,13 @@ Signed = namedtuple("Signed", "id amount fee nonce expiry")
 class ModelChain:
     def __init__(self, minute):
         self.minute, self.lock = minute, RLock()
+        self.funds, self.other_blocks = FUNDS, 0
         self.min_fee = 1  # for each byte
         self.confirmed = []  # by nonce
         self.out = {}  # by id: all that has reached the pools
         self.posted = {}  # by id: all that the wallet has let out of its hands
         self.rivals = set()  # the ids of those that were sent as replacements
-        self.undone = set()  # confirmed payments that a fork took back, until a wallet is shown that
+        self.undone = set()  # the ids of confirmed payments that a fork took back
         self.after_post = self.after_request = lambda *_: None
 
     def waiting(self, nonce):
@@ -128,9 +129,6 @@ class ModelServer(ThreadingHTTPServer):
             return refusal(429, "rate-limited")
         if path[0] in self.doubts:
             return refusal(503, "ledger-behind")
-        if path[0] == "accounts" and self.stale_at is None:
-            shown = {it for it in self.chain.undone if it.nonce >= len(self._ledger) and it.expiry > self.chain.minute}
-            self.chain.undone -= shown
         if not payment:
             return getattr(self, f"_get_{path[0]}")(path[-1], query)
         status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
@@ -153,7 +151,7 @@ class ModelServer(ThreadingHTTPServer):
         if payment.nonce < len(self._ledger) or len(rivals) > replace:
             return refusal(409, "conflict")
         if payment.amount + payment.fee > account["available"] + sum(each.amount + each.fee for each in rivals):
-            return refusal(422, "unfunded")
+            return refusal(422, "unfunded", height=account["height"])
         self.chain.out[payment.id] = payment
 
     def knows(self, payment_id):
@@ -174,16 +172,20 @@ class ModelServer(ThreadingHTTPServer):
 
     _get_status = _get_fees
 
-    def _get_accounts(self, *_):
+    def _get_accounts(self, _=None, query=()):
+        if "payment" in query and self.is_older:
+            return refusal(400, "bad-request")
         next_nonce = pending = len(self._ledger)
         while self.chain.waiting(pending):
             pending += 1
-        balance = available = FUNDS - sum(each.amount + each.fee for each in self._ledger)
+        balance = available = self.chain.funds - sum(each.amount + each.fee for each in self._ledger)
         for nonce in {each.nonce for each in self.chain.out.values() if each.nonce >= next_nonce}:
             available -= max((each.amount + each.fee for each in self.chain.waiting(nonce)), default=0)
         account = {"balance": balance, "available": available, "next_nonce": next_nonce, "pending_nonce": pending}
+        if "payment" in query:
+            account["undone"] = query["payment"] in self.chain.undone - {each.id for each in self._ledger}
         watching = {"watching": self.stale_at is None} if self.has_chain else {}
-        return 200, account | {"height": next_nonce + 1} | watching
+        return 200, account | {"height": next_nonce + 1 + self.chain.other_blocks} | watching
 
     def _get_transactions(self, payment_id, _):
         state = self._state(payment_id)

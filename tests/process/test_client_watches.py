@@ -3,6 +3,7 @@
 import os
 import shutil
 import sys
+import time
 
 import pytest
 
@@ -117,6 +118,21 @@ def test_a_spare_keeps_a_removed_key_while_its_seen_sale_may_be_on_its_way(read_
     read_until_its_key_is_removed(read_watch, [one, two])
     two.wait_holds(plant(hub, [sale]))
     assert tx_id(sale) in [event.get("id") for event in read(two)[0]]
+
+
+def test_a_spare_drops_a_key_that_was_removed_just_before_a_restart(read_watch, network, wallet, request):
+    hub, one = network.watching_pair(wallet.account(10**6))
+    two = network.home(flags=one.flags).wait_watching(1, accounts=[wallet.account(10**6)])
+    plant(hub, [wallet.pay(FIRST)])
+    reader = read_until_its_key_is_removed(read_watch, [one, two])
+    after = reader.having("place")[-1]["place"]
+    reader.process.kill()
+    reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
+    time.sleep(17)  # a spare keeps it for 15 s on purpose
+    unwanted, wanted = plant(hub, [wallet.pay(FIRST), wallet.pay(LATER)])
+    wait_for(lambda: tx_id(wanted) in [event.get("id") for event in read(two)[0]], "a later sale")
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue: the removed key's payment is reported"))
+    assert tx_id(unwanted) not in [event.get("id") for event in read(two)[0]]
 
 
 @pytest.mark.parametrize("dies_first", [False, True, "and the reader restarts twice"])

@@ -195,3 +195,10 @@ def test_a_command_waits_for_the_list_that_another_is_drawing(stage):
 def test_the_list_and_its_folder_are_synced_before_a_gateway_learns_the_key(stage, sync):
     stage.call("status", die_at_sync=sync)
     assert not any("accounts" in server.asked for server in stage.servers)
+
+
+@only("kind", "python", "typescript")
+def test_a_client_that_goes_through_tor_waits_for_a_slow_circuit(stage):
+    own = stage.servers[0]
+    stage.chain.after_post = lambda _, is_new: is_new and time.sleep(3.5)
+    assert stage.paid(25, proxied=True) and [server for server in stage.servers if server.given] == [own]

@@ -5,18 +5,21 @@ import signal
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from resource import RLIMIT_NOFILE, getrlimit, setrlimit
 from threading import Timer
 
 from dev_chain import ApiOnly, dev_chain
 from light_wallets import KINDS, SHOP, LightWallet
 from mock_gateways import MockGateway, MockNetwork
-from nodes import BUILD, ROOT, larkspur, wait_for
+from nodes import BUILD, ROOT, connect, larkspur, wait_for
 from pages import follow
 from payments import Wallet
 from ports import lasting
 from socks_proxies import take_request
 from test_clients import installed  # noqa: F401
+from test_clock_jumps import WallClock
+from test_reorganisations import block, hash_of, take
 from web_wallet import WebWallet, front_of, site_of
 
 GUIDE = ROOT / "docs/shops-and-wallets/light-wallets.md"
@@ -181,3 +184,50 @@ def test_flags_that_would_leak_or_be_ignored_are_bad_usage(tmp_path):
     ]:
         result = larkspur("wallet", "status", *flags, cwd=tmp_path)
         assert result.returncode == 2 and cause in result.stderr, result.stderr
+
+
+def test_each_wallet_hears_of_a_fork_after_its_node_forgot_the_payment(installed, network, tmp_path):  # noqa: F811
+    def accounts(next_nonce):
+        return [key.account(10**6, next_nonce) for key in keys]
+
+    def pay_all():
+        with ThreadPoolExecutor() as threads:
+            return list(threads.map(lambda it: it[0].pay(25, order="rent", **it[1]).id, wallets))
+
+    clock, keys = WallClock(tmp_path / "clock"), [Wallet() for _ in range(7)]
+    flags = ["--ledger", "chain", "--block-timeout", 600]
+    peer = network.public(flags=flags)
+    node = network.public(peer, flags=[*flags, "--public-api", lasting("127.0.0.1:0")], env=clock.env)
+    wallets = [
+        (LightWallet(KINDS[at % 3], installed, tmp_path / str(at), bytes(key.key).hex(), [public_api(node)]), where)
+        for at, (key, where) in enumerate(zip(keys, [{}] * 3 + [{"api": node.api}] * 4))
+    ]
+    for each in peer, node:
+        each.wait_watching(1, accounts=accounts(0), hash=hash_of("a1"), parent=hash_of("a0"))
+    paid = pay_all()
+    take(node, block("a2", "a1", accounts=accounts(1)) | {"confirmed": paid})
+    assert pay_all() == paid
+    take(node, block("b2", "a1", accounts=accounts(1)) | {"confirmed": paid[-1:]})
+    clock.set(clock.true_minute + 200)
+    node.stop()
+    for file in [*node.data.glob("pool-*"), *node.data.glob("outbox-*")]:
+        file.unlink()
+    node.restart()
+    for wallet, _ in wallets:
+        wallet.let_minutes_pass(200)
+    assert pay_all() == [None] * 6 + paid[-1:]
+
+
+def test_a_wallet_pays_at_a_gateway_that_thousands_of_addresses_crowd(network, wallet, tmp_path):
+    """Each keeps within its limit. Together they open more connections than the gateway has room for."""
+    node = network.public(network.public(), flags=GATEWAY, descriptors=2400).wait_ready()
+    node.wait_holds(node.accept(wallet.pay_many(300)))
+    wait = b"GET /v1/payments?payee_prefix=ff&after=now&wait=55 HTTP/1.1\r\nHost: x\r\n\r\n"
+    requests = [b"GET /v1/fe", wait, wait, 2 * b"GET /v1/ids?prefix= HTTP/1.1\r\nHost: x\r\n\r\n"]
+    setrlimit(RLIMIT_NOFILE, [getrlimit(RLIMIT_NOFILE)[1]] * 2)
+    with ExitStack() as crowd:
+        for number in range(2000):
+            caller = crowd.enter_context(connect(public_api(node), f"127.1.{number // 250}.{1 + number % 250}"))
+            caller.sendall(requests[number % 4])
+        payer = LightWallet("command-line", tmp_path, tmp_path / "payer", bytes(Wallet().key).hex(), [public_api(node)])
+        assert payer.paid(25)

@@ -106,6 +106,20 @@ def a_payment_gets_past_two_gateways_that_swallow_and_list_it(scene):
 
 
 @case()
+def the_last_carrier_gets_a_payment_that_three_swallow_with_no_further_wait(scene):
+    """The third check comes 6 s after the first post at the latest."""
+
+    def takes_it(*asked, honestly=scene.all[5].answer_transactions):
+        checks.append(len(scene.checker.asked("ids") + scene.second_checker.asked("ids")))
+        return honestly(*asked)
+
+    checks, scene.all[5].answer_transactions = [], takes_it
+    for gateway in scene.own, scene.stand_in, scene.spare:
+        gateway.swallows = True
+    assert scene.wallet.paid(25) and checks == [3]
+
+
+@case()
 def one_gateway_cannot_outvote_the_checkers_while_the_other_carriers_are_down(scene):
     scene.wallet.addresses = [each.address for each in scene.all[:4]]
     scene.own.swallows, scene.own.calls_all, scene.stand_in.raw = True, "seen", hang_up
@@ -259,6 +273,13 @@ def the_stand_in_serves_only_while_the_gateway_gives_no_answer(scene, fault):
 @case(hides={"hides": True}, is_down={"raw": hang_up})
 def a_bad_checker_gets_the_payment_shown_to_nobody_else(scene, lies):
     vars(scene.checker).update(lies)
+    scene.wallet.paid(25)
+    assert [gateway for gateway in scene.all if gateway.posted] == [scene.own]
+
+
+@case()
+def a_line_too_thin_for_a_whole_list_gets_the_payment_shown_to_nobody_else(scene):
+    scene.set_all(bytes_per_second=4000)
     scene.wallet.paid(25)
     assert [gateway for gateway in scene.all if gateway.posted] == [scene.own]
 

@@ -38,15 +38,23 @@ def metrics_in(text):
 
 
 @pytest.fixture
-def scrape(tmp_path):
-    """Starts Prometheus on a node, with the configuration that ships but quicker, and gives its API."""
+def prometheus(tmp_path):
+    """Starts it on these nodes, with the configuration that ships but quicker, and gives its API."""
     running = []
 
-    def start(node):
-        config = (MONITORING / "prometheus.yml").read_text().replace("15s", "200ms")
-        config = config.replace("127.0.0.1:7401", node.api).replace("alerts.yml", str(MONITORING / "alerts.yml"))
-        (tmp_path / "prometheus.yml").write_text(config)
-        shutil.copy(node.data / "api.token", tmp_path / "larkspur.token")
+    def start(nodes, rules):
+        config = yaml.safe_load((MONITORING / "prometheus.yml").read_text().replace("15s", "200ms"))
+        [job] = config["scrape_configs"]
+        config["scrape_configs"] = [  # one each, since their tokens differ
+            job | {
+                "job_name": node.api,
+                "static_configs": [{"targets": [node.api], "labels": {"job": job["job_name"]}}],
+                "authorization": dict.fromkeys(job["authorization"], str(node.data / "api.token")),
+            }
+            for node in nodes
+        ]
+        (tmp_path / "prometheus.yml").write_text(yaml.safe_dump(config))
+        (tmp_path / "alerts.yml").write_text(rules)
         address = f"127.0.0.1:{claim_port()}"
         flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
         running.append(subprocess.Popen([tool("prometheus"), "--log.level=warn", *flags], cwd=tmp_path))
@@ -67,6 +75,11 @@ def scrape(tmp_path):
     for process in running:
         process.kill()
         process.wait()
+
+
+@pytest.fixture
+def scrape(prometheus):
+    return lambda node: prometheus([node], (MONITORING / "alerts.yml").read_text())
 
 
 def test_promtool_accepts_the_metrics_of_a_new_node_and_of_a_busy_one(pair, wallet):
@@ -150,7 +163,8 @@ def test_the_dashboard_shows_every_metric_and_the_alerts_select_only_series_that
         selectors = re.findall(r"\b(?:up|larkspur_\w+|process_\w+)(?:\{.*?\})?", rule["expr"])
         assert selectors
         for selector in selectors:
-            assert ask("query", query=selector.replace('"lark"', '"test"').replace('"chain"', '"open"'))["result"], selector
+            query = selector.replace('"lark"', '"test"').replace('"chain"', '"open"')
+            assert ask("query", query=query)["result"], selector
 
 
 def test_every_panel_draws_something_and_a_node_without_peers_sets_off_its_alert(pair, wallet, scrape):

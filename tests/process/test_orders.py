@@ -17,6 +17,8 @@ from payments import tx_id
 from test_clients import installed  # noqa: F401
 from wallet_stage import SEED, Stage, order_to_finish, payment_to_give_up
 
+NO_STATE_FOLDER = {"XDG_STATE_HOME": os.devnull}
+
 
 def only(name, *values):
     return pytest.mark.parametrize(name, values)
@@ -96,22 +98,24 @@ class TestAProgramsEnd:
         assert stage.call("pay_and", end, SHOP, 25, again=True)[0]
         assert stage.call("unfinished")[0] == [] and len(stage.chain.posted) == 1 + (end == "pay")
 
-    def test_one_that_ends_abruptly_at_each_run_is_not_held_up_beyond_the_expiry(self, stage):
+    @only("state", {}, NO_STATE_FOLDER)
+    def test_one_that_ends_abruptly_at_each_run_is_not_held_up_beyond_the_expiry(self, stage, state):
+        stage.env |= state
         first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
         stage.chain.block()
         stage.let_minutes_pass(20)
         assert stage.call("unfinished")[0] == [] and stage.paid(25) != first
 
-    def test_a_late_retry_after_a_kill_at_the_last_sync_pays_nothing(self, stage, kind, request):
+    def test_a_late_retry_after_a_kill_at_the_last_sync_pays_nothing(self, stage, kind):
         assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
         stage.chain.block()
         stage.let_minutes_pass(200)
         stage.pay(25)
-        request.applymarker(pytest.mark.xfail(kind == "typescript", strict=True, reason="a known issue"))
         assert len(stage.chain.posted) == 1
 
     @only("call", ["pay", SHOP, 25], ["unfinished"])
     def test_an_id_that_a_caller_was_told_outlasts_the_doubt(self, stage, call):
+        stage.env |= NO_STATE_FOLDER
         first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
         stage.chain.block()
         assert first in str(stage.call(*call))
@@ -308,6 +312,7 @@ def test_the_payees_word_counts_though_a_lie_has_had_the_nonce_signed_again(stag
 @only("gateways", 0)
 @only("kind", "typescript")
 def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
+    stage.env |= NO_STATE_FOLDER
     stage.paid(25, is_async="whole")
     second = stage.paid(40, is_async="torn")
     assert stage.call("unfinished", is_async="whole")[0] == [second]
@@ -316,8 +321,20 @@ def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
 @only("gateways", 0)
 @only("kind", "typescript")
 @pytest.mark.parametrize("storage", ["nameless", "nameless writes"])
-def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage, storage):
+@only("state", {}, NO_STATE_FOLDER)
+def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage, storage, state):
+    stage.env |= state
     assert len({stage.paid(25, again=True, is_async=storage) for _ in range(2)}) == 2
+
+
+@only("gateways", 0)
+@only("kind", "typescript")
+def test_a_program_that_closes_its_storage_at_once_is_never_held_up_and_leaves_no_files(stage):
+    for _ in range(2):
+        assert stage.call("pay_and", "abruptly", SHOP, 25)[0]
+        stage.chain.block()
+    stage.paid(25)
+    assert len(stage.chain.posted) == 3 and not list(stage.wallet.file.parent.glob("state/larkspur/*"))
 
 
 @only("gateways", 0)
@@ -329,6 +346,83 @@ def test_the_payees_word_does_not_overrule_another_orders_confirmation(stage):
         stage.chain.block()
     stage.let_minutes_pass(200)
     assert "known not to have paid" in stage.pay(25, order="rent", was_paid=first).said
+
+
+class TestTwoOrdersOfOneNonce:
+    @pytest.fixture
+    def payments(self, stage):
+        """The second is confirmed, and the wallet has yet to see that."""
+        rent = stage.paid(25, order="rent")
+        stage.let_minutes_pass(27)
+        food = stage.paid(40, order="food")
+        stage.chain.block()
+        return rent, food
+
+    def test_the_payees_word_is_held_against_what_nodes_know_of_the_other(self, stage, payments):
+        stage.chain.lose_pool()
+        assert "known not to have paid" in stage.pay(25, order="rent", was_paid=payments[0]).said
+
+    @only("asks_first", False, True)
+    def test_a_mistaken_word_ends_once_a_node_shows_the_other_confirmed(self, stage, payments, asks_first):
+        known, stage.chain.out = stage.chain.out, {}
+        stage.paid(25, order="rent", was_paid=payments[0])
+        stage.chain.out = known
+        if asks_first:
+            assert stage.paid(40, order="food") == payments[1]
+            stage.let_minutes_pass(200)
+        assert not stage.pay(25, order="rent").id and not stage.pay(25, order="rent", was_paid=payments[0]).id
+
+    @only("is_first_wrong", False, True)
+    def test_a_later_word_corrects_an_earlier_one(self, stage, payments, is_first_wrong):
+        stage.let_minutes_pass(200)
+        calls = [{"amount": 25, "order": "rent"}, {"amount": 40, "order": "food"}]
+        for each in not is_first_wrong, is_first_wrong:
+            stage.paid(**calls[each], was_paid=payments[each])
+        assert not stage.pay(**calls[not is_first_wrong]).id and stage.paid(**calls[is_first_wrong])
+
+
+@only("is_confirmed_again", False, True)
+def test_a_confirmation_that_an_unseen_fork_undid_is_not_repeated(stage, is_confirmed_again):
+    first = stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.paid(25, order="rent")
+    stage.chain.undone.add(stage.chain.confirmed.pop().id)
+    stage.chain.block() if is_confirmed_again else stage.chain.spend_elsewhere()
+    stage.let_minutes_pass(200)
+    assert stage.pay(25, order="rent").id == (first if is_confirmed_again else None)
+    assert stage.paid(25, order="rent", was_paid=first) == first == stage.paid(25, order="rent")
+
+
+def test_a_saved_confirmation_holds_at_a_node_that_is_too_old_to_tell_of_forks(stage):
+    first = stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.paid(25, order="rent")
+    stage.let_minutes_pass(200)
+    stage.set_all(is_older=True)
+    assert stage.paid(25, order="rent") == first
+
+
+def test_money_in_a_block_that_is_seconds_late_is_waited_for(stage):
+    def fund_at_the_fifth_question():
+        stage.chain.funds = FUNDS * (stage.servers[0].asked.count("accounts") >= 5)
+
+    stage.chain.after_request = fund_at_the_fifth_question
+    stage.paid(25)
+    assert "unfunded" in stage.pay(FUNDS).said
+
+
+@only("gateways", 0)
+def test_a_node_below_the_block_that_showed_the_money_gives_no_final_unfunded(stage):
+    def lag_at_payments():
+        is_behind = stage.servers[0].asked[-1] == "transactions"
+        stage.chain.funds, stage.chain.other_blocks = (0, 0) if is_behind else (FUNDS, 1)
+
+    stage.chain.after_request = lag_at_payments
+    said = stage.pay(25).said
+    assert "ledger-behind" in said and "unfunded" not in said
+    stage.heal()
+    stage.chain.funds = FUNDS
+    assert stage.chain.posted[stage.paid(25)].nonce == 0
 
 
 def test_a_bump_leaves_its_order_unfinished(stage):

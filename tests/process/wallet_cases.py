@@ -4,7 +4,7 @@ A case is a user who pays, retries, bumps and cancels while things go wrong. The
 
 - No order is signed with two nonces unless it was given up, so no branch can confirm it twice.
 - No nonce has three live spends, or live spends of two orders.
-- Each success was true when it was given, of the very payment that it names. `is_misremembered` is the exception.
+- Each success was true when it was given, of the very payment that it names.
 - Once the faults end, retries and the wallet's own advice finish each order.
 
 An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms.
@@ -29,6 +29,7 @@ class Order:
     id: str | None
     amount: int
     payment: str | None = None  # that a call has returned
+    advised: str | None = None  # the id that a refusal has named. A retry is the same call, so it has that too.
     give_ups: int = 0
     ended: str | None = None  # an attempt after which it was signed anew. Giving that up must change nothing.
     may_be_cancelled: bool = False
@@ -106,14 +107,13 @@ class Case:
             list(callers.map(self.pay, [first, first if first.id and self.random.random() < 0.7 else self.add_order()]))
 
     def pay(self, order, **options):
-        result = self.stage.pay(order.amount, order=order.id, **options)
-        if not result.id and not result.said and "may_be_unheard" in self.stage.saved():
-            result = self.stage.pay(order.amount)  # a known issue: TypeScript would pay again after the expiry
+        result = self.stage.pay(order.amount, order=order.id or order.advised, **options)
         if left := order_to_finish(result.said):
-            result = self.stage.pay(order.amount, **options | {"order": left, "die_at_sync": 0})
+            order.advised = left
+            result = self.stage.pay(order.amount, order=left, **options)
         self.log.append(f"pay {order.amount} {order.id} {options or ''}: {result}")
         if result.id:
-            self.check_success(result.id, order.amount, order)
+            self.check_success(result.id, order.amount)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
             last = self.chain.posted.get(order.payment)
             if last and last.expiry + 25 <= self.chain.posted[result.id].expiry and result.id not in self.chain.rivals:
@@ -146,7 +146,7 @@ class Case:
 
     def fork(self):
         if self.chain.confirmed and self.chain.confirmed[-1].id:
-            self.chain.undone.add(self.chain.confirmed.pop())
+            self.chain.undone.add(self.chain.confirmed.pop().id)
 
     def other_copy(self):
         """Once all that the wallet has signed has expired, a copy of it spends the next nonce."""
@@ -165,19 +165,10 @@ class Case:
         spent = [(each.nonce, each.amount) for each in self.chain.confirmed if each.id not in twins]
         return (payment.nonce, payment.amount) in spent
 
-    def is_misremembered(self, payment):
-        """A known issue: an unseen fork undid it, something else has its nonce, and nodes have forgotten it."""
-        chain = self.chain
-        is_beaten = payment in chain.undone and payment.nonce < len(chain.confirmed) and payment not in chain.confirmed
-        return is_beaten and not self.stage.servers[0].knows(payment.id)
-
-    def check_success(self, payment_id, amount, order=None):
+    def check_success(self, payment_id, amount):
         with self.chain.lock:
             payment = self.chain.posted[payment_id]
-            is_paid = payment in self.chain.confirmed or self.is_misremembered(payment)
-            # A stale ledger can't show that another version has paid the order already.
-            is_blind = self.stage.servers[0].stale_at is not None and payment in self.chain.waiting(payment.nonce)
-            is_paid |= is_blind and self.is_paid(payment, order)
+            is_paid = payment in self.chain.confirmed
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
 
     def check_signatures(self):
@@ -193,7 +184,6 @@ class Case:
     def owed(self):
         """As their payee knows them. A payment that was reported may expire, and only an id lets the user ask again."""
         firm = [order for order in self.orders if not order.may_be_cancelled and (order.id or not order.payment)]
-        firm = [order for order in firm if not self.is_misremembered(self.chain.posted.get(order.payment))]
         amounts = [order.amount for order in firm]
         return [order for order in firm if self.chain.times_paid(order.amount) < amounts.count(order.amount)]
 

@@ -49,9 +49,6 @@ class Stage(ExitStack):
         for server in self.servers:
             server.heal()
 
-    def saved(self):
-        return self.wallet.file.read_text() if self.wallet.file.exists() else ""
-
     def wait_for_posts(self, number):
         wait_for(lambda: len(self.chain.posted) >= number, "the wallet's payments")
 

@@ -18,7 +18,7 @@ from .access import checked_url
 from .errors import Refused, TimedOut
 from .payment import Payment
 
-ANSWER_SECONDS = 3
+ANSWER_SECONDS, PROXIED_SECONDS = 3, 20
 BUSY_SECONDS = 10  # for which a request waits out `429`
 LONG_POLL_SECONDS = 55  # nginx waits for 60
 LARGEST_ANSWER = 1 << 20
@@ -71,14 +71,23 @@ class _BoundedResponse(http.client.HTTPResponse):
         super().begin()
 
 
+def _read_list(response: http.client.HTTPResponse) -> bytes:
+    """The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut."""
+    text = bytearray()
+    with suppress(OSError, http.client.HTTPException):
+        while len(text) < LARGEST_ANSWER and (piece := response.read1(LARGEST_ANSWER - len(text))):
+            text += piece
+    return bytes(text if b"]" in text else text[:text.rfind(b"}") + 1] + b'],"more":true}')
+
+
 def _hang_up(connection: socket.socket) -> None:
     with suppress(OSError):
         connection.shutdown(socket.SHUT_RDWR)
 
 
 class Gateway:
-    def __init__(self, address: str):
-        self._url = checked_url(address)
+    def __init__(self, address: str, proxied: bool = False):
+        self._url, self._seconds = checked_url(address), PROXIED_SECONDS if proxied else ANSWER_SECONDS
         self.name = self._url.netloc.lower() + self._url.path.rstrip("/")
         self._kept: list[http.client.HTTPConnection] = []  # from the last poll, since a handshake costs more than one
 
@@ -95,6 +104,10 @@ class Gateway:
             return account | ({"watching": answer["watching"] is True} if "watching" in answer else {})
 
         return self._ask(f"/v1/accounts/{quote(key, safe='')}", read)
+
+    def was_undone(self, payment: Payment) -> bool:
+        target = f"/v1/accounts/{payment.payer}?payment={payment.id}"
+        return self._ask(target, lambda answer: dict(answer).get("undone") is True)
 
     def submit(self, payment: Payment, replace: bool) -> None:
         self._ask(
@@ -161,7 +174,7 @@ class Gateway:
         connection = self._connection(reuse=wait > 0)
         connection.sock.settimeout(None)
         # A socket's own timeout would start again at each byte.
-        alarm = threading.Timer(ANSWER_SECONDS + wait, _hang_up, [connection.sock])
+        alarm = threading.Timer(self._seconds + wait, _hang_up, [connection.sock])
         alarm.daemon = True
         alarm.start()
         is_kept = False
@@ -169,7 +182,7 @@ class Gateway:
             headers = {"Content-Type": "application/octet-stream"} if body else {}
             connection.request("POST" if body else "GET", self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
-                text = response.read(LARGEST_ANSWER)
+                text = _read_list(response) if target.startswith("/v1/ids") else response.read(LARGEST_ANSWER)
                 is_kept = wait > 0 and response.isclosed() and connection.sock is not None
                 return response.status, text, response.headers.get("Retry-After", "")
         finally:
@@ -184,7 +197,7 @@ class Gateway:
             with suppress(IndexError):
                 return self._kept.pop()
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
-        connection: http.client.HTTPConnection = kind(self._url.netloc, timeout=ANSWER_SECONDS)
+        connection: http.client.HTTPConnection = kind(self._url.netloc, timeout=self._seconds)
         connection.response_class = _BoundedResponse
         connection.connect()
         return connection

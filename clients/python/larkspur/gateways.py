@@ -19,6 +19,7 @@ MOST_GATEWAYS = 6
 TRIES, RETRY_SECONDS = 4, 1
 FIRST_CHECK_SECONDS, SECOND_CHECK_SECONDS, CHECK_AFTER_RESEND_SECONDS = (1.5, 3), 1, 2
 DELIVERY_ROUNDS = 4
+PATIENT_ROUNDS = 2  # after which there is no time to try one carrier after another
 ENOUGH_REFUSALS = 2
 NOBODY = "00" * 32  # a key
 OUT = "seen", "confirmed"
@@ -129,15 +130,17 @@ class _Delivery:
 
 
 class Gateways:
-    def __init__(self, addresses: Iterable[str], key: Key, *, network: str):
-        """Each address is HOST:PORT or a URL. Their roles follow from `key`'s secret, and so last from run to run."""
+    def __init__(self, addresses: Iterable[str], key: Key, *, network: str, proxied: bool = False):
+        """Each address is HOST:PORT or a URL. Their roles follow from `key`'s secret, and so last from run to run.
+
+        `proxied` says that they are reached through Tor, which takes longer.
+        """
 
         def rank(gateway: Gateway) -> bytes:
             return hashlib.blake2b(bytes.fromhex(key.seed) + gateway.name.encode(), digest_size=32).digest()
 
-        named = {
-            gateway.name: gateway for gateway in map(Gateway, [addresses] if isinstance(addresses, str) else addresses)
-        }
+        given = (Gateway(address, proxied) for address in ([addresses] if isinstance(addresses, str) else addresses))
+        named = {gateway.name: gateway for gateway in given}
         if not named:
             raise ValueError("give at least one gateway")
         self._network = network
@@ -195,6 +198,8 @@ class Gateways:
 
         for attempt in range(DELIVERY_ROUNDS):
             is_last_carrier = not delivery.hand_on() or not delivery.waiting
+            while attempt >= PATIENT_ROUNDS and not is_last_carrier:
+                is_last_carrier = not delivery.hand_on() or not delivery.waiting
             if not delivery.is_taken:
                 break
             if comes_out(attempt == 0) or (is_last_carrier and delivery.takers_outvote_the_rest(self._quorum)):
@@ -223,6 +228,10 @@ class Gateways:
         own = self._own()[0]
         state = _listing(own, payment_id, WHOLE_ID_BITS)
         return state == "confirmed" and self._is_seconded(own, payment_id, "confirmed")
+
+    def was_undone(self, payment: Payment) -> bool:
+        """Whether the own gateway has seen a fork take its confirmation back."""
+        return self._ask_own(lambda gateway: gateway.was_undone(payment))
 
     def incoming(
         self, payee: str, on_retry: Callable[[Exception], None] = lambda why: None

@@ -1,5 +1,8 @@
 """A wallet's book beside one answer about its account: which nonces are free, and the gate before each signature."""
 
+import math
+import time
+
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
 from .orders import REPLACED, Spend
@@ -7,10 +10,12 @@ from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
 from .sending import HELD, is_trusted, send
 from .wallet_book import Book
 
+BLOCK_LAG_SECONDS = 5  # that a block may take to reach a node which is `watching`
+
 
 class LedgerView:
     def __init__(self, backend: Backend, book: Book, payer: str):
-        self._backend, self._payer, self._holders = backend, payer, book.holders()
+        self._backend, self._book, self._payer, self._holders = backend, book, payer, book.holders()
         self.minute = this_minute()  # before anybody is asked
         self._account = backend.account(payer)
         self.next_nonce: int = self._account["next_nonce"]
@@ -41,12 +46,14 @@ class LedgerView:
             return self.is_spent(spend) or spend.expiry <= self.minute
         return spend.is_over(self.minute)
 
+    def is_beaten(self, spend: Spend) -> bool:
+        """Whether a node has shown that another order's payment has its nonce."""
+        return any(rival.has_won and not rival.order.by_word for rival in self._book.rivals_of(spend))
+
     def may_be_forgotten(self, spend: Spend) -> bool:
         """Whether it has ended, and nothing shows that a block did not take it."""
-        holder = self._holders[spend.nonce]
-        if holder is not spend and holder.order.outcome in [it.id for it in holder.payments]:
-            return False
-        return self.may_give_up(spend) and not self.is_dead(spend) and spend.order.outcome != REPLACED
+        is_unpaid = self.is_beaten(spend) or self.is_dead(spend) or spend.order.outcome == REPLACED
+        return self.may_give_up(spend) and not is_unpaid
 
     def check_clock(self, dead: Spend) -> None:
         for payment in dead.payments:
@@ -66,12 +73,22 @@ class LedgerView:
         return nonce
 
     def check_funds(self, nonce: int, cost: int) -> None:
-        """A payment that gateways refuse holds its nonce until it expires. So none is signed that they would."""
-        costs = {spend.nonce: spend.cost for spend in self._holders.values() if self.is_open(spend)}
-        balance, replaced = self._account["balance"], costs.pop(nonce, 0)
-        spare = min(balance - sum(costs.values()), self._account.get("available", balance) + replaced)
-        if self.has_chain and cost > max(spare, min(replaced, balance)):
-            raise not_affordable(self.is_watching)
+        """A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
+
+        The caller may have seen the money come in a block that is still on its way here, so it waits for that.
+        """
+        for waited in range(BLOCK_LAG_SECONDS + 1):
+            if not self.has_chain or self._covers(nonce, cost):
+                return
+            if waited == BLOCK_LAG_SECONDS or not self._account.get("watching"):
+                raise not_affordable(bool(self._account.get("watching")))
+            time.sleep(1)
+            self._account = self._backend.account(self._payer)
+
+    def check_height(self, refused: Refused) -> None:
+        """An `unfunded` is not final from a ledger below the one that showed the money, as behind a proxy."""
+        if refused.code == "unfunded" and refused.problem.get("height", math.inf) < self._account["height"]:
+            raise not_affordable(is_watching=False) from None
 
     def underpriced(self, nonce: int, min_fee: int) -> list[Spend]:
         """Those in the way of this nonce that never got out, and that no pool takes any more without a bump."""
@@ -100,6 +117,13 @@ class LedgerView:
             except LarkspurError as trouble:
                 troubles.append(trouble)
         raise troubles[0]
+
+    def _covers(self, nonce: int, cost: int) -> bool:
+        balance, next_nonce = self._account["balance"], self._account["next_nonce"]
+        costs = {it.nonce: it.cost for it in self._holders.values() if self.is_open(it) and it.nonce >= next_nonce}
+        replaced = costs.pop(nonce, 0)
+        spare = min(balance - sum(costs.values()), self._account.get("available", balance) + replaced)
+        return bool(cost <= max(spare, min(replaced, balance)))
 
     def _fill(self, nonce: int) -> None:
         spend = self._holders.get(nonce)

@@ -8,7 +8,7 @@ from .errors import InDoubt, NotPaid, TimedOut
 from .ledger_view import LedgerView
 from .orders import REPLACED, WITHDRAWN, Order, terms_of
 from .payment import Payment
-from .sending import HELD, is_plainly_confirmed, judge
+from .sending import HELD, is_plainly_confirmed, judge, was_undone
 from .wallet_book import Book
 
 
@@ -26,14 +26,15 @@ def note_confirmations(backend: Backend, book: Book, ledger: LedgerView) -> None
     for spend in reversed(book.spends):
         is_wanted = spend.order.id and not spend.order.outcome and not spend.is_cancelled
         if is_wanted and ledger.is_spent(spend) and ledger.is_holder(spend):
-            spend.order.outcome = next((it.id for it in spend.payments if is_plainly_confirmed(backend, it)), None)
-            if not spend.order.outcome:
+            winner = next((it for it in spend.payments if is_plainly_confirmed(backend, it)), None)
+            if not winner:
                 return  # older ones are even less likely to be known
+            book.note_winner(spend.order, winner)
 
 
 class OrderFate:
     def __init__(self, backend: Backend, book: Book, ledger: LedgerView, order: Order):
-        """Asks about its payments, and saves what it learns, since nodes soon forget."""
+        """Asks about its payments and their rivals, and saves what it learns, since nodes soon forget."""
         self._book, self._ledger, self._order, self._spends = book, ledger, order, book.spends_of(order)
         self._spend = self._spends[-1]
         payments = {payment.id: payment for spend in reversed(self._spends) for payment in spend.payments}
@@ -41,10 +42,13 @@ class OrderFate:
         for payment in payments.values():
             self._states[payment.id] = backend.state(payment.id)
             if self._states[payment.id] == "confirmed":
-                self._note(payment.id)
+                self._note_winner(order, payment)
                 self.confirmed: Payment | None = payment
                 """It may be the cancellation."""
                 return
+        for rival in (rival for spend in self._spends if ledger.is_spent(spend) for rival in book.rivals_of(spend)):
+            if winner := next((it for it in rival.payments if backend.state(it.id) == "confirmed"), None):
+                self._note_winner(rival.order, winner)
         noted = payments.get(order.outcome or "")
         is_undone = ledger.is_watching and not ledger.is_spent(self._spend)  # by a reorganisation
         # One that is replaced may have lost to another of them, which nodes have forgotten.
@@ -55,6 +59,8 @@ class OrderFate:
         elif noted and ledger.has_chain and not ledger.is_spent(self._spend):
             why = "was confirmed, but a ledger that may be old has its nonce unspent"
             raise TimedOut(f"payment {noted.id} {why}", "ledger-behind")
+        elif noted and not order.by_word and was_undone(backend, noted):
+            self._note(None)
         self.confirmed = payments.get(order.outcome or "")
 
     def payment(self) -> Payment | None:
@@ -79,6 +85,11 @@ class OrderFate:
             raise InDoubt(first, "is being cancelled; finish that first")
         judge(spend.newest, self._states[spend.newest.id])
         raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
+
+    def _note_winner(self, order: Order, payment: Payment) -> None:
+        if order.outcome != payment.id or order.by_word:
+            self._book.note_winner(order, payment)
+            self._book.save()
 
     def _note(self, outcome: str | None) -> None:
         if self._order.outcome != outcome:

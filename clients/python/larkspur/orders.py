@@ -25,6 +25,8 @@ class Order:
     """The id that the chain was last seen to confirm, or REPLACED, or WITHDRAWN if its cancellation expired too."""
     may_be_unheard: bool = False
     """It is finished, but its program died about then. handover.py keeps that."""
+    by_word: bool = False
+    """The id in `outcome` is only the payee's word."""
 
 
 @dataclass(eq=False)
@@ -49,6 +51,11 @@ class Spend:
     def payments(self) -> list[Payment]:
         """The newest first."""
         return [self.replacement, self.payment] if self.replacement else [self.payment]
+
+    @property
+    def has_won(self) -> bool:
+        """Whether one of its payments is noted as confirmed."""
+        return any(payment.id == self.order.outcome for payment in self.payments)
 
     @property
     def is_cancelled(self) -> bool:

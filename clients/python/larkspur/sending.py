@@ -27,6 +27,18 @@ def is_plainly_confirmed(backend: Backend, payment: Payment) -> bool:
     return False
 
 
+def was_undone(backend: Backend, payment: Payment) -> bool:
+    """Whether a fork took its confirmation back. Nodes know that long after they have forgotten the payment."""
+    try:
+        if isinstance(backend, Node):
+            return backend.request("GET", f"/v1/accounts/{payment.payer}?payment={payment.id}").get("undone") is True
+        return isinstance(backend, Gateways) and backend.was_undone(payment)
+    except Refused as refused:
+        if refused.status != 400:  # which older ones say
+            raise
+        return False
+
+
 def send(backend: Backend, payment: Payment, *, replace: bool, is_new: bool = False) -> str:
     """Returns its state afterwards. Gateways are not shown one that is out already."""
     if not is_new and not is_trusted(backend):

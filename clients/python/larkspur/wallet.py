@@ -101,11 +101,12 @@ class Wallet:
             spend, ledger = self._find(book, payment_id), self._ledger(book)
             order, named = spend.order, next(it for it in spend.payments if it.id == payment_id.strip().lower())
             known = OrderFate(self._backend, book, ledger, order).confirmed
-            newest = book.spends_of(order)[-1]
-            if terms_of(known or named) != order.terms or not (known or ledger.may_be_forgotten(newest)):
+            may_be_true = ledger.may_be_forgotten(book.spends_of(order)[-1]) and not ledger.is_beaten(spend)
+            if terms_of(known or named) != order.terms or not (known or may_be_true):
                 raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
-            order.outcome = (known or named).id
-            book.save()
+            if not known:
+                book.note_winner(order, named, by_word=True)
+                book.save()
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
         """Pays the same order with the same nonce, and a higher fee."""
@@ -125,7 +126,9 @@ class Wallet:
         with self._open() as book:
             for each in book.spends:
                 if each.replacement == cancellation:
-                    each.order.outcome = winner.id if winner else None
+                    each.order.outcome = None
+                    if winner:
+                        book.note_winner(each.order, winner)
             book.save()
         fees.check_cancelled(spend.payment, winner)
         self._listed.discard(spend.order.id)
@@ -208,9 +211,7 @@ class Wallet:
         payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
         book.prune(ledger.next_nonce, ledger.minute)
         order.id, order.finished, order.outcome = order.id or payment.id, False, None
-        for spend in book.spends:  # whatever was seen of them, their nonce is said to be unspent
-            if spend.nonce == nonce and spend.order.outcome in [it.id for it in spend.payments]:
-                spend.order.outcome = None
+        book.forget_winner(nonce)  # whatever was seen, it is said to be unspent
         book.spends.append(Spend(order, payment))
         book.save()
         try:
@@ -219,6 +220,7 @@ class Wallet:
             if not refused.may_travel:
                 book.spends.pop()
                 book.save()
+                ledger.check_height(refused)
             raise
 
     @staticmethod
@@ -258,4 +260,5 @@ class Wallet:
             if spend.replacement is not saved and not doubt.may_travel(spend.newest.id, refused.code):
                 spend.replacement = saved
                 book.save()
+                ledger.check_height(refused)
             raise

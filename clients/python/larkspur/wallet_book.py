@@ -47,6 +47,7 @@ def _read(saved: dict[str, Any]) -> Iterator[Spend]:
     for each in saved["signed"]:
         payment = Payment.from_hex(each["payment"])
         order = Order(terms_of(payment), each["order"], each["again"], each["finished"], each["outcome"])
+        order.by_word = each.get("by_word", False)
         order = order if order.id is None else orders.setdefault(order.id, order)
         replacement = each["replacement"] and Payment.from_hex(each["replacement"])
         yield Spend(order, payment, replacement, each["given_up"])
@@ -88,6 +89,20 @@ class Book:
     def holders(self) -> dict[int, Spend]:
         """Each nonce belongs to the spend that was signed last."""
         return {spend.nonce: spend for spend in self.spends}
+
+    def rivals_of(self, spend: Spend) -> list[Spend]:
+        """Other orders' uses of its nonce."""
+        return [other for other in self.spends if other.nonce == spend.nonce and other.order is not spend.order]
+
+    def forget_winner(self, nonce: int) -> None:
+        for spend in self.spends:
+            if spend.nonce == nonce and spend.has_won:
+                spend.order.outcome = None
+
+    def note_winner(self, order: Order, payment: Payment, *, by_word: bool = False) -> None:
+        """A nonce has only one. The next save keeps it."""
+        self.forget_winner(payment.nonce)
+        order.outcome, order.by_word = payment.id, by_word
 
     def unfinished(self) -> list[Spend]:
         """The newest of each order that is not cancelled, and whose caller may have had no answer."""
@@ -148,7 +163,7 @@ class Book:
                 "payment": spend.payment.hex,
                 "replacement": spend.replacement and spend.replacement.hex,
                 "given_up": spend.given_up,
-            }
+            } | ({"by_word": True} if spend.order.by_word else {})
             for spend in self.spends
         ]
         return json.dumps({"format": FORMAT, "signed": signed})

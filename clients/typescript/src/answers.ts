@@ -80,6 +80,8 @@ export interface Problem {
   detail: string;
   field?: string;
   min_fee?: number;
+  /** Of the ledger, if the refusal rests on that. */
+  height?: number;
   outcome?: "unknown";
 }
 

@@ -7,7 +7,7 @@ import { Refused, TimedOut } from "./errors.js";
 import { isSigned, type Payment, readPayment } from "./payment.js";
 import { fetchAbortably, sleep, unlessAborted } from "./transport.js";
 
-const ANSWER_MS = 3_000;
+const [ANSWER_MS, PROXIED_MS] = [3_000, 20_000];
 const BUSY_MS = 10_000; // for which a request waits out `429`
 const LONG_POLL_SECONDS = 55; // nginx waits for 60
 const LARGEST_ANSWER = 1 << 20;
@@ -72,8 +72,10 @@ function soundPayments(entry: Document, payee: string): Page["payments"] {
 export class Gateway {
   readonly name: string;
   readonly #base: string;
+  readonly #answerMs: number;
 
-  constructor(address: string) {
+  constructor(address: string, proxied = false) {
+    this.#answerMs = proxied ? PROXIED_MS : ANSWER_MS;
     const url = checkedUrl(address);
     this.#base = url.href.replace(/\/$/, "");
     this.name = url.host + url.pathname.replace(/\/$/, "");
@@ -99,6 +101,10 @@ export class Gateway {
       height: Number(numberIn(answer, "height")),
       ...("watching" in answer && { watching: answer.watching === true }),
     }));
+  }
+
+  wasUndone({ payer, id }: Payment): Promise<boolean> {
+    return this.#ask(`/v1/accounts/${payer}?payment=${id}`, (answer) => answer.undone === true);
   }
 
   async submit(payment: Payment, replace: boolean): Promise<void> {
@@ -158,20 +164,22 @@ export class Gateway {
     const connection = new AbortController();
     const { signal } = connection;
     const hangUp = () => connection.abort();
-    const timer = setTimeout(hangUp, ANSWER_MS + waitMs);
+    const timer = setTimeout(hangUp, this.#answerMs + waitMs);
     request.signal?.addEventListener("abort", hangUp);
     let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
+    let text = "";
     try {
       const response = await unlessAborted(fetchAbortably(this.#base + target, { ...request, ...GUARDED }, signal), signal);
       reader = response.body?.getReader();
       const decoder = new TextDecoder();
-      let text = "";
       for (let piece; reader && text.length < LARGEST_ANSWER && !(piece = await unlessAborted(reader.read(), signal)).done; ) {
         text += decoder.decode(piece.value, { stream: true });
       }
       return { status: response.status, text, retryAfter: Number(response.headers.get("Retry-After")) };
     } catch (error) {
       request.signal?.throwIfAborted();
+      // The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut.
+      if (target.startsWith("/v1/ids") && text.includes("}")) return { status: 200, text: `${text.slice(0, text.lastIndexOf("}"))}}],"more":true}`, retryAfter: 0 };
       throw new TimedOut(`no answer from the gateway ${this.name} (${printable(String(error instanceof Error && error.cause instanceof Error ? error.cause : error))})`);
     } finally {
       clearTimeout(timer);

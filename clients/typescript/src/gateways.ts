@@ -14,6 +14,7 @@ const [TRIES, RETRY_MS] = [4, 1_000];
 const [EARLIEST_CHECK_MS, LATEST_CHECK_MS, SECOND_CHECK_MS, CHECK_AFTER_RESEND_MS] = [1_500, 3_000, 1_000, 2_000];
 const NOBODY = "00".repeat(32); // a key
 const DELIVERY_ROUNDS = 4;
+const PATIENT_ROUNDS = 2; // after which there is no time to try one carrier after another
 const ENOUGH_REFUSALS = 2;
 const LONGEST_PREFIX_BITS = 20; // no pool has enough ids to cut a list of those
 const STAND_IN_MS = 20_000; // after which the own gateway is tried again
@@ -138,10 +139,13 @@ export class Gateways implements Backend {
   #chosen?: [Gateway, Quote];
   #chosenAt = 0;
 
-  /** Each address is HOST:PORT or a URL. Their roles follow from `key`'s secret, and so are the same in every run. */
-  constructor(addresses: readonly string[], key: Key, { network }: { network: string }) {
+  /**
+   * Each address is HOST:PORT or a URL. Their roles follow from `key`'s secret, and so are the same in every run.
+   * `proxied` says that they are reached through Tor, which takes longer.
+   */
+  constructor(addresses: readonly string[], key: Key, { network, proxied }: { network: string; proxied?: boolean }) {
     const rank = ({ name }: Gateway) => bytesToHex(blake2b(concatBytes(hexToBytes(key.seed), utf8ToBytes(name)), { dkLen: 32 }));
-    const ranked = new Map(addresses.map((address) => new Gateway(address)).map((gateway) => [rank(gateway), gateway]));
+    const ranked = new Map(addresses.map((address) => new Gateway(address, proxied)).map((gateway) => [rank(gateway), gateway]));
     if (ranked.size === 0) throw new RangeError("give at least one gateway");
     this.#network = network;
     const chosen = [...ranked].sort(([one], [other]) => (one < other ? -1 : 1)).slice(0, MOST_GATEWAYS).map(([, gateway]) => gateway);
@@ -187,7 +191,9 @@ export class Gateways implements Backend {
       return (await delivery.isOutAfter(wait, [...this.#checkers].reverse(), bits)) || (await delivery.nextCarrierAgrees(bits));
     };
     for (let round = 0; round < DELIVERY_ROUNDS; round++) {
-      const isLastCarrier = !(await delivery.handOn()) || delivery.waiting.length === 0;
+      let isLastCarrier;
+      do isLastCarrier = !(await delivery.handOn()) || delivery.waiting.length === 0;
+      while (round >= PATIENT_ROUNDS && !isLastCarrier);
       if (!delivery.isTaken) break;
       if ((await comesOut(round === 0)) || (isLastCarrier && (await delivery.takersOutvoteTheRest(this.#quorum)))) {
         this.#knownOut.set(payment.id, "seen");
@@ -210,6 +216,11 @@ export class Gateways implements Backend {
   async isPlainlyConfirmed(id: string): Promise<boolean> {
     const [own] = await this.#own();
     return (await listing(own, id, WHOLE_ID_BITS)) === "confirmed" && (await this.#isSeconded(own, id, "confirmed"));
+  }
+
+  /** Whether the own gateway has seen a fork take its confirmation back. */
+  wasUndone(payment: Payment): Promise<boolean> {
+    return this.#askOwn((own) => own.wasUndone(payment));
   }
 
   /**

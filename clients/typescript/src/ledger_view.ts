@@ -5,7 +5,10 @@ import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./err
 import { REPLACED, type Spend } from "./orders.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 import { isHeld, isTrusted, send } from "./sending.js";
+import { sleep } from "./transport.js";
 import type { Book } from "./wallet_book.js";
+
+const BLOCK_LAG_SECONDS = 5; // that a block may take to reach a node which is `watching`
 
 /** Older nodes don't say. */
 function pendingNonceOf({ next_nonce: next, pending_nonce: pending = next }: Account): bigint {
@@ -18,6 +21,7 @@ export class LedgerView {
   readonly isWatching: boolean;
   readonly hasChain: boolean;
   readonly #holders: Map<bigint, Spend>;
+  #funds: Account; // the latest answer
 
   static async ask(backend: Backend, book: Book): Promise<LedgerView> {
     return new LedgerView(backend, book, thisMinute(), await backend.account(book.payer));
@@ -29,6 +33,7 @@ export class LedgerView {
     this.isWatching = account.watching === true;
     this.hasChain = account.watching !== undefined;
     this.#holders = book.holders();
+    this.#funds = account;
   }
 
   isHolder(spend: Spend): boolean {
@@ -55,11 +60,14 @@ export class LedgerView {
     return isTrusted(this.backend) ? this.isSpent(spend) || spend.expiry <= this.minute : spend.isOver(this.minute);
   }
 
+  /** Whether a node has shown that another order's payment has its nonce. */
+  isBeaten(spend: Spend): boolean {
+    return this.book.rivalsOf(spend).some((rival) => rival.hasWon && !rival.order.byWord);
+  }
+
   /** Whether it has ended, and nothing shows that a block did not take it. */
   mayBeForgotten(spend: Spend): boolean {
-    const holder = this.#holders.get(spend.nonce)!;
-    if (holder !== spend && holder.payments.some(({ id }) => id === holder.order.outcome)) return false;
-    return this.mayGiveUp(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
+    return this.mayGiveUp(spend) && !this.isBeaten(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
   }
 
   async checkClock(dead: Spend): Promise<void> {
@@ -78,13 +86,21 @@ export class LedgerView {
     return nonce;
   }
 
-  /** A payment that gateways refuse holds its nonce until it expires. So none is signed that they would. */
-  checkFunds(nonce: bigint, cost: bigint): void {
-    const open = [...this.#holders.values()].filter((spend) => this.isOpen(spend));
-    const { balance, available = balance } = this.account;
-    const more = cost - (open.find((spend) => spend.nonce === nonce)?.cost ?? 0n);
-    const fits = more <= 0n ? cost <= balance : more <= available && open.reduce((sum, spend) => sum + spend.cost, more) <= balance;
-    if (this.hasChain && !fits) throw notAffordable(this.isWatching);
+  /**
+   * A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
+   * The caller may have seen the money come in a block that is still on its way here, so it waits for that.
+   */
+  async checkFunds(nonce: bigint, cost: bigint): Promise<void> {
+    for (let waited = 0; this.hasChain && !this.#covers(nonce, cost); waited++) {
+      if (waited === BLOCK_LAG_SECONDS || !this.#funds.watching) throw notAffordable(this.#funds.watching === true);
+      await sleep(1000);
+      this.#funds = await this.backend.account(this.book.payer);
+    }
+  }
+
+  /** An `unfunded` is not final from a ledger below the one that showed the money, as behind a proxy. */
+  checkHeight({ code, problem }: Refused): void {
+    if (code === "unfunded" && (problem.height ?? Infinity) < this.#funds.height) throw notAffordable(false);
   }
 
   /** Those in the way of this nonce that never got out, and that no pool takes any more without a bump. */
@@ -118,6 +134,13 @@ export class LedgerView {
       }
     }
     throw first!;
+  }
+
+  #covers(nonce: bigint, cost: bigint): boolean {
+    const { balance, available = balance, next_nonce: next } = this.#funds;
+    const open = [...this.#holders.values()].filter((spend) => this.isOpen(spend) && spend.nonce >= next);
+    const more = cost - (open.find((spend) => spend.nonce === nonce)?.cost ?? 0n);
+    return more <= 0n ? cost <= balance : more <= available && open.reduce((sum, spend) => sum + spend.cost, more) <= balance;
   }
 
   async #fill(nonce: bigint): Promise<void> {

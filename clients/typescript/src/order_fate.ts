@@ -4,9 +4,9 @@
 import type { State } from "./backend.js";
 import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
-import { haveSameTerms, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
+import { haveSameTerms, type OrderRecord, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
 import type { Payment } from "./payment.js";
-import { isHeld, isPlainlyConfirmed, judge } from "./sending.js";
+import { isHeld, isPlainlyConfirmed, judge, wasUndone } from "./sending.js";
 
 /** A reorganisation has opened their nonces again, and anything may spend those now. */
 export async function forgetUndoneOutcomes(ledger: LedgerView): Promise<void> {
@@ -20,7 +20,7 @@ export async function noteConfirmations(ledger: LedgerView): Promise<void> {
   for (const spend of [...ledger.book.spends].reverse()) {
     const { order } = spend;
     if (!order.id || order.outcome || spend.isCancelled || !ledger.isSpent(spend) || !ledger.isHolder(spend)) continue;
-    for (const payment of spend.payments) order.outcome ??= (await isPlainlyConfirmed(ledger.backend, payment)) ? payment.id : null;
+    for (const payment of spend.payments) if (!order.outcome && (await isPlainlyConfirmed(ledger.backend, payment))) ledger.book.noteWinner(order, payment);
     if (!order.outcome) return; // older ones are even less likely to be known
   }
 }
@@ -29,7 +29,7 @@ export class OrderFate {
   readonly #payments: Payment[];
   readonly #states = new Map<string, State>();
 
-  /** Asks about the payments of the order whose newest spend this is. It saves what it learns, since nodes soon forget. */
+  /** Asks about the payments of the order whose newest spend this is, and their rivals. It saves what it learns, since nodes soon forget. */
   static async ask(ledger: LedgerView, spend: Spend): Promise<OrderFate> {
     const fate = new OrderFate(ledger, spend);
     await fate.#note(await fate.#outcome());
@@ -68,11 +68,16 @@ export class OrderFate {
   }
 
   async #outcome(): Promise<string | null> {
-    const { spend, ledger, confirmed: noted } = this;
-    for (const { id } of this.#payments) {
-      this.#states.set(id, await ledger.backend.state(id));
-      if (this.#states.get(id) === "confirmed") return id;
+    const { spend, ledger } = this;
+    for (const payment of this.#payments) {
+      this.#states.set(payment.id, await ledger.backend.state(payment.id));
+      if (this.#states.get(payment.id) === "confirmed") return await this.#noteWinner(spend.order, payment);
     }
+    const spent = ledger.book.spendsOf(spend.order).filter((each) => ledger.isSpent(each));
+    for (const { order, payments } of spent.flatMap((each) => ledger.book.rivalsOf(each))) {
+      for (const payment of payments) if ((await ledger.backend.state(payment.id)) === "confirmed") await this.#noteWinner(order, payment);
+    }
+    const noted = this.confirmed;
     // One that is replaced may have lost to another of them, which nodes have forgotten.
     const isReplaced = ({ id }: Payment) => this.#states.get(id) === "replaced";
     if (spend.payments.every(isReplaced)) return REPLACED;
@@ -81,7 +86,15 @@ export class OrderFate {
     if (noted && ledger.hasChain && !ledger.isSpent(spend)) {
       throw new TimedOut(`payment ${noted.id} was confirmed, but a ledger that may be old has its nonce unspent`, "ledger-behind");
     }
-    return spend.order.outcome;
+    return noted && !spend.order.byWord && (await wasUndone(ledger.backend, noted)) ? null : spend.order.outcome;
+  }
+
+  async #noteWinner(order: OrderRecord, payment: Payment): Promise<string> {
+    if (order.outcome !== payment.id || order.byWord) {
+      this.ledger.book.noteWinner(order, payment);
+      await this.ledger.book.save();
+    }
+    return payment.id;
   }
 
   async #note(outcome: string | null): Promise<void> {

@@ -19,8 +19,12 @@ export interface OrderRecord {
   finished: boolean;
   /** It is finished, but its program may have died before it heard so. */
   mayBeUnheard?: boolean;
+  /** The name under which handover.ts can tell. */
+  handover?: string;
   /** The id that the chain was last seen to confirm, or REPLACED, or WITHDRAWN if its cancellation expired too. */
   outcome: string | null;
+  /** The id in `outcome` is only the payee's word. */
+  byWord?: boolean;
 }
 
 /** One use of a nonce. */
@@ -44,6 +48,11 @@ export class Spend {
   /** The newest first. */
   get payments(): Payment[] {
     return this.replacement ? [this.replacement, this.payment] : [this.payment];
+  }
+
+  /** Whether one of its payments is noted as confirmed. */
+  get hasWon(): boolean {
+    return this.payments.some(({ id }) => id === this.order.outcome);
   }
 
   /** Whether a cancellation was signed. */

@@ -37,6 +37,17 @@ export async function isPlainlyConfirmed(backend: Backend, { id, expiry }: Payme
   }
 }
 
+/** Whether a fork took its confirmation back. Nodes know that long after they have forgotten the payment. */
+export async function wasUndone(backend: Backend, payment: Payment): Promise<boolean> {
+  try {
+    if (backend instanceof LarkspurNode) return (await backend.request<{ undone?: boolean }>("GET", `/v1/accounts/${payment.payer}?payment=${payment.id}`)).undone === true;
+    return backend instanceof Gateways && (await backend.wasUndone(payment));
+  } catch (error) {
+    if (error instanceof Refused && error.status === 400) return false; // it is older
+    throw error;
+  }
+}
+
 /** Gives its state afterwards. Gateways are not shown one that is out already. */
 export async function send(backend: Backend, payment: Payment, { replace = false, isNew = false }): Promise<State> {
   const before = isNew || isTrusted(backend) ? "unknown" : await stateIfAny(backend, payment);

@@ -9,7 +9,7 @@ const STREAM_MS = 30_000; // a quiet stream has a comment every 10 s
 const RETRY_MS = 1_000;
 
 export interface NodeOptions {
-  /** The API's bearer token, which it demands off loopback. */
+  /** The API's bearer token, which only a test network waives, on loopback. */
   token?: string;
   /** For how long a request is retried; 30,000 by default. It may be Infinity. */
   timeoutMs?: number;

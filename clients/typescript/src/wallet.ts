@@ -63,7 +63,7 @@ export class Wallet {
       const work = async () => {
         const order = id ? this.#named(id, terms) : await this.#unnamed(terms, Boolean(again));
         answer(await this.#payAndFinish(order));
-        if (order.mayBeUnheard) await this.#book.noteHeard(order);
+        if (order.mayBeUnheard || order.handover) await this.#book.noteHeard(order);
       };
       this.#book.open(work).catch(fail);
     });
@@ -103,14 +103,16 @@ export class Wallet {
   /** Ends the doubt about an order whose payee has got this payment. `pay` then gives it. */
   markPaid(id: string): Promise<void> {
     return this.#book.open(async () => {
-      const { order, payments } = this.#find(id);
+      const named = this.#find(id);
+      const { order, payments } = named;
       const [ledger, newest] = [await this.#ledger(), this.#book.spendsOf(order).at(-1)!];
       const { confirmed } = await OrderFate.ask(ledger, newest);
       const paid = confirmed ?? payments.find((payment) => payment.id === id.trim().toLowerCase())!;
-      if (!haveSameTerms(paid, order.terms) || !(confirmed || ledger.mayBeForgotten(newest))) {
+      if (!haveSameTerms(paid, order.terms) || !(confirmed || (ledger.mayBeForgotten(newest) && !ledger.isBeaten(named)))) {
         throw new InDoubt(id, "is not in doubt, or is known not to have paid its order");
       }
-      order.outcome = paid.id;
+      if (confirmed) return;
+      this.#book.noteWinner(order, paid, { byWord: true });
       await this.#book.save();
     });
   }
@@ -134,7 +136,8 @@ export class Wallet {
     const winner = await waitForEither(this.#backend, waiting, cancellation);
     await this.#book.open(() => {
       for (const { order } of this.#book.spends.filter((spend) => spend.newest.id === cancellation.id)) {
-        order.outcome = winner?.id ?? null;
+        order.outcome = null;
+        if (winner) this.#book.noteWinner(order, winner);
         if (winner === cancellation) this.#listed.delete(order.id);
       }
       return this.#book.save();
@@ -194,7 +197,7 @@ export class Wallet {
         newest.givenUp = false; // it was paid after all
         await noteConfirmations(ledger);
         // A page makes up its ids, and has nowhere else to keep them.
-        await this.#book.finish(order, this.#book.isInBrowser || (!this.#book.isNamed(order) && (await this.#book.canNoteHeard())));
+        await this.#book.finish(order, { mustHear: this.#book.isInBrowser || !this.#book.isNamed(order) });
       }
       this.#listed.delete(order.id);
       return payment;
@@ -233,23 +236,23 @@ export class Wallet {
     if (doubtful) throw new InDoubt(doubtful.payment.id, "is over, and a new one would have another nonce. Ask the payee, and then call giveUp");
     const quote = await this.#backend.fees();
     const fee = feeFor(quote, SMALLEST + memo.length, this.#maxFee);
-    ledger.checkFunds(nonce, amount + fee);
+    await ledger.checkFunds(nonce, amount + fee);
     for (const spend of ledger.underpriced(nonce, quote.min_fee)) {
       await this.#replace(spend, spend.payment);
-      ledger.checkFunds(nonce, amount + fee);
+      await ledger.checkFunds(nonce, amount + fee);
     }
     await ledger.clearTheWay(nonce);
     const payment = this.#key.sign({ network: book.network, payee, amount, memo, nonce, fee });
     book.prune(ledger.nextNonce, ledger.minute);
-    Object.assign(order, { id: order.id ?? payment.id, finished: false, mayBeUnheard: false, outcome: null });
-    // Whatever was seen of them, their nonce is said to be unspent.
-    for (const spend of book.spends) if (spend.nonce === nonce && spend.payments.some(({ id }) => id === spend.order.outcome)) spend.order.outcome = null;
+    Object.assign(order, { id: order.id ?? payment.id, finished: false, mayBeUnheard: false, handover: undefined, outcome: null });
+    book.forgetWinner(nonce); // whatever was seen, it is said to be unspent
     book.spends.push(new Spend(order, payment));
     await book.save();
     const state = await send(this.#backend, payment, { isNew: true }).catch(async (error: unknown) => {
       if (error instanceof Refused && !error.mayTravel) {
         book.spends.pop();
         await book.save();
+        ledger.checkHeight(error);
       }
       throw error;
     });
@@ -271,10 +274,10 @@ export class Wallet {
 
   async #replace(spend: Spend, terms: Payment, fee?: bigint): Promise<Payment> {
     const [ledger, saved] = [await this.#ledger(), spend.replacement];
-    const save = (replacement: Payment) => {
-      ledger.checkFunds(spend.nonce, replacement.amount + replacement.fee);
+    const save = async (replacement: Payment) => {
+      await ledger.checkFunds(spend.nonce, replacement.amount + replacement.fee);
       [spend.replacement, spend.order.outcome] = [replacement, null];
-      return this.#book.save();
+      await this.#book.save();
     };
     await ledger.clearTheWay(spend.nonce).catch((error: unknown) => {
       // A cancellation is worth sending behind a gap, which a later order may fill.
@@ -286,6 +289,7 @@ export class Wallet {
       if (error instanceof Refused && spend.replacement !== saved && !mayTravel(spend.newest.id, error.code)) {
         spend.replacement = saved;
         await this.#book.save();
+        ledger.checkHeight(error);
       }
       throw error;
     });

@@ -2,8 +2,9 @@
 //
 // An order that has an id is kept for ever. Format 1 had only `spends`. Later ones lack that member, so that its clients refuse them,
 // and don't erase what they can't read.
+import { Handovers, nodeProcess } from "./handover.js";
 import { haveSameTerms, type OrderRecord, Spend, WITHDRAWN } from "./orders.js";
-import { isSigned, readPayment, thisMinute } from "./payment.js";
+import { isSigned, type Payment, readPayment, thisMinute } from "./payment.js";
 import { sleep } from "./transport.js";
 import { durable, inTurn, type WalletStorage } from "./wallet_storage.js";
 
@@ -22,10 +23,9 @@ interface SavedSpend extends OldSpend {
   outcome: string | null;
   given_up: boolean;
   may_be_unheard?: boolean;
+  handover?: string;
+  by_word?: boolean;
 }
-
-/** As much as is needed of Node.js's `process`. */
-type Process = Record<"on" | "off", (event: "exit", listener: (status: number) => void) => unknown>;
 
 type Saved = { spends: OldSpend[] } | { format: unknown; signed: SavedSpend[] };
 
@@ -45,7 +45,7 @@ function read(saved: Saved): Spend[] {
     const { order: id, again, finished, outcome, given_up: givenUp } = each;
     if (([id, again, finished, outcome, givenUp] as unknown[]).includes(undefined)) throw new RangeError("a member is missing");
     const payment = readPayment(each.payment);
-    const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome, mayBeUnheard: each.may_be_unheard };
+    const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome, mayBeUnheard: each.may_be_unheard, handover: each.handover, byWord: each.by_word };
     if (id !== null) orders.set(id, order);
     return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp);
   });
@@ -60,6 +60,8 @@ export class Book {
   #stored: string | null = null;
   #savesAtOnce = false;
   #lastHeard?: string;
+  #handovers?: Handovers;
+  #savedHandovers: string[] = [];
   #checked = new Set<string>();
 
   constructor(storage: WalletStorage, readonly payer: string, readonly network: string) {
@@ -72,6 +74,8 @@ export class Book {
   open<T>(work: () => T | Promise<T>): Promise<T> {
     return inTurn(this.#name, async () => {
       await this.#load();
+      if (!this.isInBrowser) this.#handovers ??= await Handovers.find();
+      this.#savedHandovers = this.#handoverNames();
       await this.#judgeUnheard();
       return await work();
     });
@@ -96,6 +100,21 @@ export class Book {
     return new Map(this.spends.map((spend) => [spend.nonce, spend]));
   }
 
+  /** Other orders' uses of its nonce. */
+  rivalsOf({ nonce, order }: Spend): Spend[] {
+    return this.spends.filter((other) => other.nonce === nonce && other.order !== order);
+  }
+
+  forgetWinner(nonce: bigint): void {
+    for (const spend of this.spends) if (spend.nonce === nonce && spend.hasWon) spend.order.outcome = null;
+  }
+
+  /** A nonce has only one. The next save keeps it. */
+  noteWinner(order: OrderRecord, { id, nonce }: Payment, { byWord = false } = {}): void {
+    this.forgetWinner(nonce);
+    Object.assign(order, { outcome: id, byWord });
+  }
+
   /** The newest of each order that is not cancelled, and whose caller may have had no answer. */
   unfinished(): Spend[] {
     const isWithdrawn = ({ isCancelled, newest, order }: Spend) => isCancelled && (order.outcome === newest.id || order.outcome === WITHDRAWN);
@@ -108,7 +127,7 @@ export class Book {
   }
 
   /** An asynchronous storage that ignores names has no safe place for that note. */
-  async canNoteHeard(): Promise<boolean> {
+  async #canNoteHeard(): Promise<boolean> {
     if (this.#savesAtOnce || (await this.#storage.getItem(this.#name + HEARD)) !== this.#stored) return true;
     await this.save(); // a call that resumes an order may not have saved yet, and so can't tell
     return this.#savesAtOnce;
@@ -131,11 +150,16 @@ export class Book {
     this.#savesAtOnce = !(saving instanceof Promise);
     await saving;
     this.#stored = text;
+    const names = this.#handoverNames();
+    for (const name of this.#savedHandovers) if (!names.includes(name)) this.#handovers?.end(name);
+    this.#savedHandovers = names;
   }
 
   /** An error invites a retry, so there is none once the next call would find the order finished. */
-  async finish(order: OrderRecord, mayBeUnheard = false): Promise<void> {
-    Object.assign(order, { finished: true, mayBeUnheard });
+  async finish(order: OrderRecord, { mustHear = false } = {}): Promise<void> {
+    const mayBeUnheard = mustHear && (this.isInBrowser || (await this.#canNoteHeard()));
+    const handover = mustHear ? await this.#handovers?.begin() : undefined;
+    Object.assign(order, { finished: true, mayBeUnheard, handover });
     await this.save().catch(async (error: unknown) => {
       if ((await this.#storage.getItem(this.#name)) !== this.#text()) throw error;
     });
@@ -147,35 +171,45 @@ export class Book {
    */
   async noteHeard(order: OrderRecord): Promise<void> {
     const { payment } = this.spendsOf(order).at(-1)!;
-    [order.mayBeUnheard, this.#lastHeard] = [false, payment.id];
-    const { process } = globalThis as { process?: Partial<Process> };
-    const saveAtExit = (status: number) => {
+    const [{ handover }, process] = [order, nodeProcess()];
+    [order.mayBeUnheard, order.handover, this.#lastHeard] = [false, undefined, payment.id];
+    const noteAtExit = (status: number) => {
+      if (status !== 0) return;
+      if (handover) this.#handovers?.noteHeard(handover);
       try {
-        if (status === 0 && this.#storage.getItem(this.#name) === this.#stored) void this.#storage.setItem(this.#name, this.#text());
+        // Any other write would be cut short.
+        if (this.#savesAtOnce && this.#storage.getItem(this.#name) === this.#stored) void this.#storage.setItem(this.#name, this.#text());
       } catch {
         // The wallet will ask.
       }
     };
-    if (this.#savesAtOnce) process?.on?.("exit", saveAtExit); // any other write would be cut short
+    process?.on?.("exit", noteAtExit);
     await sleep(0);
-    process?.off?.("exit", saveAtExit);
+    process?.off?.("exit", noteAtExit);
+    if (handover) this.#handovers?.noteHeard(handover);
     if (this.#savesAtOnce || this.isInBrowser) return await this.save();
     // No caller awaits this write, so an exit may tear it. It must not reach the book, even in a storage that ignores names.
     if ((await this.#storage.getItem(this.#name + HEARD)) !== this.#stored) await this.#storage.setItem(this.#name + HEARD, payment.id);
   }
 
-  /** A program that closes its storage at once never notes that it has heard. So outside a browser the doubt ends with the expiry. */
+  /** A program that closes its storage at once notes nothing there. So if only the storage can tell, the doubt ends with the expiry. */
   async #judgeUnheard(): Promise<void> {
-    for (const { order, payment } of this.newestSpends().filter((spend) => spend.order.mayBeUnheard)) {
-      const hasLapsed = !this.isInBrowser && payment.expiry <= thisMinute();
-      if (hasLapsed || payment.id === this.#lastHeard || (await this.#storage.getItem(this.#name + HEARD)) === payment.id) order.mayBeUnheard = false;
-      else order.id ??= payment.id;
+    for (const { order, payment } of this.newestSpends().filter(({ order }) => order.mayBeUnheard || order.handover)) {
+      const state = order.handover && this.#handovers?.state(order.handover);
+      const hasLapsed = !state && (!order.mayBeUnheard || (!this.isInBrowser && payment.expiry <= thisMinute()));
+      const isHeard = state === "heard" || payment.id === this.#lastHeard || (await this.#storage.getItem(this.#name + HEARD)) === payment.id;
+      Object.assign(order, hasLapsed || isHeard ? { mayBeUnheard: false, handover: undefined } : { mayBeUnheard: true, id: order.id ?? payment.id });
     }
   }
 
+  #handoverNames(): string[] {
+    return this.spends.flatMap(({ order }) => order.handover ?? []);
+  }
+
   #text(): string {
-    const signed = this.spends.map(({ order: { id, again, finished, outcome, mayBeUnheard }, payment, replacement, givenUp }): SavedSpend => {
-      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, may_be_unheard: mayBeUnheard || undefined };
+    const signed = this.spends.map(({ order: { id, again, finished, outcome, mayBeUnheard, handover, byWord }, payment, replacement, givenUp }): SavedSpend => {
+      const marks = { may_be_unheard: mayBeUnheard || undefined, handover, by_word: byWord || undefined };
+      return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, ...marks };
     });
     return JSON.stringify({ format: FORMAT, signed });
   }

@@ -76,13 +76,17 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
     return reply(HttpResponse::problem(404, "not-found", "This chain has no accounts."));
   const auto named = TxId::parse(request.path.substr(request.path.rfind('/') + 1));
   if (!named) return reply(HttpResponse::bad_field("key", "must be 64 hex digits"));
-  when_current(std::move(reply), [this, key = named->bytes, published_end] {
+  const auto payment = TxId::parse(request.parameter("payment").value_or(""));
+  if (request.parameter("payment") && !payment)
+    return reply(HttpResponse::bad_field("payment", "must be 64 hex digits"));
+  when_current(std::move(reply), [this, key = named->bytes, payment, published_end] {
     const Unsettled counted = published_end ? Unsettled{.before = *published_end}
                                             : Unsettled{.in_flight = parts_.keeper.in_flight(key)};
     boost::json::object document =
         account_json(parts_.program, parts_.relay.policy(), parts_.store.ledger(), key, counted);
     // The status may be from another moment, or from another node behind a proxy.
     if (parts_.settings.chain_ledger) document["watching"] = parts_.watch.watching(read_clocks());
+    if (payment) document["undone"] = parts_.undone != nullptr && parts_.undone->contains(*payment);
     return HttpResponse::json(200, document);
   });
 }

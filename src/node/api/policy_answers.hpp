@@ -4,6 +4,7 @@
 
 #include "node/api/block_intake.hpp"
 #include "node/api/body_lists.hpp"
+#include "node/api/undone_payments.hpp"
 #include "node/proxy/payment_keeper.hpp"
 
 namespace larkspur {
@@ -27,6 +28,7 @@ class PolicyAnswers {
     Store& store;
     BlockIntake& blocks;
     Watch& watch;
+    const UndonePayments* undone = nullptr;
   };
 
   explicit PolicyAnswers(const Parts& parts) : parts_(parts) {}

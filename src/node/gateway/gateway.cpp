@@ -48,7 +48,9 @@ Gateway::Gateway(boost::asio::io_context& io, Api& api, Relay& relay, WorkerPool
       bulletin_(api.store.pool(), api.store.ledger(), api.store.chain(), Random(fresh_seed()).bits()),
       alarm_(io, [this] { publish(); }),
       limits_(api.health.config.public_api_rate),
-      server_(io, sockets_, most_connections, hooks()) {}
+      server_(io, sockets_, most_connections, hooks()) {
+  submissions_.count_waits_with(api.submissions);
+}
 
 tl::expected<Address, std::string> Gateway::listen(const Address& address) {
   publish();
@@ -133,12 +135,15 @@ PreparedRequest Gateway::route(const HttpRequest& request) {
   const bool pays = path == "/v1/transactions";
   const auto list = list_at(path);
   const bool is_page = chain_page(api_.program, path) != nullptr;
-  const bool known = pays || list || is_page || path.substr(0, path.rfind('/')) == "/v1/accounts";
+  const bool is_account = path.substr(0, path.rfind('/')) == "/v1/accounts";
+  const bool known = pays || list || is_page || is_account;
   if (known && request.method == "OPTIONS") return tl::unexpected(preflight_answer());
   if (!known || (pays ? request.method != "POST" : request.method != "GET" && request.method != "HEAD"))
     return tl::unexpected(HttpResponse::problem(404, "not-found", "A gateway has no such request."));
   static constexpr std::array<std::string_view, 2> kOfPayments{"replace", "min_height"};
+  static constexpr std::array<std::string_view, 1> kOfAccounts{"payment"};
   std::span<const std::string_view> parameters;
+  if (is_account) parameters = kOfAccounts;
   if (pays) parameters = kOfPayments;
   if (list) parameters = PrefixQuery::parameters(*list);
   if (const auto problem = unusable_parameter(request, parameters))

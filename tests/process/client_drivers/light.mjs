@@ -16,7 +16,7 @@ if (JUMPING_CLOCK) {
 let [syncs, hasAnswer] = [0, false];
 const sync = () => ++syncs === Number(DIE_AT_SYNC) && process.kill(process.pid, "SIGKILL");
 const key = new Key(given.seed);
-const gateways = new Gateways(given.gateways, key, { network: "test" });
+const gateways = new Gateways(given.gateways, key, { network: "test", proxied: given.proxied });
 const storage = {
   getItem: () => (existsSync(given.file) ? readFileSync(given.file, "utf8") : null),
   setItem(_, text) {

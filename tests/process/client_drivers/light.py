@@ -58,7 +58,7 @@ if "JUMPING_CLOCK" in os.environ:
     time.sleep = lambda seconds: sleep(seconds / 50)
     os.fsync = lambda file: os.kill(os.getpid(), 9) if next(syncs) == int(os.environ["DIE_AT_SYNC"]) else fsync(file)
 key = Key(given["seed"])
-gateways = Gateways(given["gateways"], key, network="test")
+gateways = Gateways(given["gateways"], key, network="test", **{"proxied": True} if "proxied" in given else {})
 backend = Node(given["api"], **patience) if "api" in given else gateways
 wallet = Wallet(key, backend, network="test", file=given["file"], max_fee=given.get("max_fee"))
 calls = {
