@@ -56,12 +56,12 @@ def load():
 
     try:
         found = json.loads(Path(args.file).read_bytes(), object_pairs_hook=once_each)
-        if set(found) - {"orders"} not in ({"seed", "expiries", "unsent"}, {"seed", "expiries", "unsent", "aside"}, {"seed", "nonce", "unsent"}):
-            raise ValueError("its members must be seed, expiries, unsent and perhaps aside and orders")
+        if set(found) - {"orders", "refused"} not in ({"seed", "expiries", "unsent"}, {"seed", "expiries", "unsent", "aside"}, {"seed", "nonce", "unsent"}):
+            raise ValueError("its members must be seed, expiries, unsent and perhaps aside, refused and orders")
         public = Key(found["seed"]).public
         unsent = [] if found["unsent"] is None else [Payment.from_hex(found["unsent"])]
-        if "aside" in found:
-            found["aside"] = [Payment.from_hex(each).hex for each in found["aside"]]
+        for kept in {"aside", "refused"} & set(found):
+            found[kept] = [Payment.from_hex(each).hex for each in found[kept]]
         found["expiries"] = {str(int(nonce)): int(expiry) for nonce, expiry in found.get("expiries", {}).items()}
     except (ValueError, TypeError, AttributeError, OverflowError) as error:
         sys.exit(f"cannot read {args.file}: {error}. Mend it, and keep it: it holds your key.")
@@ -128,6 +128,24 @@ def set_aside(payment):
     save(unsent=None, aside=[*wallet.get("aside", []), payment.hex])
 
 
+def refused_attempts():
+    """A proxy may have tried another node before the one that refused them."""
+    refused = map(Payment.from_hex, wallet.get("refused", []))
+    return [payment for payment in refused if has_the_terms(payment) and order_of(payment) == args.order]
+
+
+def has_travelled(payment):
+    if (state := state_of(payment)) not in ("unknown", "expired"):
+        return state != "replaced"
+    is_passed = wallet["expiries"].get(str(payment.nonce), 0) >= payment.expiry
+    return payment.expiry * 60 <= time.time() and not is_passed and payment.nonce < ask_chain()[0]
+
+
+def forget_refused(payments):
+    if "refused" in wallet:
+        wallet["refused"] = [each for each in wallet["refused"] if each not in {payment.hex for payment in payments}]
+
+
 def sign():
     nonce = choose_nonce()
     for earlier in earlier_attempts():
@@ -148,6 +166,7 @@ def finish(payment):
         if args.order and earlier_attempts():
             sys.exit("that was the last run's payment, for another order. Run this again.")
         sys.exit("not paid: that was the last run's payment. Run this again to make the new one.")
+    forget_refused(refused_attempts())
     if args.order:
         set_aside(payment)
     else:
@@ -203,6 +222,11 @@ key = Key(wallet["seed"])
 for attempt in earlier_attempts():
     if wallet["unsent"] is None and state_of(attempt) in ("relaying", "seen", "confirmed"):
         save(unsent=attempt.hex, aside=aside_without([attempt]))
+for attempt in refused_attempts():
+    if wallet["unsent"] is None and has_travelled(attempt):
+        forget_refused([attempt])
+        expiry = max(attempt.expiry, wallet["expiries"].get(str(attempt.nonce), 0))
+        save(unsent=attempt.hex, expiries=wallet["expiries"] | {str(attempt.nonce): expiry})
 
 # The signed bytes are saved before they are sent, and kept until this program has said how the payment ended. After a 503, no
 # answer, or a crash, they may be on their way. Then only the same bytes are safe: any others would pay twice, or be a double spend.
@@ -212,7 +236,7 @@ if in_doubt:
     payment = Payment.from_hex(wallet["unsent"])
 while True:
     if not in_doubt:
-        payment = sign()
+        forget_refused([payment := sign()])
         if args.order or order_of(payment):
             wallet.setdefault("orders", {})[payment.id] = args.order
         save(unsent=payment.hex, expiries=wallet["expiries"] | {str(payment.nonce): payment.expiry})
@@ -224,7 +248,7 @@ while True:
         if not in_doubt:
             if refused.code != "conflict":  # or else the nonce is somebody's
                 del wallet["expiries"][str(payment.nonce)]
-            save(unsent=None)
+            save(unsent=None, refused=[*wallet.get("refused", []), payment.hex])
         if refused.code != "fee-too-low":
             if in_doubt:
                 go_by_the_chain(payment, f"refused: {refused}")

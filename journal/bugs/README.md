@@ -444,6 +444,10 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [With a slow clock, a wallet reported payments behind an expired nonce](slow-clock-paid-behind-a-gap.md)
 - [A mistaken `--was-paid` left two orders paid by one nonce](mistaken-word-left-two-orders-paid.md)
 - [A wallet kept a confirmation that an unseen fork had undone](unseen-fork-left-an-order-paid.md)
+- [A refusal from a load balancer's second node had an id paid twice](refusal-behind-a-balancer-paid-twice.md)
+- [An old ledger had a paid order called cancelled](old-ledger-called-an-order-cancelled.md)
+- [`wallet pay` signed behind a payment that no block could take](paid-behind-an-unaffordable-payment.md)
+- [`wallet status` said only `expired` of a payment that was made](status-dropped-an-unknown-outcome.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -505,6 +509,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Through a slow proxy, `--seed-node` found no gateway](slow-proxy-found-no-gateway.md)
 - [A wait said `NotPaid` of a confirmed sale, and another never ended](waits-that-ended-wrongly-or-never.md)
 - [A payment that every gateway refused held up its wallet for 25 minutes](refused-payment-held-up-a-wallet.md)
+- [`wallet watch` ended when its node lost its folder](wallet-watch-ended-at-a-new-token.md)
 
 ## A reader took a page or a cursor for more than it said
 

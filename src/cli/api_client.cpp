@@ -68,7 +68,8 @@ class ApiClient::Exchange {
                                                   : std::make_shared<Connection>()),
         request_(method, target, 11) {
     request_.set(http::field::host, address_.text());
-    if (client.token_) request_.set(http::field::authorization, "Bearer " + *client.token_);
+    if (const auto token = client.current_token())
+      request_.set(http::field::authorization, "Bearer " + *token);
     parser_.body_limit(client.is_gateway_ ? kLargestGatewayAnswer : UINT64_MAX);
     if (client.is_gateway_) input_.max_size(kLargestGatewayAnswer);
   }
@@ -252,7 +253,8 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
     const auto address = wait_for_address(folder);
     if (!address) return tl::unexpected("no node is running in " + location.data);
     text = *address;
-    if (const auto token = read_token(folder / kApiTokenFile)) client.token_ = *token;
+    client.token_file_ = folder / kApiTokenFile;
+    client.token_ = client.current_token();
   }
   if (!location.token_file.empty()) {
     if (std::error_code ignored;
@@ -261,6 +263,7 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
     const auto token = read_token(location.token_file);
     if (!token) return tl::unexpected(token.error());
     client.token_ = *token;
+    client.token_file_ = location.token_file;
   }
   if (text.find_first_of("@?#") != std::string::npos)  // so it is not quoted
     return tl::make_unexpected(
@@ -282,6 +285,12 @@ ApiClient ApiClient::of_gateway(const GatewayUrl& url, const std::optional<Tcp::
   client.proxy_ = proxy;
   client.circuit_ = SocksRequest::fresh_circuit();
   return client;
+}
+
+std::optional<std::string> ApiClient::current_token() const {
+  if (std::error_code ignored; !std::filesystem::is_regular_file(token_file_, ignored)) return token_;
+  const auto token = read_token(token_file_);
+  return token ? *token : token_;
 }
 
 ApiClient::Answer ApiClient::when_free(const std::function<Answer()>& ask) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/json/value.hpp>
+#include <filesystem>
 
 #include "chain/larkspur_chain.hpp"
 #include "link/address.hpp"
@@ -67,10 +68,13 @@ class ApiClient {
   class Exchange;
   struct Connection;
 
+  // A node that has lost its folder makes a new one.
+  std::optional<std::string> current_token() const;
   Answer when_free(const std::function<Answer()>& ask) const;
 
   Address address_;
   std::optional<std::string> token_;
+  std::filesystem::path token_file_;
   bool is_gateway_ = false;
   bool has_tls_ = false;
   std::optional<Tcp::endpoint> proxy_;

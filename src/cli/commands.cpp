@@ -24,6 +24,9 @@ Outcome show_payment(const CommandContext& context, const ApiClient& node, const
   if (!answer) return tl::unexpected(answer.error().message);
   const std::string state = text(answer->at("state"));
   std::string lines = fmt::format("{}{}", state, meaning(state));
+  if (answer->as_object().contains("outcome"))
+    lines +=
+        "\nWARNING: it may have been made, in a block that the node lacks. Don't pay again on this answer.";
   for (const json::value& other : answer->at("conflicts").as_array()) {
     lines += "\nWARNING: it conflicts with " + text(other);
   }

@@ -5,7 +5,6 @@
 #include <ranges>
 #include <thread>
 
-#include "chain/spends_by_nonce.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
@@ -51,6 +50,23 @@ bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
   const NonceUse& use = order.newest();
   return may_give_up(use) && !is_beaten(order, use.nonce) && !is_dead(use) &&
          order.outcome != WalletLine::Kind::kReplaced;
+}
+
+Outcome LedgerView::readmit_travelled(const std::vector<RefusedUse>& refused) {
+  std::optional<RawTx> found;
+  for (const RefusedUse& each : refused) {
+    if (is_dead(each.use)) continue;
+    const auto state = backend_.state_of(each.use.spends().front().id());
+    if (!state) return tl::unexpected(state.error().message);
+    const bool is_out = *state == "relaying" || *state == "seen" || *state == "confirmed";
+    const bool may_have_won = *state != "replaced" && is_spent(each.use) && each.use.expiry <= terms_.minute;
+    if (is_out || (!found && may_have_won && !each.is_passed)) found = each.use.payment;
+    if (is_out) break;
+  }
+  if (!found) return {};
+  return wallet_.add(note_line(WalletLine::Kind::kWasSent, *found)).map([&] {
+    book_ = OrderBook::read(wallet_.lines(), terms_.nonces.network);
+  });
 }
 
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
@@ -112,8 +128,19 @@ Outcome LedgerView::ask_about_rivals(const NonceUse& use) {
   return {};
 }
 
+// An old one may be on a lost branch. So it overrules no confirmation, and calls no order cancelled.
+bool LedgerView::takes_current_ledger(const WalletOrder& order, WalletLine::Kind outcome,
+                                      const RawTx& payment) const {
+  if (order.outcome == WalletLine::Kind::kConfirmed) return true;
+  return outcome == WalletLine::Kind::kConfirmed &&
+         (!have_same_terms(payment, order.payment()) || is_beaten(order, payment.header().conflict_key));
+}
+
 Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) {
   if (order.outcome == outcome && order.outcome_of == payment.id().hex()) return {};
+  if (terms_.nonces.is_stale && takes_current_ledger(order, outcome, payment))
+    return tl::make_unexpected(
+        "ledger-behind: a ledger that may be old can't say what has become of the payment.");
   order.outcome = outcome;
   order.outcome_of = payment.id().hex();
   return wallet_.add(note_line(outcome, payment));
@@ -157,14 +184,18 @@ Outcome LedgerView::check_acceptable(const Payment& payment) {
   return terms_.chained ? check_funds(payment) : Outcome();
 }
 
-bool LedgerView::covers(const Payment& payment) const {
-  Coins others = 0;
-  Coins replaced = 0;
+Coins LedgerView::open_cost(std::uint64_t first, std::uint64_t end) const {
+  Coins sum = 0;
   for (const auto& [nonce, use] : book_.holders) {
-    if (!is_open(use) || !use.payment || nonce < funds_.nonces.next_nonce) continue;
-    const Coins dearest = std::max(Terms::of(*use.payment).cost, Terms::of(use.spends().back()).cost);
-    (nonce == payment.nonce ? replaced : others) += dearest;
+    if (is_open(use) && use.payment && nonce >= std::max(first, funds_.nonces.next_nonce) && nonce < end)
+      sum += std::max(Terms::of(*use.payment).cost, Terms::of(use.spends().back()).cost);
   }
+  return sum;
+}
+
+bool LedgerView::covers(const Payment& payment) const {
+  const Coins replaced = open_cost(payment.nonce, payment.nonce + 1);
+  const Coins others = open_cost(0, UINT64_MAX) - replaced;
   const Coins cost = Coins{payment.amount} + payment.fee;
   const auto balance = funds_.account.at("balance").to_number<std::uint64_t>();
   const boost::json::value* available = funds_.account.as_object().if_contains("available");
@@ -181,10 +212,12 @@ Outcome LedgerView::check_funds(const Payment& payment) {
     if (!newer) return tl::unexpected(newer.error());
     funds_ = *newer;
   }
-  const auto held = book_.holders.find(payment.nonce);
-  const bool replaces = held != book_.holders.end() && is_open(held->second);
-  // The own node's refusal is final, and says more.
-  if (covers(payment) || (backend_.is_trusted() && !replaces)) return {};
+  const bool replaces = open_cost(payment.nonce, payment.nonce + 1) > 0;
+  // The own node's refusal says more. But it counts no earlier payment that it has set aside.
+  const Coins earlier = open_cost(0, payment.nonce);
+  const bool is_stranded = earlier > 0 && earlier + payment.amount + payment.fee >
+                                              funds_.account.at("balance").to_number<std::uint64_t>();
+  if (covers(payment) || (backend_.is_trusted() && !replaces && !is_stranded)) return {};
   return tl::unexpected(fmt::format(
       "{} The balance is said to be {}. With its fee this needs {}, besides the payments that are open.",
       funds_.nonces.is_stale ? kLedgerBehind : "unfunded: the wallet can't afford it.",

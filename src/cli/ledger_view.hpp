@@ -2,6 +2,7 @@
 // before every signature. docs/shops-and-wallets/orders.md has the rules, which clients/ shares.
 #pragma once
 
+#include "chain/spends_by_nonce.hpp"
 #include "cli/commands.hpp"
 #include "cli/order_book.hpp"
 #include "cli/wallet_file.hpp"
@@ -44,6 +45,8 @@ class LedgerView {
   bool is_beaten(const WalletOrder& order, std::uint64_t nonce) const;
   // It has ended, and nothing shows that a block did not take it.
   bool may_be_forgotten(const WalletOrder& order) const;
+  // Puts back one that is out after all, or else one whose nonce was spent on nobody knows what.
+  Outcome readmit_travelled(const std::vector<RefusedUse>& refused);
   // A payment is dead by this machine's clock, which may be ahead.
   Outcome check_clock(const NonceUse& dead) const;
 
@@ -69,7 +72,10 @@ class LedgerView {
   tl::expected<Sent, Unsent> send_again(const NonceUse& use) const;
 
  private:
+  bool takes_current_ledger(const WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) const;
   Outcome ask_about_rivals(const NonceUse& use);
+  // Of the open payments with these nonces.
+  Coins open_cost(std::uint64_t first, std::uint64_t end) const;
   bool covers(const Payment& payment) const;
   Outcome check_funds(const Payment& payment);
   Outcome fill(std::uint64_t nonce) const;

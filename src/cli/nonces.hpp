@@ -18,6 +18,7 @@ struct NonceUse {
   std::optional<RawTx> replacement{};  // its bump or its cancellation
   std::string order{};                 // its id
   bool given_up = false;
+  bool refused = false;  // for good, so its nonce is free
 
   // The payment and then its replacement, as far as it has them.
   std::vector<RawTx> spends() const;

@@ -13,6 +13,14 @@ bool is_win(WalletLine::Kind outcome) {
   return outcome == WalletLine::Kind::kConfirmed || outcome == WalletLine::Kind::kWasPaid;
 }
 
+bool supersedes(const NonceUse& use, bool is_named, const RefusedUse& earlier) {
+  if (!use.payment || !earlier.use.payment) return false;
+  if (use.payment->id() == earlier.use.payment->id()) return true;
+  if (use.refused) return false;
+  return is_named || earlier.is_named ? use.order == earlier.use.order
+                                      : have_same_terms(*use.payment, *earlier.use.payment);
+}
+
 class BookReader {
  public:
   explicit BookReader(Network network) : network_(name(network)) {}
@@ -24,7 +32,7 @@ class BookReader {
           !std::ranges::equal(line.payment->bytes().subspan(layout::kNetwork, network_.size()), network_);
     if (line.kind == kNothing || (elsewhere_ && (line.kind == kUsed || line.kind == kReplacement))) return;
     if (line.kind == kUsed) return use(line);
-    NonceUse* named = find(line.nonce, line.id);
+    NonceUse* named = find(line.nonce, line.id, line.kind == kWasSent);
     if (named == nullptr) return;
     if (line.kind == kReplacement) {
       named->replacement = line.payment;
@@ -32,6 +40,8 @@ class BookReader {
       orders_[named->order].outcome = kUnsettled;
     } else if (line.kind == kFree) {
       strike_out(*named, line.id);
+    } else if (line.kind == kWasSent) {
+      named->refused = false;
     } else if (line.kind == kGivenUp) {
       for (NonceUse& each : uses_) each.given_up |= each.order == named->order;
       orders_[named->order].reported = orders_[named->order].printed = false;
@@ -49,7 +59,17 @@ class BookReader {
   OrderBook book() const {
     OrderBook book;
     std::map<std::string, std::size_t> places;
+    std::set<std::string> payment_ids;
     for (const NonceUse& use : uses_) {
+      if (use.payment) payment_ids.insert(use.payment->id().hex());
+      const bool is_named = !payment_ids.contains(use.order);
+      std::erase_if(book.refused,
+                    [&](const RefusedUse& earlier) { return supersedes(use, is_named, earlier); });
+      if (use.refused) {
+        book.refused.push_back({use, is_named});
+        continue;
+      }
+      for (RefusedUse& earlier : book.refused) earlier.is_passed |= earlier.use.nonce == use.nonce;
       book.holders.insert_or_assign(use.nonce, use);
       if (!use.payment) continue;
       const auto [place, is_new] = places.try_emplace(use.order, book.orders.size());
@@ -93,10 +113,10 @@ class BookReader {
   }
 
   // Without an id, the latest use of the nonce. An id that is cut short counts only if it fits one alone.
-  NonceUse* find(std::uint64_t nonce, const std::string& id) {
+  NonceUse* find(std::uint64_t nonce, const std::string& id, bool refused = false) {
     NonceUse* found = nullptr;
     for (NonceUse& use : uses_ | std::views::reverse) {
-      if (use.nonce != nonce || !(id.empty() || use.has(id))) continue;
+      if (use.nonce != nonce || use.refused != refused || !(id.empty() || use.has(id))) continue;
       if (id.empty() || TxId::parse(id)) return &use;
       if (std::exchange(found, &use) != nullptr) return nullptr;
     }
@@ -107,6 +127,8 @@ class BookReader {
     if (use.payment && use.replacement && use.replacement->id().hex() == id) {
       use.replacement.reset();
       use.expiry = use.payment->header().expiry;
+    } else if (use.payment && orders_[use.order].call) {
+      use.refused = true;
     } else {
       uses_.erase(uses_.begin() + (&use - uses_.data()));
     }

@@ -37,9 +37,17 @@ struct WalletOrder {
   bool is_unfinished() const { return !is_cancelled() && !reported; }
 };
 
+// A node has refused it for good, but a proxy may have tried another node first.
+struct RefusedUse {
+  NonceUse use;
+  bool is_named = false;   // its order's id is its caller's
+  bool is_passed = false;  // another payment has taken its nonce since
+};
+
 struct OrderBook {
   std::vector<WalletOrder> orders;  // the oldest first
   NonceUses holders;                // the latest use of each nonce
+  std::vector<RefusedUse> refused;  // whose orders have not been signed again
 
   static OrderBook read(std::string_view lines, Network network);
   const WalletOrder* find(std::string_view id) const;

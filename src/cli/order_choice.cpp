@@ -97,4 +97,13 @@ tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& req
   return check_no_repeat(request, *last, backend).map([&] { return resumed; });
 }
 
+std::vector<RefusedUse> refused_for(const PayRequest& request, const OrderBook& book) {
+  std::vector<RefusedUse> meant;
+  std::ranges::copy_if(book.refused, std::back_inserter(meant), [&](const RefusedUse& each) {
+    return request.order.empty() ? !each.is_named && has_terms_of(request, each.use.spends().front())
+                                 : each.use.order == request.order;
+  });
+  return meant;
+}
+
 }  // namespace larkspur

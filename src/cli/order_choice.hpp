@@ -18,4 +18,7 @@ OrderCall call_of(const PayRequest& request);
 tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& request,
                                                            const LedgerView& ledger, WalletBackend& backend);
 
+// The refused payments that may be for the request's order.
+std::vector<RefusedUse> refused_for(const PayRequest& request, const OrderBook& book);
+
 }  // namespace larkspur

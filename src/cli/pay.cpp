@@ -40,6 +40,8 @@ class Paying {
         ledger_(backend, wallet, key.public_key(), terms) {}
 
   Outcome run() {
+    if (const Outcome asked = ledger_.readmit_travelled(refused_for(request_, ledger_.book())); !asked)
+      return signed_nothing(asked.error());
     if (const Outcome saved = ledger_.forget_undone_outcomes(); !saved) return signed_nothing(saved.error());
     const auto meant = choose_order(request_, ledger_, backend_);
     if (!meant) return signed_nothing(meant.error());

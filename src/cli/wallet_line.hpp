@@ -6,7 +6,8 @@
 //   replacement N EXPIRY HEX .  so was this bump or cancellation of it
 //   printed N ID .              a command without --order has printed it, and is about to succeed
 //   reported N ID .             a command has succeeded with it. After `printed`, this is not synced.
-//   free-nonce N ID .           the node refused it for good, and it never travelled
+//   free-nonce N ID .           the node refused it for good
+//   was-sent N ID .             but it has travelled after all, or may have
 //   given-up N ID .             its order may have another nonce
 //   confirmed N ID .            what was last seen of its order. Or `replaced`, or `unsettled` after a
 //                               reorganisation, or `withdrawn` if both it and its cancellation expired
@@ -43,6 +44,7 @@ struct WalletLine {
     kPrinted,
     kReported,
     kFree,
+    kWasSent,
     kGivenUp,
     kConfirmed,
     kWasPaid,

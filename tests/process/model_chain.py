@@ -101,6 +101,7 @@ class ModelServer(ThreadingHTTPServer):
     def heal(self):
         self.is_down = self.loses_payments = self.loses_answers = self.swallows = self.is_older = False
         self.says_unknown = False  # in place of 404, once it has forgotten an own payment
+        self.refuses_after = None  # what a second node answers, once a proxy has lost this one's answer
         self.doubts = ()  # the kinds of request that get 503
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
@@ -133,6 +134,7 @@ class ModelServer(ThreadingHTTPServer):
             return getattr(self, f"_get_{path[0]}")(path[-1], query)
         status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
         self.chain.after_post(payment, is_new)
+        status, document = self.refuses_after or (status, document)
         return None if self.loses_answers else (200, {"results": [document]}) if "batch" in path else (status, document)
 
     @property

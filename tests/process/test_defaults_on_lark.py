@@ -3,13 +3,15 @@
 import asyncio
 import http.client
 import json
+import shutil
+import subprocess
 import threading
 import time
 from contextlib import closing, suppress
 
 import pytest
 
-from nodes import GuardedNode, Network, exchange, larkspur
+from nodes import BUILD, GuardedNode, Network, exchange, larkspur
 
 PRIVATE = [("GET", path) for path in ("/v1/status", "/v1/peers", "/v1/pool", "/metrics", "/openapi.json", "/nothing",
                                       "/v1/transactions/" + "00" * 32, "/readyz/../v1/status", "/livez/")]
@@ -79,6 +81,22 @@ def test_the_wallet_pays(pair, tmp_path):
     paid = larkspur("wallet", "pay", "07" * 32, 25, *file, "--data", pair[1].data, "--wait", "--json")
     assert paid.returncode == 0, paid.stderr
     assert pair[0].get("/v1/transactions/" + json.loads(paid.stdout.splitlines()[-1])["id"])["state"] == "seen"
+
+
+def test_a_watch_goes_on_at_a_node_that_has_lost_its_folder_and_its_token(network, wallet):
+    hub = network.public(flags=["--ledger", "open"])
+    node = network.home(hub, flags=hub.flags)
+    command = [BUILD / "larkspur", "wallet", "watch", "--all", "--count", "1", "--data", node.data]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as watch:
+        try:
+            assert "Watching" in watch.stderr.readline()
+            node.kill()
+            shutil.rmtree(node.data)
+            node.restart().wait_ready()
+            hub.accept([wallet.pay(network=b"lark")])
+            assert watch.wait(60) == 0
+        finally:
+            watch.kill()
 
 
 @pytest.mark.parametrize("more", [{}, {"time": None}, {"catching_up": True}, {"snapshot": True, "since": 1}])

@@ -10,8 +10,9 @@ from resource import RLIMIT_FSIZE, prlimit
 import pytest
 
 from light_wallets import KINDS, SHOP
+from mock_gateways import refusal
 from model_chain import FUNDS, Signed
-from nodes import wait_for
+from nodes import ROOT, larkspur, wait_for
 from old_wallets import WALLETS
 from payments import tx_id
 from test_clients import installed  # noqa: F401
@@ -423,6 +424,103 @@ def test_a_node_below_the_block_that_showed_the_money_gives_no_final_unfunded(st
     stage.heal()
     stage.chain.funds = FUNDS
     assert stage.chain.posted[stage.paid(25)].nonce == 0
+
+
+@only("gateways", 0)
+@only("order", None, "rent")
+class TestARefusalFromAProxysSecondNode:
+    @pytest.fixture
+    def first(self, stage, order):
+        stage.set_all(refuses_after=refusal(422, "unfunded"))
+        assert not stage.pay(25, order=order).id
+        stage.heal()
+        stage.let_minutes_pass(1)
+        return next(iter(stage.chain.out))
+
+    def pay_another_with_its_nonce(self, stage):
+        in_the_stem, stage.chain.out = stage.chain.out, {}
+        assert stage.chain.posted[stage.paid(40)].nonce == 0
+        return in_the_stem
+
+    def test_the_retry_finds_the_payment_that_the_first_node_took(self, stage, order, first):
+        stage.paid(40)
+        assert stage.paid(25, order=order) == first
+
+    def test_so_it_does_if_that_has_beaten_the_next_order(self, stage, order, first):
+        in_the_stem = self.pay_another_with_its_nonce(stage)
+        stage.chain.out |= in_the_stem
+        stage.chain.block()
+        assert stage.paid(25, order=order) == first
+
+    def test_a_late_retry_is_in_doubt(self, stage, order, first):
+        stage.chain.block()
+        stage.let_minutes_pass(200)
+        stage.paid(40)
+        assert payment_to_give_up(stage.pay(25, order=order).said) == first
+
+    @only("minutes", 0, 30, 200)
+    def test_a_true_refusal_leaves_no_doubt(self, stage, order, first, minutes):
+        self.pay_another_with_its_nonce(stage)
+        for amount in 41, 42:
+            stage.chain.block()
+            stage.let_minutes_pass(minutes)
+            stage.paid(amount)
+        assert stage.paid(25, order=order) != first
+
+    def test_a_late_retry_pays_nothing_if_that_has_beaten_the_next_order(self, stage, order, first, request):
+        in_the_stem = self.pay_another_with_its_nonce(stage)
+        stage.chain.out |= in_the_stem
+        stage.chain.block()
+        stage.let_minutes_pass(200)
+        stage.pay(25, order=order)
+        request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue: it is paid twice"))
+        assert stage.chain.nonces_signed(25) == {0}
+
+
+@only("gateways", 0)
+@only("kind", "python")
+def test_the_example_wallet_finds_a_refused_payment_that_has_travelled(stage):
+    def pay():
+        flags = ["--order=rent", "--seed", SEED, "--file", stage.wallet.file, "--api", stage.servers[0].address]
+        return subprocess.run([sys.executable, ROOT / "examples/wallet.py", SHOP, "25", *flags], timeout=60).returncode
+
+    stage.set_all(refuses_after=refusal(422, "unfunded"))
+    assert pay() == 1
+    stage.heal()
+    stage.chain.block()
+    assert pay() == 0 and len(stage.chain.posted) == 1
+
+
+@only("has_seen_it_paid", False, True)
+def test_an_old_ledger_on_a_lost_branch_calls_no_order_cancelled(stage, has_seen_it_paid):
+    first = stage.paid(25, order="rent")
+    stage.set_all(loses_answers=True)
+    assert not stage.call("cancel", first)[0]
+    payment, cancellation = stage.chain.out.values()
+    stage.chain.confirmed = [payment]
+    assert not has_seen_it_paid or stage.paid(25, order="rent")
+    stage.chain.confirmed = [cancellation]
+    stage.set_all(stale_at=1)
+    assert "may be old" in stage.pay(25, order="rent").said
+    stage.heal()
+    stage.chain.confirmed = [payment]
+    stage.let_minutes_pass(200 * has_seen_it_paid)
+    assert stage.paid(25, order="rent") == first
+
+
+@only("gateways", 0)
+def test_nothing_is_signed_behind_a_payment_that_a_fork_has_left_unaffordable(stage):
+    stage.paid(5000)
+    node, stage.chain.funds = stage.servers[0], 1000
+    node._get_accounts = lambda *asked, usual=node._get_accounts: (200, usual(*asked)[1] | {"available": 1000})
+    assert "unfunded" in stage.pay(25).said and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+@only("kind", "command-line")
+def test_the_status_of_an_expired_payment_says_if_it_may_have_been_made(stage):
+    stage.servers[0]._get_transactions = lambda *_: (200, {"state": "expired", "outcome": "unknown", "conflicts": []})
+    assert "may have been made" in larkspur("wallet", "status", "00" * 32, "--api", stage.servers[0].address).stdout
 
 
 def test_a_bump_leaves_its_order_unfinished(stage):

@@ -20,6 +20,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from light_wallets import KINDS
+from mock_gateways import refusal
 from test_clients import install
 from wallet_stage import Stage, order_to_finish, payment_to_give_up
 
@@ -38,7 +39,7 @@ class Order:
 class Case:
     def __init__(self, stage, seed):
         self.stage, self.chain, self.random, self.has_ids = stage, stage.chain, random.Random(seed), seed % 2 == 1
-        self.orders, self.log = [], []
+        self.orders, self.log, self.balancer = [], [], random.Random(f"balancer {seed}")
 
     def play(self):
         calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
@@ -62,7 +63,10 @@ class Case:
         stage.wallet.clock.set(chain.minute + skew)
         stage.set_all(says_unknown=pick([False, True]))
         changes = {}
-        if name in ("answers", "payments"):
+        if name == "answers" and not has_gateways and self.balancer.random() < 0.3:
+            name = "balancer"
+            stage.set_all(refuses_after=refusal(422, "unfunded"))
+        elif name in ("answers", "payments"):
             stage.set_all(**{f"loses_{name}": True})
         elif name == "stale" and all(each.id for each in chain.confirmed):  # no wallet could know of a rival
             changes = {"stale_at": self.random.randint(0, len(chain.confirmed))}

@@ -5,7 +5,7 @@ import time
 
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
-from .orders import REPLACED, Spend
+from .orders import REPLACED, Refusal, Spend
 from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
 from .sending import HELD, is_trusted, send
 from .wallet_book import Book
@@ -54,6 +54,19 @@ class LedgerView:
         """Whether it has ended, and nothing shows that a block did not take it."""
         is_unpaid = self.is_beaten(spend) or self.is_dead(spend) or spend.order.outcome == REPLACED
         return self.may_give_up(spend) and not is_unpaid
+
+    def find_travelled(self, refusals: list[Refusal]) -> Refusal | None:
+        """One that is out after all, or else one whose nonce was spent on nobody knows what."""
+        forgotten = None
+        for refusal in refusals:
+            spend = refusal.spend
+            state = "expired" if self.is_dead(spend) else self._backend.state(spend.payment.id)
+            if state in (*HELD, "confirmed"):
+                return refusal
+            may_have_won = state != "replaced" and self.is_spent(spend) and spend.expiry <= self.minute
+            if may_have_won and not self._book.successors_of(refusal):
+                forgotten = forgotten or refusal
+        return forgotten
 
     def check_clock(self, dead: Spend) -> None:
         for payment in dead.payments:

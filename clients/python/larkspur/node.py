@@ -113,8 +113,9 @@ class Node:
         return None if answer.get("code") == "not-found" else answer
 
     def state(self, payment_id: str) -> str:
-        """Its `state` alone, or `unknown`."""
-        return (self.transaction(payment_id) or {"state": "unknown"})["state"]
+        """Its `state` alone, or `unknown`. So is one that has expired and may have been made."""
+        found = self.transaction(payment_id)
+        return "unknown" if not found or found.get("outcome") == "unknown" else found["state"]
 
     def submit(self, payment: Payment, replace: bool = False) -> str:
         """Returns its id once the node has it on disk. A retry sends the same bytes, so it can't pay twice."""

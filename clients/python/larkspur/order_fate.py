@@ -86,12 +86,25 @@ class OrderFate:
         judge(spend.newest, self._states[spend.newest.id])
         raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
 
+    def _has_seen_winner(self, nonce: int) -> bool:
+        return any(it.nonce == nonce and it.has_won and not it.order.by_word for it in self._book.spends)
+
+    def _demand_current_ledger(self) -> None:
+        """An old one may be on a lost branch. So it overrules no confirmation, and calls no order cancelled."""
+        if self._ledger.has_chain and not self._ledger.is_watching:
+            why = f"a ledger that may be old can't say what has become of payment {self._spend.payment.id}"
+            raise TimedOut(why, "ledger-behind")
+
     def _note_winner(self, order: Order, payment: Payment) -> None:
         if order.outcome != payment.id or order.by_word:
+            if terms_of(payment) != order.terms or self._has_seen_winner(payment.nonce):
+                self._demand_current_ledger()
             self._book.note_winner(order, payment)
             self._book.save()
 
     def _note(self, outcome: str | None) -> None:
         if self._order.outcome != outcome:
+            if not self._order.by_word and any(spend.has_won for spend in self._spends):
+                self._demand_current_ledger()
             self._order.outcome = outcome
             self._book.save()

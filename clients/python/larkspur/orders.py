@@ -78,3 +78,12 @@ class Spend:
     def is_over(self, minute: int) -> bool:
         """Whether no block can confirm it any more."""
         return self.expiry + LATE_BLOCK_MINUTES <= minute
+
+
+@dataclass
+class Refusal:
+    """A payment that a node has refused for good. Its nonce is free, but a proxy may have tried another node first."""
+
+    spend: Spend
+    place: int
+    """How many spends had used that nonce before it."""

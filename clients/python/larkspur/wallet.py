@@ -45,6 +45,7 @@ class Wallet:
         text = memo.encode() if isinstance(memo, str) else memoryview(memo).tobytes()
         terms = bytes.fromhex(payee).hex(), operator.index(amount), text
         with ExitStack() as returning, self._open() as book:
+            self._doubt_refusals(book, order, terms)
             meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
             is_new = not book.spends_of(meant)
             try:
@@ -60,6 +61,7 @@ class Wallet:
             newest = book.spends_of(meant)[-1]
             if not meant.finished or meant.may_be_unheard or newest.given_up:
                 newest.given_up = False  # it was paid after all
+                book.refusals = [it for it in book.refusals if not book.is_meant(it.spend, order, terms)]
                 note_confirmations(self._backend, book, ledger)
                 book.finish(meant, None if book.is_named(meant) else returning)
             self._listed.discard(meant.id)
@@ -142,6 +144,16 @@ class Wallet:
         forget_undone_outcomes(book, ledger)
         return ledger
 
+    def _doubt_refusals(self, book: Book, name: str | None, terms: Terms) -> None:
+        refusals = [
+            it for it in book.refusals
+            if book.is_meant(it.spend, name, terms)
+            and not any(book.is_meant(later, name, terms) for later in book.successors_of(it))
+        ]
+        if refusals and (refusal := self._ledger(book).find_travelled(refusals)):
+            book.readmit(refusal)
+            book.save()
+
     @staticmethod
     def _named(book: Book, name: str, terms: Terms) -> Order:
         order = next((spend.order for spend in book.spends if spend.order.id == name), Order(terms, name))
@@ -212,13 +224,14 @@ class Wallet:
         book.prune(ledger.next_nonce, ledger.minute)
         order.id, order.finished, order.outcome = order.id or payment.id, False, None
         book.forget_winner(nonce)  # whatever was seen, it is said to be unspent
+        book.refusals = [it for it in book.refusals if it.spend.payment.id != payment.id]
         book.spends.append(Spend(order, payment))
         book.save()
         try:
             return judge(payment, send(self._backend, payment, replace=False, is_new=True))
         except Refused as refused:
             if not refused.may_travel:
-                book.spends.pop()
+                book.refuse_newest()
                 book.save()
                 ledger.check_height(refused)
             raise

@@ -14,10 +14,11 @@ from pathlib import Path
 from typing import Any
 
 from .handover import Handover
-from .orders import WITHDRAWN, Order, Spend, Terms, terms_of
+from .orders import WITHDRAWN, Order, Refusal, Spend, Terms, terms_of
 from .payment import Payment, this_minute
 
 FORMAT = 2
+RECORD_MINUTES = 70  # for which a node may still know a payment that is over
 
 
 def _sync_folder(folder: Path) -> None:
@@ -53,13 +54,20 @@ def _read(saved: dict[str, Any]) -> Iterator[Spend]:
         yield Spend(order, payment, replacement, each["given_up"])
 
 
+def _read_refusal(saved: dict[str, Any]) -> Refusal:
+    payment = Payment.from_hex(saved["payment"])
+    return Refusal(Spend(Order(terms_of(payment), saved["order"], saved["again"]), payment), saved["place"])
+
+
 class Book:
     def __init__(self, file: Path, payer: str, network: str):
         """It stops at what it can't read, since an overlooked payment might be made twice."""
         self._file = file
         try:
-            self.spends = list(_read(json.loads(file.read_bytes()))) if file.exists() else []
+            saved = json.loads(file.read_bytes()) if file.exists() else {"spends": []}
+            self.spends = list(_read(saved))
             """In the order of their signing."""
+            self.refusals = list(map(_read_refusal, saved.get("refused", [])))
             minute = this_minute()
             for spend in self.spends:
                 is_history = spend.order.finished and spend.is_over(minute)
@@ -113,6 +121,28 @@ class Book:
             and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
         ]
 
+    def refuse_newest(self) -> None:
+        spend = self.spends.pop()
+        self.refusals.append(Refusal(spend, sum(other.nonce == spend.nonce for other in self.spends)))
+
+    def successors_of(self, refusal: Refusal) -> list[Spend]:
+        """Those that have taken its nonce since."""
+        return [spend for spend in self.spends if spend.nonce == refusal.spend.nonce][refusal.place:]
+
+    def is_meant(self, spend: Spend, name: str | None, terms: Terms) -> bool:
+        """Whether a call with this id, or none, may be for its order."""
+        if name:
+            return spend.order.id == name
+        unnamed = spend.payment.id, *(other.payment.id for other in self.spends)
+        return spend.order.terms == terms and spend.order.id in unnamed
+
+    def readmit(self, refusal: Refusal) -> None:
+        """As if it had had no answer. The next save keeps it."""
+        spend, later = refusal.spend, self.successors_of(refusal)
+        spend.order = next((other.order for other in self.spends if other.order.id == spend.order.id), spend.order)
+        self.spends.insert(self.spends.index(later[0]) if later else len(self.spends), spend)
+        self.refusals.remove(refusal)
+
     def keep_unheard_ids(self) -> None:
         """Before a caller is told one. It must name its order even after the doubt has lapsed."""
         if any(spend.order.may_be_unheard for spend in self.spends):
@@ -120,8 +150,12 @@ class Book:
 
     def prune(self, next_nonce: int, minute: int) -> None:
         """Forgets the orders that no call can name, and that say nothing of a nonce which still matters."""
+        self.refusals = [
+            it for it in self.refusals if not (it.spend.is_over(minute - RECORD_MINUTES) and self.successors_of(it))
+        ]
         uses = Counter(spend.nonce for spend in self.spends)
         end = min(next_nonce, max(uses, default=0))
+        uses.update(refusal.spend.nonce for refusal in self.refusals)
         self.spends = [
             spend
             for spend in self.spends
@@ -166,7 +200,12 @@ class Book:
             } | ({"by_word": True} if spend.order.by_word else {})
             for spend in self.spends
         ]
-        return json.dumps({"format": FORMAT, "signed": signed})
+        refused = [
+            {"order": spend.order.id, "again": spend.order.again, "payment": spend.payment.hex, "place": refusal.place}
+            for refusal in self.refusals
+            for spend in [refusal.spend]
+        ]
+        return json.dumps({"format": FORMAT, "signed": signed} | ({"refused": refused} if refused else {}))
 
 
 @contextmanager

@@ -2,7 +2,7 @@
 import type { Account } from "./answers.js";
 import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
-import { REPLACED, type Spend } from "./orders.js";
+import { type Refusal, REPLACED, type Spend } from "./orders.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 import { isHeld, isTrusted, send } from "./sending.js";
 import { sleep } from "./transport.js";
@@ -68,6 +68,19 @@ export class LedgerView {
   /** Whether it has ended, and nothing shows that a block did not take it. */
   mayBeForgotten(spend: Spend): boolean {
     return this.mayGiveUp(spend) && !this.isBeaten(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
+  }
+
+  /** One that is out after all, or else one whose nonce was spent on nobody knows what. */
+  async findTravelled(refusals: Refusal[]): Promise<Refusal | undefined> {
+    let forgotten;
+    for (const refusal of refusals) {
+      const { spend } = refusal;
+      const state = this.isDead(spend) ? "expired" : await this.backend.state(spend.payment.id);
+      if (isHeld(state) || state === "confirmed") return refusal;
+      const mayHaveWon = state !== "replaced" && this.isSpent(spend) && spend.expiry <= this.minute;
+      if (mayHaveWon && this.book.successorsOf(refusal).length === 0) forgotten ??= refusal;
+    }
+    return forgotten;
   }
 
   async checkClock(dead: Spend): Promise<void> {

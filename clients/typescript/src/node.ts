@@ -97,7 +97,8 @@ export class LarkspurNode implements Backend {
   }
 
   async state(id: string): Promise<State> {
-    return (await this.transaction(id))?.state ?? "unknown";
+    const found = await this.transaction(id);
+    return !found || found.outcome === "unknown" ? "unknown" : found.state;
   }
 
   /** Gives its id once the node has it on disk. A retry sends the same bytes, so it can't pay twice. */

@@ -89,8 +89,16 @@ export class OrderFate {
     return noted && !spend.order.byWord && (await wasUndone(ledger.backend, noted)) ? null : spend.order.outcome;
   }
 
+  /** An old one may be on a lost branch. So it overrules no confirmation, and calls no order cancelled. */
+  #demandCurrentLedger(): void {
+    if (!this.ledger.hasChain || this.ledger.isWatching) return;
+    throw new TimedOut(`a ledger that may be old can't say what has become of payment ${this.spend.payment.id}`, "ledger-behind");
+  }
+
   async #noteWinner(order: OrderRecord, payment: Payment): Promise<string> {
     if (order.outcome !== payment.id || order.byWord) {
+      const hasSeenWinner = this.ledger.book.spends.some((each) => each.nonce === payment.nonce && each.hasWon && !each.order.byWord);
+      if (!haveSameTerms(payment, order.terms) || hasSeenWinner) this.#demandCurrentLedger();
       this.ledger.book.noteWinner(order, payment);
       await this.ledger.book.save();
     }
@@ -99,6 +107,7 @@ export class OrderFate {
 
   async #note(outcome: string | null): Promise<void> {
     if (this.spend.order.outcome === outcome) return;
+    if (this.confirmed && !this.spend.order.byWord) this.#demandCurrentLedger();
     this.spend.order.outcome = outcome;
     await this.ledger.book.save();
   }

@@ -78,3 +78,10 @@ export class Spend {
     return this.expiry + LATE_BLOCK_MINUTES <= minute;
   }
 }
+
+/** A payment that a node has refused for good. Its nonce is free, but a proxy may have tried another node first. */
+export interface Refusal {
+  spend: Spend;
+  /** How many spends had used that nonce before it. */
+  place: number;
+}

@@ -61,8 +61,9 @@ export class Wallet {
     const terms = { payee: bytesToHex(keyBytes("payee", payee.trim())), amount: BigInt(amount), memo: text };
     return await new Promise((answer, fail) => {
       const work = async () => {
+        await this.#doubtRefusals(id, terms);
         const order = id ? this.#named(id, terms) : await this.#unnamed(terms, Boolean(again));
-        answer(await this.#payAndFinish(order));
+        answer(await this.#payAndFinish(order, id));
         if (order.mayBeUnheard || order.handover) await this.#book.noteHeard(order);
       };
       this.#book.open(work).catch(fail);
@@ -152,6 +153,15 @@ export class Wallet {
     return ledger;
   }
 
+  async #doubtRefusals(id: string | undefined, terms: Purchase): Promise<void> {
+    const isMeant = (spend: Spend) => this.#book.isMeant(spend, id, terms);
+    const refusals = this.#book.refusals.filter((each) => isMeant(each.spend) && !this.#book.successorsOf(each).some(isMeant));
+    const refusal = refusals.length > 0 && (await (await this.#ledger()).findTravelled(refusals));
+    if (!refusal) return;
+    this.#book.readmit(refusal);
+    await this.#book.save();
+  }
+
   #named(id: string, terms: Purchase): OrderRecord {
     const order = this.#book.spends.find((spend) => spend.order.id === id)?.order;
     if (order && !haveSameTerms(order.terms, terms)) throw notSigned(409, "other-terms", `the order ${JSON.stringify(id)} has another payee, amount or memo`);
@@ -186,7 +196,7 @@ export class Wallet {
     return false;
   }
 
-  async #payAndFinish(order: OrderRecord): Promise<Payment> {
+  async #payAndFinish(order: OrderRecord, givenId?: string): Promise<Payment> {
     const { id } = order; // null for a new one without an id
     try {
       const ledger = await this.#ledger();
@@ -195,6 +205,7 @@ export class Wallet {
       const newest = this.#book.spendsOf(order).at(-1)!;
       if (!order.finished || order.mayBeUnheard || newest.givenUp) {
         newest.givenUp = false; // it was paid after all
+        this.#book.refusals = this.#book.refusals.filter(({ spend }) => !this.#book.isMeant(spend, givenId, order.terms));
         await noteConfirmations(ledger);
         // A page makes up its ids, and has nowhere else to keep them.
         await this.#book.finish(order, { mustHear: this.#book.isInBrowser || !this.#book.isNamed(order) });
@@ -246,11 +257,12 @@ export class Wallet {
     book.prune(ledger.nextNonce, ledger.minute);
     Object.assign(order, { id: order.id ?? payment.id, finished: false, mayBeUnheard: false, handover: undefined, outcome: null });
     book.forgetWinner(nonce); // whatever was seen, it is said to be unspent
+    book.refusals = book.refusals.filter(({ spend }) => spend.payment.id !== payment.id);
     book.spends.push(new Spend(order, payment));
     await book.save();
     const state = await send(this.#backend, payment, { isNew: true }).catch(async (error: unknown) => {
       if (error instanceof Refused && !error.mayTravel) {
-        book.spends.pop();
+        book.refuseNewest();
         await book.save();
         ledger.checkHeight(error);
       }

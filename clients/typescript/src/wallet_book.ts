@@ -3,12 +3,13 @@
 // An order that has an id is kept for ever. Format 1 had only `spends`. Later ones lack that member, so that its clients refuse them,
 // and don't erase what they can't read.
 import { Handovers, nodeProcess } from "./handover.js";
-import { haveSameTerms, type OrderRecord, Spend, WITHDRAWN } from "./orders.js";
+import { haveSameTerms, type OrderRecord, type Purchase, type Refusal, Spend, WITHDRAWN } from "./orders.js";
 import { isSigned, type Payment, readPayment, thisMinute } from "./payment.js";
 import { sleep } from "./transport.js";
 import { durable, inTurn, type WalletStorage } from "./wallet_storage.js";
 
 const FORMAT = 2;
+const RECORD_MINUTES = 70; // for which a node may still know a payment that is over
 const HEARD = "-heard"; // after the book's name
 
 interface OldSpend {
@@ -27,7 +28,11 @@ interface SavedSpend extends OldSpend {
   by_word?: boolean;
 }
 
-type Saved = { spends: OldSpend[] } | { format: unknown; signed: SavedSpend[] };
+interface SavedRefusal extends Pick<SavedSpend, "order" | "again" | "payment"> {
+  place: number;
+}
+
+type Saved = ({ spends: OldSpend[] } | { format: unknown; signed: SavedSpend[] }) & { refused?: SavedRefusal[] };
 
 function fromFormat1(saved: OldSpend[]): SavedSpend[] {
   const unfinished = saved.filter((each) => !each.finished).map((each) => readPayment(each.payment));
@@ -51,9 +56,15 @@ function read(saved: Saved): Spend[] {
   });
 }
 
+function readRefusal({ order: id, again, payment: hex, place }: SavedRefusal): Refusal {
+  const payment = readPayment(hex);
+  return { spend: new Spend({ terms: payment, id, again, finished: false, outcome: null }, payment), place };
+}
+
 export class Book {
   /** In the order of their signing. */
   spends: Spend[] = [];
+  refusals: Refusal[] = [];
   readonly isInBrowser: boolean;
   readonly #storage: WalletStorage;
   readonly #name: string;
@@ -121,6 +132,30 @@ export class Book {
     return this.newestSpends().filter((spend) => (!spend.order.finished || spend.order.mayBeUnheard) && !isWithdrawn(spend));
   }
 
+  refuseNewest(): void {
+    const spend = this.spends.pop()!;
+    this.refusals.push({ spend, place: this.spends.filter(({ nonce }) => nonce === spend.nonce).length });
+  }
+
+  /** Those that have taken its nonce since. */
+  successorsOf({ spend, place }: Refusal): Spend[] {
+    return this.spends.filter(({ nonce }) => nonce === spend.nonce).slice(place);
+  }
+
+  /** Whether a call with this id, or none, may be for its order. */
+  isMeant(spend: Spend, id: string | undefined, terms: Purchase): boolean {
+    if (id) return spend.order.id === id;
+    return haveSameTerms(spend.payment, terms) && [spend, ...this.spends].some(({ payment }) => payment.id === spend.order.id);
+  }
+
+  /** As if it had had no answer. The next save keeps it. */
+  readmit(refusal: Refusal): void {
+    const [{ spend }, [later]] = [refusal, this.successorsOf(refusal)];
+    const { order } = this.spends.find((other) => other.order.id === spend.order.id) ?? spend;
+    this.spends.splice(later ? this.spends.indexOf(later) : this.spends.length, 0, new Spend(order, spend.payment));
+    this.refusals = this.refusals.filter((other) => other !== refusal);
+  }
+
   /** Before a caller is told one. It must name its order even after the doubt has lapsed. */
   async keepUnheardIds(): Promise<void> {
     if (this.spends.some((spend) => spend.order.mayBeUnheard)) await this.save();
@@ -138,6 +173,8 @@ export class Book {
     const holders = this.holders();
     const kept = new Set(this.spends.filter((spend) => holders.get(spend.nonce) !== spend).map((spend) => spend.nonce));
     kept.add(this.spends.reduce((highest, { nonce }) => (nonce > highest ? nonce : highest), 0n));
+    this.refusals = this.refusals.filter((refusal) => !refusal.spend.isOver(minute - RECORD_MINUTES) || this.successorsOf(refusal).length === 0);
+    for (const { spend } of this.refusals) kept.add(spend.nonce);
     this.spends = this.spends.filter((spend) => spend.order.id !== null || spend.nonce >= nextNonce || kept.has(spend.nonce) || !spend.isOver(minute));
   }
 
@@ -211,14 +248,16 @@ export class Book {
       const marks = { may_be_unheard: mayBeUnheard || undefined, handover, by_word: byWord || undefined };
       return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, ...marks };
     });
-    return JSON.stringify({ format: FORMAT, signed });
+    const refused = this.refusals.map(({ spend: { order, payment }, place }): SavedRefusal => ({ order: order.id, again: order.again, payment: payment.hex, place }));
+    return JSON.stringify({ format: FORMAT, signed, ...(refused.length > 0 && { refused }) });
   }
 
   /** It stops at whatever it does not understand, since a payment that it overlooked might be made twice. */
   async #load(): Promise<void> {
     this.#stored = await this.#storage.getItem(this.#name);
     try {
-      this.spends = this.#stored === null ? [] : read(JSON.parse(this.#stored) as Saved);
+      const saved: Saved = this.#stored === null ? { spends: [] } : (JSON.parse(this.#stored) as Saved);
+      [this.spends, this.refusals] = [read(saved), (saved.refused ?? []).map(readRefusal)];
       const current = this.spends.filter((spend) => !spend.order.finished || !spend.isOver(thisMinute())).flatMap((spend) => spend.payments);
       const areOwn = this.spends.every((spend) => spend.payments.every(({ payer, network }) => payer === this.payer && network === this.network));
       if (!areOwn || !current.every((payment) => this.#checked.has(payment.id) || isSigned(payment))) {
