@@ -11,8 +11,10 @@ import argparse
 import sqlite3
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterable
 from contextlib import closing, suppress
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import zip_longest
 from pathlib import Path
@@ -34,8 +36,13 @@ CHANGES = "covered", "safe", "uncovered", "conflict", "confirmed", "replaced", "
 Row = tuple[str, str, str]  # of the table `payments`
 
 
+class OtherPrice(Exception):
+    """An order of that name has another price."""
+
+
 class Processor:
-    def __init__(self, apis: Iterable[str], books: Path, say: Callable[[str], object], tokens: Iterable[str] = ()):
+    def __init__(self, apis: Iterable[str], books: Path, say: Callable[[str], object],
+                 tokens: Iterable[Callable[[], str]] = ()):
         self.books, self.say = books, say
         books.touch(0o600)  # it has the keys' secrets
         with closing(self.open_books()) as db:
@@ -56,7 +63,11 @@ class Processor:
         with closing(self.open_books()) as db, db:
             row = name, fresh.public, fresh.seed, price
             db.execute("insert or ignore into orders values (?, ?, ?, ?, null)", row)
-            key, shipped_for = db.execute("select key, shipped_for from orders where name = ?", [name]).fetchone()
+            query = "select key, shipped_for from orders where name = ? and price = ?"
+            same = db.execute(query, [name, price]).fetchone()
+        if not same:
+            raise OtherPrice
+        key, shipped_for = same
         if not shipped_for:
             self.watch.add([key], fresh=key == fresh.public)
         return str(key)
@@ -128,6 +139,8 @@ def serve_orders(processor: Processor, host: str, port: int) -> ThreadingHTTPSer
                 status, text = 200, processor.order(self.path[1:], int(form["price"][0]))
             except (KeyError, OverflowError, ValueError):
                 status, text = 400, "send price=NUMBER"
+            except OtherPrice:
+                status, text = 409, "this order has another price"
             except LarkspurError as error:
                 status, text = 503, str(error)
             self.send_response_only(status)
@@ -140,6 +153,16 @@ def serve_orders(processor: Processor, host: str, port: int) -> ThreadingHTTPSer
     return Server((host, port), Orders)
 
 
+def report_failures(watch: Watch) -> None:
+    """The watch goes on without a failed node, so nobody would notice until the last one fails too."""
+    known: dict[str, Exception] = {}
+    while True:
+        time.sleep(1)
+        known, before = watch.failures, known
+        for address in known.keys() ^ before.keys():
+            print(f"{address}: {known.get(address, 'works again')}", file=sys.stderr)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("apis", nargs="+", metavar="HOST:PORT", help="your nodes")
@@ -149,10 +172,11 @@ def main() -> None:
     args = parser.parse_args()
     if len(args.token_file) not in (0, len(args.apis)):
         parser.error("give one --token-file for each node")
-    tokens = [file.read_text("utf-8") for file in args.token_file]
+    tokens = [partial(file.read_text, "utf-8") for file in args.token_file]  # a wiped node makes a new one
     processor = Processor(args.apis, args.books, lambda line: print(line, flush=True), tokens)
     host, port = args.listen.rsplit(":", 1)
     threading.Thread(target=serve_orders(processor, host, int(port)).serve_forever, daemon=True).start()
+    threading.Thread(target=report_failures, args=[processor.watch], daemon=True).start()
     processor.run()
 
 

@@ -10,7 +10,7 @@ import { LarkspurNode, readPayment } from "larkspur-client";
 
 const [payee, ...orders] = process.argv.slice(2);
 const prices = new Map(orders.map(orderAndPrice));
-const token = process.env.LARKSPUR_TOKEN_FILE && fs.readFileSync(process.env.LARKSPUR_TOKEN_FILE, "utf8");
+const token = process.env.LARKSPUR_TOKEN_FILE && (() => fs.readFileSync(process.env.LARKSPUR_TOKEN_FILE, "utf8"));
 const node = new LarkspurNode(process.env.LARKSPUR_API, { token, timeoutMs: Infinity });
 
 // For each payment's id, the books hold its order and its last event.
@@ -36,20 +36,31 @@ function save() {
   sync(".");
 }
 
+function note(event, payments) {
+  const order = event.type === "seen" && new TextDecoder().decode(readPayment(event.hex).memo);
+  if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) payments[event.id] = { order };
+  if (event.id in payments) payments[event.id].last = event.type;
+  const outOfDate = event.type === "gap" && ["too-old", "unknown-cursor", "ledger-reset"].includes(event.reason);
+  if (outOfDate) for (const payment of Object.values(payments)) payment.last = "gap";
+}
+
+// Earlier runs had other orders, and so passed over the payments for these.
+async function findEarlierPayments() {
+  const found = {};
+  for (let page = { next_after: "" }; page.events?.length !== 0; page.events.forEach((event) => note(event, found))) {
+    page = await node.request("GET", `/v1/events?payee=${payee}&after=${page.next_after}`);
+  }
+  books.payments = { ...found, ...books.payments };
+}
+
 // This only takes notes. It never waits for a payment, so one cheat can't hold up the other customers.
 async function readEvents() {
   for await (const event of node.events(payee, { after: books.cursor })) {
-    if (event.type === "seen") {
-      const order = new TextDecoder().decode(readPayment(event.hex).memo);
-      if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) books.payments[event.id] = { order };
-    } else if (event.type === "gap") {
-      console.error(`GAP (${event.reason}): look up the open orders on the chain`);
-      const outOfDate = ["too-old", "unknown-cursor", "ledger-reset"].includes(event.reason);
-      if (outOfDate) for (const payment of Object.values(books.payments)) payment.last = "gap";
-    }
+    note(event, books.payments);
+    if (event.type === "seen" && !(event.id in books.payments)) console.error(`${event.id} pays for no open order`);
+    if (event.type === "gap") console.error(`GAP (${event.reason}): look up the open orders on the chain`);
     const isFirst = !books.cursor; // without a cursor, nothing would show that the node has lost its disk
     books.cursor = event.cursor;
-    if (event.id in books.payments) books.payments[event.id].last = event.type;
     // Anybody can flood a shop with tiny payments. Those need no save, since reading them again does no harm.
     if (isFirst || event.id in books.payments || event.type === "gap") save();
   }
@@ -58,7 +69,8 @@ async function readEvents() {
 // The last event may be old, so this asks the node again.
 async function isSafe(id) {
   const now = await node.transaction(id);
-  if (now?.payee) return now.state === "confirmed" || now.covered_for_ms >= 10_000;
+  // This also checks that the node has the chain's newest block. The amount was checked when the payment came.
+  if (now?.payee) return node.waitUntilSafe(id, { payee, amount: 0, timeoutMs: 0 }).catch(() => false);
   // The node has forgotten the payment, and only its events remain.
   return books.payments[id].last === "confirmed" && node.isUpToDate(payee, books.cursor);
 }
@@ -77,4 +89,6 @@ async function shipWhatIsSafe() {
   }
 }
 
+if (books.cursor && orders.some((order) => !books.orders?.includes(order))) await findEarlierPayments();
+books.orders = orders;
 await Promise.all([readEvents(), shipWhatIsSafe()]);

@@ -9,6 +9,7 @@ A payment is for the order that its memo names. docs/shops.md explains the event
 import argparse
 import fcntl
 import json
+import math
 import os
 import queue
 import sys
@@ -41,7 +42,26 @@ NEWS = {
     "unknown": "UNKNOWN, so look it up on the chain:",
     "unsettled": "unsettled again:",
 }
+OUT_OF_DATE = "too-old", "unknown-cursor", "ledger-reset"  # gaps that may hide an `unsettled`
 WORTH_ASKING = "covered", "confirmed", "gap"  # after any other event, a payment is not safe
+
+
+def take_earlier_payments(cursor):
+    """Earlier runs had other orders, and so passed over the payments for the new ones."""
+    page, wanted = {"next_after": ""}, set()
+    while True:
+        page = node.request("GET", f"/v1/events?payee={args.key.hex()}&after={page['next_after']}", timeout=math.inf)
+        for event in page["events"]:
+            if event["type"] == "seen" and event["id"] not in payments and order_of(event) in new_orders:
+                wanted.add(event["id"])
+            if event.get("id") in wanted:
+                take(event | {"cursor": cursor})
+            for payment_id in wanted & payments.keys() if event.get("reason") in OUT_OF_DATE else ():
+                payments[payment_id]["last"] = "gap"
+            if event["cursor"] == cursor:
+                return
+        if not page["events"]:
+            return
 
 
 def follow(cursor):
@@ -70,20 +90,26 @@ def say(order, news, payment_id):
     print(f"{order}: {news} {payment_id}", flush=True)
 
 
+def order_of(event):
+    return Payment.from_hex(event["hex"]).memo.decode(errors="replace")
+
+
 def take(event):
     kind, payment_id = event["type"], event.get("id")
     if kind == "gap":
         print(f"GAP ({event['reason']}): look up the open orders on the chain", flush=True)
-        for payment in payments.values() if event["reason"] in ("too-old", "unknown-cursor", "ledger-reset") else ():
+        for payment in payments.values() if event["reason"] in OUT_OF_DATE else ():
             if payment["order"] not in books["shipped"]:
                 payment["last"] = "gap"  # its events may be lost or out of date, so only the node can speak for it
     elif kind == "seen" and payment_id not in payments:  # after a gap it may come again
-        order = Payment.from_hex(event["hex"]).memo.decode(errors="replace")
+        order = order_of(event)
         if order in prices and int(event["amount"]) < prices[order]:
             say(order, "too little in", payment_id)
         elif order in prices:
             say(order, "arrived in", payment_id)
             payments[payment_id] = {"order": order}
+        else:
+            print(f"no such order: {order!r}, in {payment_id}", file=sys.stderr)
     elif kind in NEWS and payment_id in payments:
         say(payments[payment_id]["order"], NEWS[kind], payment_id)
     if payment_id in payments and (kind == "seen" or kind in NEWS):
@@ -113,8 +139,15 @@ except BlockingIOError:
     sys.exit(f"{args.books} is in use by another shop, and both would ship")
 books = json.loads(args.books.read_bytes()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
 payments = books["payments"]  # by id: its order and its last event
-node = Node(args.api, token=args.token_file and args.token_file.read_text("utf-8"), timeout=0,
+node = Node(args.api, token=args.token_file and (lambda: args.token_file.read_text("utf-8")), timeout=0,
             on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
+new_orders = {order for order, price in prices.items() if books.get("prices", {}).get(order) != price}
+books["prices"] = prices
+try:
+    if new_orders and books["cursor"]:
+        take_earlier_payments(books["cursor"])
+except LarkspurError as error:
+    sys.exit(str(error))
 events = queue.Queue(1000)
 threading.Thread(target=follow, args=[books["cursor"]], daemon=True).start()
 while not all(map(is_done, prices)):

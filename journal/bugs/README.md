@@ -414,6 +414,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A wallet or a client concluded too much
 
+- [The example shops shipped on an old ledger's `confirmed`](shop-shipped-on-an-old-ledger.md)
 - [`wallet pay` paid twice after a timeout](wallet-pays-twice.md)
 - [A `503` stranded all of a wallet's later payments](wallet-stranded-by-503.md)
 - [One torn line stopped a wallet for good](wallet-torn-line.md)
@@ -451,6 +452,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A wallet guessed whether a call was a retry
 
+- [The processor said `200` to a new price, and shipped for the old one](processor-ignored-a-new-price.md)
 - [`again` was ignored beside an unfinished order](again-was-ignored.md)
 - [A bump made the clients pay an unfinished order again](bump-finished-its-order.md)
 - [Cancelling an old payment cancelled another order](cancel-hit-another-order.md)
@@ -513,6 +515,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A reader took a page or a cursor for more than it said
 
+- [One wrong height stopped a `Watch` for good](wrong-height-stopped-a-watch.md)
+- [The example shops lost an order that was paid while they had only others](shop-passed-over-a-later-order.md)
 - [A sale that changed between two pages was told twice](told-twice-from-a-height.md)
 - [A `confirmed` from half a backlog outlived a change of nodes](confirmed-outlived-its-node.md)
 - [A stream of the pool lost its epoch when it resumed](event-source-lost-its-epoch.md)
@@ -538,6 +542,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The API trusted its callers, or let one crowd out another
 
+- [The processor lost a wiped spare in silence](processor-kept-an-old-token.md)
 - [One request could take gigabytes, and large bodies had no limit together](endless-headers.md)
 - [One request could end the process](exception-from-one-connection.md)
 - [A stranger could keep wallets out of the API](unread-answers-lock-the-api.md)

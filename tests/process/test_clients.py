@@ -248,7 +248,8 @@ def answers_of_an_expiry(*, watching, next_nonce, seconds):
     expired = {"id": terms["id"], "state": "expired"}
     status_and_account = {"watching": watching, "chain": {"ledger": "chain"}, "balance": 0, "next_nonce": next_nonce}
     # A turn of the wait makes two requests, and then sleeps for 0.2 s.
-    answers = [terms | {"state": "seen"}, *[expired | status_and_account] * (10 * seconds), expired | {"state": "confirmed"}]
+    answers = [terms | {"state": "seen"}, *[expired | status_and_account] * (10 * seconds)]
+    answers += [expired | {"state": "confirmed"}] * 4  # it asks again, between two looks at the status
     return [plain(200, json.dumps(answer)) for answer in answers]
 
 

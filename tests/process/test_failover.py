@@ -7,9 +7,11 @@ import os
 import runpy
 import shutil
 import sqlite3
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import Mock
@@ -18,7 +20,7 @@ import pytest
 
 from embedding import made_once, run
 from failover import Episode, Failover
-from nodes import ROOT, wait_for
+from nodes import ROOT, GuardedNode, wait_for
 from test_clients import DRIVERS, NPM_QUIETLY
 
 TREE = Path(os.environ.get("FAILOVER_TREE", ROOT))
@@ -89,6 +91,50 @@ def test_a_spare_that_lags_keeps_a_shipped_orders_key_until_it_has_seen_the_sale
     spare.node.flags = flags
     spare.heal()
     wait_for(lambda: spare.node.get("/v1/watches/orders/events")["events"][-1]["type"] == "confirmed", "the sale")
+
+
+def test_a_height_that_no_node_has_any_more_does_not_stop_the_shipping(failover):
+    first, wallet = failover.sites[0], failover.funded_wallet()
+    first.gets_blocks = False
+    first.node.take_block(10**5, snapshot=True, since=99_999, hash="7" * 64, parent="0" * 64, time=failover.chain.now)
+    failover.wait_read(first)
+    first.gets_blocks = True
+    first.lose_folder(restores=False)
+    failover.confirm(wallet, *failover.spread([failover.sign(wallet, failover.processor.order("tea"))]))
+    wait_for(lambda: failover.processor.times_said("tea: SHIPPED"), "the order to ship", 200)
+
+
+def test_the_processor_refuses_another_price_for_an_order(tmp_path):
+    example = runpy.run_path(TREE / "examples/processor.py")
+    processor = example["Processor"](["127.0.0.1:1"], tmp_path / "books", print)
+    processor.watch = Mock()
+    with example["serve_orders"](processor, "127.0.0.1", 0) as server:
+        statuses = []
+        for price in 25, 250, 25:
+            with closing(HTTPConnection(*server.server_address)) as till:
+                till.request("POST", "/cart", f"price={price}")
+                server.handle_request()
+                statuses.append(till.getresponse().status)
+    assert statuses == [200, 409, 200]
+
+
+def test_the_processor_tells_of_a_failed_node_and_takes_the_token_that_it_makes_after_a_wipe(network, tmp_path):
+    network.make_node = GuardedNode
+    node, log = network.public(), tmp_path / "log"
+    command = [sys.executable, "-B", TREE / "examples/processor.py", node.api, "--listen", "127.0.0.1:0"]
+    with log.open("w") as file:
+        processor = subprocess.Popen([*command, "--token-file", node.data / "api.token"], cwd=tmp_path, stderr=file)
+    try:
+        wait_for(lambda: node.request("GET", "/v1/watches/orders/events").status == 200, "the watch")
+        node.kill()
+        shutil.rmtree(node.data)
+        wait_for(lambda: node.api in log.read_text(), "word of the failure")
+        node.restart()
+        wait_for(lambda: "works again" in log.read_text(), "word of the return")
+        assert node.request("GET", "/v1/watches/orders/events").status == 200
+    finally:
+        processor.kill()
+        processor.wait()
 
 
 def test_the_processor_asks_a_failed_node_once_and_outside_its_transaction(tmp_path):

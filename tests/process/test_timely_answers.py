@@ -63,7 +63,7 @@ def test_best_has_a_next_nonce_that_came_after_ten_thousand_later_ones(lone, wal
 def test_a_wait_on_an_open_ledger_outlasts_an_expiry_that_a_late_block_takes_back(client, lone):
     terms = {"id": "ab" * 32, "payee": SHOP.hex(), "amount": "1", "expiry": 1}
     status = {"watching": True, "chain": {"ledger": "open"}}
-    answers = [terms | {"state": "expired"}, status, terms | {"state": "confirmed"}]
+    answers = [terms | {"state": "expired"}, status, *[terms | {"state": "confirmed"}, status] * 2]
     with FaultyProxy(lone, GET=[plain(200, json.dumps(answer)) for answer in answers]) as proxy:
         result = client.ask(proxy.api, "wait", payment=terms["id"], payee=SHOP.hex(), amount=1)
     assert result.get("state") == "confirmed"

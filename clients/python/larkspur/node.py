@@ -71,10 +71,11 @@ def _refusal(response: http.client.HTTPResponse, token: str) -> Exception:
 
 
 class Node:
-    def __init__(self, api: str = "127.0.0.1:7401", *, token: str | None = None, timeout: float | None = 30,
-                 on_retry: Callable[[Exception], None] = lambda why: None):
+    def __init__(self, api: str = "127.0.0.1:7401", *, token: str | Callable[[], str] | None = None,
+                 timeout: float | None = 30, on_retry: Callable[[Exception], None] = lambda why: None):
         """`api` is HOST:PORT or a URL. A request is retried for `timeout` seconds, or for ever if that is None."""
-        self._url, self._token = checked_url(api), checked_token(token)
+        self._url, self._token = checked_url(api), lambda: checked_token(token() if callable(token) else token)
+        self._token()  # a wrong one fails at once
         self._timeout, self._on_retry = timeout, on_retry
 
     @property
@@ -187,9 +188,10 @@ class Node:
                 self._pause(why, math.inf)
 
     def is_up_to_date(self, payee: str, cursor: str) -> bool:
-        """Whether this is the cursor of the key's newest event, so that no later one takes back what it said."""
+        """Whether this is the cursor of the key's newest event, and no block that the node lacks takes that back."""
         query = urlencode({"payee": payee, "after": cursor, "limit": 1})
-        return not self._get(f"/v1/events?{query}", _deadline(self._timeout))["events"]
+        deadline = _deadline(self._timeout)
+        return self._holds_at_a_current_ledger(lambda: not self._get(f"/v1/events?{query}", deadline)["events"], deadline)
 
     def wait_until_safe(self, payment_id: str, *, payee: str, amount: int, covered_for_ms: int = 10_000,
                         timeout: float | None = None) -> dict:
@@ -200,6 +202,10 @@ class Node:
         """
         deadline, terms, all_fetched, watched_since = _deadline(timeout), {}, False, math.inf
         expired_by = time.monotonic() + LONGEST_LIFE_SECONDS
+
+        def is_confirmed() -> bool:
+            return self._lookup(payment_id, deadline).get("state") == "confirmed"
+
         while True:
             answer = self._lookup(payment_id, deadline)
             payment = answer if "state" in answer else {}  # one that is on its way is not found
@@ -221,7 +227,9 @@ class Node:
                 if terms["payee"] != payee.lower() or int(terms["amount"]) < amount:
                     raise NotPaid(f"payment {payment_id} pays {terms['amount']} to {terms['payee']}")
                 # 0 also means that it is not covered at all.
-                if state == "confirmed" or payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
+                if payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
+                    return terms | payment
+                if state == "confirmed" and self._holds_at_a_current_ledger(is_confirmed, deadline):
                     return terms | payment
             if answer.get("outcome") == "unknown":
                 raise self._end_of_expired(payment_id, {}, deadline)
@@ -240,6 +248,14 @@ class Node:
                 return {} if response.status == 204 else _document(response.read())
 
         return self._retry(ask, _deadline(self._timeout if timeout is None else timeout))
+
+    def _holds_at_a_current_ledger(self, ask: Callable[[], bool], deadline: float) -> bool:
+        """A node that starts before its chain's software, or from a backup, may lack a fork."""
+
+        def is_current() -> bool:
+            return self._get("/v1/status", deadline).get("chain", {}).get("current") is not False
+
+        return is_current() and ask() and is_current()
 
     def _end_of_expired(self, payment_id, terms, deadline):
         """A node that was away for long may never hear what spent the nonce."""
@@ -314,9 +330,10 @@ class Node:
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
             method = method or ("GET" if body is None else "POST")
-            headers = (headers or {}) | ({"Authorization": f"Bearer {self._token}"} if self._token else {})
+            token = self._token()
+            headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
             connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
                 if response.status not in (200, 204):
-                    raise _refusal(response, self._token)
+                    raise _refusal(response, token)
                 yield response

@@ -20,6 +20,7 @@ READ_SECONDS = 5  # likewise for the reader
 SPREAD_SECONDS = 15  # a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
 LAG_SECONDS = 5  # that a block may take to reach a node
 RETURN_SECONDS = 5  # to a node that was left, since the reason for that may come with every block
+REPLAY_SECONDS = 65  # a restored node is `watching` on an old block for a minute at most
 
 
 @dataclass(frozen=True)
@@ -60,6 +61,7 @@ class Watch:
         self._read_at: dict[Copy, float] = {}
         self._spread_by: dict[str, float] = {}  # when each key's last sale will have reached every node
         self._tips = [(0, -math.inf)] * 2  # two at which the reader was caught up, with their times
+        self._all_below_since = math.inf
         self._late_adds = 0  # of keys that somebody may have paid before any node had them
 
     @property
@@ -238,6 +240,7 @@ class Watch:
     def _choose_node(self, is_current: bool) -> None:
         """It goes by what the nodes have said already, and waits for none."""
         self._raise_if_all_refuse()
+        self._drop_a_height_that_no_node_has(is_current)
         progress = dict(zip(self._copies, self._place.nodes))
         others = [copy for copy in self._copies if copy is not self._current and not copy.failure]
         rested = [copy for copy in others if self._read_at.get(copy, -math.inf) < time.monotonic() - RETURN_SECONDS]
@@ -251,6 +254,14 @@ class Watch:
         if choices := better or (others if self._current.failure else []):
             self._current = min(choices, key=lambda copy: self._read_at.get(copy, -math.inf))
             self._read_at[self._current] = time.monotonic()
+
+    def _drop_a_height_that_no_node_has(self, is_current: bool) -> None:
+        statuses = [{}] if is_current else [copy.recent_status() for copy in self._copies]
+        tip = max(status["chain"]["height"] if status.get("watching") else self._place.highest for status in statuses)
+        all_below, now = tip < self._place.highest - self._depth, time.monotonic()
+        self._all_below_since = min(self._all_below_since, now) if all_below else math.inf
+        if now > self._all_below_since + REPLAY_SECONDS:
+            self._place.go_back_to(tip)
 
     def _wait_for_change(self) -> None:
         began = [(copy, copy.asked, copy.failed_rounds) for copy in self._copies]

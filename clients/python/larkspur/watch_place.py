@@ -56,6 +56,13 @@ class Place:
             self._note_read(node, page)
         return events, is_current
 
+    def go_back_to(self, tip: int) -> None:
+        """What was read above the nodes' newest block came from no chain, so all that they have is read again."""
+        self.cursor, self._began = "", str(min(int(self._began or tip), tip))
+        self.source, self.tip, self._hash, self.highest = "", tip, "", tip - 1
+        for node in self.nodes:
+            node.height, node.due = node.height if node.height < tip else 0, None
+
     def _take_word(self, node: Progress, page: dict[str, Any]) -> bool:
         """False if it may lack a fork that was read. A node is `watching` for a while after its blocks have stopped."""
         if page["starts_over"] and node.address == self.source:

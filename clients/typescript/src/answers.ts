@@ -15,7 +15,8 @@ export interface Status {
   min_fee: number;
   peers: { outbound: number; inbound: number };
   pool: { transactions: number; bytes: number };
-  chain: { ledger: "open" | "chain"; height: number };
+  /** If `current` is false, the node may lack a fork that undid what it calls confirmed. */
+  chain: { ledger: "open" | "chain"; height: number; current?: boolean };
   /** Only on a node that sends its payments through a proxy. It refuses them while that is not `up`. */
   send_proxy?: { up: boolean; problem?: string; waiting: number; recipients: number };
 }

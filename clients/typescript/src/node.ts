@@ -169,10 +169,11 @@ export class LarkspurNode implements Backend {
     }
   }
 
-  /** Whether this is the cursor of the key's newest event, so that no later one takes back what it said. */
+  /** Whether this is the cursor of the key's newest event, and no block that the node lacks takes that back. */
   async isUpToDate(payee: string, cursor: string): Promise<boolean> {
     const query = new URLSearchParams({ payee, after: cursor, limit: "1" });
-    return JSON.parse(await this.#get(`/v1/events?${query}`)).events.length === 0;
+    const until = this.#http.usualPatience();
+    return this.#holdsAtACurrentLedger(async () => JSON.parse(await this.#get(`/v1/events?${query}`, until)).events.length === 0, until);
   }
 
   /**
@@ -187,6 +188,7 @@ export class LarkspurNode implements Backend {
     let terms: Terms | undefined;
     let watchedSince = Infinity;
     const expiredBy = performance.now() + LONGEST_LIFE_MS;
+    const isConfirmed = async () => (await this.#lookUp(id, until)).payment?.state === "confirmed";
     for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
       const { payment, outcome } = await this.#lookUp(id, until); // one that is on its way is not found
       const status = payment?.state === "expired" ? JSON.parse(await this.#get("/v1/status", until)) : undefined;
@@ -204,7 +206,8 @@ export class LarkspurNode implements Backend {
         if (terms.payee !== payee || BigInt(terms.amount) < amount) {
           throw new NotPaid(`payment ${id} pays ${terms.amount} to ${terms.payee}`);
         }
-        if (payment && (payment.state === "confirmed" || (payment.covered_for_ms ?? 0) >= longEnough)) return { ...terms, ...payment };
+        if (payment && (payment.covered_for_ms ?? 0) >= longEnough) return { ...terms, ...payment };
+        if (payment?.state === "confirmed" && (await this.#holdsAtACurrentLedger(isConfirmed, until))) return { ...terms, ...payment };
       }
       const hasExpired = terms ? Date.now() >= terms.expiry * 60_000 : performance.now() >= expiredBy;
       if (outcome === "unknown") throw await this.#endOfExpired(id, undefined, until);
@@ -218,6 +221,12 @@ export class LarkspurNode implements Backend {
     const until = timeoutMs === undefined ? this.#http.usualPatience() : patience(timeoutMs);
     if (method === "GET") return JSON.parse(await this.#get(target, until));
     return (await this.#http.retry(() => this.#http.send(method, target, body && JSON.stringify(body)), until)) as T;
+  }
+
+  /** A node that starts before its chain's software, or from a backup, may lack a fork. */
+  async #holdsAtACurrentLedger(ask: () => Promise<boolean>, until: Patience): Promise<boolean> {
+    const isCurrent = async () => JSON.parse(await this.#get("/v1/status", until)).chain?.current !== false;
+    return (await isCurrent()) && (await ask()) && isCurrent();
   }
 
   /** A node that was away for long may never hear what spent the nonce. */

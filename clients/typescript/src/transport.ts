@@ -9,8 +9,8 @@ const STREAM_MS = 30_000; // a quiet stream has a comment every 10 s
 const RETRY_MS = 1_000;
 
 export interface NodeOptions {
-  /** The API's bearer token, which only a test network waives, on loopback. */
-  token?: string;
+  /** The API's bearer token. A function is asked for it at each request, since a wiped node makes a new one. */
+  token?: string | (() => string);
   /** For how long a request is retried; 30,000 by default. It may be Infinity. */
   timeoutMs?: number;
   onRetry?: (why: Error) => void;
@@ -109,12 +109,13 @@ async function refusal(response: Response, token: string): Promise<Error> {
 
 export class Transport {
   readonly #url: URL;
-  readonly #token: string;
+  readonly #token: () => string;
   readonly #options: NodeOptions;
 
   constructor(api: string, options: NodeOptions) {
     this.#url = checkedUrl(api);
-    this.#token = checkedToken(options.token);
+    this.#token = () => checkedToken(typeof options.token === "function" ? options.token() : options.token);
+    this.#token(); // a wrong one fails at once
     this.#options = options;
   }
 
@@ -177,7 +178,6 @@ export class Transport {
   /** The body of a 200, as it comes. The node may be silent for `silenceMs` at a time. */
   async *#pieces(target: string, request: RequestInit, silenceMs: number, signal?: AbortSignal): AsyncGenerator<string> {
     const headers = new Headers(request.headers);
-    if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     const connection = new AbortController();
     const hangUp = () => connection.abort();
     // Not every `fetch` notices an abort.
@@ -190,10 +190,12 @@ export class Transport {
     signal?.throwIfAborted();
     signal?.addEventListener("abort", hangUp);
     try {
+      const token = this.#token();
+      if (token) headers.set("Authorization", `Bearer ${token}`);
       answer = fetchAbortably(this.#url.href.replace(/\/$/, "") + target, { ...request, headers }, connection.signal);
       const response = await inTime(answer);
       if (response.status === 204) return;
-      if (response.status !== 200 || !response.body) throw await inTime(refusal(response, this.#token));
+      if (response.status !== 200 || !response.body) throw await inTime(refusal(response, token));
       reader = response.body.getReader();
       const decoder = new TextDecoder();
       for (let piece; !(piece = await inTime(reader.read())).done; ) yield decoder.decode(piece.value, { stream: true });

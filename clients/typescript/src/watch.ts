@@ -14,6 +14,7 @@ const READ_MS = 5000; // likewise for the reader
 const SPREAD_MS = 15_000; // a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
 const LAG_MS = 5000; // that a block may take to reach a node
 const RETURN_MS = 5000; // to a node that was left, since the reason for that may come with every block
+const REPLAY_MS = 65_000; // a restored node is `watching` on an old block for a minute at most
 
 export interface Page {
   events: WatchEvent[];
@@ -50,6 +51,7 @@ export class Watch {
   #current: Copy;
   #place: Place;
   #tips = { older: 0, newer: 0, at: -Infinity }; // at which the reader was caught up
+  #allBelowSince = Infinity;
   #lateAdds = 0; // of keys that somebody may have paid before any node had them
 
   constructor(name: string, nodes: readonly LarkspurNode[], options: WatchOptions) {
@@ -232,6 +234,7 @@ export class Watch {
   /** It goes by what the nodes have said already, and waits for none. */
   #chooseNode(isCurrent: boolean): void {
     this.#throwIfAllRefuse();
+    this.#dropAHeightThatNoNodeHas(isCurrent);
     const readAt = (copy: Copy) => this.#readAt.get(copy) ?? -RETURN_MS;
     const isDue = (copy: Copy) => this.#progress(copy).due !== undefined;
     const others = this.#othersThatAreWell().sort((one, another) => readAt(one) - readAt(another));
@@ -243,6 +246,14 @@ export class Watch {
       .filter((copy) => this.#place.mayBeCurrent(this.#progress(copy), copy.recentStatus(), height));
     const choice = better ?? (this.#current.failure && others[0]);
     if (choice) this.#readAt.set((this.#current = choice), performance.now());
+  }
+
+  #dropAHeightThatNoNodeHas(isCurrent: boolean): void {
+    const [{ highest, depth }, now] = [this.#place, performance.now()];
+    const statuses = isCurrent ? [undefined] : this.#copies.map((copy) => copy.recentStatus());
+    const tip = Math.max(...statuses.map((status) => (status?.watching ? status.chain.height : highest)));
+    this.#allBelowSince = tip < highest - depth ? Math.min(this.#allBelowSince, now) : Infinity;
+    if (now > this.#allBelowSince + REPLAY_MS) this.#place.goBackTo(tip);
   }
 
   async #waitForChange(): Promise<void> {

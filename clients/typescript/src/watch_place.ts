@@ -71,6 +71,13 @@ export class Place {
     return { events, caughtUp };
   }
 
+  /** What was read above the nodes' newest block came from no chain, so all that they have is read again. */
+  goBackTo(tip: number): void {
+    [this.cursor, this.#began] = ["", String(Math.min(Number(this.#began || tip), tip))];
+    [this.source, this.tip, this.#hash, this.highest] = ["", tip, "", tip - 1];
+    for (const node of this.nodes) [node.height, node.due] = [node.height < tip ? node.height : 0, undefined];
+  }
+
   /** False if it may lack a fork that was read. A node is `watching` for a while after its blocks have stopped. */
   #takeWord(node: Progress, page: ReadPage): boolean {
     if (page.startsOver && node.address === this.source) this.source = ""; // its disk may be an older one

@@ -66,6 +66,8 @@ HttpResponse Health::status() const {
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
+  if (settings.chain_ledger)
+    document["chain"].as_object()["current"] = watch.ledger_age().is_recent(read_clocks().time);
   const ClockStatus clock = relay.clock(read_clocks());
   if (clock.dated) document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
   if (clock.in_doubt) document["clock"].as_object()["in_doubt"] = true;
