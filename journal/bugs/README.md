@@ -338,6 +338,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A sender waited too long, or sent too often
 
+- [Wallets are refused while both first hops are away](first-hop-away.md)
 - [One hostile peer could make a sender wait for ever](endless-hold.md)
 - [A sender's ration of launches had no end, and two peers could impose it](endless-ration.md)
 - [A sender's waits were not counted against one deadline](senders-deadline.md)
@@ -353,6 +354,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## A stem showed its sender
 
+- [A payment that nobody could take showed its sender](doomed-payment-showed-its-sender.md)
 - [Restarts name senders](restarts-name-senders.md)
 - [A replayed stem showed which links it had crossed](replay-after-launch.md)
 - [A spy on a stem could trace it back to its sender](replay-on-the-stem.md)

@@ -28,3 +28,6 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The fixes to stems](stems-fixes.md) | Witnesses, stems that come again, and gaps on thin lines |
 | [The second cures](second-cures.md) | What was changed after those five checks, at `ef0b7a02` |
 | [The last cures](last-cures.md) | Unheard orders, the payee's word, and changed checks, at `b652f526` |
+| [A cluster on `lark`](cluster-on-lark.md) | Boots, short disks, loss and late blocks, with a count of each sender's hops, at `54622ff0` |
+| [The clients on `lark`](clients-on-lark.md) | Load balancers, old ledgers, the examples, and older programs, at `54622ff0` |
+| [Remedies and embedders](remedies-and-embedders.md) | Restores, upgrades, snapshots without hashes, and other chains, at `54622ff0` |

@@ -106,6 +106,116 @@ TEST(Hearing, ASenderWhoseBlockIsLateShowsABumpOfWhatItHoldsToNoPeer) {
   EXPECT_FALSE(world.blames_its_hops());
 }
 
+// The first hop passes each on before it has the block, and so says nothing.
+TEST(Hearing, BumpsThatLoseToABlockBeyondTheFirstHopAreShownToNoPeerAndBlameNobody) {
+  HeardSender world;
+  for (const std::uint64_t payer : {1, 2}) {
+    ASSERT_TRUE(world.gets_out_in_time(spend(payer, 0)));
+    TestNode* first = stemmed_to(world.hops, spend(payer, 0)).at(0)->far;
+    for (TestNode* node : world.others)
+      if (node != first) world.network.settle(*node, funding(payer, kRich, 1));
+    const RawTx bump = make({.payer = payer, .amount = 700, .fee = 900});
+    ASSERT_TRUE(world.leaf.relay->submit(world.network.now(world.leaf), bump, Intent::kReplace));
+    world.keep_talking(100ms);
+    world.network.settle(*first, funding(payer, kRich, 1));
+    world.keep_talking(6s);
+    world.network.settle(world.leaf, funding(payer, kRich, 1));
+    world.keep_talking(1s);
+    EXPECT_FALSE(world.shown_to_a_peer(bump));
+  }
+  EXPECT_FALSE(world.blames_its_hops());
+}
+
+// It acknowledges a payment with no link up. It starts again this long after that has expired.
+struct ReturningSender : HeardSender {
+  ReturningSender(Duration after_expiry, Duration clock_ahead) {
+    network.settle(leaf, network.dated());
+    network.run(1s);
+    network.restart(leaf);
+    network.settle(leaf, network.dated());
+    EXPECT_TRUE(network.submit(leaf, payment));
+    network.run(1s);
+    leaf.clock_ahead = clock_ahead;
+    network.restart(leaf);
+    network.run(Time{1min * (payment.header().expiry - kToday)} + after_expiry - network.time());
+    network.restart(leaf);
+    leaf.relay->expect_hops(2);
+    dial_again();
+    network.run(200ms);
+  }
+  void expect_hidden() {
+    keep_talking(9s);
+    EXPECT_FALSE(stemmed_to(hops, payment).empty());
+    EXPECT_FALSE(shown_to_a_peer(payment));
+    EXPECT_FALSE(blames_its_hops());
+  }
+
+  RawTx payment = make({.expiry = network.now(leaf).minute + 6, .payer = 1, .amount = 700, .fee = 300});
+};
+
+TEST(Hearing, ASenderWhoseTimeIsInDoubtShowsWhatHasExpiredToNoPeer) {
+  ReturningSender(15s, -265s).expect_hidden();
+}
+
+TEST(Hearing, ASenderWhoseClockIsSecondsSlowShowsWhatHasExpiredToNoPeer) {
+  ReturningSender world(1s, -25s);
+  world.network.settle(world.leaf, world.network.dated());
+  world.expect_hidden();
+}
+
+TEST(Hearing, APaymentInItsLastSecondsIsShownToNoPeerAndBlamesNobody) {
+  ReturningSender world(-9500ms, 0s);
+  world.network.settle(world.leaf, world.network.dated());
+  world.expect_hidden();
+}
+
+TEST(Hearing, HopsThatCallALivePaymentExpiredDoNotHoldItUp) {
+  ReturningSender world(-30s, 0s);
+  world.network.settle(world.leaf, world.network.dated());
+  for (TestLink* hop : world.hops) world.corrupt(*hop, Why::kUnable);
+  world.keep_talking(kPromised);
+  EXPECT_TRUE(world.is_out(world.payment));
+}
+
+TEST(Hearing, ASenderWhoseDiskRecoversAtItsDeadlineFetchesWhatHasGotOut) {
+  for (Duration lag = 5s; lag < 8s; lag += 250ms) {
+    HeardSender world;
+    ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+    world.leaf.pool.disk_lags = true;
+    for (TestLink* feed : world.feeds) feed->back.latency = 150ms;
+    world.keep_talking(lag);
+    ASSERT_TRUE(world.is_out(spend(1, 0)));
+    world.leaf.pool.disk_lags = false;
+    world.keep_talking(4s);
+    EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0))) << lag / 1ms;
+    EXPECT_TRUE(world.leaf.has(spend(1, 0))) << lag / 1ms;
+  }
+}
+
+TEST(KnownIssue, ASenderThatIsOfferedNothingForWantOfRoomShowsWhatHasGotOutToNoPeer) {
+  HeardSender world;
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.leaf.pool.disk_lags = true;
+  for (TestLink* hop : world.hops) hop->out.latency = 1300ms;
+  world.keep_talking(6s);
+  ASSERT_TRUE(world.is_out(spend(1, 0)));
+  world.leaf.pool.disk_lags = false;
+  world.keep_talking(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0))), "shown_to_a_peer");
+}
+
+TEST(Hearing, TheReserveIsCalledBeforeALongLagEndsInASpare) {
+  HeardSender world;
+  for (TestNode* node : world.others) slip_in(*node, spend(1, 0));
+  world.tell_others(confirming({spend(1, 0)}, funding(1, kRich, 1)));
+  world.restart();
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  ASSERT_TRUE(
+      world.network.run_until([&] { return world.leaf.relay->wants_reserve(world.network.time()); }, 1min));
+  world.network.run(2 * tuning::kWaitForFirstHop);
+  EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
+}
+
 TEST(Hearing, IfTheBlockNeverComesOneMoreHopIsAskedAndNothingIsLaunched) {
   HeardSender world;
   world.tell_others(funding(1, kRich, 1));

@@ -10,8 +10,12 @@
 // Even so it takes three nodes to stop a payment's time. Two will do for a while, if the sender's own
 // knowledge bears them out: it has been deaf, or it holds a rival that the late block may have confirmed. So
 // one liar gains nothing, and nor do any number while the sender keeps up.
+//
+// Its clock can lag too. So "unable" counts if the time is in doubt, or if by either clock the payment is
+// about to expire.
 #pragma once
 
+#include "relay/admission/admission.hpp"
 #include "relay/fluff/tallies/tally_checker.hpp"
 #include "relay/stem/own_payment.hpp"
 
@@ -19,7 +23,8 @@ namespace larkspur {
 
 class Hearing {
  public:
-  Hearing(const Links& links, const TallyChecker& checker) : links_(links), checker_(checker) {}
+  Hearing(const Links& links, const TallyChecker& checker, const Admission& admission)
+      : links_(links), checker_(checker), admission_(admission) {}
 
   // Whether the node holds all that half of its sources held when this attempt should have reached them.
   bool would_have_heard(const OwnPayment::Attempt& attempt) const {
@@ -34,15 +39,17 @@ class Hearing {
   bool is_behind(Time now) const { return checker_.sources_level_since(now - tuning::kBehind) == 0; }
 
   // Whether a lag of the node's own explains what came of an attempt that reached this hop.
-  bool lag_explains(Time now, const OwnPayment::Attempt& attempt, PeerId hop) const {
-    if (attempt.declined == wire::Declined::Why::kUnable) return false;
-    return (attempt.declined && sources_side_with(hop)) || (!attempt.refused() && is_behind(now));
+  // A hop that passed the payment on just before its block came says nothing.
+  bool lag_explains(Now now, const Header& payment, const OwnPayment::Attempt& attempt, PeerId hop) const {
+    if (attempt.unable()) return admission_.clock().in_doubt() || admission_.may_be_too_late(now, payment);
+    return sources_side_with(hop) || (!attempt.refused() && is_behind(now.time));
   }
 
   // Whether the node has a reason of its own to expect that, beyond a late block. It would have heard of any
   // payment that such a block settled, unless it was behind at the time: a catch-up leaves those out.
   bool bears_out(Time now, const OwnPayment::Attempt& attempt, bool holds_a_rival) const {
-    return is_behind(now) || links_.height() < deaf_through_ || (attempt.refused() && holds_a_rival);
+    return attempt.unable() || is_behind(now) || links_.height() < deaf_through_ ||
+           (!attempt.held() && holds_a_rival);
   }
   // Call at each review.
   void review(Time now) {
@@ -65,6 +72,7 @@ class Hearing {
 
   const Links& links_;
   const TallyChecker& checker_;
+  const Admission& admission_;
   Time behind_at_ = kLongAgo;
   std::uint64_t deaf_through_ = 0;  // every source had this block when the node last caught up
 };

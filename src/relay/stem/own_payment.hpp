@@ -38,6 +38,7 @@ struct OwnPayment {
     bool blamed = false;
 
     bool held() const { return declined == wire::Declined::Why::kHeld; }
+    bool unable() const { return declined == wire::Declined::Why::kUnable; }
     // The hop says that the payment did not get out by it.
     bool refused() const { return declined && !held(); }
   };
@@ -80,10 +81,11 @@ struct OwnPayment {
   bool to_come = false;          // it is counted as in flight
   bool late = false;             // too late for tallies to undo an echo
   bool had_room = false;         // in the pool, at the end of a rest
+  bool lacked_room = false;      // at the last look
   bool thawed = false;           // a freeze has moved `began_at`
   Time began_at = kNever;        // the promised time runs from then
   Time since = kLongAgo;         // it was last stemmed, launched or put to rest
-  Time queued_until = kLongAgo;  // its stem was last seen to wait for the upload
+  Time queued_until = kLongAgo;  // it was last seen to wait for the upload, or for room
   Time excused_at = kNever;      // the last look, if its time stood still then
   Duration excused{};            // for how long in all it has
   Duration patience{};           // for a restart or our own upload
