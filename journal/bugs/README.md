@@ -241,6 +241,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
 - [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
+- [A bad sector cost the whole ledger, or all events and watches](damage-cost-the-whole-ledger.md)
+- [After a forced reset and block 1, a stale snapshot was taken](stale-snapshot-after-a-reset.md)
 - [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
 - [A shop's own events filled a short disk, and the node stopped at every start](sales-filled-a-short-disk.md)
 - [A node with a short disk used up its allowance at every peer](short-disk-used-up-its-allowance.md)

@@ -4,6 +4,7 @@
 
 #include "store/disk/own_files.hpp"
 #include "store/disk/patient_folder.hpp"
+#include "store/disk/spared_folder.hpp"
 #include "store/ledger/ledger_files.hpp"
 #include "store/ledger/lost_ledger.hpp"
 #include "store/pool/pool_repair.hpp"
@@ -64,7 +65,6 @@ struct FileGroup {
     for (const std::string& name : data_files(folder, prefix)) {
       if (!name.starts_with(kPartPrefix)) folder.rename(name, kMovedMark + name);
     }
-    if (note != nullptr) folder.create(note);
     folder.sync();
     folder.remove(under_way);
     folder.sync();
@@ -72,10 +72,9 @@ struct FileGroup {
 
   std::string_view prefix;
   const char* under_way;
-  const char* note;  // an empty file that stays, if any
 };
-constexpr FileGroup kLedgerGroup{"ledger-", "ledger-moving", LostLedger::kNote};
-constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving", nullptr};
+constexpr FileGroup kLedgerGroup{"ledger-", "ledger-moving"};
+constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving"};
 
 // The operator may have files that are named just like those of the events, by a date for example. One is
 // taken for that, and not for damage, if it has no sound mark and its number is far beyond the one before.
@@ -121,6 +120,7 @@ struct Repairs {
     tell("ledger-lost", error.cause.what(),
          "The ledger is reset, so the chain must post a snapshot of every account. Shops are told of a gap. "
          "The files are now called damaged-ledger-*");
+    LostLedger::leave_note(folder);
     kLedgerGroup.move_aside(folder);
   }
 
@@ -142,11 +142,20 @@ struct Repairs {
   bool lasts;  // the attempt before this one met the same error
 };
 
+std::unique_ptr<Folder> with_spares(std::unique_ptr<Folder> folder, const StoreOptions& options) {
+  return std::make_unique<SparedFolder>(
+      std::move(folder), [tell = options.repaired](const std::string& name) {
+        tell(name.starts_with(kEventsName.prefix) ? "events-repaired" : "ledger-repaired",
+             name + " is damaged, and has been mended from its spare. Nothing is lost. Suspect the disk");
+      });
+}
+
 }  // namespace
 
 std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
                                           const std::function<std::unique_ptr<Folder>()>& reopen,
                                           const StoreOptions& options) {
+  folder = with_spares(std::move(folder), options);
   for (const FileGroup& group : {kLedgerGroup, kEventsGroup}) group.finish_moving(*folder);
   const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / PatientFolder::kPause);
   std::string last_error;
@@ -157,7 +166,7 @@ std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Fo
       return store;
     } catch (const DiskError& error) {
       if (attempt == kMostAttempts) throw;
-      folder = std::make_unique<PatientFolder>(reopen(), patience);
+      folder = with_spares(std::make_unique<PatientFolder>(reopen(), patience), options);
       Repairs{chain, *folder, options, std::exchange(last_error, error.what()) == error.what()}.mend(error);
     }
   }

@@ -221,11 +221,13 @@ store::Placement Store::place_block(const Block& block) {
 std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
 void Store::reorganise(std::uint64_t height, Block block) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
+  parts_->lost_ledger.note_coming(block);
   parts_->ledger.reorganise(height, std::move(block));
 }
 void Store::save_part(Block part) { parts_->ledger.save_part(std::move(part)); }
 void Store::save_block(Block block) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
+  parts_->lost_ledger.note_coming(block);
   parts_->ledger.save(std::move(block));
 }
 std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
@@ -252,6 +254,7 @@ StoreNews Store::poll(bool reviewing) {
   if (news.undone) parts.events.rolled_back(news.undone->height);
   if (news.taken) parts.settlements.taken(*news.taken);
   if (news.taken) parts.events.taken(*news.taken);
+  if (news.taken) parts.lost_ledger.end_if_made_up();
   store::Outbox::News kept = parts.outbox->poll();
   news.saved = std::move(kept.saved);
   news.claimed = std::move(kept.claimed);

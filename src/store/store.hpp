@@ -59,7 +59,7 @@ struct StoreOptions {
   std::size_t warm_segments = SIZE_MAX;
   // The node takes payments only once it has a ledger. So if it has none, it may have lost one.
   bool needs_ledger = false;
-  // Called by `open` for what it has found damaged, with an event and a sentence for the log: repairs.hpp.
+  // Called, on any thread, for what was found damaged, with an event and a sentence for the log: repairs.hpp.
   std::function<void(std::string_view, std::string_view)> repaired = [](std::string_view, std::string_view) {
   };
 };

@@ -14,6 +14,7 @@ add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfAWatch COMMAND store-model --seeds 100000000..100000600)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOnAShortDiskAndTheFolderLevelsOff COMMAND store-model --seeds 200000000..200000060)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThroughWipesRestoresAndBadPosts COMMAND store-model --seeds 300000000..300000600)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughFilesAreRuined COMMAND store-model --seeds 400000000..400000400)
 
 # Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
 # other seeds with `--kind` before you call it gone.

@@ -48,7 +48,8 @@ Script script_of(std::uint64_t seed) {
                 .has_watches = seed >= kFirstSeedWithWatches,
                 .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk && seed < kFirstSeedWithMishaps,
                 .has_mishaps = seed >= kFirstSeedWithMishaps,
-                .numbers_parts = seed >= kFirstSeedWithMishaps && seed % 2 == 0};
+                .numbers_parts = seed >= kFirstSeedWithMishaps && seed % 2 == 0,
+                .has_damage = seed >= kFirstSeedWithDamage};
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
   if (random() % 4 != 0) script.steps.push_back({Act::kFollow, random()});
   for (std::size_t left = kFewestSteps + random() % (kMostSteps - kFewestSteps); left > 0; --left) {

@@ -54,6 +54,7 @@ struct Script {
   bool tries_the_disk = false;
   bool has_mishaps = false;
   bool numbers_parts = false;
+  bool has_damage = false;
 };
 
 // From here on, shop 0 reads a watch, and a processor has another. Tests name many of the seeds below.
@@ -64,6 +65,8 @@ inline constexpr std::uint64_t kFirstSeedThatTriesTheDisk = 200'000'000;
 // From here on it has mishaps instead: wipes, restores, refused posts, and parts that come twice or are
 // wrong.
 inline constexpr std::uint64_t kFirstSeedWithMishaps = 300'000'000;
+// From here on, each orderly stop also ruins a file of the ledger or the events. That must change no answer.
+inline constexpr std::uint64_t kFirstSeedWithDamage = 400'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);

@@ -30,6 +30,7 @@ void put_back(Checker& checker, const Checker& copy) {
 Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
     : disk_(disk),
       has_crowd_(script.tries_the_disk),
+      has_damage_(script.has_damage),
       model_{transcript},
       software_(model_, shops_, chain_, disk_, script) {
   model_.payments.reserve(kMostPayments);
@@ -128,6 +129,8 @@ void Stage::stopped(const Stop& stop) {
     for (Shop& shop : shops_) shop.ledger_reset();
     model_.reset_ledger();
   }
+  if (has_damage_ && stop.how == Stop::How::kOrderly)
+    model_.transcript.note("{} is ruined", disk_.ruin_a_file());
   const bool boots = stop.how == Stop::How::kPowerCut;
   boot_ += boots ? 1 : 0;
   model_.dates.node_stops(boots);

@@ -39,17 +39,68 @@ def shop(network, wallet, tmp_path):
 
 
 def largest(node, files):
-    return max(node.data.glob(f"{files}*"), key=lambda each: each.stat().st_size)
+    paths = [path for path in node.data.glob(f"{files}*") if "-spare-" not in path.name]
+    return max(paths, key=lambda each: each.stat().st_size)
+
+
+def damage_both(damage, path):
+    for each in path, path.with_name(path.name.replace("-", "-spare-", 1)):
+        damage(each)
 
 
 def spoil_a_sector(path):
     os.utime(path, (0, 0))
-    (path.parents[1] / "disk.unreadable").write_text(path.name)
+    cue = path.parents[1] / "disk.unreadable"
+    if "-spare-" not in path.name:
+        cue.write_text(path.name)
+        return
+    cue.write_text(path.name.split("-")[0])
+    os.utime(cue, (1, 1))  # so it takes in just the files that were spoilt
 
 
-def test_one_damaged_byte_in_the_ledger_or_the_events_costs_nothing(shop):
+@pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
+def test_a_damaged_file_of_the_ledger_or_the_events_costs_nothing(shop, wallet, damage):
     for files in "ledger-accounts", "ledger-blocks-", "events-":
-        flip_a_bit(path := largest(shop, files))
+        damage(path := largest(shop, files))
+        assert read(shop.start())[0] == shop.events
+        assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
+        assert shop.get("/v1/accounts/" + wallet.account(0)["key"])["next_nonce"] == 6
+        shop.stop()
+        assert f"{path.name} is damaged" in shop.log.read_text()
+
+
+def test_a_watch_keeps_the_keys_of_the_newest_file_of_events_though_that_vanishes(lone, wallet):
+    change(lone, add=[bytes([1]) * 32])
+    cursor = read(lone)[1]
+    lone.stop()
+    change(lone.start(), add=[SHOP])
+    lone.stop()
+    max(lone.data.glob("events-[0-9]*")).unlink()
+    lone.start().take_block(1, sales := plant(lone, [wallet.pay(SHOP)]))
+    assert tx_id(sales[0]) in [event.get("id") for event in read(lone, f"after={cursor}")[0]]
+    assert "is damaged" in lone.log.read_text()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_snapshot_is_whole_though_a_part_was_damaged_while_it_waited(lone, wallet, restarts):
+    head = {"snapshot": True, "since": 0}
+    lone.take_block(9, accounts=[wallet.account(500)], more=True, **head)
+    largest(lone, "ledger-part-").write_bytes(b"")
+    if restarts:
+        lone.kill(), lone.start()
+    lone.take_block(9, **head)
+    assert lone.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
+
+
+def test_no_spare_undoes_an_operators_reset(shop):
+    for path in shop.data / "ledger-accounts", *shop.data.glob("ledger-blocks-*"):
+        path.unlink()
+    assert shop.start().status()["chain"]["height"] == 0 and not list(shop.data.glob("ledger-*"))
+
+
+def test_one_damaged_byte_in_a_file_and_its_spare_costs_nothing(shop):
+    for files in "ledger-accounts", "ledger-blocks-", "events-":
+        damage_both(flip_a_bit, path := largest(shop, files))
         assert read(shop.start())[0] == shop.events
         assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
         shop.stop()
@@ -59,7 +110,7 @@ def test_one_damaged_byte_in_the_ledger_or_the_events_costs_nothing(shop):
 @pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
 @pytest.mark.parametrize("files", ["ledger-accounts", "ledger-blocks-"])
 def test_a_ledger_beyond_repair_is_reset_and_the_chain_wallets_and_shops_are_told(network, shop, wallet, files, damage):
-    damage(largest(shop, files))
+    damage_both(damage, largest(shop, files))
     assert "The ledger is reset" in shop.start().log.read_text()
     assert "ledger-reset" in [event.get("reason") for event in read(shop)[0]]
     assert refusal(shop.submit(wallet.pay())) == (503, "ledger-behind")
@@ -75,7 +126,7 @@ def test_a_ledger_beyond_repair_is_reset_and_the_chain_wallets_and_shops_are_tol
 
 @pytest.mark.parametrize("damage", [cut_short, spoil_a_sector])
 def test_events_beyond_repair_are_given_up_and_each_reader_is_told(shop, damage):
-    damage(largest(shop, "events-"))
+    damage_both(damage, largest(shop, "events-"))
     assert "events and watches are given up" in shop.start().log.read_text()
     assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.state(shop.own[0]) == "relaying"
     assert shop.get(f"/v1/events?payee={SHOP.hex()}&after={shop.cursor}")["events"][0]["reason"] == "unknown-cursor"
@@ -99,14 +150,14 @@ def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
 
 def test_files_that_are_given_up_are_kept_under_other_names(shop):
     for files in "ledger-", "events-":
-        cut_short(largest(shop, files))
+        damage_both(cut_short, largest(shop, files))
     paths = [*shop.data.glob("ledger-*"), *shop.data.glob("events-*")]
-    before = {f"damaged-{path.name}": path.read_bytes() for path in paths}
+    before = {f"damaged-{path.name}": path.read_bytes() for path in paths if "-spare-" not in path.name}
     assert {path.name: path.read_bytes() for path in shop.start().data.glob("damaged-*")} == before
 
 
 def test_a_snapshot_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):
-    cut_short(shop.data / "ledger-accounts")
+    damage_both(cut_short, shop.data / "ledger-accounts")
     shop.start()
     for since in 0, 7:
         shop.kill(), shop.start()
@@ -115,6 +166,19 @@ def test_a_snapshot_that_may_have_been_made_for_the_lost_ledger_is_refused(shop,
         assert refusal(answer) == (409, "unknown-parent") and answer.body["height"] == 0
     shop.take_block(9, accounts=[wallet.account(10**6, 6)], snapshot=True, since=7, parent="0" * 64)
     shop.accept([wallet.pay()])
+
+
+@pytest.mark.parametrize("files", ["ledger-accounts", "ledger-blocks-"])
+def test_such_a_snapshot_is_refused_until_the_ledger_is_back_at_its_height(shop, files):
+    damage_both(cut_short, largest(shop, files))
+    shop.start()
+    for height in range(1, 8):
+        assert refusal(shop.post_block({"height": 9, "snapshot": True, "since": 7})) == (409, "unknown-parent")
+        shop.take_block(height)
+        if height == 3:
+            shop.kill(), shop.start()
+    shop.take_block(9, snapshot=True, since=7)
+    assert not (shop.data / "ledger-lost").exists()
 
 
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):

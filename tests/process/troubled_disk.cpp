@@ -11,6 +11,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
@@ -36,8 +37,12 @@ bool is_older_than(const char* suffix, int descriptor) {
 
 void hang(const char* cue, int descriptor) {
   const std::string stem = std::getenv("TROUBLED_DISK");
-  close(creat((stem + ".waits").c_str(), 0600));
+  static std::atomic<int> hanging = 0;
+  const auto announce = [&] { close(creat((stem + ".waits").c_str(), 0600)); };
+  ++hanging;
+  announce();
   while (asked_to(cue, descriptor) && unlink((stem + ".passes").c_str()) != 0) usleep(10'000);
+  if (--hanging > 0 && asked_to(cue, descriptor)) announce();
 }
 
 int sync_with_trouble(long call, int descriptor) {

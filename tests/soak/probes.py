@@ -117,9 +117,10 @@ async def damage(draw):
             flag("O4", f"a seq changed its meaning: {case}")
         if any(events.get(e["cursor"], said := (e["type"], e.get("id"))) != said for e in await node.events(shop)):
             flag("S14", f"a cursor changed its meaning: {case}")
-        reset = how != "flip" and any(e.get("reason") == "ledger-reset" for e in await node.events(shop))
-        if (await node.get("/v1/status"))["chain"]["height"] if reset else (await node.get(f"/v1/accounts/{keys[0].hex}")).get("next_nonce") != 5:
+        if (await node.get(f"/v1/accounts/{keys[0].hex}")).get("next_nonce") != 5:
             flag("O4", f"a block is lost: {case}")
+        if not events.keys() <= {e["cursor"] for e in await node.events(shop)}:
+            flag("S13", f"an event is lost: {case}")
         if not all(known):
             flag("B1", f"{known.count(False)} acknowledged payments are unknown: {case}")
         await node.stop()

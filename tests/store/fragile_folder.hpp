@@ -71,6 +71,16 @@ class FragileFolder final : public Folder {
     inode.unsynced.clear();
   }
 
+  // Likewise removes it, cuts it short, or overwrites a stretch of it.
+  void ruin(const std::string& name, std::mt19937_64& random) {
+    if (random() % 4 == 0) return remove(name), sync();
+    tamper(name, [&](Bytes& bytes) {
+      const std::size_t at = random() % (bytes.size() + 1);
+      std::fill_n(bytes.data() + at, random() % (bytes.size() - at + 1), 0xee);
+      if (random() % 3 == 0) bytes.resize(at);
+    });
+  }
+
   std::size_t reads() {
     const std::lock_guard lock(mutex_);
     return reads_;

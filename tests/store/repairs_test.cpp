@@ -1,6 +1,7 @@
 #include "store/repairs.hpp"
 
 #include "store/disk/own_files.hpp"
+#include "store/disk/spared_folder.hpp"
 #include "tests/store/busy_shop.hpp"
 #include "tests/store/fragile_folder.hpp"
 
@@ -32,9 +33,9 @@ class DamagedShop {
     }
   }
 
-  void start() {
+  std::unique_ptr<Store> start() {
     const auto borrow = [this] { return std::make_unique<BorrowedFolder>(folder); };
-    start_with_repairs(
+    return start_with_repairs(
         larkspur_chain(), borrow(), borrow,
         {.wall_ms = [] { return 0; },
          .repaired = [this](std::string_view event, std::string_view) { logged.emplace(event); }});
@@ -111,6 +112,91 @@ TEST(Repairs, AfterAnyDamageAndAPowerCutInTheRepairEachPartIsWholeOrReportedLost
   }
   for (const char* event : {"pool-repaired", "ledger-lost", "events-lost"})
     EXPECT_TRUE(logged.contains(event));
+}
+
+TEST(Repairs, AnyDamageToFilesOrTheirSparesAndAPowerCutInTheRepairLoseNothing) {
+  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    DamagedShop shop;
+    shop.start();
+    for (const std::string& file : data_files(shop.folder, "")) {
+      // A ledger with neither of its two files is one that the operator has reset.
+      if (file.starts_with("ledger-") && !shop.folder.open("ledger-accounts")) continue;
+      if (!spare_of(file).empty()) shop.folder.ruin(random() % 4 == 0 ? spare_of(file) : file, random);
+    }
+    shop.folder.fail_after(random() % 80);
+    try {
+      shop.start();
+    } catch (const DiskError&) {
+      shop.folder.lose_power(random);
+    }
+    shop.folder.repair();
+    shop.start();
+    shop.expect_all_or_a_reported_loss();
+    EXPECT_FALSE(shop.logged.contains("ledger-lost") || shop.logged.contains("events-lost"));
+  }
+}
+
+TEST(Repairs, ARunningNodeMendsTheEventsThatItReads) {
+  DamagedShop shop;
+  const auto store = shop.start();
+  const std::size_t before = store->events().page(0, {}, SIZE_MAX).events.size();
+  shop.folder.tamper("events-0000000001", [](Bytes& bytes) { bytes.clear(); });
+  EXPECT_EQ(store->events().page(0, {}, SIZE_MAX).events.size(), before);
+  EXPECT_EQ(store->poll().failure, std::nullopt);
+  EXPECT_TRUE(shop.logged.contains("events-repaired"));
+}
+
+TEST(Repairs, SparesCountAsFreeRoomAndGoBeforeTheDiskIsShort) {
+  constexpr std::size_t kCapacity = 1'000'000;
+  FragileFolder disk;
+  disk.set_capacity(kCapacity);
+  SparedFolder folder(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});
+  RecordFile file = RecordFile::draft(folder, "ledger-accounts");
+  for (file.sync(); file.size() < kCapacity * 9 / 10; file.sync()) {
+    EXPECT_EQ(folder.space().available, kCapacity - file.size());
+    EXPECT_TRUE(disk.open("ledger-spare-accounts") ? !disk.space().is_short() : file.size() > kCapacity / 10);
+    file.add(Bytes(10'000), {});
+  }
+  disk.set_capacity(SIZE_MAX);
+  const SparedFolder restarted(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});
+  EXPECT_EQ(disk.total_size(), 2 * file.size());
+}
+
+// Records of one size lie at the same offsets in every version of the file, so a stale one would fit in.
+TEST(Repairs, NoSpareBringsBackWhatItsFileHadGivenUpBeforeAPowerCut) {
+  const std::string name = "ledger-accounts";
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    FragileFolder disk;
+    const auto start = [&] {
+      return SparedFolder(std::make_unique<BorrowedFolder>(disk), [](const auto&) {});
+    };
+    const auto records = [&] {
+      SparedFolder folder = start();
+      Bytes found;
+      RecordFile::recover(folder, name, [&](std::size_t, ByteView record) { found.push_back(record[0]); });
+      return found;
+    };
+    disk.fail_after(20 + random() % 150);
+    try {
+      SparedFolder folder = start();
+      RecordFile file = RecordFile::draft(folder, name);
+      for (std::uint8_t serial = 0;; ++serial) {
+        file.add(Bytes(100, serial), {});
+        file.sync();
+        if (random() % 4 == 0) file.cut_at(file.size() - 100 - RecordFile::kRecordOverhead);
+        if (random() % 4 == 0) file = RecordFile::draft(folder, name);
+      }
+    } catch (const DiskError&) {
+      disk.lose_power(random);
+    }
+    disk.repair();
+    const Bytes before = records();
+    disk.tamper(name, [&](Bytes& bytes) { bytes.resize(random() % bytes.size()); });
+    EXPECT_EQ(records(), before) << "seed " << seed;
+  }
 }
 
 TEST(Repairs, DamageThatOnlyARunningNodeReadsStopsItOnceAndNoMore) {

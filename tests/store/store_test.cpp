@@ -522,7 +522,7 @@ TEST_F(StoreOnDisk, AnotherNetworksFolderIsRefused) {
 
 TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 5, network lark\n";
+  std::ofstream(options.folder / "format") << "larkspur data, format 6, network lark\n";
   EXPECT_THAT(refusal(), HasSubstr("from another version"));
 }
 

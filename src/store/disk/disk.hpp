@@ -33,6 +33,9 @@ class Unreadable : public Damage {
   explicit Unreadable(const std::string& message) : Damage(message) {}
 };
 
+// What a read error costs at least.
+inline constexpr std::size_t kDiskPage = 4096;
+
 class File {
  public:
   virtual ~File() = default;
@@ -77,6 +80,8 @@ class Folder {
   virtual void remove(const std::string& name) = 0;
   virtual Space space() = 0;
   virtual void sync() = 0;
+  // A file of records seems damaged. Returns whether the folder had the means to change that.
+  virtual bool mend(const std::string& /*name*/) { return false; }
 };
 
 }  // namespace larkspur::store

@@ -234,6 +234,15 @@ std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) 
   return std::nullopt;
 }
 
+std::optional<Bytes> KeyedLog::read_item(const std::string& name, std::size_t offset) const {
+  if (readers_.size() >= kMostLogReaders && !readers_.contains(name)) readers_.clear();
+  std::unique_ptr<File>& file = readers_[name];
+  if (!file) file = folder_.open(name);
+  auto item = file ? try_read(*file, name, offset) : std::nullopt;
+  if (item && !is_item(*item)) item.reset();
+  return item;
+}
+
 std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   if (!is_synced(place)) {
     const auto sealed =
@@ -244,11 +253,12 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   const LogFile& summed = files_.at(place.file);
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
     const std::string name = series.of(place.file);
-    if (readers_.size() >= kMostLogReaders && !readers_.contains(name)) readers_.clear();
-    std::unique_ptr<File>& file = readers_[name];
-    if (!file) file = folder_.open(name);
-    auto item = file ? try_read(*file, name, place.offset) : std::nullopt;
-    if (item && is_item(*item)) return item;
+    auto item = read_item(name, place.offset);
+    if (!item && folder_.mend(name)) {
+      readers_.erase(name);
+      item = read_item(name, place.offset);
+    }
+    if (item) return item;
   }
   const std::string name = names_.front().of(place.file);
   const std::string damage =

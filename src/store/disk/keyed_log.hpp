@@ -7,9 +7,9 @@
 // indexes, the last file of each run, and the items that are *pinned*. So neither memory nor a start pays
 // for the items that are merely kept. A lookup searches the files' indexes, the newest first.
 //
-// A plain log keeps a batch whole or not at all, and damage to it raises the alarm. A *mirrored* log is for
-// what nobody else may have. It writes each file twice, until the owner removes the copy. It takes whatever
-// can be read in either, and damage costs only the items that it hits in both.
+// A plain log keeps a batch whole or not at all, and damage that the folder can't mend raises the alarm. A
+// *mirrored* log is for what nobody else may have. It writes each file twice, until the owner removes the
+// copy. It takes whatever can be read in either, and damage costs only the items that it hits in both.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -165,6 +165,7 @@ class KeyedLog {
   // Returns whether it is news.
   bool note(std::uint32_t number, std::size_t offset, ByteView item);
   Bytes close(std::uint32_t number);
+  std::optional<Bytes> read_item(const std::string& name, std::size_t offset) const;
   std::optional<Bytes> read_bytes(Place place) const;
 
   Folder& folder_;

@@ -5,6 +5,8 @@
 namespace larkspur::store {
 namespace {
 
+constexpr std::string_view kSpareMark = "-spare";
+
 bool is_in_any(std::initializer_list<NumberedName> all, std::string_view name) {
   return !name.ends_with(RecordFile::kDraftSuffix) &&
          std::ranges::any_of(all, [&](const NumberedName& each) { return each.number_in(name).has_value(); });
@@ -36,6 +38,19 @@ std::vector<std::string> data_files(Folder& folder, std::string_view prefix) {
   });
   std::ranges::sort(names);
   return names;
+}
+
+std::string spare_of(const std::string& name) {
+  if (!name.starts_with("ledger-") && !name.starts_with("events-")) return {};
+  std::string_view stem = name;
+  if (stem.ends_with(RecordFile::kDraftSuffix)) stem.remove_suffix(RecordFile::kDraftSuffix.size());
+  return is_of_todays_format(stem) ? std::string(name).insert(name.find('-'), kSpareMark) : std::string();
+}
+
+std::string file_of_spare(const std::string& name) {
+  std::string file = name;
+  file.erase(std::min(name.find(kSpareMark), name.size()), kSpareMark.size());
+  return spare_of(file) == name ? file : std::string();
 }
 
 void remove_dead_drafts(Folder& folder) {

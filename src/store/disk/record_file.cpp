@@ -83,20 +83,47 @@ Damage bad_record(const std::string& name, std::size_t offset) {
   return {name, fmt::format("the synced record at byte {} is cut short or altered", offset)};
 }
 
+struct Contents {
+  Bytes bytes;
+  std::size_t end = RecordFile::kHeaderSize;  // of the last intact record
+};
+
+Contents read_undamaged(Folder& folder, const std::string& name) {
+  const auto file = folder.open(name);
+  if (!file) throw Damage(name, "it has vanished");
+  Contents contents{file->read(0, file->size())};
+  const ByteView bytes = contents.bytes;
+  const std::uint64_t stamp = stamp_of(name);
+  const std::size_t synced = newest_mark(bytes, stamp);
+  if (synced < RecordFile::kHeaderSize) throw Damage(name, "its header is cut short or altered");
+  while (const auto payload = open_record(bytes.subspan(contents.end), stamp + contents.end))
+    contents.end += RecordFile::kRecordOverhead + payload->size();
+  if (contents.end < synced) throw bad_record(name, contents.end);
+  return contents;
+}
+
+Contents read_or_mend(Folder& folder, const std::string& name) {
+  try {
+    return read_undamaged(folder, name);
+  } catch (const Damage&) {
+    if (!folder.mend(name)) throw;
+    return read_undamaged(folder, name);
+  }
+}
+
 }  // namespace
 
 Bytes read_what_remains(File& file) try { return file.read(0, file.size()); } catch (const Unreadable&) {
-  constexpr std::size_t kPage = 4096;
   const auto page_at = [&](std::size_t offset) {
     try {
-      return file.read(offset, kPage);
+      return file.read(offset, kDiskPage);
     } catch (const Unreadable&) {
-      return Bytes(kPage);
+      return Bytes(kDiskPage);
     }
   };
   const std::size_t size = file.size();
   Bytes contents;
-  for (std::size_t at = 0; at < size; at += kPage)
+  for (std::size_t at = 0; at < size; at += kDiskPage)
     std::ranges::copy(page_at(at), std::back_inserter(contents));
   contents.resize(size);
   return contents;
@@ -127,21 +154,20 @@ bool RecordFile::adopt_draft(Folder& folder, const std::string& name) {
 }
 
 std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string& name, const Visitor& visit) {
+  if (!folder.open(name) && !folder.mend(name)) return std::nullopt;
+  const Contents contents = read_or_mend(folder, name);
   RecordFile file(folder, name, folder.open(name));
   if (!file.file_) return std::nullopt;
-  const Bytes contents = file.file_->read(0, file.file_->size());
-  const ByteView bytes = contents;
+  const ByteView bytes = contents.bytes;
+  const std::size_t end = contents.end;
   const std::array marks{marked_length(bytes, 0, file.stamp_), marked_length(bytes, 1, file.stamp_)};
   file.older_mark_ = marks[0] < marks[1] ? 0 : 1;
   file.synced_ = std::max(marks[0], marks[1]);
-  if (file.synced_ < kHeaderSize) throw Damage(name, "its header is cut short or altered");
-
-  std::size_t end = kHeaderSize;
-  while (const auto payload = open_record(bytes.subspan(end), file.stamp_ + end)) {
-    visit(end, *payload);
-    end += kRecordOverhead + payload->size();
+  for (std::size_t at = kHeaderSize; at < end;) {
+    const std::size_t size = load<std::uint32_t>(bytes, at + kChecksumSize);
+    visit(at, bytes.subspan(at + kRecordOverhead, size));
+    at += kRecordOverhead + size;
   }
-  if (end < file.synced_) throw bad_record(name, end);
 
   // The tail is written again, since after a failed sync it may be in the page cache only, marked as clean.
   // So is the newer mark, before the other is touched.
@@ -246,6 +272,35 @@ bool RecordFile::correct(Folder& folder, const std::string& name) {
   }
   if (corrected) file->sync();
   return corrected;
+}
+
+std::optional<RecordFile::Merged> RecordFile::merge(const std::string& name, ByteView file, ByteView spare) {
+  const std::uint64_t stamp = stamp_of(name);
+  const bool has_header = newest_mark(file, stamp) >= kHeaderSize;
+  const ByteView headed = has_header ? file : spare;
+  const std::size_t synced = newest_mark(headed, stamp);
+  if (synced < kHeaderSize) return std::nullopt;
+  const std::size_t synced_by_either = std::max(synced, newest_mark(spare, stamp));
+  const auto record_in = [&](ByteView bytes, std::size_t at) {
+    const auto payload = open_record(bytes.subspan(std::min(at, bytes.size())), stamp + at);
+    return payload ? bytes.subspan(at, kRecordOverhead + payload->size()) : ByteView();
+  };
+
+  Merged merged{Bytes(headed.begin(), headed.begin() + kHeaderSize), !has_header};
+  bool spare_adds = !has_header;
+  while (true) {
+    const std::size_t at = merged.contents.size();
+    const ByteView own = record_in(file, at);
+    const ByteView other = record_in(spare, at);
+    const ByteView record = own.empty() ? other : own;
+    if (record.empty()) break;
+    if (!other.empty() && !std::ranges::equal(record, other)) return std::nullopt;
+    spare_adds |= own.empty();
+    merged.was_damaged |= own.empty() && at < synced_by_either;
+    merged.contents.insert(merged.contents.end(), record.begin(), record.end());
+  }
+  if (merged.contents.size() < synced) return std::nullopt;
+  return spare_adds ? std::move(merged) : Merged{};
 }
 
 Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {

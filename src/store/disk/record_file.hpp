@@ -50,13 +50,18 @@ class RecordFile {
     std::vector<Bytes> strays;     // found between them; any may be a forgery inside a lost payload
     bool one_record_lost = false;  // and no more lay between them
   };
+  struct Merged {
+    Bytes contents;            // to the end of the last intact record; empty if the spare adds nothing
+    bool was_damaged = false;  // the file lacked something that was synced
+  };
 
   // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
   static RecordFile draft(Folder& folder, const std::string& name);
   // Gives `name` the draft that a crash has left, if `sync_at_once` may have returned. Otherwise it removes
   // the draft, and returns false.
   static bool adopt_draft(Folder& folder, const std::string& name);
-  // Visits every record. On return they are all synced. Nothing if there is no such file.
+  // Visits every record. On return they are all synced. Nothing if there is no such file. It has the folder
+  // mend any damage first.
   static std::optional<RecordFile> recover(Folder& folder, const std::string& name, const Visitor& visit);
   // Visits every record that is intact, wherever it lies, and changes nothing. `lost` is called at each
   // stretch of other bytes. After one, it finds no payload that is longer than `largest`.
@@ -72,6 +77,9 @@ class RecordFile {
   // Puts right, in place, the small records that have one wrong byte, up to any worse damage. Returns whether
   // there were any.
   static bool correct(Folder& folder, const std::string& name);
+  // A file's records, with those that only its spare has intact. Nothing if both lack one that was synced, or
+  // if they are not of one history.
+  static std::optional<Merged> merge(const std::string& name, ByteView file, ByteView spare);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
   // The same, whatever its size. Nothing unless an intact record begins there.

@@ -160,6 +160,8 @@ class DurableLedger final : public Ledger {
   // piece it saves the block, but only once `fates_are_right`: the relay and the pool have no work left.
   std::optional<Rollback> take_undone(bool fates_are_right = true);
 
+  // Has the writer do this, if it is anything. It is done once `writes_done` reaches what this returns.
+  std::uint64_t enqueue(std::function<void()> work);
   // All that it has been told by some moment is on disk once `writes_done` reaches `writes_begun` of then.
   std::uint64_t writes_begun() const { return writer_.enqueued(); }
   std::uint64_t writes_done() const { return writer_.done(); }
@@ -188,8 +190,6 @@ class DurableLedger final : public Ledger {
   void prepare_record();
   void forget_undone_fates();
   void write(BlockRecord record, const Block* block);
-  // Has the writer do this, if it is anything. It is done once `writes_done` reaches what this returns.
-  std::uint64_t enqueue(std::function<void()> work);
   bool names_live_entries(std::size_t index, Minute minute) const;
   // Whether nothing in the generation at this index matters once `minute` has come.
   bool is_old(std::size_t index, Minute minute) const;

@@ -21,7 +21,7 @@
 
 namespace larkspur::store {
 
-inline constexpr int kDataFormat = 4;
+inline constexpr int kDataFormat = 5;
 
 // What damage to the old files has cost, as a sentence for the operator.
 using MigrationLoss = std::optional<std::string>;

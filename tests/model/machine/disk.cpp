@@ -1,6 +1,7 @@
 #include "tests/model/machine/disk.hpp"
 
 #include "store/disk/data_folder.hpp"
+#include "store/disk/own_files.hpp"
 #include "tests/model/machine/virtual_time.hpp"
 
 namespace larkspur::model {
@@ -56,6 +57,16 @@ void Disk::remove_files(std::string_view prefix) {
     if (name.starts_with(prefix)) folder_.remove(name);
   }
   folder_.sync();
+}
+
+std::string Disk::ruin_a_file() {
+  std::vector<std::string> names = store::data_files(folder_, "");
+  std::erase_if(names, [](const std::string& name) { return store::spare_of(name).empty(); });
+  if (names.empty()) return "no file";
+  std::mt19937_64 random(chance(UINT64_MAX));
+  const std::string& name = names[random() % names.size()];
+  folder_.ruin(name, random);
+  return name;
 }
 
 Disk::Files Disk::copy() {

@@ -1,0 +1,60 @@
+// A folder that keeps a *spare* of each file of the ledger and the events, since no peer can give those back.
+//
+//   ledger-spare-*, events-spare-*   byte for byte as the file without `spare-` in its name
+//
+// Each write goes to both, and both are synced at the same time. So damage costs nothing unless it hits one
+// record in both: `mend` takes each record from whichever has it intact.
+//
+// That is sound only if a spare never has a record that its file has given up. So a spare is gone for good
+// before its file is removed or replaced, and a start makes each pair alike before anything else is written.
+// It also brings back a file that has vanished, unless the whole ledger has: that is an operator's reset.
+//
+// Spares use only room that nothing else wants. They count as free space, and all go before the disk is
+// short, or if one can't be written. The next start with room makes them again.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+
+#include "store/disk/disk.hpp"
+
+namespace larkspur::store {
+
+class SparedFolder final : public Folder {
+ public:
+  // It is given the name of a damaged file that is whole again, on any thread.
+  using Mended = std::function<void(const std::string&)>;
+
+  SparedFolder(std::unique_ptr<Folder> real, Mended mended);
+
+  std::vector<std::string> list() override { return real_->list(); }
+  std::unique_ptr<File> open(const std::string& name) override;
+  std::unique_ptr<File> create(const std::string& name) override;
+  void rename(const std::string& from, const std::string& to) override;
+  void remove(const std::string& name) override;
+  Space space() override;
+  void sync() override { real_->sync(); }
+  bool mend(const std::string& name) override;
+
+ private:
+  class Pair;
+
+  void recover_spares();
+  void make_alike(const std::string& name);
+  void make_spare(const std::string& name);
+  // For good. Returns whether there was one.
+  bool remove_spare(const std::string& name);
+  // Makes a change to spares that takes so much room, or else gives them all up.
+  void change_spares(std::size_t bytes, const std::function<void()>& change);
+  void give_up_spares();
+
+  std::unique_ptr<Folder> real_;
+  Mended mended_;
+  std::atomic<std::ptrdiff_t> spare_bytes_ = 0;
+  std::mutex naming_;  // so that no spare gets a name once they are being given up
+  std::atomic<bool> giving_up_ = false;
+  std::atomic<bool> given_up_ = false;
+};
+
+}  // namespace larkspur::store
