@@ -13,7 +13,7 @@ const prices = new Map(orders.map(orderAndPrice));
 const token = process.env.LARKSPUR_TOKEN_FILE && (() => fs.readFileSync(process.env.LARKSPUR_TOKEN_FILE, "utf8"));
 const node = new LarkspurNode(process.env.LARKSPUR_API, { token, timeoutMs: Infinity });
 
-// For each payment's id, the books hold its order and its last event.
+// For each payment's id, the books hold its order, its amount and its last event.
 const books = fs.existsSync("books.json") ? JSON.parse(fs.readFileSync("books.json", "utf8").trim()) : { payments: {}, shipped: [] };
 
 function orderAndPrice(text) {
@@ -38,7 +38,7 @@ function save() {
 
 function note(event, payments) {
   const order = event.type === "seen" && new TextDecoder().decode(readPayment(event.hex).memo);
-  if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) payments[event.id] = { order };
+  if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) payments[event.id] = { order, amount: event.amount };
   if (event.id in payments) payments[event.id].last = event.type;
   const outOfDate = event.type === "gap" && ["too-old", "unknown-cursor", "ledger-reset"].includes(event.reason);
   if (outOfDate) for (const payment of Object.values(payments)) payment.last = "gap";
@@ -69,7 +69,7 @@ async function readEvents() {
 // The last event may be old, so this asks the node again.
 async function isSafe(id) {
   const now = await node.transaction(id);
-  // This also checks that the node has the chain's newest block. The amount was checked when the payment came.
+  // This also checks that the node has the chain's newest block.
   if (now?.payee) return node.waitUntilSafe(id, { payee, amount: 0, timeoutMs: 0 }).catch(() => false);
   // The node has forgotten the payment, and only its events remain.
   return books.payments[id].last === "confirmed" && node.isUpToDate(payee, books.cursor);
@@ -78,9 +78,10 @@ async function isSafe(id) {
 // This goes by the books, so after a restart it takes up the payments that were waiting.
 async function shipWhatIsSafe() {
   for (; ; await sleep(200)) {
-    for (const [id, { order, last }] of Object.entries(books.payments)) {
+    for (const [id, { order, amount, last }] of Object.entries(books.payments)) {
       const worthAsking = ["covered", "confirmed", "gap"].includes(last) && !books.shipped.includes(order);
-      if (worthAsking && (await isSafe(id))) {
+      const isShort = amount !== undefined && BigInt(amount) < prices.get(order); // the price has gone up since
+      if (worthAsking && !isShort && (await isSafe(id))) {
         books.shipped.push(order);
         save();
         console.log(`${order}: SHIPPED for ${id}`);

@@ -107,7 +107,7 @@ def take(event):
             say(order, "too little in", payment_id)
         elif order in prices:
             say(order, "arrived in", payment_id)
-            payments[payment_id] = {"order": order}
+            payments[payment_id] = {"order": order, "amount": int(event["amount"])}
         else:
             print(f"no such order: {order!r}, in {payment_id}", file=sys.stderr)
     elif kind in NEWS and payment_id in payments:
@@ -127,7 +127,7 @@ def safe_to_ship(payment_id, order):
 
 
 def is_done(order):
-    confirmed = any(payment == {"order": order, "last": "confirmed"} for payment in payments.values())
+    confirmed = any((payment["order"], payment["last"]) == (order, "confirmed") for payment in payments.values())
     return order in books["shipped"] and (confirmed or args.until == "shipped")
 
 
@@ -138,7 +138,7 @@ try:
 except BlockingIOError:
     sys.exit(f"{args.books} is in use by another shop, and both would ship")
 books = json.loads(args.books.read_bytes()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
-payments = books["payments"]  # by id: its order and its last event
+payments = books["payments"]  # by id: its order, its amount and its last event
 node = Node(args.api, token=args.token_file and (lambda: args.token_file.read_text("utf-8")), timeout=0,
             on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
 new_orders = {order for order, price in prices.items() if books.get("prices", {}).get(order) != price}
@@ -159,7 +159,7 @@ while not all(map(is_done, prices)):
     for payment_id, payment in payments.items():
         order = payment["order"]
         may_ship = order in prices and order not in books["shipped"] and payment["last"] in WORTH_ASKING
-        if may_ship and safe_to_ship(payment_id, order):
+        if may_ship and payment.get("amount", math.inf) >= prices[order] and safe_to_ship(payment_id, order):
             books["shipped"].append(order)
             save()
             say(order, "SHIPPED for", payment_id)

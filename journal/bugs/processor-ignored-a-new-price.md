@@ -6,8 +6,8 @@
 
 **Cause.** Any post of a known name passed for a repeat.
 
-**Fix.** Another price gets `409`.
+**Fix.** Another price gets `409`. A check of that found that both example shops also shipped for an order's old price. They now keep each payment's amount.
 
 **Cost.** None.
 
-**Test.** `test_the_processor_refuses_another_price…` in tests/process/test_failover.py.
+**Test.** `test_the_processor_refuses_another_price…` in tests/process/test_failover.py, and `test_a_payment_of_an_orders_old_price…` in tests/process/test_both_example_shops.py.

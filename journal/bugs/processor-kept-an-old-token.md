@@ -6,8 +6,8 @@
 
 **Cause.** The examples read the token once. `Watch` goes on without a node that fails, and the processor never looked at its `failures`.
 
-**Fix.** A client's token may be a function, and the examples give one that reads the file. The processor prints each failure of a node, and each return.
+**Fix.** A client's token may be a function, which is asked again after a `401`. The examples give one that reads the file. Asking at each request broke a file that is a pipe, as a check of this fix showed. The processor prints each failure of a node, and each return.
 
-**Cost.** A file is read for each request.
+**Cost.** None.
 
 **Test.** `test_the_processor_tells_of_a_failed_node…` in tests/process/test_failover.py.

@@ -11,4 +11,6 @@ Demanding `watching` was turned down. A node on a thin line, or with a full pool
 
 **Cost.** Three more requests for each sale that ships on `confirmed`. None ships while the chain has been silent for longer than `--block-timeout`.
 
+**What is left.** `--ledger open`, which is only for tests, needs no blocks and has no `current`.
+
 **Test.** `test_a_confirmation_counts_only_once…` in tests/process/test_both_example_shops.py.

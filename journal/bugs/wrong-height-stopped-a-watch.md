@@ -6,7 +6,8 @@
 
 **Cause.** The cursor keeps the highest block read, [so that no older word overrules it](older-word-overruled-a-newer.md). Nothing lowered it once its node had started over.
 
-**Fix.** If for 65 s all nodes are `watching` and over `depth` blocks below it, that height is dropped, and their events are read again. A restored node whose blocks have stopped is not `watching` for so long.
+**Fix.** If for 65 s all nodes are `watching` and over `depth` blocks below it, and then get a new block, that height is dropped, and their events are read again.
+The first fix asked for no new block. A check of it restored the node and its chain, which then repeated its newest block, and the processor shipped a replaced sale.
 Ignoring the heights of nodes that are not `watching` was turned down, since a fork that was read from one must count.
 
 **Cost.** Shipping waits for those 65 s. While a listed node is down it waits on, since that one may have the height.

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from nodes import ROOT, wait_for
+from nodes import ROOT, GuardedNode, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
 from test_clients import SHOP, installed  # noqa: F401, a fixture
@@ -23,14 +23,16 @@ class Shop:
 
     @contextmanager
     def running(self, node, *orders):
-        token = node.data / "api.token"
+        token = "/dev/stdin"  # it can be read only once
         command = ["node", self.script, SHOP.hex(), *orders]
         if self.script.suffix == ".py":
             command = [sys.executable, *command[1:], "--api", node.api, "--token-file", token]
         with self.out.open("a") as out:
-            process = subprocess.Popen(command, cwd=self.folder, stdout=out, stderr=out,
-                                       env=os.environ | {"LARKSPUR_API": node.api, "LARKSPUR_TOKEN_FILE": str(token)})
+            process = subprocess.Popen(command, cwd=self.folder, stdin=subprocess.PIPE, stdout=out, stderr=out,
+                                       env=os.environ | {"LARKSPUR_API": node.api, "LARKSPUR_TOKEN_FILE": token})
         try:
+            with process.stdin:
+                process.stdin.write((node.data / "api.token").read_bytes())
             yield
         finally:
             process.kill()
@@ -108,3 +110,19 @@ def test_such_an_order_does_not_ship_on_a_word_from_before_a_reset(shop, network
             shop.wait_has_read(node)
             time.sleep(1)
     assert shop.shipped() == []
+
+
+def test_a_payment_of_an_orders_old_price_does_not_ship_it_at_a_higher_one(shop, network):
+    network.make_node = GuardedNode
+    node = network.public(flags=["--ledger", "open"])
+    node.get(f"/v1/events?payee={SHOP.hex()}")
+    sales = [Wallet().pay(SHOP, amount=5, memo=order, network=b"lark") for order in (b"tea", b"cake")]
+    node.wait_holds(network.home(node, flags=["--ledger", "open"]).accept(sales))
+    wait_for(lambda: str(node.get(f"/v1/events?payee={SHOP.hex()}")).count("'seen'") == 2, "the events")
+    with shop.running(node, "tea=5", "cake=5"):
+        shop.wait_has_read(node)
+    node.take_block(1, sales, time=int(time.time()))
+    with shop.running(node, "tea=500", "cake=5"):
+        shop.wait_ships("cake")
+        shop.wait_has_read(node)
+    assert shop.shipped() == ["cake"]

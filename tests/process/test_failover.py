@@ -9,6 +9,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from http.client import HTTPConnection
@@ -93,7 +94,7 @@ def test_a_spare_that_lags_keeps_a_shipped_orders_key_until_it_has_seen_the_sale
     wait_for(lambda: spare.node.get("/v1/watches/orders/events")["events"][-1]["type"] == "confirmed", "the sale")
 
 
-def test_a_height_that_no_node_has_any_more_does_not_stop_the_shipping(failover):
+def test_a_height_that_no_node_has_any_more_stops_the_shipping_only_while_their_chain_stands_still(failover):
     first, wallet = failover.sites[0], failover.funded_wallet()
     first.gets_blocks = False
     first.node.take_block(10**5, snapshot=True, since=99_999, hash="7" * 64, parent="0" * 64, time=failover.chain.now)
@@ -101,7 +102,15 @@ def test_a_height_that_no_node_has_any_more_does_not_stop_the_shipping(failover)
     first.gets_blocks = True
     first.lose_folder(restores=False)
     failover.confirm(wallet, *failover.spread([failover.sign(wallet, failover.processor.order("tea"))]))
-    wait_for(lambda: failover.processor.times_said("tea: SHIPPED"), "the order to ship", 200)
+    time.sleep(75)  # so far, nodes and chain might all have come from a backup
+    assert not failover.processor.times_said("tea: SHIPPED")
+
+    def ships_after_a_block():
+        failover.chain.add()
+        time.sleep(1)
+        return failover.processor.times_said("tea: SHIPPED")
+
+    wait_for(ships_after_a_block, "the order to ship", 150)
 
 
 def test_the_processor_refuses_another_price_for_an_order(tmp_path):

@@ -74,8 +74,8 @@ class Node:
     def __init__(self, api: str = "127.0.0.1:7401", *, token: str | Callable[[], str] | None = None,
                  timeout: float | None = 30, on_retry: Callable[[Exception], None] = lambda why: None):
         """`api` is HOST:PORT or a URL. A request is retried for `timeout` seconds, or for ever if that is None."""
-        self._url, self._token = checked_url(api), lambda: checked_token(token() if callable(token) else token)
-        self._token()  # a wrong one fails at once
+        self._url, self._read_token = checked_url(api), lambda: checked_token(token() if callable(token) else token)
+        self._token = self._read_token()
         self._timeout, self._on_retry = timeout, on_retry
 
     @property
@@ -330,10 +330,14 @@ class Node:
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
             method = method or ("GET" if body is None else "POST")
-            token = self._token()
+            token = self._token
             headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
             connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
+                if response.status == 401:
+                    self._token = self._read_token() or token
+                    if self._token != token:
+                        raise _Busy("the node has a new token")
                 if response.status not in (200, 204):
                     raise _refusal(response, token)
                 yield response

@@ -20,7 +20,7 @@ READ_SECONDS = 5  # likewise for the reader
 SPREAD_SECONDS = 15  # a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
 LAG_SECONDS = 5  # that a block may take to reach a node
 RETURN_SECONDS = 5  # to a node that was left, since the reason for that may come with every block
-REPLAY_SECONDS = 65  # a restored node is `watching` on an old block for a minute at most
+REPLAY_SECONDS = 65  # that restored nodes may be `watching` while they get old blocks
 
 
 @dataclass(frozen=True)
@@ -61,7 +61,7 @@ class Watch:
         self._read_at: dict[Copy, float] = {}
         self._spread_by: dict[str, float] = {}  # when each key's last sale will have reached every node
         self._tips = [(0, -math.inf)] * 2  # two at which the reader was caught up, with their times
-        self._all_below_since = math.inf
+        self._all_below_since, self._their_tip = math.inf, 0
         self._late_adds = 0  # of keys that somebody may have paid before any node had them
 
     @property
@@ -260,8 +260,9 @@ class Watch:
         tip = max(status["chain"]["height"] if status.get("watching") else self._place.highest for status in statuses)
         all_below, now = tip < self._place.highest - self._depth, time.monotonic()
         self._all_below_since = min(self._all_below_since, now) if all_below else math.inf
-        if now > self._all_below_since + REPLAY_SECONDS:
+        if now > self._all_below_since + REPLAY_SECONDS and tip > self._their_tip:
             self._place.go_back_to(tip)
+        self._their_tip = tip
 
     def _wait_for_change(self) -> None:
         began = [(copy, copy.asked, copy.failed_rounds) for copy in self._copies]

@@ -9,7 +9,7 @@ const STREAM_MS = 30_000; // a quiet stream has a comment every 10 s
 const RETRY_MS = 1_000;
 
 export interface NodeOptions {
-  /** The API's bearer token. A function is asked for it at each request, since a wiped node makes a new one. */
+  /** The API's bearer token. A function is asked for it again after a 401, since a wiped node makes a new one. */
   token?: string | (() => string);
   /** For how long a request is retried; 30,000 by default. It may be Infinity. */
   timeoutMs?: number;
@@ -109,13 +109,14 @@ async function refusal(response: Response, token: string): Promise<Error> {
 
 export class Transport {
   readonly #url: URL;
-  readonly #token: () => string;
+  readonly #readToken: () => string;
+  #token: string;
   readonly #options: NodeOptions;
 
   constructor(api: string, options: NodeOptions) {
     this.#url = checkedUrl(api);
-    this.#token = () => checkedToken(typeof options.token === "function" ? options.token() : options.token);
-    this.#token(); // a wrong one fails at once
+    this.#readToken = () => checkedToken(typeof options.token === "function" ? options.token() : options.token);
+    this.#token = this.#readToken();
     this.#options = options;
   }
 
@@ -190,11 +191,12 @@ export class Transport {
     signal?.throwIfAborted();
     signal?.addEventListener("abort", hangUp);
     try {
-      const token = this.#token();
+      const token = this.#token;
       if (token) headers.set("Authorization", `Bearer ${token}`);
       answer = fetchAbortably(this.#url.href.replace(/\/$/, "") + target, { ...request, headers }, connection.signal);
       const response = await inTime(answer);
       if (response.status === 204) return;
+      if (response.status === 401 && (this.#token = this.#readToken() || token) !== token) throw new Busy("the node has a new token");
       if (response.status !== 200 || !response.body) throw await inTime(refusal(response, token));
       reader = response.body.getReader();
       const decoder = new TextDecoder();

@@ -14,7 +14,7 @@ const READ_MS = 5000; // likewise for the reader
 const SPREAD_MS = 15_000; // a payment may take 10 s to reach a node's peers, and a watching node may lag by 5 more
 const LAG_MS = 5000; // that a block may take to reach a node
 const RETURN_MS = 5000; // to a node that was left, since the reason for that may come with every block
-const REPLAY_MS = 65_000; // a restored node is `watching` on an old block for a minute at most
+const REPLAY_MS = 65_000; // that restored nodes may be `watching` while they get old blocks
 
 export interface Page {
   events: WatchEvent[];
@@ -52,6 +52,7 @@ export class Watch {
   #place: Place;
   #tips = { older: 0, newer: 0, at: -Infinity }; // at which the reader was caught up
   #allBelowSince = Infinity;
+  #theirTip = 0;
   #lateAdds = 0; // of keys that somebody may have paid before any node had them
 
   constructor(name: string, nodes: readonly LarkspurNode[], options: WatchOptions) {
@@ -253,7 +254,8 @@ export class Watch {
     const statuses = isCurrent ? [undefined] : this.#copies.map((copy) => copy.recentStatus());
     const tip = Math.max(...statuses.map((status) => (status?.watching ? status.chain.height : highest)));
     this.#allBelowSince = tip < highest - depth ? Math.min(this.#allBelowSince, now) : Infinity;
-    if (now > this.#allBelowSince + REPLAY_MS) this.#place.goBackTo(tip);
+    if (now > this.#allBelowSince + REPLAY_MS && tip > this.#theirTip) this.#place.goBackTo(tip);
+    this.#theirTip = tip;
   }
 
   async #waitForChange(): Promise<void> {
