@@ -73,11 +73,12 @@ async function pay(terms) {
   say("Sending…");
   try {
     const order = terms.order ?? (await idFor(terms));
+    const isRetry = !terms.order && unanswered.has(termsOf(terms));
     unanswered.set(termsOf(terms), order);
     follow(await wallet.pay({ ...terms, order }));
     unanswered.delete(termsOf(terms));
     find("#pay").reset();
-    say("Sent. It is out on the network.");
+    say(isRetry ? "Sent, once: this was taken for your earlier try. To pay a second time, enter it again." : "Sent. It is out on the network.");
   } catch (error) {
     say(error.mayTravel ? `${error.message}. It may still be paid, so don't pay in any other way. Reload to finish it.` : error.message);
     if (error instanceof NotPaid) unanswered.delete(termsOf(terms));

@@ -473,6 +473,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A program that always set `again` could never repeat a cancelled order](cancelled-order-barred-again.md)
 - [`--give-up`, run again, paid an id twice](repeated-give-up-paid-twice.md)
 - [After `unfinished()`, a call without an id took an order that had one](listed-order-was-taken-over.md)
+- [A program that answered each doubt with `again` paid twice](again-after-a-doubt-paid-twice.md)
+- [The web wallet took an order for a retry, and did not say so](web-wallet-hid-a-retry.md)
 
 ## A wallet's file was not saved or locked as it should be
 
@@ -484,6 +486,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Two first commands drew two lists of gateways](two-lists-of-gateways.md)
 - [The command line could send a payment whose line was not on the disk](failed-sync-was-trusted.md)
 - [The web wallet lost a key that had been paid](web-wallet-lost-its-key.md)
+- [A forked worker kept the Python wallet's lock](forked-worker-kept-the-wallets-lock.md)
+- [`wallet new` on a full disk left half a file](failed-wallet-new-kept-its-name.md)
 
 ## A light wallet took silence for an answer, or one gateway for two
 

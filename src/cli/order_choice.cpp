@@ -28,7 +28,9 @@ const WalletOrder* find_resumed(const PayRequest& request, const EqualOrders& eq
   const auto may_be_again = [](const WalletOrder* order) { return !order->call || order->call->again; };
   for (const bool again : {request.again, true}) {
     for (const WalletOrder* order : equal) {
-      if (order->is_unfinished() && !order->is_named() && may_be_again(order) == again) return order;
+      if (order->is_unfinished() && !order->is_named() &&
+          (may_be_again(order) == again || (again && order->printed)))
+        return order;
     }
   }
   // The retry of a command whose order has been cancelled since. A script that always gives --again has no
@@ -58,6 +60,23 @@ Outcome check_no_repeat(const PayRequest& request, const WalletOrder& last, Wall
       fmt::format("this is the same order as payment {}, which may yet be confirmed. To pay a second "
                   "time, give a new --order, or add --again.",
                   id));
+}
+
+// A script may add --again whenever a plain command fails.
+Outcome check_none_in_doubt(const EqualOrders& equal, WalletBackend& backend) {
+  const auto is_out = [&](const RawTx& payment) {
+    const auto state = backend.state_of(payment.id());
+    return state == "relaying" || state == "seen" || state == "confirmed";
+  };
+  for (const WalletOrder* order : equal) {
+    if (!order->is_unfinished() || order->is_named() || order->newest().given_up) continue;
+    if (order->newest().is_cancelled() ||
+        !(order->confirmed() || std::ranges::any_of(order->payments(), is_out)))
+      return tl::unexpected(
+          fmt::format("payment {} is for an equal order that is in doubt. Finish that without --again.",
+                      order->payment().id().hex()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -93,7 +112,9 @@ tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& req
         "Finish that one first, by adding --order {}",
         resumed->id));
   }
-  if (resumed != nullptr || last == nullptr || request.again) return resumed;
+  if (resumed == nullptr && request.again)
+    return check_none_in_doubt(equal, backend).map([&] { return resumed; });
+  if (resumed != nullptr || last == nullptr) return resumed;
   return check_no_repeat(request, *last, backend).map([&] { return resumed; });
 }
 

@@ -230,9 +230,10 @@ Outcome cancel(const CommandContext& context, WalletBackend& backend, const Repl
   while (!both->is_confirmed) {
     const std::string state = backend.state_of(both->replacement.id()).value_or("");
     if (state == "confirmed") break;
-    if (backend.state_of(both->payment.id()) == "confirmed")
+    const auto state_of_payment = backend.state_of(both->payment.id());
+    if (state_of_payment == "confirmed")
       return note_confirmed(both->payment).and_then([&]() -> Outcome { return too_late(both->payment); });
-    if (state == "replaced")
+    if (state == "replaced" && state_of_payment)
       return tl::make_unexpected("not cancelled: the chain has spent the nonce otherwise.");
     if (monotonic_time() >= end) {
       return tl::unexpected(

@@ -76,7 +76,9 @@ tl::expected<SigningKey, std::string> create_wallet(const fs::path& file, const 
   }
   if (!out.is_open() || !out.append(fmt::format("{} {}\n", kFirstWord, to_hex(seed))) ||
       !WalletDescriptor(fs::absolute(file).parent_path(), O_RDONLY).sync()) {
-    return cannot("create", file);
+    auto failure = cannot("create", file);
+    if (std::error_code ignored; out.is_open()) fs::remove(file, ignored);  // nobody has been told its key
+    return failure;
   }
   return SigningKey(seed);
 }

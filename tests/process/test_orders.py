@@ -12,7 +12,7 @@ import pytest
 from light_wallets import KINDS, SHOP
 from mock_gateways import refusal
 from model_chain import FUNDS, Signed
-from nodes import ROOT, larkspur, wait_for
+from nodes import BUILD, ROOT, larkspur, wait_for
 from old_wallets import WALLETS
 from payments import tx_id
 from test_clients import installed  # noqa: F401
@@ -552,6 +552,20 @@ def test_again_makes_a_second_order_beside_an_unfinished_one_and_is_safe_to_retr
     assert [stage.paid(25, again=True), stage.paid(25)] == [second, first]
 
 
+def test_again_makes_no_second_order_beside_one_that_is_in_doubt(stage):
+    stage.fail_to_pay(25)
+    stage.chain.block()
+    stage.let_minutes_pass(200)
+    assert not stage.pay(25).id and "in doubt" in stage.pay(25, again=True).said and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+@only("kind", "python", "typescript")
+def test_again_resumes_an_order_that_the_wallet_has_listed(stage):
+    first = stage.fail_to_pay(25)
+    assert stage.call("start_twice", again=True)[0] == [first, first]
+
+
 @only("kind", "python")
 def test_white_space_in_a_payee_makes_no_other_order(stage):
     assert stage.fail_to_pay(25, payee=SHOP + "\n") == stage.paid(25, payee=SHOP + "\n")
@@ -744,6 +758,18 @@ class TestPythonClient:
         self.run(stage, "larkspur.Node(api, timeout=0.9).fees()")
         assert stage.servers[0].asked == ["fees"]
 
+    def test_a_process_that_is_forked_during_a_call_does_not_keep_its_turn(self, stage):
+        source = (
+            "import pathlib; until_the_end, end = os.pipe()
+"
+            "for _ in range(2):
+"
+            "    with larkspur.wallet.open_book(pathlib.Path(file), '', 'test'):
+"
+            "        os.fork() or (os.close(end), os.read(until_the_end, 1), os._exit(0))"
+        )
+        assert self.run(stage, source).returncode == 0
+
     def test_a_signals_exception_as_the_book_is_closed_does_not_count_as_an_answer(self, stage):
         source = (
             "import contextlib, sys; real = larkspur.wallet.open_book\n"
@@ -769,3 +795,9 @@ class TestPythonClient:
             stage.chain.block()
             stage.paid(25)
         assert stage.chain.nonces_signed(25) == {0}
+
+
+def test_a_wallet_that_could_not_be_written_leaves_its_name_free(tmp_path):
+    command = [BUILD / "larkspur", "wallet", "new", "--wallet", tmp_path / "wallet"]
+    failed = subprocess.run(["prlimit", "--fsize=9", *command], capture_output=True, restore_signals=False)
+    assert failed.returncode == 1 and larkspur(*command[1:]).returncode == 0

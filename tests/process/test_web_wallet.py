@@ -80,7 +80,7 @@ def test_tabs_that_load_together_and_the_one_that_failed_pay_each_order_once(sta
     browser.evaluate("void (window.tabs = [0, 1].map(() => open(location.href)))")
     rows = "tabs.map((tab) => tab.document.querySelectorAll('#payments li').length)"
     browser.wait_for(lambda: max(browser.evaluate(rows)) == 3)
-    assert enter(page, 27).startswith("Sent") and len(stage.chain.posted) == 3
+    assert enter(page, 27).startswith("Sent, once") and len(stage.chain.posted) == 3
     browser.evaluate("tabs.forEach((tab) => tab.close())")
 
 

@@ -16,7 +16,7 @@ from .ledger_view import LedgerView
 from .order_fate import OrderFate, forget_undone_outcomes, note_confirmations
 from .orders import Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
-from .sending import judge, send
+from .sending import HELD, judge, send
 from .wallet_book import Book, open_book
 
 LONGEST_ORDER_ID = 200
@@ -171,22 +171,26 @@ class Wallet:
         cancelled = [spend.order for spend in recent if not spend.order.finished or spend.order.may_be_unheard]
         for order in sorted(left, key=lambda each: (book.is_named(each), each.again)) + cancelled:
             is_listed, is_named = order.id in self._listed, book.is_named(order)
-            if (order.again or not again) and (is_listed or not is_named):
+            if is_listed or (not is_named and (order.again or not again or order.may_be_unheard)):
                 if is_named or (order.may_be_unheard and not is_listed):
                     book.keep_unheard_ids()
                     why = "is for an equal order, whose caller may have had no answer. This may be its retry or not"
                     advice = f"so first finish the order {order.id}, which `unfinished` lists"
                     raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")
                 return order
+        for spend in (it for it in book.unfinished() if it in equal and not book.is_named(it.order)):
+            # A program may set `again` whenever a plain call raises InDoubt.
+            if spend.is_cancelled or not self._is_confirmed(book, spend.order, *HELD):
+                raise InDoubt(spend.payment.id, "is for an equal order that is in doubt. Finish that without `again`")
         live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
         last = max(live, key=lambda spend: spend.nonce, default=None)
         if last and not self._is_confirmed(book, last.order):
             raise InDoubt(last.payment.id, "is for the same order, and may yet be confirmed")
         return Order(terms, again=again)
 
-    def _is_confirmed(self, book: Book, order: Order) -> bool:
+    def _is_confirmed(self, book: Book, order: Order, *or_else: str) -> bool:
         ids = [payment.id for spend in reversed(book.spends_of(order)) for payment in spend.payments]
-        return order.outcome in ids or any(self._backend.state(each) == "confirmed" for each in ids)
+        return order.outcome in ids or any(self._backend.state(each) in ("confirmed", *or_else) for each in ids)
 
     def _carry_out(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
         spend = book.newest_spends().get(order)

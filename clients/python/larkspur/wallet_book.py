@@ -213,5 +213,8 @@ def open_book(file: Path, payer: str, network: str) -> Iterator[Book]:
     """Waits for its turn."""
     with open(f"{file}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        _sync_folder(file.parent)  # the last writer may have died before it did
-        yield Book(file, payer, network)
+        try:
+            _sync_folder(file.parent)  # the last writer may have died before it did
+            yield Book(file, payer, network)
+        finally:
+            fcntl.flock(lock, fcntl.LOCK_UN)  # a process that was forked meanwhile has the descriptor too

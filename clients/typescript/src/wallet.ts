@@ -2,7 +2,7 @@
 //
 // docs/shops-and-wallets/orders.md has the rules, which the command line and the Python client share.
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
-import type { Backend } from "./backend.js";
+import type { Backend, State } from "./backend.js";
 import { mayTravel } from "./doubt.js";
 import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js";
 import { cancelling, checkCancelled, feeFor, sendRival, TooLate, waitForEither } from "./fees.js";
@@ -177,22 +177,26 @@ export class Wallet {
     left.sort((one, other) => rank(one) - rank(other));
     // A program that always sets `again` has no other way to say that an order is new.
     const cancelled = equal.slice(-1).filter((spend) => (!spend.order.finished || spend.order.mayBeUnheard) && !(again && spend.isOver(thisMinute())));
-    const meant = [...left, ...cancelled].find(({ order }) => (order.again || !again) && (this.#listed.has(order.id) || !this.#book.isNamed(order)));
+    const meant = [...left, ...cancelled].find(({ order }) => this.#listed.has(order.id) || (!this.#book.isNamed(order) && (order.again || !again || order.mayBeUnheard)));
     if (meant && (this.#listed.has(meant.order.id) ? this.#book.isNamed(meant.order) : meant.order.mayBeUnheard)) {
       await this.#book.keepUnheardIds();
       const why = "is for an equal order, whose caller may have had no answer. This may be its retry or not";
       throw new InDoubt(meant.payment.id, `${why}, so first finish the order ${meant.order.id}, which \`unfinished\` lists`);
     }
     if (meant) return meant.order;
+    for (const { order, payment, isCancelled } of this.#book.unfinished().filter((spend) => equal.includes(spend) && !this.#book.isNamed(spend.order))) {
+      // A program may set `again` whenever a plain call throws InDoubt.
+      if (isCancelled || !(await this.#isConfirmed(order, "relaying", "seen"))) throw new InDoubt(payment.id, "is for an equal order that is in doubt. Finish that without `again`");
+    }
     const live = equal.filter((spend) => !again && !spend.givenUp && !spend.isOver(thisMinute()));
     const last = live.sort((one, other) => Number(one.nonce - other.nonce)).at(-1);
     if (last && !(await this.#isConfirmed(last.order))) throw new InDoubt(last.payment.id, "is for the same order, and may yet be confirmed");
     return { terms, id: null, again, finished: false, outcome: null };
   }
 
-  async #isConfirmed(order: OrderRecord): Promise<boolean> {
+  async #isConfirmed(order: OrderRecord, ...orElse: State[]): Promise<boolean> {
     const payments = this.#book.spendsOf(order).reverse().flatMap((spend) => spend.payments);
-    for (const { id } of payments) if (id === order.outcome || (await this.#backend.state(id)) === "confirmed") return true;
+    for (const { id } of payments) if (id === order.outcome || ["confirmed", ...orElse].includes(await this.#backend.state(id))) return true;
     return false;
   }
 

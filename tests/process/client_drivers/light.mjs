@@ -51,7 +51,7 @@ const calls = {
   async start_twice() {
     const both = [wallet, new Wallet(key, backend, { network: "test", storage })];
     const lists = await Promise.all(both.map((each) => each.unfinished()));
-    const paid = both.flatMap((each, place) => lists[place].map(({ payee, amount, memo }) => each.pay({ payee, amount, memo })));
+    const paid = both.flatMap((each, place) => lists[place].map(({ payee, amount, memo }) => each.pay({ payee, amount, memo, again: given.again })));
     return (await Promise.all(paid)).map(({ id }) => id);
   },
   unfinished: async () => (await wallet.unfinished()).map(({ order }) => order),

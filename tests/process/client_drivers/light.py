@@ -25,7 +25,8 @@ def pay(payee, amount):
 def start_twice():
     """Two programs list what is unfinished, and then each finishes it without its id."""
     lists = [(each, each.unfinished()) for each in (wallet, Wallet(key, backend, network="test", file=given["file"]))]
-    return [each.pay(left.payee, left.amount, left.memo).id for each, listed in lists for left in listed]
+    again = given.get("again", False)
+    return [each.pay(left.payee, left.amount, left.memo, again=again).id for each, listed in lists for left in listed]
 
 
 def pay_and(end, payee, amount):
