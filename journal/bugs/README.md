@@ -83,6 +83,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A guest's payment was unknown, and then `seen` by nobody](guests-payment-had-no-state.md)
 - [A gateway that had been cut off told its payees of no gap](gateway-missed-a-payment-in-silence.md)
 - [An own payment was `seen` once its record was given up](seen-once-its-record-was-given-up.md)
+- [A node's own API took back the `202` of its gateway](own-api-took-back-its-gateways-202.md)
 
 ## One wrong clock decided what had expired
 
@@ -453,6 +454,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An old ledger had a paid order called cancelled](old-ledger-called-an-order-cancelled.md)
 - [`wallet pay` signed behind a payment that no block could take](paid-behind-an-unaffordable-payment.md)
 - [`wallet status` said only `expired` of a payment that was made](status-dropped-an-unknown-outcome.md)
+- [At a stale ledger, a wallet returns the version of an order that has lost](stale-ledger-names-the-losing-version.md)
 
 ## A wallet guessed whether a call was a retry
 

@@ -59,8 +59,9 @@ Outcome LedgerView::readmit_travelled(const std::vector<RefusedUse>& refused) {
     const auto state = backend_.state_of(each.use.spends().front().id());
     if (!state) return tl::unexpected(state.error().message);
     const bool is_out = *state == "relaying" || *state == "seen" || *state == "confirmed";
-    const bool may_have_won = *state != "replaced" && is_spent(each.use) && each.use.expiry <= terms_.minute;
-    if (is_out || (!found && may_have_won && !each.is_passed)) found = each.use.payment;
+    const bool may_have_won = is_spent(each.use) && each.use.expiry <= terms_.minute;
+    if (is_out || (!found && (*state != "unknown" || (may_have_won && !each.is_passed))))
+      found = each.use.payment;
     if (is_out) break;
   }
   if (!found) return {};

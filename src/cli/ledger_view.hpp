@@ -45,7 +45,8 @@ class LedgerView {
   bool is_beaten(const WalletOrder& order, std::uint64_t nonce) const;
   // It has ended, and nothing shows that a block did not take it.
   bool may_be_forgotten(const WalletOrder& order) const;
-  // Puts back one that is out after all, or else one whose nonce was spent on nobody knows what.
+  // Puts back one that is out after all, or else one that has been, or whose nonce was spent on nobody knows
+  // what.
   Outcome readmit_travelled(const std::vector<RefusedUse>& refused);
   // A payment is dead by this machine's clock, which may be ahead.
   Outcome check_clock(const NonceUse& dead) const;

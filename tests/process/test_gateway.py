@@ -180,7 +180,7 @@ def test_a_repeat_gets_202_though_a_fork_has_taken_its_funds_but_a_copy_of_an_ow
     assert node.state(hosted) == "relaying"
     node.take_block(2, hash="03" * 32, parent="01" * 32)
     for _ in range(2):
-        assert ask(node, PAY, hosted).status == 202
+        assert ask(node, PAY, hosted).status == node.submit(hosted).status == 202
         assert ask(node, PAY, own).status != 202
         node.kill()
         node.start()

@@ -760,12 +760,9 @@ class TestPythonClient:
 
     def test_a_process_that_is_forked_during_a_call_does_not_keep_its_turn(self, stage):
         source = (
-            "import pathlib; until_the_end, end = os.pipe()
-"
-            "for _ in range(2):
-"
-            "    with larkspur.wallet.open_book(pathlib.Path(file), '', 'test'):
-"
+            "import pathlib; until_the_end, end = os.pipe()\n"
+            "for _ in range(2):\n"
+            "    with larkspur.wallet.open_book(pathlib.Path(file), '', 'test'):\n"
             "        os.fork() or (os.close(end), os.read(until_the_end, 1), os._exit(0))"
         )
         assert self.run(stage, source).returncode == 0

@@ -34,7 +34,7 @@ TEST(GuestsOnDisk, OneOutlivesALossOfPowerAndIsNoOwnPaymentEvenWithASendProxy) {
     EXPECT_EQ(node.guests(), 1);
     EXPECT_TRUE(node.outbox().empty());
     EXPECT_EQ(node.store.history(make({1}).id()).state, TxHistory::State::kOwn);
-    EXPECT_FALSE(node.store.has_acknowledged(make({1}).raw()));
+    EXPECT_TRUE(node.store.has_acknowledged(make({1}).raw()));
     node.see_off(make({1}));
     EXPECT_EQ(node.guests(), 0);
   }
@@ -86,7 +86,7 @@ TEST(GuestsOnDisk, AGuestIsAcknowledgedAgainOnlyForWhatAGuestHasSubmitted) {
     HostingNode node(folder, proxied);
     for (const std::uint64_t serial : {1, 2, 3, 4}) {
       EXPECT_EQ(node.store.has_acknowledged(make({serial}).raw(), true, /*to_guest=*/true), serial != 4);
-      EXPECT_EQ(node.store.has_acknowledged(make({serial}).raw()), serial != 1);
+      EXPECT_TRUE(node.store.has_acknowledged(make({serial}).raw()));
     }
   }
 }

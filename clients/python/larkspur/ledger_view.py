@@ -56,15 +56,15 @@ class LedgerView:
         return self.may_give_up(spend) and not is_unpaid
 
     def find_travelled(self, refusals: list[Refusal]) -> Refusal | None:
-        """One that is out after all, or else one whose nonce was spent on nobody knows what."""
+        """One that is out after all, or else one that has been, or whose nonce was spent on nobody knows what."""
         forgotten = None
         for refusal in refusals:
             spend = refusal.spend
-            state = "expired" if self.is_dead(spend) else self._backend.state(spend.payment.id)
+            state = "unknown" if self.is_dead(spend) else self._backend.state(spend.payment.id)
             if state in (*HELD, "confirmed"):
                 return refusal
-            may_have_won = state != "replaced" and self.is_spent(spend) and spend.expiry <= self.minute
-            if may_have_won and not self._book.successors_of(refusal):
+            may_have_won = self.is_spent(spend) and spend.expiry <= self.minute
+            if state != "unknown" or (may_have_won and not self._book.successors_of(refusal)):
                 forgotten = forgotten or refusal
         return forgotten
 

@@ -70,15 +70,15 @@ export class LedgerView {
     return this.mayGiveUp(spend) && !this.isBeaten(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
   }
 
-  /** One that is out after all, or else one whose nonce was spent on nobody knows what. */
+  /** One that is out after all, or else one that has been, or whose nonce was spent on nobody knows what. */
   async findTravelled(refusals: Refusal[]): Promise<Refusal | undefined> {
     let forgotten;
     for (const refusal of refusals) {
       const { spend } = refusal;
-      const state = this.isDead(spend) ? "expired" : await this.backend.state(spend.payment.id);
+      const state = this.isDead(spend) ? "unknown" : await this.backend.state(spend.payment.id);
       if (isHeld(state) || state === "confirmed") return refusal;
-      const mayHaveWon = state !== "replaced" && this.isSpent(spend) && spend.expiry <= this.minute;
-      if (mayHaveWon && this.book.successorsOf(refusal).length === 0) forgotten ??= refusal;
+      const mayHaveWon = this.isSpent(spend) && spend.expiry <= this.minute;
+      if (state !== "unknown" || (mayHaveWon && this.book.successorsOf(refusal).length === 0)) forgotten ??= refusal;
     }
     return forgotten;
   }

@@ -164,7 +164,7 @@ std::optional<PaymentRecord> Outbox::crowded_out(Fingerprint id, Minute expiry) 
 bool Outbox::has_acknowledged(const RawTx& raw, bool to_guest) const {
   auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
   if (!record || !record->own) record = crowded_out(raw.id().fingerprint(), raw.header().expiry);
-  if (!record || !record->own || !(to_guest ? record->own->hosted : record->is_ours())) return false;
+  if (!record || !record->own || (to_guest && !record->own->hosted)) return false;
   const auto body = log_.is_synced(record->own->body) ? records_.body(*record) : std::nullopt;
   // An id need not cover every byte. What was kept for a send proxy would not be sent by a node that has
   // none.
