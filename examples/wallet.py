@@ -138,7 +138,7 @@ def has_travelled(payment):
     if (state := state_of(payment)) not in ("unknown", "expired"):
         return state != "replaced"
     is_passed = wallet["expiries"].get(str(payment.nonce), 0) >= payment.expiry
-    return payment.expiry * 60 <= time.time() and not is_passed and payment.nonce < ask_chain()[0]
+    return not is_passed and payment.nonce < ask_chain()[0]
 
 
 def forget_refused(payments):

@@ -6,8 +6,9 @@
 
 **Cause.** Any node's `confirmed` replaced what the wallet had noted.
 
-**Fix.** A ledger that is not `watching` overrules no confirmation, and shows no cancellation. The call fails with `ledger-behind`.
+**Fix.** A ledger that may be old overrules no outcome, and shows no cancellation. The call fails with `ledger-behind`.
+The first form guarded only confirmations, and demanded `watching`. An outside check at `9085b620` had a `replaced` overruled, and a `cancel` fail at a node that only lacked peers. The status's `chain.current` now does too.
 
 **Cost.** Such a call has to wait for the node's blocks.
 
-**Test.** `test_an_old_ledger_on_a_lost_branch…`.
+**Test.** `test_an_old_ledger_on_a_lost_branch…` and `test_only_a_current_ledger_confirms…`.

@@ -16,6 +16,7 @@ A wallet asks before it repeats a confirmation that nodes no longer give. If the
 | Saving the block's hash, and keeping every hash at each node | It would also serve at a node that never had the dropped block. But that table grows with the chain, blocks need have no hash, and a node that began with a snapshot lacks it. It was not built. |
 
 **Still open.** The node that is asked never had the dropped block, is older, or has lost its file. That is written within a second of the fork, and not before the chain's `204`.
+So a kill can also leave an id there that was confirmed again, as can a snapshot that skips its new block. A paid order is then in doubt, until its payee is asked.
 
 **Cost.** A file of 16 MiB at most, a lookup for each confirmed id while any is undone, and one more request for an old order. A lying gateway can put a paid order in doubt.
 

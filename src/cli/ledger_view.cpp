@@ -59,9 +59,8 @@ Outcome LedgerView::readmit_travelled(const std::vector<RefusedUse>& refused) {
     const auto state = backend_.state_of(each.use.spends().front().id());
     if (!state) return tl::unexpected(state.error().message);
     const bool is_out = *state == "relaying" || *state == "seen" || *state == "confirmed";
-    const bool may_have_won = is_spent(each.use) && each.use.expiry <= terms_.minute;
-    if (is_out || (!found && (*state != "unknown" || (may_have_won && !each.is_passed))))
-      found = each.use.payment;
+    const bool may_have_won = is_spent(each.use) && !each.is_passed;
+    if (is_out || (!found && (*state != "unknown" || may_have_won))) found = each.use.payment;
     if (is_out) break;
   }
   if (!found) return {};
@@ -88,6 +87,7 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
   const auto save = [&](WalletLine::Kind outcome, const RawTx& payment) {
     return save_outcome(order, outcome, payment).map([&] { return states; });
   };
+  if (const Outcome asked = readmit_replacement(order); !asked) return tl::unexpected(asked.error());
   for (const RawTx& payment : order.payments()) {
     const auto state = backend_.state_of(payment.id());
     if (!state) return tl::unexpected(state.error().message);
@@ -115,6 +115,22 @@ tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletO
   return *was_undone ? save(kUnsettled, *noted) : states;
 }
 
+Outcome LedgerView::readmit_replacement(WalletOrder& order) {
+  NonceUse& use = order.attempts.back();
+  if (!is_spent(use) || !is_holder(use)) return {};
+  for (const RawTx& refused : use.refused_replacements) {
+    if (use.has(refused.id().hex())) continue;
+    const auto state = backend_.state_of(refused.id());
+    if (!state) return tl::unexpected(state.error().message);
+    if (*state != "confirmed") continue;
+    return check_right_to_note(order, WalletLine::Kind::kConfirmed, refused).and_then([&] {
+      use.replacement = refused;
+      return wallet_.add(replacement_line(refused));
+    });
+  }
+  return {};
+}
+
 Outcome LedgerView::ask_about_rivals(const NonceUse& use) {
   for (WalletOrder& other : book_.orders) {
     if (other.id == use.order || std::ranges::count(other.attempts, use.nonce, &NonceUse::nonce) == 0)
@@ -129,19 +145,22 @@ Outcome LedgerView::ask_about_rivals(const NonceUse& use) {
   return {};
 }
 
-// An old one may be on a lost branch. So it overrules no confirmation, and calls no order cancelled.
-bool LedgerView::takes_current_ledger(const WalletOrder& order, WalletLine::Kind outcome,
-                                      const RawTx& payment) const {
-  if (order.outcome == WalletLine::Kind::kConfirmed) return true;
-  return outcome == WalletLine::Kind::kConfirmed &&
-         (!have_same_terms(payment, order.payment()) || is_beaten(order, payment.header().conflict_key));
+// An old one may be on a lost branch. So it overrules no outcome, and calls no order cancelled.
+Outcome LedgerView::check_right_to_note(const WalletOrder& order, WalletLine::Kind outcome,
+                                        const RawTx& payment) const {
+  using enum WalletLine::Kind;
+  const bool is_weighty =
+      order.outcome == kConfirmed ||
+      (outcome == kConfirmed && (order.outcome == kReplaced || !have_same_terms(payment, order.payment()) ||
+                                 is_beaten(order, payment.header().conflict_key)));
+  if (!terms_.nonces.is_stale || !is_weighty || backend_.has_current_ledger()) return {};
+  return tl::make_unexpected(
+      "ledger-behind: a ledger that may be old can't say what has become of the payment.");
 }
 
 Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) {
   if (order.outcome == outcome && order.outcome_of == payment.id().hex()) return {};
-  if (terms_.nonces.is_stale && takes_current_ledger(order, outcome, payment))
-    return tl::make_unexpected(
-        "ledger-behind: a ledger that may be old can't say what has become of the payment.");
+  if (Outcome allowed = check_right_to_note(order, outcome, payment); !allowed) return allowed;
   order.outcome = outcome;
   order.outcome_of = payment.id().hex();
   return wallet_.add(note_line(outcome, payment));

@@ -73,7 +73,8 @@ class LedgerView {
   tl::expected<Sent, Unsent> send_again(const NonceUse& use) const;
 
  private:
-  bool takes_current_ledger(const WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) const;
+  Outcome readmit_replacement(WalletOrder& order);
+  Outcome check_right_to_note(const WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) const;
   Outcome ask_about_rivals(const NonceUse& use);
   // Of the open payments with these nonces.
   Coins open_cost(std::uint64_t first, std::uint64_t end) const;

@@ -19,6 +19,8 @@ struct NonceUse {
   std::string order{};                 // its id
   bool given_up = false;
   bool refused = false;  // for good, so its nonce is free
+  std::vector<RawTx>
+      refused_replacements{};  // one may be confirmed all the same, if a proxy had tried another node
 
   // The payment and then its replacement, as far as it has them.
   std::vector<RawTx> spends() const;

@@ -125,6 +125,7 @@ class BookReader {
 
   void strike_out(NonceUse& use, const std::string& id) {
     if (use.payment && use.replacement && use.replacement->id().hex() == id) {
+      use.refused_replacements.push_back(*use.replacement);
       use.replacement.reset();
       use.expiry = use.payment->header().expiry;
     } else if (use.payment && orders_[use.order].call) {

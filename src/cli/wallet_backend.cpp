@@ -35,6 +35,14 @@ tl::expected<bool, ApiError> WalletBackend::was_undone(const RawTx& payment) {
   return tl::unexpected(answer.error());
 }
 
+bool WalletBackend::has_current_ledger() {
+  if (!is_trusted()) return false;
+  const auto status = ask_own("/v1/status", {});
+  boost::system::error_code lacking;
+  const boost::json::value* current = status ? status->find_pointer("/chain/current", lacking) : nullptr;
+  return current != nullptr && *current == true;
+}
+
 tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& payer) {
   const Minute minute = read_clocks().minute;
   const auto status = node_.get("/v1/status");

@@ -48,6 +48,8 @@ class WalletBackend {
   virtual bool is_plainly_confirmed(const RawTx& payment) { return state_of(payment.id()) == "confirmed"; }
   // Whether a fork took its confirmation back. Nodes know that long after they have forgotten the payment.
   tl::expected<bool, ApiError> was_undone(const RawTx& payment);
+  // A node that is not `watching` may only lack peers. Gateways and older nodes don't say.
+  bool has_current_ledger();
   // Asks the node or gateway that may know the wallet's key. It may take `wait` longer than usual.
   virtual ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) = 0;
   // What may keep an acknowledged payment from leaving, after a line break. Empty if nothing is known.

@@ -405,10 +405,12 @@ def test_a_saved_confirmation_holds_at_a_node_that_is_too_old_to_tell_of_forks(s
 
 def test_money_in_a_block_that_is_seconds_late_is_waited_for(stage):
     def fund_at_the_fifth_question():
-        stage.chain.funds = FUNDS * (stage.servers[0].asked.count("accounts") >= 5)
+        stage.chain.funds = FUNDS if stage.servers[0].asked.count("accounts") >= 5 else 188 * len(stage.chain.out)
 
     stage.chain.after_request = fund_at_the_fifth_question
-    stage.paid(25)
+    first = stage.paid(25)
+    stage.servers[0].asked.clear()
+    assert stage.call("bump", first)[0]
     assert "unfunded" in stage.pay(FUNDS).said
 
 
@@ -452,9 +454,11 @@ class TestARefusalFromAProxysSecondNode:
         stage.chain.block()
         assert stage.paid(25, order=order) == first
 
-    def test_a_late_retry_is_in_doubt(self, stage, order, first):
+    @only("minutes", 0, 200)
+    def test_a_retry_is_in_doubt_at_a_node_that_lacks_the_payment(self, stage, order, first, minutes):
         stage.chain.block()
-        stage.let_minutes_pass(200)
+        stage.chain.out = {}
+        stage.let_minutes_pass(minutes)
         stage.paid(40)
         assert payment_to_give_up(stage.pay(25, order=order).said) == first
 
@@ -489,6 +493,29 @@ def test_the_example_wallet_finds_a_refused_payment_that_has_travelled(stage):
     stage.heal()
     stage.chain.block()
     assert pay() == 0 and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+def test_a_refused_bump_that_is_confirmed_all_the_same_pays_its_order(stage):
+    first = stage.paid(25, order="rent")
+    stage.set_all(refuses_after=refusal(422, "unfunded"))
+    assert not stage.call("bump", first)[0]
+    stage.heal()
+    stage.chain.block()
+    for minutes in 0, 200:
+        stage.let_minutes_pass(minutes)
+        assert stage.paid(25, order="rent") == stage.chain.confirmed[0].id != first
+
+
+@only("gateways", 0)
+@only("is_current", False, True)
+def test_only_a_current_ledger_confirms_a_payment_that_was_seen_replaced(stage, is_current):
+    first, node = stage.paid(25, order="rent"), stage.servers[0]
+    stage.chain.spend_elsewhere()
+    assert not stage.pay(25, order="rent").id
+    stage.chain.confirmed, node.stale_at = [stage.chain.out[first]], 1
+    node._get_status = lambda *_: (200, node._get_fees()[1] | {"chain": {"current": is_current}})
+    assert stage.pay(25, order="rent").id == (first if is_current else None)
 
 
 @only("has_seen_it_paid", False, True)

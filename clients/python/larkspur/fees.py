@@ -81,7 +81,7 @@ def wait_for_either(backend: Backend, payment: Payment, cancellation: Payment,
 
 
 def send_rival(backend: Backend, key: Key, payment: Payment, order: Payment, save: Callable[[Payment], object],
-               saved: Payment | None, fee: int | None, max_fee: int | None) -> Payment:
+               saved: Payment | None, fee: int | None, max_fee: int | None, checks_funds: bool = True) -> Payment:
     """Returns the payment's replacement, which has the terms of `order`, once that is confirmed or on its way."""
     if key.public != payment.payer or (saved and (saved.payer, saved.nonce) != (payment.payer, payment.nonce)):
         raise ValueError("the key, the payment and any saved replacement must have one payer and nonce")
@@ -107,7 +107,7 @@ def send_rival(backend: Backend, key: Key, payment: Payment, order: Payment, sav
     if is_exact and not is_trusted(backend):
         fee_for(backend.fees(), size, fee)
     more = order.amount + fee - payment.amount - payment.fee
-    if "watching" in account and more > account.get("available", more):
+    if checks_funds and "watching" in account and more > account.get("available", more):
         raise not_affordable(account["watching"])
     now = this_minute()  # the payment may have been signed under a fast clock
     expiry = max(payment.expiry if payment.expiry <= now + LONGEST_LIFE_MINUTES else 0, now + USUAL_LIFE_MINUTES)

@@ -63,8 +63,7 @@ class LedgerView:
             state = "unknown" if self.is_dead(spend) else self._backend.state(spend.payment.id)
             if state in (*HELD, "confirmed"):
                 return refusal
-            may_have_won = self.is_spent(spend) and spend.expiry <= self.minute
-            if state != "unknown" or (may_have_won and not self._book.successors_of(refusal)):
+            if state != "unknown" or (self.is_spent(spend) and not self._book.successors_of(refusal)):
                 forgotten = forgotten or refusal
         return forgotten
 

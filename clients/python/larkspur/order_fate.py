@@ -8,7 +8,7 @@ from .errors import InDoubt, NotPaid, TimedOut
 from .ledger_view import LedgerView
 from .orders import REPLACED, WITHDRAWN, Order, terms_of
 from .payment import Payment
-from .sending import HELD, is_plainly_confirmed, judge, was_undone
+from .sending import HELD, has_current_ledger, is_plainly_confirmed, judge, was_undone
 from .wallet_book import Book
 
 
@@ -35,8 +35,13 @@ def note_confirmations(backend: Backend, book: Book, ledger: LedgerView) -> None
 class OrderFate:
     def __init__(self, backend: Backend, book: Book, ledger: LedgerView, order: Order):
         """Asks about its payments and their rivals, and saves what it learns, since nodes soon forget."""
+        self._backend = backend
         self._book, self._ledger, self._order, self._spends = book, ledger, order, book.spends_of(order)
         self._spend = self._spends[-1]
+        for refused in self._spend.refused if ledger.is_spent(self._spend) else ():
+            if backend.state(refused.id) == "confirmed":
+                self._demand_right_to_note(order, refused)
+                self._spend.replacement = refused
         payments = {payment.id: payment for spend in reversed(self._spends) for payment in spend.payments}
         self._states: dict[str, str] = {}
         for payment in payments.values():
@@ -86,19 +91,21 @@ class OrderFate:
         judge(spend.newest, self._states[spend.newest.id])
         raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
 
-    def _has_seen_winner(self, nonce: int) -> bool:
-        return any(it.nonce == nonce and it.has_won and not it.order.by_word for it in self._book.spends)
+    def _demand_right_to_note(self, order: Order, winner: Payment) -> None:
+        seen = [it.order for it in self._book.spends if it.nonce == winner.nonce and it.has_won]
+        overrules = order.outcome == REPLACED or any(it.outcome != winner.id and not it.by_word for it in seen)
+        if overrules or terms_of(winner) != order.terms:
+            self._demand_current_ledger()
 
     def _demand_current_ledger(self) -> None:
-        """An old one may be on a lost branch. So it overrules no confirmation, and calls no order cancelled."""
-        if self._ledger.has_chain and not self._ledger.is_watching:
+        """An old one may be on a lost branch. So it overrules no outcome, and calls no order cancelled."""
+        if self._ledger.has_chain and not self._ledger.is_watching and not has_current_ledger(self._backend):
             why = f"a ledger that may be old can't say what has become of payment {self._spend.payment.id}"
             raise TimedOut(why, "ledger-behind")
 
     def _note_winner(self, order: Order, payment: Payment) -> None:
         if order.outcome != payment.id or order.by_word:
-            if terms_of(payment) != order.terms or self._has_seen_winner(payment.nonce):
-                self._demand_current_ledger()
+            self._demand_right_to_note(order, payment)
             self._book.note_winner(order, payment)
             self._book.save()
 

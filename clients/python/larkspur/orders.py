@@ -38,6 +38,8 @@ class Spend:
     replacement: Payment | None = None
     """Its bump, or what cancels it."""
     given_up: bool = False
+    refused: tuple[Payment, ...] = ()
+    """Replacements that a node has refused. As with a `Refusal`, one may be confirmed all the same."""
 
     @property
     def nonce(self) -> int:

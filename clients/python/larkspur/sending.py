@@ -16,6 +16,11 @@ def is_trusted(backend: Backend) -> bool:
     return isinstance(backend, Node)
 
 
+def has_current_ledger(backend: Backend) -> bool:
+    """A node that is not `watching` may only lack peers. Gateways and older nodes don't say."""
+    return isinstance(backend, Node) and backend.status().get("chain", {}).get("current") is True
+
+
 def is_plainly_confirmed(backend: Backend, payment: Payment) -> bool:
     """One cheap try, for which no call should wait or fail."""
     with suppress(LarkspurError):

@@ -268,14 +268,16 @@ class Wallet:
             if terms is spend.payment:  # a cancellation is worth sending behind a gap, which a later order may fill
                 raise
         try:
-            return fees.send_rival(self._backend, self._key, spend.payment, terms, save, saved, fee, self._max_fee)
+            return fees.send_rival(
+                self._backend, self._key, spend.payment, terms, save, saved, fee, self._max_fee, checks_funds=False
+            )
         except (InDoubt, fees.TooLate):
             with suppress(LarkspurError):
                 OrderFate(self._backend, book, ledger, spend.order)  # which saves what has won
             raise
         except Refused as refused:
             if spend.replacement is not saved and not doubt.may_travel(spend.newest.id, refused.code):
-                spend.replacement = saved
+                spend.refused, spend.replacement = tuple(dict.fromkeys([*spend.refused, spend.newest])), saved
                 book.save()
                 ledger.check_height(refused)
             raise

@@ -51,7 +51,8 @@ def _read(saved: dict[str, Any]) -> Iterator[Spend]:
         order.by_word = each.get("by_word", False)
         order = order if order.id is None else orders.setdefault(order.id, order)
         replacement = each["replacement"] and Payment.from_hex(each["replacement"])
-        yield Spend(order, payment, replacement, each["given_up"])
+        refused = tuple(map(Payment.from_hex, each.get("refused", [])))
+        yield Spend(order, payment, replacement, each["given_up"], refused)
 
 
 def _read_refusal(saved: dict[str, Any]) -> Refusal:
@@ -197,7 +198,9 @@ class Book:
                 "payment": spend.payment.hex,
                 "replacement": spend.replacement and spend.replacement.hex,
                 "given_up": spend.given_up,
-            } | ({"by_word": True} if spend.order.by_word else {})
+            }
+            | ({"by_word": True} if spend.order.by_word else {})
+            | ({"refused": [payment.hex for payment in spend.refused]} if spend.refused else {})
             for spend in self.spends
         ]
         refused = [

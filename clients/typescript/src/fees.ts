@@ -83,7 +83,7 @@ export async function waitForEither(backend: Backend, payment: Payment, cancella
 }
 
 /** Gives the payment's replacement, which has the terms of `order`, once that is confirmed or on its way. */
-export async function sendRival(backend: Backend, key: Key, payment: Payment, order: Payment, how: Replacing): Promise<Payment> {
+export async function sendRival(backend: Backend, key: Key, payment: Payment, order: Payment, how: Replacing, { checksFunds = true } = {}): Promise<Payment> {
   const { saved } = how;
   if (key.public !== payment.payer || (saved && (saved.payer !== payment.payer || saved.nonce !== payment.nonce))) {
     throw new RangeError("the key, the payment and any saved replacement must have one payer and nonce");
@@ -102,7 +102,7 @@ export async function sendRival(backend: Backend, key: Key, payment: Payment, or
   // No gateway's refusal would give the nonce its one replacement back.
   if (how.fee !== undefined && !isTrusted(backend)) feeFor(await backend.fees(), SMALLEST + order.memo.length, fee);
   const more = order.amount + fee - payment.amount - payment.fee;
-  if (account.watching !== undefined && more > account.available) throw notAffordable(account.watching);
+  if (checksFunds && account.watching !== undefined && more > account.available) throw notAffordable(account.watching);
   const now = thisMinute(); // the payment may have been signed under a fast clock
   const expiry = Math.max(payment.expiry <= now + LONGEST_LIFE_MINUTES ? payment.expiry : 0, now + USUAL_LIFE_MINUTES);
   const rival = key.sign({ ...order, fee, expiry });

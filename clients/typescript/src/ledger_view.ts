@@ -77,8 +77,7 @@ export class LedgerView {
       const { spend } = refusal;
       const state = this.isDead(spend) ? "unknown" : await this.backend.state(spend.payment.id);
       if (isHeld(state) || state === "confirmed") return refusal;
-      const mayHaveWon = this.isSpent(spend) && spend.expiry <= this.minute;
-      if (state !== "unknown" || (mayHaveWon && this.book.successorsOf(refusal).length === 0)) forgotten ??= refusal;
+      if (state !== "unknown" || (this.isSpent(spend) && this.book.successorsOf(refusal).length === 0)) forgotten ??= refusal;
     }
     return forgotten;
   }

@@ -6,7 +6,7 @@ import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
 import { haveSameTerms, type OrderRecord, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
 import type { Payment } from "./payment.js";
-import { isHeld, isPlainlyConfirmed, judge, wasUndone } from "./sending.js";
+import { hasCurrentLedger, isHeld, isPlainlyConfirmed, judge, wasUndone } from "./sending.js";
 
 /** A reorganisation has opened their nonces again, and anything may spend those now. */
 export async function forgetUndoneOutcomes(ledger: LedgerView): Promise<void> {
@@ -26,7 +26,6 @@ export async function noteConfirmations(ledger: LedgerView): Promise<void> {
 }
 
 export class OrderFate {
-  readonly #payments: Payment[];
   readonly #states = new Map<string, State>();
 
   /** Asks about the payments of the order whose newest spend this is, and their rivals. It saves what it learns, since nodes soon forget. */
@@ -36,8 +35,10 @@ export class OrderFate {
     return fate;
   }
 
-  private constructor(readonly ledger: LedgerView, readonly spend: Spend) {
-    this.#payments = ledger.book.spendsOf(spend.order).reverse().flatMap((each) => each.payments);
+  private constructor(readonly ledger: LedgerView, readonly spend: Spend) {}
+
+  get #payments(): Payment[] {
+    return this.ledger.book.spendsOf(this.spend.order).reverse().flatMap((each) => each.payments);
   }
 
   /** It may be the cancellation. */
@@ -69,6 +70,11 @@ export class OrderFate {
 
   async #outcome(): Promise<string | null> {
     const { spend, ledger } = this;
+    for (const refused of ledger.isSpent(spend) ? spend.refused : []) {
+      if ((await ledger.backend.state(refused.id)) !== "confirmed") continue;
+      await this.#demandRightToNote(spend.order, refused);
+      spend.replacement = refused;
+    }
     for (const payment of this.#payments) {
       this.#states.set(payment.id, await ledger.backend.state(payment.id));
       if (this.#states.get(payment.id) === "confirmed") return await this.#noteWinner(spend.order, payment);
@@ -89,16 +95,21 @@ export class OrderFate {
     return noted && !spend.order.byWord && (await wasUndone(ledger.backend, noted)) ? null : spend.order.outcome;
   }
 
-  /** An old one may be on a lost branch. So it overrules no confirmation, and calls no order cancelled. */
-  #demandCurrentLedger(): void {
-    if (!this.ledger.hasChain || this.ledger.isWatching) return;
+  async #demandRightToNote(order: OrderRecord, winner: Payment): Promise<void> {
+    const seen = this.ledger.book.spends.filter((each) => each.nonce === winner.nonce && each.hasWon);
+    const overrules = order.outcome === REPLACED || seen.some((each) => each.order.outcome !== winner.id && !each.order.byWord);
+    if (overrules || !haveSameTerms(winner, order.terms)) await this.#demandCurrentLedger();
+  }
+
+  /** An old one may be on a lost branch. So it overrules no outcome, and calls no order cancelled. */
+  async #demandCurrentLedger(): Promise<void> {
+    if (!this.ledger.hasChain || this.ledger.isWatching || (await hasCurrentLedger(this.ledger.backend))) return;
     throw new TimedOut(`a ledger that may be old can't say what has become of payment ${this.spend.payment.id}`, "ledger-behind");
   }
 
   async #noteWinner(order: OrderRecord, payment: Payment): Promise<string> {
     if (order.outcome !== payment.id || order.byWord) {
-      const hasSeenWinner = this.ledger.book.spends.some((each) => each.nonce === payment.nonce && each.hasWon && !each.order.byWord);
-      if (!haveSameTerms(payment, order.terms) || hasSeenWinner) this.#demandCurrentLedger();
+      await this.#demandRightToNote(order, payment);
       this.ledger.book.noteWinner(order, payment);
       await this.ledger.book.save();
     }
@@ -107,7 +118,7 @@ export class OrderFate {
 
   async #note(outcome: string | null): Promise<void> {
     if (this.spend.order.outcome === outcome) return;
-    if (this.confirmed && !this.spend.order.byWord) this.#demandCurrentLedger();
+    if (this.confirmed && !this.spend.order.byWord) await this.#demandCurrentLedger();
     this.spend.order.outcome = outcome;
     await this.ledger.book.save();
   }

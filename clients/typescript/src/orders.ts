@@ -35,6 +35,8 @@ export class Spend {
     /** Its bump, or what cancels it. */
     public replacement?: Payment,
     public givenUp = false,
+    /** Replacements that a node has refused. As with a `Refusal`, one may be confirmed all the same. */
+    public refused: Payment[] = [],
   ) {}
 
   get nonce(): bigint {

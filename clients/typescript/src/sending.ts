@@ -10,6 +10,11 @@ export function isTrusted(backend: Backend): boolean {
   return backend instanceof LarkspurNode;
 }
 
+/** A node that is not `watching` may only lack peers. Gateways and older nodes don't say. */
+export async function hasCurrentLedger(backend: Backend): Promise<boolean> {
+  return backend instanceof LarkspurNode && (await backend.request<{ chain?: { current?: boolean } }>("GET", "/v1/status")).chain?.current === true;
+}
+
 export function isHeld(state?: State): boolean {
   return state === "relaying" || state === "seen";
 }

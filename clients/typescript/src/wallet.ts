@@ -299,10 +299,12 @@ export class Wallet {
       // A cancellation is worth sending behind a gap, which a later order may fill.
       if (terms === spend.payment || !(error instanceof LarkspurError)) throw error;
     });
-    return await sendRival(this.#backend, this.#key, spend.payment, terms, { save, saved, fee, maxFee: this.#maxFee }).catch(async (error: unknown) => {
+    const how = { save, saved, fee, maxFee: this.#maxFee };
+    return await sendRival(this.#backend, this.#key, spend.payment, terms, how, { checksFunds: false }).catch(async (error: unknown) => {
       // This saves what has won.
       if (error instanceof InDoubt || error instanceof TooLate) await OrderFate.ask(ledger, spend).catch(() => undefined);
       if (error instanceof Refused && spend.replacement !== saved && !mayTravel(spend.newest.id, error.code)) {
+        spend.refused = [...spend.refused.filter(({ id }) => id !== spend.newest.id), spend.newest];
         spend.replacement = saved;
         await this.#book.save();
         ledger.checkHeight(error);

@@ -26,6 +26,7 @@ interface SavedSpend extends OldSpend {
   may_be_unheard?: boolean;
   handover?: string;
   by_word?: boolean;
+  refused?: string[];
 }
 
 interface SavedRefusal extends Pick<SavedSpend, "order" | "again" | "payment"> {
@@ -52,7 +53,7 @@ function read(saved: Saved): Spend[] {
     const payment = readPayment(each.payment);
     const order = orders.get(id) ?? { terms: payment, id, again, finished, outcome, mayBeUnheard: each.may_be_unheard, handover: each.handover, byWord: each.by_word };
     if (id !== null) orders.set(id, order);
-    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp);
+    return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), givenUp, each.refused?.map((hex) => readPayment(hex)));
   });
 }
 
@@ -244,8 +245,8 @@ export class Book {
   }
 
   #text(): string {
-    const signed = this.spends.map(({ order: { id, again, finished, outcome, mayBeUnheard, handover, byWord }, payment, replacement, givenUp }): SavedSpend => {
-      const marks = { may_be_unheard: mayBeUnheard || undefined, handover, by_word: byWord || undefined };
+    const signed = this.spends.map(({ order: { id, again, finished, outcome, mayBeUnheard, handover, byWord }, payment, replacement, givenUp, refused }): SavedSpend => {
+      const marks = { may_be_unheard: mayBeUnheard || undefined, handover, by_word: byWord || undefined, ...(refused.length > 0 && { refused: refused.map(({ hex }) => hex) }) };
       return { order: id, again, finished, outcome, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, ...marks };
     });
     const refused = this.refusals.map(({ spend: { order, payment }, place }): SavedRefusal => ({ order: order.id, again: order.again, payment: payment.hex, place }));
