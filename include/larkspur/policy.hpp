@@ -164,6 +164,9 @@ class Policy {
   // conflict with it. This says since when it has been so without a break, and nothing if it is not.
   virtual std::optional<Time> covered_since(const TxId& /*id*/) const { return std::nullopt; }
   bool covered(const TxId& id) const { return covered_since(id).has_value(); }
+  // Whether an entry of this contest might be covered at a node that knows no rival, and whose clock is near
+  // ours. Evidence against those goes first, so say no to whatever other pools may have turned away.
+  virtual bool may_be_covered(const wire::Contest& /*contest*/) const { return true; }
   // A peer has sent this as fluff, and the pool has not taken it, for its verdict or for its expiry. It may
   // still conflict with an entry. If the first call returns true, the relay checks the signature and makes
   // the second.

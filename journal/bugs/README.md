@@ -116,6 +116,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Just after a fast clock was put back, a node still went by it](answers-just-after-a-clock-went-back.md)
 - [The judge held a shop's gap against a clock that its node did not go by](judge-went-by-an-overruled-clock.md)
 - [A shop's count ran while the evidence against it was queued](queued-evidence.md)
+- [Decoys that no shop held kept a rival's evidence back](decoys-that-no-shop-holds.md)
 - [An outbox file whose first write was torn stayed for ever](torn-outbox-file-stayed.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)

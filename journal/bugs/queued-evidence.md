@@ -20,6 +20,8 @@ An outside check then put a home node between, whose budget let evidence out too
 
 **Cost.** A cheat who keeps up 8 kB a second of funded rivals that travel only as evidence makes honest sales wait for their blocks.
 
-**Left open.** A queue that drains at under 8 kB a second, or one of decoys that only the node between holds. Neither was tried.
+**Left open.** A queue that drains at under 8 kB a second: `KnownIssue.NoShopShipsWhileEvidenceIsQueued…`. The shop's side then gets the same bytes as from a cheat who sends rivals at that pace and queues nothing.
+So a lower threshold only makes it cheaper to stop every shop, and leaves a still slower link. Such a link carries a fifteenth of the usual load.
+[Decoys that only the node between holds](decoys-that-no-shop-holds.md) are cured.
 
 **Test.** `DatedBridge.NoShopShipsWhileThousandsOfFundedRivals…` and `DatedBridge.NoShopShipsOnceRivalsHaveUsedUp…`.

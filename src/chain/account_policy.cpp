@@ -328,6 +328,11 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   return found->second.covered_since;
 }
 
+bool AccountPolicy::may_be_covered(const wire::Contest& contest) const {
+  const Payer* payer = find(contest.sender);
+  return payer != nullptr && payer->may_be_covered(contest.conflict_key, now().minute);
+}
+
 bool AccountPolicy::wants_to_hear(const Header& header) const {
   if (!settings().chain_ledger || header.expiry > now().minute + tuning::kFurthestRival ||
       !counts_as_rival(header.expiry, now().minute))

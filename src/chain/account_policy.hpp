@@ -72,6 +72,7 @@ class AccountPolicy final : public Policy {
 
   // Nothing is covered on an open ledger.
   std::optional<Time> covered_since(const TxId& id) const override;
+  bool may_be_covered(const wire::Contest& contest) const override;
   // Only if the chain could confirm it, and has heard of its payer. So spam from new keys costs no check.
   bool wants_to_hear(const Header& header) const override;
   void heard(const Header& header) override;

@@ -38,6 +38,8 @@ struct PayerSpends {
   bool queued = false;             // for a review
 
   static bool in_time_for_cover(const Spend& spend, Minute now);
+  // Whether a run that is whole and nearly in time for cover leads up to a spend of this nonce.
+  bool may_be_covered(std::uint64_t nonce, Minute now) const;
   const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
   void add_other(const Spend& spend, Position position);
   void add_aside(const Spend& spend, Position position);

@@ -155,6 +155,101 @@ TEST(DatedBridge, NoShopShipsWhileThousandsOfFundedRivalsHoldUpEvidence) {
   EXPECT_LT(count_ms_behind(14'000), 6000);
 }
 
+// The node between is 50 s slow. For that long it takes decoys that have expired everywhere else, so no shop
+// sees their evidence.
+struct DecoysBetween : DatedBridge {
+  static constexpr std::uint64_t kFirstPayer = 100;
+
+  explicit DecoysBetween(std::uint64_t payers) {
+    between.clock_ahead = -50s;
+    between.settings.pool_bytes = 64 << 20;
+    restart_between();
+    Block funds;
+    for (std::uint64_t payer = 0; payer < payers; ++payer)
+      funds.accounts.push_back(funding(kFirstPayer + payer, kRich).accounts[0]);
+    line.settle_all(network.dated(funds));
+    longest_count(1min - network.time().time_since_epoch());
+  }
+  static std::vector<RawTx> decoys(std::uint64_t payers, std::uint64_t each, std::size_t size, Minute life) {
+    std::vector<RawTx> made;
+    for (std::uint64_t number = 0; number < payers * each; ++number)
+      made.push_back(sized(kFirstPayer + number / each, number % each, size, 2000, 0, kToday + life));
+    return made;
+  }
+  void send_decoys(std::uint64_t payers, std::uint64_t each, std::size_t size) {
+    network.inject(between, decoys(payers, each, 300, 1));
+    network.run(1s);
+    network.inject(between, decoys(payers, each, size, 74));
+  }
+  std::int64_t count_ms_beside_a_rival(std::uint64_t nonce = 0, Minute life = 71) {
+    sales = {spend(kCheat, nonce)};
+    network.inject(*line.line[0], sales);
+    network.inject(far, {sized(kCheat, nonce, 1024, 2000, 2, kToday + life)});
+    const Duration count = longest_count(16s);
+    EXPECT_TRUE(watch.watching(network.now(shop)) && network.nobody_was_dropped());
+    return count / 1ms;
+  }
+};
+
+TEST(DecoysBetween, TheirOffersHoldUpNoRivalToASale) {
+  for (const auto& [payers, each] : {std::pair(30'000, 1), {30, 1000}}) {
+    DecoysBetween town(payers);
+    town.send_decoys(payers, each, 300);
+    EXPECT_LT(town.count_ms_beside_a_rival(), 3000) << payers;
+  }
+}
+
+TEST(DecoysBetween, TheyLeaveRoomForARivalToASale) {
+  DecoysBetween town(13);
+  town.send_decoys(13, 1000, 1024);
+  town.longest_count(10s);
+  EXPECT_LT(town.count_ms_beside_a_rival(), 3000);
+}
+
+TEST(DecoysBetween, ARivalThatWaitsAmongThemGoesAheadWhenItsSaleCanBeCovered) {
+  DecoysBetween town(30);
+  town.send_decoys(30, 1000, 1024);
+  ASSERT_EQ(town.count_ms_beside_a_rival(/*nonce=*/1), 0);
+  town.network.inject(*town.line.line[0], {spend(kCheat, 0)});
+  EXPECT_LT(town.longest_count(16s) / 1ms, 5000);
+}
+
+TEST(DecoysBetween, StrangersThatKeepItCheckingTheirEvidenceHoldUpNoRivalToASale) {
+  DecoysBetween town(1);
+  const auto entries = DecoysBetween::decoys(1, wire::kMaxDisputes, 300, 30);
+  town.network.inject(town.between, entries);
+  town.longest_count(2s);
+  wire::Disputes page;
+  for (const RawTx& raw : entries) page.disputes.push_back({wire::contest_of(raw.header()), kToday + 30});
+  // Each is asked for some, and all answer at once. The rivals have long expired, so they are no news.
+  std::vector<TestLink*> strangers;
+  while (strangers.size() < 120) {
+    strangers.push_back(&town.network.script(town.between, Direction::kInbound, 0, true, wire::kEvidence));
+    town.network.say(*strangers.back(), page);
+  }
+  town.longest_count(2s);
+  for (TestLink* link : strangers) {
+    for (const wire::GetEvidence& request : link->out.all<wire::GetEvidence>()) {
+      for (const auto& [contest, against] : request.wanted) {
+        const RawTx old = sized(DecoysBetween::kFirstPayer, contest.conflict_key, 300, 2000, 1, kToday - 9);
+        town.network.say(*link, wire::Evidence{MarkChecker().evidence_of(old)});
+      }
+    }
+  }
+  ASSERT_GT(town.between.signatures.proofs_checked, 7000);
+  EXPECT_LT(town.count_ms_beside_a_rival(0, /*life=*/76), 3000) << "it comes there only as evidence";
+}
+
+TEST(KnownIssue, NoShopShipsWhileEvidenceIsQueuedOnALinkOfUnder64KilobitsASecond) {
+  DecoysBetween town(300);
+  town.network.inject(town.far, DecoysBetween::decoys(300, 1, 300, 30));
+  town.longest_count(4s);
+  town.line.links[1]->out.bytes_per_second = 6000;
+  town.network.inject(town.between, DecoysBetween::decoys(300, 1, 300, 74));
+  const auto count_ms = town.count_ms_beside_a_rival();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
+}
+
 TEST(DatedBridge, ASmallPoolBetweenHasRoomForAllTheEvidenceThatAShopCountsOn) {
   constexpr std::uint64_t kDecoys = 1100;
   DatedBridge town;

@@ -4,10 +4,12 @@
 
 namespace larkspur {
 
-DisputeLog::DisputeLog(Context context, const Chain& chain)
+DisputeLog::DisputeLog(Context context, const Chain& chain, const std::unique_ptr<Policy>& policy)
     : context_(context),
       chain_(chain),
+      policy_(policy),
       disputes_(0, SaltedHasher{context.random.table_salt()}),
+      lowest_(0, disputes_.hash_function()),
       loose_(0, disputes_.hash_function()),
       made_(0, disputes_.hash_function()) {}
 
@@ -63,7 +65,19 @@ DisputeLog::Held DisputeLog::look_at(const wire::Contest& contest) {
 
 Minute DisputeLog::until(const wire::Contest& contest) const {
   const auto found = disputes_.find(contest);
-  return found != disputes_.end() && stands(found->second) ? found->second.until : 0;
+  if (found == disputes_.end() || !stands(found->second)) return 0;
+  const Dispute& dispute = found->second;
+  // There is room for its rival now, so that is wanted again.
+  const bool lacks_rival =
+      dispute.rank == kNotUrgent && std::holds_alternative<std::monostate>(dispute.rival);
+  return lacks_rival && is_urgent({contest, dispute.until}) ? 0 : dispute.until;
+}
+
+bool DisputeLog::is_urgent(const wire::Dispute& dispute) const {
+  const auto lowest = lowest_.find(dispute.contest.sender);
+  return dispute.until >= minute_ &&
+         (lowest == lowest_.end() || dispute.contest.conflict_key <= lowest->second) &&
+         policy_->may_be_covered(dispute.contest);
 }
 
 std::size_t DisputeLog::size_of(const Rival& rival) {
@@ -79,7 +93,8 @@ void DisputeLog::improve(const wire::Contest& contest, Entry entry, Rival rival,
   // Peers that came while it was of no use have had no answer.
   if (!stands(dispute) || std::holds_alternative<std::monostate>(dispute.rival)) dispute.told = 0;
   bytes_ -= size_of(dispute.rival);
-  dispute.rival = bytes_ + size_of(rival) <= room() ? std::move(rival) : Rival{};
+  const std::size_t most = room() + (is_urgent({contest, lasts}) ? tuning::kLeastRoomForRivals : 0);
+  dispute.rival = bytes_ + size_of(rival) <= most ? std::move(rival) : Rival{};
   bytes_ += size_of(dispute.rival);
   dispute.entry = entry.position;
   dispute.until = lasts;
@@ -88,11 +103,19 @@ void DisputeLog::improve(const wire::Contest& contest, Entry entry, Rival rival,
 }
 
 void DisputeLog::publish_if_due(const wire::Contest& contest, Dispute& dispute) {
-  if (dispute.told >= dispute.until || dispute.told > minute_ + tuning::kEvidenceLead) return;
+  if (dispute.until >= minute_) {
+    std::uint64_t& lowest = lowest_.try_emplace(contest.sender, contest.conflict_key).first->second;
+    lowest = std::min(lowest, contest.conflict_key);
+  }
+  const bool urgent = is_urgent({contest, dispute.until});
+  const bool is_longer = dispute.told < dispute.until && dispute.told <= minute_ + tuning::kEvidenceLead;
+  if (!is_longer && urgent == (dispute.rank != kNotUrgent)) return;
+  const bool pooled = std::holds_alternative<Position>(dispute.rival);
   dispute.told = dispute.until;
-  log_.erase(std::exchange(dispute.place, end_++));
-  log_.emplace_hint(log_.end(), dispute.place, contest);
-  if (!std::holds_alternative<Position>(dispute.rival)) release_at_ = kLongAgo;
+  log_[dispute.rank].erase(std::exchange(dispute.place, end_++));
+  dispute.rank = !urgent ? kNotUrgent : pooled ? kBetweenEntries : kOnlyAsEvidence;
+  log_[dispute.rank].emplace_hint(log_[dispute.rank].end(), dispute.place, contest);
+  if (!pooled) release_at_ = kLongAgo;
 }
 
 bool DisputeLog::stands(const Dispute& dispute) const {
@@ -105,28 +128,34 @@ bool DisputeLog::stands(const Dispute& dispute) const {
          (pooled == nullptr || unsettled(*pooled));
 }
 
-void DisputeLog::sweep(std::size_t count) {
-  for (; count > 0; --count) {
-    const auto line = log_.upper_bound(swept_);
-    if (line == log_.end()) return void(swept_ = 0);
-    const auto [place, contest] = *line;
-    swept_ = place;
-    const auto dispute = disputes_.find(contest);
-    if (stands(dispute->second)) {
-      publish_if_due(contest, dispute->second);
-      continue;
+void DisputeLog::look_again(wire::Contest contest) {
+  const Minute lasts = until(contest);
+  if (const auto lowest = lowest_.find(contest.sender);
+      lasts < minute_ && lowest != lowest_.end() && lowest->second == contest.conflict_key)
+    lowest_.erase(lowest);
+  Dispute& dispute = disputes_.at(contest);
+  if (lasts != 0) return publish_if_due(contest, dispute);
+  bytes_ -= size_of(dispute.rival);
+  log_[dispute.rank].erase(dispute.place);
+  disputes_.erase(contest);
+}
+
+void DisputeLog::sweep(std::size_t share) {
+  for (std::size_t rank = 0; rank < kRanks; ++rank) {
+    for (std::size_t count = disputes_.size() / share + 1; count > 0; --count) {
+      const auto line = log_[rank].upper_bound(swept_[rank]);
+      swept_[rank] = line == log_[rank].end() ? 0 : line->first;
+      if (line == log_[rank].end()) break;
+      look_again(line->second);
     }
-    bytes_ -= size_of(dispute->second.rival);
-    disputes_.erase(dispute);
-    log_.erase(line);
   }
 }
 
 std::vector<wire::Contest> DisputeLog::review(Now now) {
   // The policy has forgotten what seemed to have expired, so that must be fetched again.
   if (now.minute < minute_) {
-    swept_ = 0;
-    sweep(log_.size());
+    swept_ = {};
+    sweep(1);
   }
   minute_ = now.minute;
   ripe_end_ = context_.arrivals.end_at(now.time - context_.settings.grace);
@@ -146,7 +175,7 @@ std::vector<wire::Contest> DisputeLog::review(Now now) {
     if (oldest != loose_.end() && counts_as_rival(oldest->second.header().expiry, minute_)) break;
     loose_.erase(*loose_order_.pop());
   }
-  sweep(log_.size() / (tuning::kPromisedSpread / tuning::kReviewInterval) + 1);
+  sweep(tuning::kUsualSpread / tuning::kReviewInterval);
   if (released_ < end_ && now.time >= release_at_) {
     released_ = end_;
     release_at_ = now.time + context_.settings.tally_period;
@@ -202,9 +231,10 @@ bool DisputeLog::has_evidence_against(const RawTx& spend) const {
   return evidence != nullptr && chain_.rival_in(*evidence, spend);
 }
 
-std::uint64_t DisputeLog::read(std::uint64_t from, std::uint64_t to, wire::Disputes& page) const {
-  for (auto line = log_.lower_bound(from); line != log_.end() && line->first < to; ++line) {
-    if (page.disputes.size() == wire::kMaxDisputes) return line->first;
+std::uint64_t DisputeLog::read(Rank rank, std::uint64_t from, std::uint64_t to, wire::Disputes& page) const {
+  const std::size_t most = rank == kNotUrgent ? wire::kMaxWanted : wire::kMaxDisputes;
+  for (auto line = log_[rank].lower_bound(from); line != log_[rank].end() && line->first < to; ++line) {
+    if (page.disputes.size() >= most) return line->first;
     const Dispute& dispute = disputes_.at(line->second);
     if (stands(dispute) && !std::holds_alternative<std::monostate>(dispute.rival))
       page.disputes.push_back({line->second, dispute.until});

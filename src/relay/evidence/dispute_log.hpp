@@ -13,14 +13,20 @@
 // only once what peers were told has under `tuning::kEvidenceLead` minutes left. So a cheat can make an entry
 // cost each node that many pieces at once, and then one a minute. He needs funds for each entry, as ever.
 //
+// A shop notices a queue of evidence only if it holds the entries: see evidence_flow.hpp. But a cheat can
+// make disputes that one node alone has. So those that may end a shop's cover are *urgent*, and wait for no
+// others. Only a sender's lowest can be, and only if the policy says that it may be covered. Every pool takes
+// such an entry. The log has a part for each rank, and a dispute changes its part within
+// `tuning::kUsualSpread`.
+//
 // Nothing here sees a stem, or an entry that was set aside from the start, which may be an own payment. An
 // entry counts only after `Settings::grace`, so peers learn nothing that the fluff has not long told them. By
 // then most of them have had both spends, and ask for nothing.
 //
 // A dispute takes about 200 bytes. Rivals that the pool lacks take an eighth of the pool's size, or 12 MiB.
-// Beyond that they still end a cover here, and are not passed on. So shops show no count once that room
-// is nearly full. The last `tuning::kMostLooseRivals` bodies
-// that had no entry are kept in case one comes.
+// Urgent ones have 12 MiB more. Beyond that they still end a cover here, and are not passed on. So shops show
+// no count once that much is nearly full. The last `tuning::kMostLooseRivals` bodies that had no entry are
+// kept in case one comes.
 //
 // Making a piece of evidence costs about as much as checking a signature, and every peer may ask. So the
 // newest pieces are kept, up to `tuning::kMostEvidenceKept`.
@@ -30,6 +36,7 @@
 #include <functional>
 #include <map>
 
+#include "larkspur/policy.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/links/context.hpp"
 
@@ -42,7 +49,11 @@ class DisputeLog {
     Minute expiry = 0;
   };
 
-  DisputeLog(Context context, const Chain& chain);
+  // The first two are urgent. A rival that is in the pool also travels as a payment.
+  enum Rank : std::uint8_t { kOnlyAsEvidence, kBetweenEntries, kNotUrgent, kRanks };
+
+  // The policy may be made later, but before any call other than `contested` and `reopened`.
+  DisputeLog(Context context, const Chain& chain, const std::unique_ptr<Policy>& policy);
 
   // Evidence ends a cover, and nothing is covered on an open ledger.
   bool in_use() const {
@@ -74,6 +85,8 @@ class DisputeLog {
   // Looks at the pool, and notes any dispute that it finds there.
   Held look_at(const wire::Contest& contest);
   Minute until(const wire::Contest& contest) const;
+  // Whether a dispute that lasts until then is urgent, or would be.
+  bool is_urgent(const wire::Dispute& dispute) const;
   struct Piece {
     Bytes bytes;                 // empty if there is none
     bool made_to_order = false;  // and not kept
@@ -89,8 +102,9 @@ class DisputeLog {
   // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom
   // news, so those are let out together, once in each tally period.
   std::uint64_t end() const { return released_; }
-  // Adds the lines from `from` up to `to` while the page has room. Returns where it stopped.
-  std::uint64_t read(std::uint64_t from, std::uint64_t to, wire::Disputes& page) const;
+  // Adds this rank's lines from `from` up to `to` while the page has room. Returns where it stopped. What is
+  // not urgent gets a short page, since the peer may have to pay for it before it can ask for the next.
+  std::uint64_t read(Rank rank, std::uint64_t from, std::uint64_t to, wire::Disputes& page) const;
 
  private:
   // It is nothing if there was no room for it.
@@ -101,6 +115,7 @@ class DisputeLog {
     Minute until = 0;
     Minute told = 0;  // `until`, when it took its place
     std::uint64_t place = 0;
+    Rank rank = kNotUrgent;
     std::uint8_t pieces_made = 0;  // it has two
   };
   struct Ripening {
@@ -115,16 +130,21 @@ class DisputeLog {
   void improve(const wire::Contest& contest, Entry entry, Rival rival, Minute expiry);
   void publish_if_due(const wire::Contest& contest, Dispute& dispute);
   bool stands(const Dispute& dispute) const;
-  void sweep(std::size_t count);
+  // Looks at this share of the log, as 1 in so many.
+  void sweep(std::size_t share);
+  void look_again(wire::Contest contest);
 
   Context context_;
   const Chain& chain_;
+  const std::unique_ptr<Policy>& policy_;
   boost::unordered_flat_map<wire::Contest, Dispute, SaltedHasher> disputes_;
-  std::map<std::uint64_t, wire::Contest> log_;
+  std::array<std::map<std::uint64_t, wire::Contest>, kRanks> log_;
+  // For each sender, the lowest conflict key whose dispute has not expired, as far as has been noticed.
+  boost::unordered_flat_map<Sender, std::uint64_t, SaltedHasher> lowest_;
   std::uint64_t end_ = 1;
   std::uint64_t released_ = 1;
   Time release_at_ = kLongAgo;
-  std::uint64_t swept_ = 0;  // a place
+  std::array<std::uint64_t, kRanks> swept_{};  // places
   std::size_t bytes_ = 0;
   boost::unordered_flat_map<wire::Contest, RawTx, SaltedHasher> loose_;
   Fifo<wire::Contest> loose_order_;

@@ -7,7 +7,8 @@ namespace larkspur {
 void EvidenceFeed::receive(PeerId peer, const wire::GetDisputes& question) {
   Reader& reader = readers_[peer];
   context_.budgets.charge_waste(peer, wire::kFrameOverhead + 2);
-  (question.again ? reader.wants_list : reader.wants_page) = true;
+  reader.wants_page |= !question.again;
+  for (Progress& rank : reader.ranks) rank.wants_list |= question.again;
   if (owes(peer)) context_.links.wake(peer, Lane::kFresh);
 }
 
@@ -23,9 +24,10 @@ void EvidenceFeed::receive(PeerId peer, const wire::GetEvidence& question) {
 
 bool EvidenceFeed::owes_page(PeerId peer) const {
   const Reader& reader = readers_[peer];
-  const bool lists = reader.wants_list || reader.listed < reader.list_end;
-  return reader.wants_page &&
-         (reader.cursor < log_.end() || (lists && context_.budgets.can_spare(peer, Flow::kGiven)));
+  return reader.wants_page && std::ranges::any_of(reader.ranks, [&](const Progress& rank) {
+           const bool lists = rank.wants_list || rank.listed < rank.list_end;
+           return rank.cursor < log_.end() || (lists && context_.budgets.can_spare(peer, Flow::kGiven));
+         });
 }
 
 bool EvidenceFeed::owes_evidence(PeerId peer) const {
@@ -73,16 +75,19 @@ std::optional<wire::Message> EvidenceFeed::poll_transmit(PeerId peer) {
   if (owes_evidence(peer)) return next_evidence(peer);
   if (!owes_page(peer)) return std::nullopt;
   Reader& reader = readers_[peer];
-  // One that is under way is finished first, or a slow list would never reach its end.
-  if (reader.listed >= reader.list_end && std::exchange(reader.wants_list, false))
-    std::tie(reader.listed, reader.list_end) = std::pair(1, reader.cursor);
   wire::Disputes page;
-  reader.cursor = log_.read(reader.cursor, log_.end(), page);
-  const std::size_t fresh = page.disputes.size();
-  reader.free_pieces = std::min(reader.free_pieces + fresh, tuning::kMostFreeOffers);
-  if (context_.budgets.can_spare(peer, Flow::kGiven))
-    reader.listed = log_.read(reader.listed, reader.list_end, page);
-  context_.budgets.charge(peer, Flow::kGiven, (page.disputes.size() - fresh) * wire::kDisputeSize);
+  for (const auto rank : {DisputeLog::kOnlyAsEvidence, DisputeLog::kBetweenEntries, DisputeLog::kNotUrgent}) {
+    auto& [cursor, listed, list_end, wants_list] = reader.ranks[rank];
+    // One that is under way is finished first, or a slow list would never reach its end.
+    if (listed >= list_end && std::exchange(wants_list, false))
+      std::tie(listed, list_end) = std::pair(1, cursor);
+    const std::size_t before = page.disputes.size();
+    cursor = log_.read(rank, cursor, log_.end(), page);
+    const std::size_t with_fresh = page.disputes.size();
+    reader.free_pieces = std::min(reader.free_pieces + with_fresh - before, tuning::kMostFreeOffers);
+    if (context_.budgets.can_spare(peer, Flow::kGiven)) listed = log_.read(rank, listed, list_end, page);
+    context_.budgets.charge(peer, Flow::kGiven, (page.disputes.size() - with_fresh) * wire::kDisputeSize);
+  }
   if (page.disputes.empty()) return std::nullopt;
   reader.wants_page = false;
   return page;

@@ -32,7 +32,8 @@ EvidenceFetcher::Source& EvidenceFetcher::source_of(PeerId peer) {
 }
 
 void EvidenceFetcher::enqueue(Source& source, Time due, Offer offer) {
-  source.offers.set(due, offer);
+  offer.urgent = log_.is_urgent(offer.dispute);
+  (offer.urgent ? source.urgent_offers : source.other_offers).set(due, offer);
   ++source.queued;
 }
 
@@ -53,7 +54,7 @@ void EvidenceFetcher::receive(Now now, PeerId peer, const wire::Disputes& page) 
   }
   for (const wire::Dispute& dispute : page.disputes) enqueue(source, now.time, {dispute});
   ask_for_evidence(now, peer);
-  if (page.disputes.size() == wire::kMaxDisputes) ask_for_page(now.time, peer);
+  if (page.disputes.size() >= wire::kMaxWanted) ask_for_page(now.time, peer);
 }
 
 void EvidenceFetcher::consider(Now now, PeerId peer, Offer offer, wire::GetEvidence& request) {
@@ -76,18 +77,21 @@ void EvidenceFetcher::consider(Now now, PeerId peer, Offer offer, wire::GetEvide
   if (!is_new && claim->second.until > now.time && may_wait)
     return enqueue(source, claim->second.until, {offer.dispute, true});
   claim->second = {now.time + timeout, peer};
-  source.asked.push({contest, *held.entry});
+  source.asked.push({contest, *held.entry, offer.urgent});
   request.wanted.push_back({contest, entry_at(context_.pool, held.entry->position).id});
 }
 
 void EvidenceFetcher::ask_for_evidence(Now now, PeerId peer) {
   Source& source = *sources_[peer];
   if (!source.asked.empty() || source.queued == 0) return;
-  if (checks_.exceeds(now.time, tuning::kReviewInterval)) return flow_.checks_ran_out(now.time);
+  const bool only_urgent = checks_.exceeds(now.time, tuning::kReviewInterval);
+  if (urgent_news_.exceeds(now.time, tuning::kReviewInterval)) return flow_.checks_ran_out(now.time);
+  if (only_urgent && source.checks_in_vain.exceeds(now.time, tuning::kUsualSpread)) return;
   wire::GetEvidence request;
   for (std::size_t turn = 0; turn < 2 * wire::kMaxDisputes && request.wanted.size() < wire::kMaxWanted;
        ++turn) {
-    const auto offer = source.offers.poll(now.time);
+    auto offer = source.urgent_offers.poll(now.time);
+    if (!offer && !only_urgent) offer = source.other_offers.poll(now.time);
     if (!offer) break;
     --source.queued;
     consider(now, peer, *offer, request);
@@ -120,7 +124,14 @@ bool EvidenceFetcher::take(Now now, PeerId peer, const Asked& asked, Bytes evide
     return false;
   }
   const Minute until = std::min(*expiry, asked.entry.expiry);
-  if (until <= log_.until(asked.contest) || !counts_as_rival(until, now.minute)) return false;
+  const bool is_news = until > log_.until(asked.contest) && counts_as_rival(until, now.minute);
+  if (is_news && log_.is_urgent({asked.contest, until})) {
+    urgent_news_.spend(now.time, tuning::kTimeOfEvidence);
+    flow_.news_came(now.time, wire::kFrameOverhead + 1 + evidence.size());
+  } else if (asked.urgent) {
+    sources_[peer]->checks_in_vain.spend(now.time, std::int64_t{tuning::kAllLinks} * tuning::kTimeOfEvidence);
+  }
+  if (!is_news) return false;
   policy_.set_time(now);
   policy_.disputed({asked.contest, until});
   log_.proven(asked.contest, asked.entry, std::move(evidence), until);
@@ -134,7 +145,6 @@ void EvidenceFetcher::receive(Now now, PeerId peer, wire::Evidence&& evidence) {
   release(peer, asked->contest);
   if (take(now, peer, *asked, std::move(evidence.bytes))) {
     context_.budgets.waive(peer, wire::kWantedSize);
-    flow_.news_came(now.time, bytes);
   } else {
     context_.budgets.charge(peer, Flow::kTaken, bytes, Drop::Why::kUnwanted);
   }
@@ -149,7 +159,7 @@ void EvidenceFetcher::review(Now now, std::span<const wire::Contest> opened) {
   const Minute before = std::exchange(minute_, now.minute);
   if (now.minute < before) start_over();
   const auto earned = static_cast<std::int64_t>(log_.end() - std::exchange(log_end_, log_.end())) +
-                      tuning::kFreeOffersEachReview;
+                      (context_.settings.listens ? tuning::kPublicFreeOffers : tuning::kHomeFreeOffers);
   if (!turns_.empty()) std::ranges::rotate(turns_, turns_.begin() + 1);
   bool any_awaited = false;
   for (const PeerId peer : turns_) {

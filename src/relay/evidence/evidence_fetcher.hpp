@@ -14,7 +14,8 @@
 // to spare. So a cheat can't make an honest peer's offers cost it its link.
 //
 // Checks take a share of the one thread that decides, so all peers together get `tuning::kTimeOfEvidence` for
-// each, and take turns.
+// each, and take turns. Urgent offers go first, and wait only for urgent news. A peer loses that right while
+// it has had over its share of them checked in vain.
 #pragma once
 
 #include "larkspur/chain.hpp"
@@ -52,10 +53,12 @@ class EvidenceFetcher {
   struct Offer {
     wire::Dispute dispute;
     bool has_waited = false;  // for another peer's claim
+    bool urgent = false;
   };
   struct Asked {
     wire::Contest contest;
     DisputeLog::Entry entry;
+    bool urgent = false;
   };
   struct Claim {
     Time until;
@@ -63,7 +66,8 @@ class EvidenceFetcher {
   };
   struct Source {
     boost::unordered_flat_map<wire::Contest, Minute, SaltedHasher> awaited;
-    Timers<Offer> offers;
+    Timers<Offer> urgent_offers, other_offers;
+    TokenBucket checks_in_vain;  // of urgent ones
     std::size_t queued = 0;
     Fifo<Asked> asked;  // answers come in this order
     std::int64_t free_offers = 0;
@@ -91,6 +95,7 @@ class EvidenceFetcher {
   std::vector<PeerId> turns_;                 // the same
   boost::unordered_flat_map<wire::Contest, Claim, SaltedHasher> claims_;
   TokenBucket checks_;
+  TokenBucket urgent_news_;  // of those
   EvidenceFlow flow_;
   std::uint64_t log_end_ = 1;  // at the last review
   Minute minute_ = 0;

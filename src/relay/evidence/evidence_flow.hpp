@@ -4,8 +4,8 @@
 // No node can see another's queue, but what leaves that queue goes on to every node that holds the entries.
 // So each of those sees a steady flow, and withholds its shops' counts by itself. It needs no peer's word.
 //
-// Only checked pieces count. Offers prove nothing, so a peer can't stop a count by making or withholding
-// them.
+// Only checked and urgent pieces count, since no others hold one up. Offers prove nothing, so a peer can't
+// stop a count by making or withholding them.
 #pragma once
 
 #include <algorithm>
