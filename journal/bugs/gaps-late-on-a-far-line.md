@@ -19,8 +19,9 @@ Seconds until the last gap, with four peers, in the relay's test network:
 | 1.2 s, 30,000 | 56 | 40 | 34 | 34 |
 | 1.2 s, 50,000 | 78 | 54 | 43 | 31 |
 
-**What is left.** The last two rows are still late. That is not traced.
+**The last two rows** were still late. A record of one link showed that no listing was ever asked for. That needed 8,192 denials which the peer's budget had yet to forgive.
+It forgives 3,000 a second, and such a line brings hardly more. The node now counts the denials themselves. Round trips of 1 to 1.5 s are in time, with 5,000 to 100,000 ids.
 
 **Cost.** The first batch that does have bodies may come from several peers.
 
-**Test.** `Gaps.ThoseOfAnAbsenceOfAnyLength…`.
+**Test.** `Gaps.ThoseOfAnAbsenceOfAnyLength…` and `Gaps.ThoseOfAnAbsenceAreInTimeAcross…`.

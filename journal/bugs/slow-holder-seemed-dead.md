@@ -12,6 +12,7 @@ Counting part of a message as life was rejected, since a stranger could then hol
 
 **Cost.** About 6 kB each way after such a break. A peer that can't send four payments in 5 s still counts as gone.
 
-**What is left.** Behind 600 ids that nobody has, the short requests ran out on real nodes, and the sales did not come. Their gap said `awaited`.
+**The second cure.** Behind 600 ids that nobody has, the short requests ran out on real nodes, and the sales did not come. Only the holder knows which ids have bodies.
+So it now ends a message at 2 KiB once that has a confirmed payment, and keeps its link even at 5.6 kbit/s. That costs about 1% more bytes in such answers. The short requests stay, for holders of older releases.
 
-**Test.** `Gaps.NoneIsReportedForAHolderThatOneLongAnswer…`.
+**Test.** `Gaps.NoneIsReportedForAHolderThatOneLongAnswer…`, whose holder now acts as an older release does, and `Gaps.AVerySlowHolderDelivers…`.

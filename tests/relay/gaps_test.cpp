@@ -503,8 +503,21 @@ TEST(Gaps, NoneIsReportedForWhatASlowSoleHolderDeliversInTime) {
   }
 }
 
+// As a holder that runs the last release, whose answers have long messages.
+void join_answers(Pipe& pipe) {
+  pipe.tamper = [held = std::vector<RawTx>()](wire::Message& message) mutable {
+    auto* bodies = std::get_if<wire::Bodies>(&message);
+    if (bodies == nullptr) return true;
+    held.insert(held.end(), bodies->transactions.begin(), bodies->transactions.end());
+    const bool goes =
+        bodies->ends_a_request() || held.size() * payment(0).size() >= tuning::kAnswerBatchBytes;
+    if (goes) bodies->transactions = std::exchange(held, {});
+    return goes;
+  };
+}
+
 // The holder's line takes 8 s for its payments. Their block has `unknown` more, which nobody holds.
-std::size_t false_gaps_beside_a_holder_of(std::size_t speed, std::size_t unknown) {
+std::size_t false_gaps_beside_a_holder_of(std::size_t speed, std::size_t unknown, bool older) {
   TestNetwork network;
   const auto paid = payments(0, speed * 8 / payment(0).size());
   TestNode& shop = network.add(home());
@@ -513,21 +526,30 @@ std::size_t false_gaps_beside_a_holder_of(std::size_t speed, std::size_t unknown
   confirm(network, {&shop}, payments(0, paid.size() + unknown));
   TestLink* link = nullptr;
   for (Duration passed{}; passed < kReturn; passed += 250ms) {
-    if (link == nullptr || !link->open) (link = &network.dial(shop, holder))->back.bytes_per_second = speed;
+    if (link == nullptr || !link->open) {
+      (link = &network.dial(shop, holder))->back.bytes_per_second = speed;
+      if (older) join_answers(link->back);
+    }
     network.run(250ms);
   }
   EXPECT_GE(shop.gaps.size() + shop.pool.end(), paid.size() + unknown);
-  EXPECT_TRUE(std::ranges::all_of(shop.gaps, &action::ReportGap::awaited));
+  EXPECT_EQ(network.nobody_was_dropped(), !older);
+  EXPECT_EQ(std::ranges::count(shop.gaps, older, &action::ReportGap::awaited), shop.gaps.size());
   return shop.gaps.size() - unknown;
 }
 
 TEST(Gaps, NoneIsReportedForAHolderThatOneLongAnswerMakesSeemDead) {
   for (const auto& [speed, unknown] : {std::pair{800U, 0U}, {1000, 0}, {1500, 0}, {1000, 100}, {1200, 300}})
-    EXPECT_EQ(false_gaps_beside_a_holder_of(speed, unknown), 0) << speed << " " << unknown;
+    EXPECT_EQ(false_gaps_beside_a_holder_of(speed, unknown, /*older=*/true), 0) << speed << " " << unknown;
 }
 
-TEST(KnownIssue, AVerySlowHolderDeliversAfterManyDenials) {
-  const std::size_t false_gaps = false_gaps_beside_a_holder_of(1000, 1200);
+TEST(Gaps, AVerySlowHolderDeliversAfterManyDenials) {
+  for (const auto& [speed, unknown] : {std::pair{1000U, 1200U}, {700, 600}, {1500, 3000}})
+    EXPECT_EQ(false_gaps_beside_a_holder_of(speed, unknown, /*older=*/false), 0) << speed << " " << unknown;
+}
+
+TEST(KnownIssue, AVerySlowHolderOfAnOlderReleaseDeliversAfterManyDenials) {
+  const std::size_t false_gaps = false_gaps_beside_a_holder_of(1000, 1200, /*older=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(false_gaps, 0), "false_gaps");
 }
 
@@ -572,9 +594,11 @@ TEST(Gaps, ThoseOfAnAbsenceOfAnyLengthAreInTimeOnAFarLine) {
     EXPECT_EQ(gaps_in_time_after_missing(missed, 600ms), missed);
 }
 
-TEST(KnownIssue, TheGapsOfAnAbsenceAreInTimeAcrossRoundTripsOfOverASecond) {
-  ASSERT_EQ(gaps_in_time_after_missing(10'000, 1200ms), 10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps_in_time_after_missing(30'000, 1200ms), 30'000), "gaps_in_time");
+TEST(Gaps, ThoseOfAnAbsenceAreInTimeAcrossRoundTripsOfOverASecond) {
+  for (const Duration round_trip : {1000ms, 1200ms, 1500ms}) {
+    for (const std::uint32_t missed : {5'000, 10'000, 15'000, 20'000, 30'000, 50'000, 100'000})
+      EXPECT_EQ(gaps_in_time_after_missing(missed, round_trip), missed) << round_trip / 1ms;
+  }
 }
 
 TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {

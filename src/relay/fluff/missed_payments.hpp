@@ -134,6 +134,7 @@ class MissedPayments {
     Duration delivers_until{};  // unless it brings another by then
     // Its last answers were empty. Such take no line, so its batches grow, and wait for no other peer's.
     bool denies = false;
+    std::size_t denied = 0;  // ids, since nothing was left to ask it for
     bool may_have_more = false;
     Time asked_at = kLongAgo;
     Duration owes_since{};                         // the answer to `asked`
