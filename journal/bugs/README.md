@@ -117,6 +117,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The judge held a shop's gap against a clock that its node did not go by](judge-went-by-an-overruled-clock.md)
 - [A shop's count ran while the evidence against it was queued](queued-evidence.md)
 - [Decoys that no shop held kept a rival's evidence back](decoys-that-no-shop-holds.md)
+- [A node that booted with a wrong clock was as good as a partition](booted-node-was-a-partition.md)
 - [An outbox file whose first write was torn stayed for ever](torn-outbox-file-stayed.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)

@@ -36,7 +36,7 @@ An outside check of the second version, on real nodes, found five more.
 | A clock 3 minutes slow refused everything after a boot in a halt. | Up to 5 minutes, the block's time is used. |
 
 **Left open.** A node that has just booted with a wrong clock still takes from peers by that clock, until its first blocks. It says that it is deaf, but only nodes that have dialled it listen.
-If none on the shop's side has, it is as good as down, and the shop is behind a partition. Taking whatever may be valid would have a right clock accept expired payments.
+If none on the shop's side has, it is as good as down, and the shop is behind a partition. Taking whatever may be valid would have a right clock accept expired payments. It has since learnt to [go by its peers](booted-node-was-a-partition.md).
 
 **Cost.** After a boot, wallets are refused until the chain posts its newest block. The lab's judge allows that until a node's first blocks. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
 

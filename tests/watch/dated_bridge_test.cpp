@@ -113,18 +113,52 @@ TEST(DatedBridge, ANodeVouchesForNothingAfterABootUntilBlocksBearItsTimeOut) {
   EXPECT_GE(town.longest_count(30s) / 1ms, 10'000);
 }
 
-// Nobody on the shop's side has dialled it, so its silence is no more than that of a node which is down.
-TEST(KnownIssue, NoShopShipsWhileAStrangerThatHasJustBootedIsTheOnlyWayAcross) {
+// Nobody on the shop's side has dialled it, so nobody there hears that it is deaf.
+TEST(DatedBridge, NoShopShipsWhileAStrangerThatHasJustBootedIsTheOnlyWayAcross) {
+  for (const auto& [error, life] : {kWrongClocks[0], kWrongClocks[1], {180, 30}, {-180, 65}}) {
+    DatedBridge town;
+    town.between.clock_error = error;
+    town.between_hears_blocks = false;
+    town.boot_between();
+    town.cheat(life);
+    EXPECT_LT(town.longest_count(20s) / 1ms, 3000) << error;
+    town.between_hears_blocks = true;
+    town.longest_count(30s);
+    EXPECT_TRUE(town.line.no_rival_is_covered()) << error;
+  }
+}
+
+TEST(KnownIssue, NoShopShipsWhileAHostilePeerBearsOutThatStrangersClock) {
   DatedBridge town;
   town.between.clock_error = 10;
   town.between_hears_blocks = false;
   town.boot_between();
+  town.network.say(town.network.script(town.between, Direction::kOutbound), wire::Clock{kToday + 10});
   town.cheat(7);
   const auto count_ms = town.longest_count(20s) / 1ms;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
-  town.between_hears_blocks = true;
-  town.longest_count(30s);
-  EXPECT_TRUE(town.line.no_rival_is_covered());
+}
+
+TEST(DatedBridge, OneHonestPeerKeepsLiarsFromMovingARightClockAndLiarsAloneDeleteNothing) {
+  for (const Minute lie : {Minute{0}, kToday - 5, kToday + 100, Minute{UINT32_MAX}}) {
+    for (const bool has_honest_peer : {true, false}) {
+      DatedBridge town;
+      const RawTx payment = spend(kCheat, 0);
+      town.network.inject(town.between, {payment});
+      town.between_hears_blocks = false;
+      town.boot_between();
+      if (!has_honest_peer) town.line.cut();
+      for (TestLink* liar : town.network.scripts(town.between, Direction::kOutbound, 7))
+        town.network.say(*liar, wire::Clock{lie});
+      town.longest_count(has_honest_peer ? 2s : 130s);
+      const Now now = town.network.now(town.between);
+      EXPECT_EQ(town.between.relay->agreed(now).minute == now.minute, has_honest_peer || lie < kToday) << lie;
+      EXPECT_TRUE(town.between.relay->clock(now).in_doubt);
+      town.between_hears_blocks = true;
+      town.longest_count(2s);
+      EXPECT_EQ(fate(town.between, payment), Fate::kOpen) << lie;
+    }
+  }
 }
 
 // The clock is too little off for blocks to overrule it, and turns away only the rivals. A piece of evidence

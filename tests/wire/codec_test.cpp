@@ -57,6 +57,7 @@ std::vector<Example> examples() {
       {Pulse{258, 3, 4, 5, {ShortId{6}}}, joined("1b 02010000 03000000 04 05 01 06000000")},
       {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
+      {Clock{258, 59}, joined("19 02010000 3b")},
       {Height{258}, joined("18 0201000000000000")},
       {GetListing{true, 3}, joined("20 01 03")},
       {Listing{true, {LongId{6}}}, joined("21 01 01 0600000000000000")},

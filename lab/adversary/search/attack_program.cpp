@@ -24,6 +24,7 @@ MessageType message_type(std::uint8_t byte) {
   // The later types share one place, so that a new one changes few of the programs that seeds stand for.
   constexpr std::size_t kShared = kTypeOf<GetDoubts>;
   if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
+  if (byte == 134) return kTypeOf<wire::Clock>;
   if (byte == 131) return kTypeOf<GetListing>;
   if (byte == 130) return kTypeOf<Listing>;
   if (byte == 209) return kTypeOf<GetGateway>;

@@ -5,10 +5,8 @@
 namespace larkspur {
 namespace {
 
-Duration offset_of(Time now, Duration unix_time) { return unix_time - now.time_since_epoch(); }
-
-Duration offset_of(Now now) {
-  return offset_of(now.time, std::chrono::minutes(now.minute) + std::chrono::seconds(now.second));
+Duration offset_at(Time now, Duration unix_time) {
+  return std::min(unix_time, tuning::kLatestChainTime) - now.time_since_epoch();
 }
 
 Minute minute_by(Duration offset, Time now) { return Now::at(now, now.time_since_epoch() + offset).minute; }
@@ -26,7 +24,7 @@ AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory,
       followed_(offset_of(wall)),
       believed_(followed_),
       reckoning_(holds_nothing && !dated_ ? followed_
-                                          : offset_of(wall.time, std::chrono::minutes(memory.minute))),
+                                          : offset_at(wall.time, std::chrono::minutes(memory.minute))),
       believed_from_(wall.time),
       on_trust_until_(wall.time + probation_),
       step_stands_at_(on_trust_until_) {
@@ -37,6 +35,23 @@ AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory,
   }
   followed_ = offset_of(read(wall));
   follow(wall);
+}
+
+AgreedClock::Offset AgreedClock::offset_of(Now now) {
+  return offset_at(now.time, std::chrono::minutes(now.minute) + std::chrono::seconds(now.second));
+}
+
+std::optional<AgreedClock::Offset> AgreedClock::by_peers(Now wall) const {
+  if (!peers_) return std::nullopt;
+  const Offset own = offset_of(read_alone(wall));
+  const Offset nearest = std::clamp(own, peers_->first, peers_->second);
+  const bool is_possible = nearest + tuning::kClocksAgree >= reckoning_;
+  return is_possible && !within(tuning::kClocksAgree, own, nearest) ? std::optional(nearest) : std::nullopt;
+}
+
+Now AgreedClock::read_with_peers(Now wall) const {
+  const auto offset = by_peers(wall);
+  return offset ? Now::at(wall.time, wall.time.time_since_epoch() + *offset) : read_alone(wall);
 }
 
 bool AgreedClock::disagrees(Now wall) const {
@@ -64,8 +79,7 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
   if (fresh && (blocks_.size() == tuning::kDatingBlocks || (!time && !blocks_.empty())))
     blocks_.erase(blocks_.begin());
   if (time) {
-    const Offset offset =
-        offset_of(wall.time, std::min<Duration>(time->time_since_epoch(), tuning::kLatestChainTime));
+    const Offset offset = offset_at(wall.time, time->time_since_epoch());
     if (!dated_) reckoning_ = std::min(reckoning_, offset);  // it has rested on the wall clock alone
     if (!fresh && was_borne_out_ &&
         offset > std::max(offset_of(read(wall)), *passed_) + tuning::kClocksAgree) {
@@ -110,7 +124,8 @@ bool AgreedClock::follow(Now wall) {
   }
   stands_ = stands(wall);
   overruled_ = overruled(wall);
-  const Offset offset = overruled_ ? *chain_ : offset_of(wall);
+  if (!in_doubt()) peers_.reset();
+  const Offset offset = by_peers(wall).value_or(overruled_ ? *chain_ : offset_of(wall));
   confirmed_ = stands_ && within(tuning::kClocksAgree, offset, *chain_);
   const auto leaps_from = [&](Offset earlier) { return offset > earlier + tuning::kClockLeap; };
   const auto steps_from = [&](Offset earlier) { return offset > earlier + tuning::kChainTimeJitter; };
@@ -140,7 +155,7 @@ bool AgreedClock::follow(Now wall) {
 }
 
 AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
-  const Now now = read(wall);
+  const Now now = read_alone(wall);
   const ExpiryRange usual = ExpiryRange::from_wallet(now.minute);
   if (!expects_time() || stands(wall)) return {usual, usual};
   if (is_contested(wall)) {

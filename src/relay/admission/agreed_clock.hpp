@@ -26,7 +26,10 @@
 // comes back if the time does. A leap hides nothing for two minutes, unless blocks bear it out. A start
 // hides at once, or each restart would take back the answer `expired`.
 //
-// Peers have no say in any of this.
+// A node in doubt must still pass on what is valid, since it may be the only way to a shop. So if its
+// outbound peers' clocks are all over a minute to one side of its own, it goes by the nearest. One honest
+// peer is then enough to keep it from going wrong. Peers bear nothing out, and have no say in what can't be
+// undone.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -39,14 +42,18 @@ namespace larkspur {
 
 class AgreedClock {
  public:
+  // A clock is kept as its *offset*: the Unix time at which the monotonic clock showed zero.
+  using Offset = Duration;
+  static Offset offset_of(Now now);
+
   // Without chain time, a node that starts with no pool entry and no block has nothing to lose by its wall
   // clock.
   AgreedClock(Now wall, const Settings& settings, ClockMemory memory = {}, bool holds_nothing = false);
 
   // The time to go by.
-  Now read(Now wall) const {
-    return overruled(wall) ? Now::at(wall.time, wall.time.time_since_epoch() + *chain_) : wall;
-  }
+  Now read(Now wall) const { return in_doubt() && peers_ ? read_with_peers(wall) : read_alone(wall); }
+  // The lowest and highest of the outbound peers' clocks.
+  void hear_peers(Offset lowest, Offset highest) { peers_ = {lowest, highest}; }
   // A block has come. Any but a `fresh` one shows only that its time has passed.
   void hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh, bool repeats_newest = false);
   // Call it several times a second. Returns whether `expired` or `memory` has changed.
@@ -70,9 +77,11 @@ class AgreedClock {
   ClockStatus status(Now wall) const;
 
  private:
-  // A clock is kept as its *offset*: the Unix time at which the monotonic clock showed zero.
-  using Offset = Duration;
-
+  Now read_alone(Now wall) const {
+    return overruled(wall) ? Now::at(wall.time, wall.time.time_since_epoch() + *chain_) : wall;
+  }
+  Now read_with_peers(Now wall) const;
+  std::optional<Offset> by_peers(Now wall) const;
   bool overruled(Now wall) const { return chain_ && disagrees(wall); }
   bool disagrees(Now wall) const;
   bool expects_time() const { return dated_ && needs_blocks_; }
@@ -93,9 +102,10 @@ class AgreedClock {
   bool has_quorum_ = false;
   bool was_borne_out_ = false;  // chain time, by a quorum or by the wall clock
   bool stands_ = false;
-  Time newest_since_ = kNever;    // since when the chain has called one block its newest
-  std::optional<Offset> passed_;  // by the blocks, the time is no earlier than this
-  bool dated_;                    // the chain gives its time, as far as is known
+  Time newest_since_ = kNever;                      // since when the chain has called one block its newest
+  std::optional<Offset> passed_;                    // by the blocks, the time is no earlier than this
+  bool dated_;                                      // the chain gives its time, as far as is known
+  std::optional<std::pair<Offset, Offset>> peers_;  // in this spell of doubt
   bool overruled_ = false;
   bool confirmed_ = false;
 
