@@ -301,6 +301,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## Catching up was slow, stuck or incomplete
 
+- [A returning node did not begin with all that was on its way when it left](left-off-in-a-spike.md)
+- [A third empty start at one address was starved](third-empty-start.md)
 - [A fresh payment waited 20 s behind a backlog](fresh-behind-a-backlog.md)
 - [A payment that is due in ten seconds waits in a backlog](due-payment-in-a-backlog.md)
 - [Nodes that returned on long links refused wallets, and were slow to finish catching up](far-returns.md)
@@ -344,6 +346,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 ## A sender waited too long, or sent too often
 
 - [Wallets are refused while both first hops are away](first-hop-away.md)
+- [Wallets were refused after a heal at the peak](refused-after-a-heal.md)
+- [Chance got quiet and steady wallets refused](refused-by-chance.md)
 - [One hostile peer could make a sender wait for ever](endless-hold.md)
 - [A sender's ration of launches had no end, and two peers could impose it](endless-ration.md)
 - [A sender's waits were not counted against one deadline](senders-deadline.md)

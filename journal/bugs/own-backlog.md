@@ -18,14 +18,9 @@ The simulator shows it too. One home node takes 400 payments a second, and is cu
 | 120 s | 25 | 1 | 1,162 | in time |
 | 120 s | 200 | 1 | 2 | in time |
 
-**Cause.** When its links return, the node puts its whole outbox into the stem queues at once. Two of them then hold more than can leave in 1.5 s, so `StemQueues::congested` is true.
-That is meant to catch wallets that send more than the upload carries. It can't tell them from a backlog.
-We counted the reasons for refusal, on real nodes and in the simulator. It was this one every time, and never the wallet window or the overload cap.
-
-`StemQueues` does excuse what has piled up in a partition. But it does so for 4 s, and only if the stems waited on a link that outlasted the cut.
-
-The sender [no longer launches that backlog itself](backlog-launched-by-its-sender.md). After the cut of 40 s it is late because it barely fits: 4.8 MB take nearly 8 s of the 10.
-Fresh stems share the backlog's queues. That probably makes them late, but we could not trace a run in which they were.
+**Cause.** After the cut of 40 s the backlog barely fits. The first link is back after 0.3 s, the node waits 1.7 s for its usual hop, and 5 MB then fill the upload for 8 s. The last are 0.7 s late.
+Nothing is sent twice, and the sender [launches none](backlog-launched-by-its-sender.md). A shorter wait would show the payments to further hops.
+A fresh payment would only add to that queue, so it is refused. [A backlog that fits](refused-after-a-heal.md) no longer gets modest wallets refused, and that page has three more attempts. The table is from before both changes.
 
 **What was tried.** We ignored `congested` for 10 s after the first link returns. Nothing was refused then, but more was late. After the cut of 40 s the slowest payment took 14.3 s, and not 13.0.
 On the first seed 3,344 were late, and not 2,240. A refused wallet knows to try again, and a late one knows nothing, so this was not kept.

@@ -59,7 +59,9 @@ void Overload::review(Time now, const Signs& signs) {
   if (!spell_) cap_->rate = cap_->allowed;
   cap_->shut = cut_off && demand_.per_second() > tuning::kSteadyWallets * cap_->allowed;
   if (begins && demand_.per_second() > cap_->allowed) {
-    credit_ = 0;  // they have had their burst
+    // They have had that much of their burst. A steady wallet is over its rate by chance, and only a little.
+    const double had = (demand_.per_second() - cap_->allowed) * in_seconds(tuning::kLagShows);
+    credit_ = std::max(0.0, tuning::kWalletBurst - had);
     credited_at_ = now;
   }
 }

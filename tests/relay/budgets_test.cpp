@@ -147,6 +147,48 @@ TEST(Budget, HangingUpAndDiallingAgainDrawsNoMoreCopiesOfThePool) {
   EXPECT_LT(drawn, (tuning::kCopiesExcused * 1000 * 300 + saved_up(1000)) * 110 / 100);
 }
 
+TEST(Budget, EveryEmptyStartAtOneAddressCatchesUpInTime) {
+  TestNetwork network;
+  const auto backlog = payments(0, 10'000);
+  TestNode& node = network.add(listening(), backlog);
+  const auto served_in_time = [&](std::uint64_t address) {
+    TestLink& link = network.script(node, Direction::kInbound, address, /*listens=*/false);
+    std::size_t served = 0;
+    const auto ask = [&] { network.say(link, request_for(payments(served, 100))); };
+    link.hears = [&](const wire::Message& message) {
+      const auto* bodies = std::get_if<wire::Bodies>(&message);
+      if (bodies == nullptr || bodies->transactions.empty()) return;
+      served += bodies->transactions.size();
+      if (served % 100 == 0 && served < backlog.size()) ask();
+    };
+    ask();
+    network.run_until([&] { return served == backlog.size(); }, tuning::kPromisedCatchUp);
+    network.hang_up(link);
+    return served;
+  };
+  for (int start = 1; start <= 6; ++start) ASSERT_EQ(served_in_time(7), backlog.size()) << start;
+  EXPECT_EQ(served_in_time(8), backlog.size());
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST(Budget, ALinkThatReturnsGetsOnlyOneMoreCopyOfThePoolHoweverLongItAsks) {
+  TestNetwork network;
+  const auto held = payments(0, 5000);
+  TestNode& node = network.add(listening(), held);
+  network.hang_up(network.script(node, kInbound, 77));
+  TestLink& link = network.script(node, kInbound, 77);
+  const wire::Request request = request_for(payments(0, 500));
+  link.hears = [&](const wire::Message& message) {
+    const auto* bodies = std::get_if<wire::Bodies>(&message);
+    if (bodies != nullptr && bodies->ends_a_request()) network.say(link, request);
+  };
+  network.say(link, request);
+  network.run(40s);
+  EXPECT_NEAR(link.out.bytes,
+              (tuning::kCopiesExcused + 1) * 5000 * 300 + saved_up(2 * 5000) + 40 * tuning::kPublicAllowance,
+              200'000);
+}
+
 TEST(Budget, HonestPeersKeepTheirLinksAtThreeTimesThePeakWithWrongClocksAndSlowLinks) {
   TestNetwork network;
   TestNode& source = network.add(listening());

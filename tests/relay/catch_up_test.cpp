@@ -220,6 +220,27 @@ TEST(CatchUp, BringsWhatArrivedJustBeforeTheLinksOpenedAheadOfTheBacklog) {
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == 20'500; }, kAllowed - 4s));
 }
 
+// Those are due 10 s after their senders return. The rate has fallen since, so it says nothing of how many
+// they are.
+TEST(CatchUp, BeginsWithWhatWasOnItsWayWhenTheNodeLeftInASpike) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  network.run(kSettle);
+  for (std::uint64_t first = 0; first < 20'000; first += 100) {
+    network.inject(peer, payments(first, 100));
+    network.run(100ms);
+  }
+  network.run(kPromised);
+  auto held = payments(0, 2000);
+  held.erase(held.begin() + 1700);
+  TestNode& node = network.add(home(), held);
+  network.dial(node, peer).back.bytes_per_second = 250'000;
+  network.run(kPromised);
+  ASSERT_LT(node.pool.count(), 12'000);
+  EXPECT_TRUE(node.has(payment(1700)));
+  EXPECT_TRUE(node.has(payments(2000, 2500)));
+}
+
 TEST(CatchUp, HasEachPeerListAndSupplyItsOwnPartOfALargeBacklog) {
   const auto all = history(20'000);
   TestNetwork network;

@@ -39,33 +39,6 @@ TEST(KnownIssue, GapsAreInTimeAfterALongAbsenceThoughNoPeerGivesListings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), kMissed), "shop.gaps");
 }
 
-// A public node serves an address two bodies for each entry, over all its links.
-TEST(KnownIssue, AThirdEmptyStartAtOneAddressCatchesUpInTime) {
-  TestNetwork network;
-  const auto backlog = payments(0, 10'000);
-  TestNode& node = network.add(listening(), backlog);
-  const auto served_in_time = [&](std::uint64_t address) {
-    TestLink& link = network.script(node, Direction::kInbound, address, /*listens=*/false);
-    std::size_t served = 0;
-    const auto ask = [&] { network.say(link, request_for(payments(served, 100))); };
-    link.hears = [&](const wire::Message& message) {
-      const auto* bodies = std::get_if<wire::Bodies>(&message);
-      if (bodies == nullptr || bodies->transactions.empty()) return;
-      served += bodies->transactions.size();
-      if (served % 100 == 0 && served < backlog.size()) ask();
-    };
-    ask();
-    network.run_until([&] { return served == backlog.size(); }, kReturn);
-    network.hang_up(link);
-    return served;
-  };
-  ASSERT_EQ(served_in_time(7), backlog.size());
-  ASSERT_EQ(served_in_time(7), backlog.size());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_in_time(7), backlog.size()), "served_in_time");
-  EXPECT_EQ(served_in_time(8), backlog.size());
-  EXPECT_TRUE(network.nobody_was_dropped());
-}
-
 TEST(KnownIssue, PeersThatFeignLagGetNoWalletRefused) {
   const auto refused_beside = [](std::size_t liars) {
     Star star(home(), 4);

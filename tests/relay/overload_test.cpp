@@ -242,5 +242,23 @@ TEST(Overload, AQuietWalletIsNotRefusedHoweverOthersFloodTheNetwork) {
   EXPECT_EQ(network.refused, 0);
 }
 
+// Their payments come at random, and not evenly as those of `Steady` do. A rush begins after 10 s.
+TEST(Overload, ChanceGetsNeitherAQuietNorASteadyWalletRefusedInARush) {
+  for (const unsigned per_second : {15, 375}) {
+    for (std::uint8_t seed = 1; seed <= 100; ++seed) {
+      Random random({seed});
+      Overload overload(Time{}, Settings{});
+      int refused = 0;
+      for (Duration since{}; since < 14s; since += 1ms) {
+        refused += random.below(1000) < per_second && !overload.admit(Time{} + since) ? 1 : 0;
+        if (since % tuning::kPulseInterval != 0ms) continue;
+        overload.review(Time{} + since,
+                        since < 10s ? Overload::Signs{3000} : Overload::Signs{9000, 500ms, 500ms});
+      }
+      EXPECT_EQ(refused, 0) << per_second << " a second, seed " << +seed;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace larkspur

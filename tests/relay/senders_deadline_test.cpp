@@ -339,6 +339,38 @@ TEST(OwnUpload, WalletsThatSendMoreThanItCarriesAreRefusedTheSurplusAndTheRestIs
   EXPECT_EQ(world.launched_copies(), 0);
 }
 
+// An outage holds back as much as the upload carries in that time.
+void hold_back(ThinUpload& world, Duration backlog) {
+  for (TestLink* link : world.links) world.network.hang_up(*link);
+  for (const RawTx& raw : payments(1'000'000, world.line.bytes_per_second * backlog / 300s))
+    ASSERT_TRUE(world.network.submit(world.sender, raw));
+  world.run(1s);
+  for (std::size_t index = 0; index < world.links.size(); ++index) {
+    world.links[index] = &world.network.dial(world.sender, *world.others[index]);
+    world.links[index]->out.line = &world.line;
+  }
+}
+
+TEST(OwnUpload, WhatAnOutageHeldBackGetsNoWalletRefusedWhosePaymentCanBeInTimeBehindIt) {
+  ThinUpload world(120'000);
+  hold_back(world, 5s);
+  world.pay(10ms, 12s);
+  world.run(kPromised);
+  EXPECT_EQ(world.refused, 0);
+  EXPECT_EQ(world.late, 0);
+  EXPECT_EQ(world.launched_copies(), 0);
+}
+
+TEST(OwnUpload, WalletsThatSendTooMuchAfterAnOutageAreStillRefusedAndTheRestIsInTime) {
+  ThinUpload world(120'000);
+  hold_back(world, 4s);
+  world.pay(2ms, 15s);
+  for (int step = 0; step < 100; ++step) world.run(100ms);
+  EXPECT_GT(world.refused, 0);
+  EXPECT_EQ(world.late, 0);
+  EXPECT_EQ(world.launched_copies(), 0);
+}
+
 // No public node is short of upload here, and none must keep another in that belief.
 TEST(PublicUpload, IsNotLimitedAllOverANetworkWhoseRoutesHaveGrownLonger) {
   ThinUpload world(600'000);

@@ -144,15 +144,12 @@ TEST(Faults, APartitionAtThePeakDoesNotPassForAFullUpload) {
   EXPECT_EQ(of_a_partition_at_the_peak(1).total(), 0);
 }
 
-// Another seed still shows that bug.
 TEST(Faults, ASeedThatGotWalletsRefusedAfterAHealAtThePeakNoLongerDoes) {
   EXPECT_EQ(of_a_partition_at_the_peak(3).total(), 0);
 }
 
-TEST(KnownIssueOfARush, AfterAHealAtThePeakNoWalletIsRefusedAndNoBodyIsSentTwice) {
-  const Violations found = of_a_partition_at_the_peak(4);
-  EXPECT_EQ(found.total(), found.count(Broken::kRefusedNeedlessly));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.total(), 0), "found");
+TEST(Rush, AfterAHealAtThePeakNoWalletIsRefusedAndNoBodyIsSentTwice) {
+  EXPECT_EQ(of_a_partition_at_the_peak(4).total(), 0);
 }
 
 }  // namespace

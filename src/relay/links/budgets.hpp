@@ -20,7 +20,11 @@
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // credit for what we take from the peer, and one for what we give it. So helping a peer never stops us from
 // hearing it. While a credit is below zero we ask for nothing, or answer nothing. A peer that goes on
-// sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
+// sending regardless is dropped. An address keeps its debts, so a new link gains it nothing at once.
+//
+// But the node at that address may have lost its disk, or be another. So a public node gives each further
+// link a *second helping*: it repays one body for each pool entry, with its listing, over
+// `tuning::kSecondHelping`.
 //
 // The peer holds us to the same rule. What it holds pays for our requests, but an id that it lacks does not.
 // So we count those, and keep them to three quarters of the least that such a peer allows.
@@ -141,10 +145,12 @@ class Budgets {
     std::int64_t may_borrow = 0;  // for the first copies that it has been given
     std::int64_t borrowed = 0;
     std::int64_t on_account = 0;
-    std::int64_t listed = 0;         // for free, less what it has earned since
-    std::int64_t in_vain = 0;        // bytes of our requests, less what `its_allowance` has paid for
-    std::int64_t its_allowance = 0;  // for us, each second
-    std::uint64_t copies = 0;        // excused so far, counted as if from the start of the log
+    std::int64_t listed = 0;           // for free, less what it has earned since
+    std::int64_t in_vain = 0;          // bytes of our requests, less what `its_allowance` has paid for
+    std::int64_t its_allowance = 0;    // for us, each second
+    std::uint64_t copies = 0;          // excused so far, counted as if from the start of the log
+    std::uint64_t second_helping = 0;  // the bodies that are left of it
+    std::int64_t to_repay = 0;         // for the others
   };
   struct Debtor {
     AddressKey address;
@@ -154,6 +160,7 @@ class Budgets {
   std::int64_t most_upload_saved_up() const;
   std::int64_t honest_waste(const Account& account) const;
   void lend(PeerId peer);
+  void repay_second_helping(Account& account, Duration elapsed) const;
   // Lanes rest while what we give is spent. Call before anything that raises that credit.
   void wake_if_spent(PeerId peer);
 
