@@ -61,7 +61,7 @@ def test_a_scenario_that_came_to_keep_every_promise_on_its_own_seed_still_does(s
     simulate(scenario)
 
 
-@pytest.mark.parametrize("seed", [1, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3])
 def test_on_other_seeds_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
     simulate("return-beside-a-backlog", "--seed", str(seed))
 
