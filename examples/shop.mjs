@@ -70,7 +70,7 @@ async function readEvents() {
 async function isSafe(id) {
   const now = await node.transaction(id);
   // This also checks that the node has the chain's newest block.
-  if (now?.payee) return node.waitUntilSafe(id, { payee, amount: 0, timeoutMs: 0 }).catch(() => false);
+  if (now?.payee) return node.waitUntilSafe(id, { payee, amount: prices.get(books.payments[id].order) ?? 0, timeoutMs: 0 }).catch(() => false);
   // The node has forgotten the payment, and only its events remain.
   return books.payments[id].last === "confirmed" && node.isUpToDate(payee, books.cursor);
 }

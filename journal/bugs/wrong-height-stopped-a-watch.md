@@ -11,5 +11,6 @@ The first fix asked for no new block. A check of it restored the node and its ch
 Ignoring the heights of nodes that are not `watching` was turned down, since a fork that was read from one must count.
 
 **Cost.** Shipping waits for those 65 s. While a listed node is down it waits on, since that one may have the height.
+A chain that is restored, and over a minute later still posts blocks of a lost branch to every node as its newest, is now believed. Its pages are those of a chain that has corrected a wrong height.
 
 **Test.** `test_a_height_that_no_node_has…` in tests/process/test_failover.py, for both clients.
