@@ -606,6 +606,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A sender's return made an old payment due in ten seconds](old-payment-timed-as-new.md)
 - [The simulated shop kept the cover of an expired sale](simulated-shop-kept-a-cover.md)
 - [The testnet called payments lost when a node went by the chain's time](testnet-misread-the-chains-time.md)
+- [The dev chain gave no block to a node that was away for over 70 minutes](dev-chain-stranded-a-node.md)
 - [One slow job passed for a heavy load, and failed a test now and then](one-slow-job.md)
 - [Three swarms that said `lost` had lost nothing](three-swarms-said-lost.md)
 

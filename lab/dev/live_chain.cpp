@@ -74,33 +74,37 @@ void LiveChain::look_up(Follower& follower, std::uint16_t port, std::span<const 
 void LiveChain::post_next_block(Follower& follower, const Node& node) {
   const std::uint64_t oldest = blocks_.front().height;
   const bool too_far_behind = follower.height + 1 < oldest;
-  const Block block = too_far_behind ? snapshot() : blocks_[follower.height + 1 - oldest];
+  const Block block = too_far_behind ? snapshot(follower.tip) : blocks_[follower.height + 1 - oldest];
   boost::json::object body = block_to_json(block);
   if (block.height < height()) body["catching_up"] = true;
 
   follower.posting = true;
   const auto answered = [&follower, height = block.height](const std::optional<ApiClient::Reply>& reply) {
     follower.posting = false;
+    follower.tip.reset();
     if (reply && reply->status == 204) {
       follower.height = height;
       return;
     }
     follower.post_at = monotonic_time() + kPostAgainAfter;
     if (!reply || reply->status != 409) return;
-    // It has lost its disk.
-    follower.height = boost::json::parse(reply->body).at("height").to_number<std::uint64_t>();
+    // It has lost its disk, or wants a snapshot's parent.
+    const boost::json::object refusal = boost::json::parse(reply->body).as_object();
+    follower.height = refusal.at("height").to_number<std::uint64_t>();
+    const boost::json::value* hash = refusal.if_contains("hash");
+    follower.tip = hash != nullptr ? TxId::parse(hash->as_string()).value().bytes : BlockHash{};
   };
   follower.client.post_json(node.api_port, "/v1/chain/blocks",
                             read_line(node.folder / kChainTokenFile).value_or(""),
                             boost::json::serialize(body), answered);
 }
 
-Block LiveChain::snapshot() const {
+Block LiveChain::snapshot(const std::optional<BlockHash>& parent) const {
   const Block& newest = blocks_.back();
-  // This chain has one branch, so the snapshot builds on whatever block a node has, and names no parent.
   Block all{.height = newest.height,
             .accounts = maker_.accounts(),
             .hash = newest.hash,
+            .parent = parent,
             .time = newest.time,
             .since = blocks_.front().height - 1};
   for (const Block& block : blocks_) std::ranges::copy(block.confirmed, std::back_inserter(all.confirmed));

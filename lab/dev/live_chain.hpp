@@ -43,6 +43,8 @@ class LiveChain {
   struct Follower {
     ApiClient client;
     std::uint64_t height = 0;  // that it has taken
+    // Its newest block, if it has just said so. A post that had no answer may have been taken.
+    std::optional<BlockHash> tip{};
     bool posting = false, reading = false;
     Time post_at = kLongAgo;
   };
@@ -51,7 +53,7 @@ class LiveChain {
   void look_up(Follower& follower, std::uint16_t port, std::span<const TxId> ids);
   void post_next_block(Follower& follower, const Node& node);
   // Of the whole chain, for a node that is further behind than the blocks that are kept.
-  Block snapshot() const;
+  Block snapshot(const std::optional<BlockHash>& parent) const;
 
   asio::io_context& loop_;
   BlockPace pace_;

@@ -20,6 +20,11 @@ class LiveChainTest : public ::testing::Test {
     const auto posted = block.at("height").to_number<std::uint64_t>();
     if (posted > height + 1 && !block.contains("snapshot"))
       return HttpResponse::problem(409, "height-gap", "", {{"height", height}});
+    if (height != 0 && block.contains("snapshot")) {
+      const boost::json::value& tip = taken.back().at("hash");
+      if (!block.contains("parent") || block.at("parent") != tip)
+        return HttpResponse::problem(409, "unknown-parent", "", {{"height", height}, {"hash", tip}});
+    }
     height = posted;
     taken.push_back(block);
     return {.status = 204};
@@ -64,6 +69,17 @@ TEST_F(LiveChainTest, ANodeThatMissedMoreBlocksThanAreKeptGetsASnapshotOfEveryAc
   EXPECT_EQ(taken[0].at("snapshot"), true);
   EXPECT_EQ(taken[0].at("since"), taken[0].at("height").to_number<int>() - 2);
   EXPECT_EQ(taken[0].at("accounts").at(0).at("balance"), 100);
+}
+
+TEST_F(LiveChainTest, ANodeThatKeptItsLedgerThroughALongAbsenceGetsASnapshotOnItsNewestBlock) {
+  LiveChain chain(loop, balances, {}, {.every = 20ms, .kept = 2});
+  run_until(chain, [&] { return !taken.empty(); });
+  for (int absence = 0; absence < 2 && !HasFailure(); ++absence) {
+    const std::uint64_t missed = chain.height() + 5;
+    make_blocks_while_it_is_down(chain, missed);
+    run_until(chain, [&] { return height >= missed; });
+  }
+  EXPECT_GE(std::ranges::count_if(taken, [](const auto& block) { return block.contains("snapshot"); }), 2);
 }
 
 }  // namespace
