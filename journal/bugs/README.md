@@ -28,6 +28,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A snapshot's part got `204` and was not kept](part-of-a-known-block-dropped.md)
 - [A node took a snapshot that it could not place](snapshot-on-an-unknown-parent.md)
 - [A snapshot that built on nothing mended nothing](snapshot-from-zeros-was-a-repeat.md)
+- [A snapshot from zeros with no hash was laid over the old ledger](zeros-without-a-hash.md)
 - [An entry was called `replaced` once an incomplete snapshot was forgotten](snapshot-forgotten-before-its-entry.md)
 - [A fork replaced a sale that a forgotten snapshot had spent](fork-replaced-after-a-forgotten-snapshot.md)
 - [A snapshot and a power cut gave a needless gap](gap-after-a-snapshot-and-a-power-cut.md)

@@ -314,6 +314,28 @@ TEST_F(Branches, TheSnapshotThatANodeBeganWithIsDroppedByBlockOneOrByASnapshotOf
   EXPECT_EQ(node->ledger.account({}), (PolicyData{2, 0}));
 }
 
+TEST_F(Branches, WithoutHashesASnapshotFromZerosReplacesTheLedgerAtAnyHeightAndItsRepeatChangesNothing) {
+  ASSERT_EQ(post({.height = 1, .accounts = {{PublicKey{1}, {5, 0}}}, .parent = BlockHash{}}), Kind::kNew);
+  for (const std::uint64_t height : {10, 12, 13, 5}) {
+    const Block whole = snapshot({.height = height, .accounts = {{{}, {height, 0}}}, .parent = BlockHash{}});
+    EXPECT_EQ(node->ledger.place(whole).is_older, height == 5);
+    ASSERT_EQ(post(whole), Kind::kNew);
+    EXPECT_EQ(node->ledger.account({}), (PolicyData{height, 0}));
+    EXPECT_EQ(node->ledger.account(PublicKey{1}), PolicyData{});
+    ASSERT_EQ(post({.height = height + 1, .accounts = {{PublicKey{1}, {5, 0}}}}), Kind::kNew);
+    restart();
+    EXPECT_EQ(kind(whole), Kind::kRepeat);
+  }
+}
+
+TEST_F(Branches, ASnapshotFromZerosIsNotLaidOverALedgerThatIsTooDeepToUndo) {
+  grow(150, 100);
+  ASSERT_EQ(post({.height = 151}), Kind::kNew);
+  EXPECT_EQ(kind(snapshot({.height = 200, .parent = BlockHash{}})), Kind::kUnknownParent);
+  EXPECT_EQ(kind(snapshot({.height = 200, .hash = hash_of(200), .parent = BlockHash{}})),
+            Kind::kUnknownParent);
+}
+
 TEST_F(Branches, WithoutHashesTheBlockAtASnapshotsHeightIsARepeat) {
   ASSERT_EQ(post(snapshot(without_hashes(block(5)))), Kind::kNew);
   EXPECT_EQ(kind({.height = 5}), Kind::kRepeat);

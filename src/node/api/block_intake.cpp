@@ -34,12 +34,12 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
       return out_of_step(store, "height-gap",
                          fmt::format("Send block {} next, or a snapshot.", store.ledger().height() + 1));
     case kUnknownParent:
-      return out_of_step(
-          store, "unknown-parent",
-          "The parent is none of its recent blocks, so send the parent first. A snapshot's "
-          "parent must be a block that this node has, or zeros if it lists every account. If the chain has "
-          "branched further back than the node remembers, stop the node, remove the ledger-* "
-          "files from its data folder, start it, and send a snapshot.");
+      return out_of_step(store, "unknown-parent",
+                         "The parent is none of its recent blocks, so send the parent first. A snapshot's "
+                         "parent must be a block that this node has, or zeros if it lists every account. If "
+                         "zeros are refused, or the chain has "
+                         "branched further back than the node remembers, stop the node, remove the ledger-* "
+                         "files from its data folder, start it, and send a snapshot.");
     case kWrongHeight:
       return HttpResponse::problem(400, "bad-request", "`height` must be one more than the parent's.");
     case kDiffers:

@@ -9,9 +9,7 @@ namespace {
 
 using Kind = Placement::Kind;
 
-bool builds_on_nothing(const Block& block) {
-  return block.hash && block.since && block.parent == BlockHash{};
-}
+bool builds_on_nothing(const Block& block) { return block.since && block.parent == BlockHash{}; }
 
 // Of a block above the ledger's newest, whose parent is missing or unknown. `tip` is null if there is none.
 bool may_follow(const Block& block, std::uint64_t height, const BlockHeader* tip) {
@@ -68,24 +66,29 @@ std::optional<std::uint64_t> RecentBlocks::height_of(const BlockHash& hash) cons
 
 // Whether the block drops all that the ledger has had. That may begin with a snapshot.
 bool RecentBlocks::starts_over(const Block& block) const {
-  if (!block.hash || blocks_.empty() || blocks_.front().header.previous_height != 0) return false;
+  if (blocks_.empty() || blocks_.front().header.previous_height != 0) return false;
   if (builds_on_nothing(block)) return true;
   // Block 1 needs no known parent, since there is only one that it can have.
   const BlockHeader& first = blocks_.front().header;
-  return block.height == 1 && first.hash && !(first.height == 1 && block.parent && first.parent);
+  return block.height == 1 && block.hash && first.hash &&
+         !(first.height == 1 && block.parent && first.parent);
 }
 
 Placement RecentBlocks::place(const Block& block, std::uint64_t height, std::uint64_t earlier_parts) const {
   if (block.height > kMaxHeight) return {Kind::kWrongHeight};
   const bool snapshot = block.since.has_value();
   const BlockHeader* rival = at(block.height);
-  if (rival != nullptr && is_same(block, *rival, earlier_parts)) {
+  const bool is_known = rival != nullptr && is_same(block, *rival, earlier_parts);
+  if (is_known) {
     const bool mends =
         builds_on_nothing(block) && !block.partial &&
         (rival->parent != block.parent || rival->contents != checksum_of(block) + earlier_parts);
     if (!mends) return {Kind::kRepeat};
-    return starts_over(block) ? Placement{Kind::kNew, 0, block.height < height}
-                              : Placement{Kind::kUnknownParent};
+  }
+  if (builds_on_nothing(block) && height != 0) {
+    if (!starts_over(block)) return {Kind::kUnknownParent};
+    // A chain without hashes has one branch.
+    return {Kind::kNew, 0, block.height < height && (is_known || !block.hash)};
   }
 
   if (const auto parent = block.parent ? height_of(*block.parent) : std::nullopt) {
