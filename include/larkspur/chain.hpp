@@ -121,6 +121,10 @@ class Chain {
   // does nothing to the pool's entries: only the `Policy` can replace those. If yours does so by
   // accounts, write this too. It tells the node which of them an incomplete snapshot may have confirmed.
   virtual bool is_spent(const Header& /*header*/, const PolicyData& /*account*/) const { return false; }
+  // Whether a no from `is_spent` proves that a conflict key is unused. If not, the node can't tell what
+  // skipped blocks have confirmed, and keeps each confirmed entry in memory to know its rivals. The default
+  // is right for a chain with no `is_spent`, and for one whose accounts count their sequence numbers.
+  virtual bool accounts_show_spends() const { return is_spent({}, {UINT64_MAX, UINT64_MAX}); }
 
  private:
   Traits traits_;

@@ -74,7 +74,8 @@ class Ledger {
   // Whether a block has confirmed it. It may forget one that has expired, or that the pool has as settled.
   virtual bool confirmed(const TxId& /*id*/) const { return false; }
   // Whether a snapshot that was not complete has spent its conflict key. It may then be confirmed, though no
-  // block lists it. So only a confirmed rival shows that it is replaced.
+  // block lists it. So only a confirmed rival shows that it is replaced. Unless
+  // `Chain::accounts_show_spends`, this holds for all that the skipped blocks could have taken.
   virtual bool spent_unlisted(const Header& /*header*/) const { return false; }
 };
 

@@ -41,9 +41,9 @@ struct NodeProgram {
     const Chain* chain = nullptr;  // it must outlive `run_node`
     // Whether the chain's `Policy` holds senders to the accounts that blocks state. The API then reports the
     // ledger as "chain", not "open", and says whether each transaction is `covered`. None is, unless the
-    // policy overrides `covered_since`. The account alone must keep out a confirmed transaction's rivals.
-    // That gain was not measured. Off, since the default policy checks no accounts. Turn it on if yours does.
-    // journal/node-for-any-chain.md
+    // policy overrides `covered_since`. If the chain's `accounts_show_spends`, the account alone must keep
+    // out a confirmed transaction's rivals. That gain was not measured. Off, since the default policy checks
+    // no accounts. Turn it on if yours does. journal/node-for-any-chain.md
     bool checks_accounts = false;
   };
 

@@ -62,6 +62,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 ## A payment's state was put together from several places
 
 - [A payment that was made was called `expired`](expired-without-proof.md)
+- [A node relied on accounts that show no spends](accounts-that-show-no-spends.md)
 - [After a crash, a dropped sale stayed confirmed](crash-kept-confirmation.md)
 - [After a crash, an expired sale stayed `replaced`](crash-kept-replacement.md)
 - [A crash turned a confirmed sale into a replaced one](crash-replaced-sale.md)

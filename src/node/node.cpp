@@ -404,7 +404,8 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   options.pool_is_shown = config.settings.takes_guests;
   options.most_expired = config.settings.pool_bytes;
   options.needs_ledger = config.settings.chain_ledger;
-  if (config.settings.chain_ledger) options.warm_segments = StoreOptions::kWarmSegments;
+  if (config.settings.chain_ledger && config.chain->accounts_show_spends())
+    options.warm_segments = StoreOptions::kWarmSegments;
   options.repaired = [](std::string_view event, std::string_view sentence) {
     log_event(spdlog::level::err, event, {}, sentence);
   };

@@ -4,6 +4,7 @@
 //   size (2), sender (32), recipient (32), sequence (8), expiry (4), text, signature (32)
 //
 // The "signature" is only a hash of the id. With $NOTE_PROGRAM set, the node has flags and accounts too.
+// With $NOTE_ACCOUNTS alone, it checks accounts that show no spends, like the quota of embedding.md.
 #include <cstdlib>
 
 #include "larkspur/node.hpp"
@@ -75,5 +76,9 @@ NodeProgram full_program() {
 
 int main(int argc, char** argv) {
   if (std::getenv("NOTE_PROGRAM") != nullptr) return run_node(argc, argv, full_program());
-  return run_node(argc, argv, Notes({'n', 'o', 't', 'e'}));
+  const Notes notes({'n', 'o', 't', 'e'});
+  if (std::getenv("NOTE_ACCOUNTS") == nullptr) return run_node(argc, argv, notes);
+  NodeProgram program = NodeProgram::of(notes);
+  program.set_up = [&](std::string_view, const auto&) { return NodeProgram::Setup{&notes, true}; };
+  return run_node(argc, argv, program);
 }

@@ -9,6 +9,8 @@ import time
 import pytest
 
 from nodes import BUILD, GuardedNode, exchange, wait_for
+from test_clock_jumps import WallClock
+from test_proven_answers import pass_minutes, reset_ledger
 
 PROGRAM = BUILD / "tests/note_node"
 FULL = {"NOTE_PROGRAM": "1"}
@@ -20,8 +22,8 @@ def digest(data):
     return hashlib.blake2b(data, digest_size=32).digest()
 
 
-def note(sequence, text=b"", to=BOB):
-    expiry = int(time.time()) // 60 + 20
+def note(sequence, text=b"", to=BOB, minutes=20):
+    expiry = int(time.time()) // 60 + minutes
     signed = struct.pack("<H32s32sQI", SMALLEST + len(text), ALICE, to, sequence, expiry) + text
     return signed + digest(digest(signed))
 
@@ -50,6 +52,10 @@ class NoteNode(GuardedNode):
 
     def state(self, transaction):
         return self.request("GET", f"/v1/transactions/{id_of(transaction)}").body.get("state")
+
+    def says(self, *transactions):
+        answers = [self.request("GET", f"/v1/transactions/{id_of(each)}").body for each in transactions]
+        return [(answer.get("state"), answer.get("outcome")) for answer in answers]
 
     def accept(self, transactions):
         for sent in transactions:
@@ -124,6 +130,76 @@ def test_a_block_settles_rivals_and_a_reorganisation_reverses_that(start):
         block = {"height": 2, "hash": name * 32, "parent": "01" * 32, "confirmed": [id_of(rivals[winner])]}
         assert hub.post_block(block).status == 204
         assert [hub.state(sent) for sent in rivals] == states
+
+
+@pytest.mark.parametrize("env, since, is_hidden, is_late", [
+    ({}, 800, True, False), ({}, 800, True, True), ({}, 0, False, False), ({}, 0, False, True), (FULL, 800, False, False)])
+def test_a_note_that_skipped_blocks_may_hide_is_not_called_expired_unless_its_account_shows_that(
+        start, tmp_path, env, since, is_hidden, is_late):
+    clock = WallClock(tmp_path / "clock")
+    hub, home = linked(start, env | clock.env)
+    pass_minutes(home, clock, 0)
+    notes = home.accept([note(0)]) + hub.accept([note(1)])
+    home.wait_holds(notes)
+    pass_minutes(home, clock, minutes := 25 if is_late else 0)
+    home.take_block(900, snapshot=True, since=since, time=(clock.true_minute + minutes) * 60)
+    expected = [("expired", "unknown"), (None, None)] if is_hidden else [("expired", None)] * 2
+    for _ in range(2):
+        pass_minutes(home, clock, 25)
+        wait_for(lambda: home.state(notes[0]) == "expired", "the expiry")
+        assert home.says(*notes) == expected
+        home.kill()
+        home.start()
+
+
+def test_a_hidden_note_stays_in_doubt_once_the_snapshot_is_forgotten_and_a_later_one_just_expires(start, tmp_path):
+    clock = WallClock(tmp_path / "clock")
+    node = start(env=clock.env)
+    node.take_block(900, snapshot=True, since=800, time=clock.true_minute * 60)
+    [snapshots_file] = node.data.glob("ledger-blocks-*")
+    notes = node.accept([note(0)])
+    pass_minutes(node, clock, 75)
+    notes += node.accept([note(1, minutes=90)])
+    for _ in range(40):
+        pass_minutes(node, clock, 100)
+    wait_for(lambda: pass_minutes(node, clock, 100) or not snapshots_file.exists(), "the snapshot to go")
+    assert node.says(*notes) == [("expired", "unknown"), ("expired", None)]
+    node.stop()
+    assert node.start().says(*notes) == [("expired", "unknown"), ("expired", None)]
+
+
+@pytest.mark.parametrize("env", [{}, FULL])
+def test_a_reset_of_a_ledger_that_checks_no_accounts_leaves_no_confirmed_note_merely_expired(start, tmp_path, env):
+    clock = WallClock(tmp_path / "clock")
+    node = start(env=env | clock.env)
+    paid, unpaid = node.accept([note(0), note(1)])
+    assert node.post_block({"height": 1, "confirmed": [id_of(paid)], "time": clock.true_minute * 60}).status == 204
+    pass_minutes(node, clock, 25)
+    reset_ledger(node)
+    wait_for(lambda: node.state(paid) == "expired", "the expiry")
+    assert node.says(paid) == [("expired", "unknown")]
+    assert node.post_block({"height": 9, "confirmed": [id_of(paid)], "snapshot": True, "since": 0}).status == 204
+    assert node.says(paid, unpaid) == [("confirmed", None), ("expired", None)]
+
+
+def test_an_old_confirmed_note_keeps_its_rival_out_if_the_accounts_show_no_spends(start):
+    hub, home = linked(start, {"NOTE_ACCOUNTS": "1"})
+
+    def confirm(height, notes):
+        ids = [id_of(sent) for sent in notes]
+        for node in hub, home:
+            wait_for(lambda: all(hub.state(sent) in ("seen", "confirmed") for sent in notes[-1:]), "the notes")
+            assert node.post_block({"height": height, "confirmed": ids, "time": int(time.time())}).status == 204
+
+    confirm(1, [])
+    # 78 MiB. With accounts that show spends, only the newest 64 stay in memory.
+    for batch in range(25):
+        notes = [note(200 * batch + number, b"x" * (LARGEST - SMALLEST)) for number in range(200)]
+        confirm(2 + batch, home.accept(notes))
+    hub.stop()
+    hub.start()
+    confirm(27, [])
+    assert hub.submit(note(0, b"rival")).body.get("code") == "conflict"
 
 
 @pytest.mark.parametrize("flags, env, status", [((), None, 401), ((), FULL, 401), (("--network", "blue"), FULL, 200)])

@@ -148,7 +148,7 @@ TEST_F(SmallLedger, NothingOfABlockShowsBeforeItsSyncAndThenItsIdsComeBeforeItsA
   std::this_thread::sleep_for(std::chrono::milliseconds(50));
   EXPECT_FALSE(ledger.take_piece() || ledger.confirmed(ids[0]));
   folder.hold_syncs(false);
-  ASSERT_TRUE(eventually([&] { return ledger.writes_done() == 1; }));
+  ASSERT_TRUE(eventually([&] { return ledger.writes_done() == ledger.writes_begun(); }));
 
   std::size_t taken = 0;
   while (const auto piece = ledger.take_piece()) {

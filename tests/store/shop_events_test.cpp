@@ -758,9 +758,9 @@ TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
   reset_ledger(0);
   EXPECT_THAT(news(), ElementsAre(kGap));
   restart(100);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
+  EXPECT_THAT(news(), ElementsAre(kUnknown));
   life->take({500});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kExpired));
   restart(100);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -1044,9 +1044,9 @@ TEST_F(OneSale, AResetTakesAReplacementBackUntilTheNewLedgerShowsItsNonceSpent) 
   EXPECT_THAT(news(), ElementsAre(kReplaced));
   for (const std::uint64_t next_nonce : {1, 0}) {
     reset_ledger(20);
-    EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+    EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
     life->take(complete({.height = 50, .accounts = {{sale.sender(), {9, next_nonce}}}}));
-    EXPECT_EQ(news(), (next_nonce == 1 ? std::vector{kReplaced} : std::vector<EventType>()));
+    EXPECT_THAT(news(), ElementsAre(next_nonce == 1 ? kReplaced : kExpired));
   }
 }
 

@@ -3,6 +3,9 @@
 namespace larkspur::store {
 namespace {
 
+// An empty file, which outlasts a reset. Only a node that could do without a ledger makes it.
+constexpr const char* kHadBlocks = "had-blocks";
+
 // Up to `most` of `all`, from `taken` on.
 template <typename T>
 std::vector<T> take(const std::vector<T>& all, std::size_t& taken, std::size_t most) {
@@ -21,7 +24,8 @@ void prefetch_after(const TxId& id, const std::vector<TxId>& ids, const DurableP
 
 DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
                              LedgerOptions options)
-    : pool_(pool),
+    : folder_(folder),
+      pool_(pool),
       wake_(std::move(wake)),
       options_(std::move(options)),
       parts_(folder),
@@ -29,6 +33,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
       head_(files_.head()),
       height_(head_.height),
       writer_(files_, accounts_, alarm, wake_) {
+  options_.is_needed = options_.is_needed || folder.open(kHadBlocks) != nullptr;
   files_.recover_blocks(std::bind_front(&DurableLedger::recover, this));
   // Or once they had expired, the next start would take them for delivered.
   for (const auto& [generation, ids] : lost_) files_.note_lost(generation, ids);
@@ -117,7 +122,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   while (head_.first_generation + generations_.size() <= generation) add_generation(record.written_at);
   while (sweep_strays()) continue;
   count_in_last_generation(record, record.earlier.size());
-  if (record.is_incomplete()) incomplete_.add(record.height);
+  if (record.is_incomplete()) add_incomplete(record.height);
   for (std::size_t index = 0; index < record.reached.size(); ++index)
     incomplete_.add_account(record.earlier[index], record.reached[index]);
   Minute soonest = ~Minute{0};
@@ -206,6 +211,16 @@ void DurableLedger::forget_latecomers() {
   if (pool_.minute() < came_late_since_ + kKeptMinutes) return;
   came_late_since_ = pool_.minute();
   came_late_before_ = std::exchange(came_late_, Latecomers());
+}
+
+// Its record is the last generation's newest.
+void DurableLedger::add_incomplete(std::uint64_t height) {
+  incomplete_.add(height);
+  if (pool_.chain().accounts_show_spends()) return;
+  const Minute expiry = ExpiryRange::from_peer(generations_.back().written_at).latest;
+  incomplete_.hide_through(expiry);
+  keep_block_for(height, expiry);
+  pool_.doubt_all_through(expiry);
 }
 
 // Without the incomplete snapshot that spent its nonce, the entry would look replaced. The snapshot's age
@@ -351,6 +366,12 @@ void DurableLedger::save_part(Block part) {
 }
 
 void DurableLedger::save(Block block) {
+  if (!std::exchange(options_.is_needed, true)) {
+    enqueue([&folder = folder_] {
+      folder.create(kHadBlocks);
+      folder.sync();
+    });
+  }
   enqueue(parts_.end(block));
   BlockHeader header = BlockHeader::of(block, height_);
   header.contents += parts_.contents_before(block);
@@ -402,7 +423,7 @@ std::optional<Block> DurableLedger::take_piece() {
   if (sweep_strays()) wake_();
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
-  if (!block.complete) incomplete_.add(block.height);
+  if (!block.complete && incomplete_.newest() != block.height) add_incomplete(block.height);
   Block piece{.height = block.height,
               .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize),
               .history = block.history,
@@ -428,7 +449,7 @@ std::optional<Block> DurableLedger::take_piece() {
     if (!block.complete) {
       // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
       keep_block_for(block.height, pool_.latest_expiry());
-      pool_.doubt_all_expired();
+      pool_.doubt_all_through(pool_.expired_through());
       pool_.doubt_set_aside();
     }
     height_ = block.height;

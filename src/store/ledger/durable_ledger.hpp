@@ -95,6 +95,7 @@ class DurableLedger final : public Ledger {
   // Of the block by which that holds, or 0.
   std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }
   // Whether the node needs one and has none, as after a reset. Its accounts of zeros then prove nothing.
+  // Any node needs one once it has had a block.
   bool is_lacking() const { return options_.is_needed && height_ == 0; }
   // Whether it keeps a snapshot at this height, which may list ids of the blocks before it too.
   bool lists_several_blocks(std::uint64_t height) const;
@@ -185,6 +186,7 @@ class DurableLedger final : public Ledger {
   void recover(std::uint64_t generation, const BlockRecord& record);
   // The block at this height matters to a pool entry until that has expired.
   void keep_block_for(std::uint64_t height, Minute expiry);
+  void add_incomplete(std::uint64_t height);
   void keep_snapshot_for(const FateRecord& set_aside);
   void record(const FateRecord& settled);
   void prepare_record();
@@ -200,6 +202,7 @@ class DurableLedger final : public Ledger {
   bool sweep_strays();
   void forget_latecomers();
 
+  Folder& folder_;
   DurablePool& pool_;
   std::function<void()> wake_;
   LedgerOptions options_;

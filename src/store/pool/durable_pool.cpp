@@ -236,9 +236,9 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
   }
 }
 
-void DurablePool::doubt_all_expired() {
+void DurablePool::doubt_all_through(Minute expiry) {
   expired_.doubt_all();
-  doubted_through_ = std::max(doubted_through_, expired_through());
+  doubted_through_ = std::max(doubted_through_, expiry);
 }
 
 bool DurablePool::is_doubtful(const PoolIndex::Row& expired) const {

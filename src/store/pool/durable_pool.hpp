@@ -173,8 +173,8 @@ class DurablePool final : public Pool {
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
   void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
-  // Nor any that has expired so far,
-  void doubt_all_expired();
+  // Nor any that has expired so far, or does by this minute,
+  void doubt_all_through(Minute expiry);
   // nor any present entry that is set aside when it expires.
   void doubt_set_aside() { set_aside_doubted_through_ = latest_expiry(); }
   // It is to know nothing more of these, which have expired.

@@ -36,6 +36,13 @@ Settlement Settlements::confirmation(std::uint64_t height) const {
   return {height, wall_minute_(), SettlementKind::kConfirmed, ledger_.lists_several_blocks(height)};
 }
 
+bool Settlements::may_be_spent_unseen(const PaymentRecord& record) const {
+  if (chain_.accounts_show_spends()) return false;
+  // The ledger keeps a snapshot only until the payments that it may hide have expired.
+  return ledger_.spent_unlisted(record.header()) || (record.settlement.kind == SettlementKind::kUnjudged &&
+                                                     height_ != 0 && record.expiry <= pool_.lapsed_through());
+}
+
 Settlement Settlements::judge(const PaymentRecord& record) {
   using enum SettlementKind;
   const Settlement& so_far = record.settlement;
@@ -58,7 +65,8 @@ Settlement Settlements::judge(const PaymentRecord& record) {
   if (so_far.kind == kUnknown) return so_far;
   // On some chains, only the policy can tell that a nonce is spent. It knows of no block before a reset.
   const bool by_policy = fate == Fate::kReplaced && so_far.confirmed_at == 0;
-  if (!by_policy && !chain_.is_spent(header, ledger_.account(record.sender))) return {};
+  if (!by_policy && !chain_.is_spent(header, ledger_.account(record.sender)))
+    return {.kind = may_be_spent_unseen(record) ? kUnjudged : kNone};
   const bool unlisted = ledger_.spent_unlisted(header);
   if (by_policy && !unlisted) return at(kReplaced, pool_.height_at(*position));
   if (so_far.kind != kNone) return {.kind = kUnjudged};
@@ -138,6 +146,9 @@ void Settlements::taken(const Block& piece) {
     });
   }
   for (const Fingerprint id : spent) review(id);
+  if (piece.complete || piece.partial || chain_.accounts_show_spends()) return;
+  for (const Fingerprint id : records_.select([](const PaymentRecord& each) { return !each.is_confirmed(); }))
+    review_soon(id);
 }
 
 void Settlements::undone(const Rollback& piece) {

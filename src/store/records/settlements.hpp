@@ -2,7 +2,8 @@
 //
 // A payment is confirmed when a block lists it. It is replaced when the pool holds its confirmed rival, at
 // the height of that rival's block, or when a complete block spends its nonce and does not list it. A nonce
-// that an incomplete snapshot spends gives no verdict. No clock has a say.
+// that an incomplete snapshot spends gives no verdict. No clock has a say. If the chain's accounts show no
+// spends, each payment that such a snapshot may hide is unjudged. It may be unpaid, so it is still relayed.
 //
 // A settlement follows its block to the disk, and no block waits for it. A start takes the ledger's kept
 // blocks again, and judges each record that is still open. So it finds what a crash kept out of the logs.
@@ -61,6 +62,8 @@ class Settlements {
 
  private:
   Settlement confirmation(std::uint64_t height) const;
+  // Whether a block that the node lacks may have spent its nonce, though its account does not say so.
+  bool may_be_spent_unseen(const PaymentRecord& record) const;
   Settlement judge(const PaymentRecord& record);
   // Its `confirmed_at`, or 0 if a snapshot would still list it.
   Minute confirmed_long_ago(const PaymentRecord& record) const;
