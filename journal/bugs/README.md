@@ -517,6 +517,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [Through a proxy, the wallet struck out gateways that shared a port](proxy-struck-out-gateways.md)
 - [Three gateways that swallowed a payment made it late](three-swallowers-made-a-payment-late.md)
 - [On a thin line, a light wallet showed each payment to more gateways](thin-line-showed-payments-to-the-stand-in.md)
+- [Lying gateways mislead a light wallet](lying-gateways.md)
 
 ## A client's waits or bounds were wrong
 

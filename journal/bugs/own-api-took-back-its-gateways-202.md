@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_repeat_gets_202_though_a_fork…`. Two lines of `GuestsOnDisk` held the old rule, and now hold the new.
+**Test.** Two lines of `GuestsOnDisk` held the old rule, and now hold the new.

@@ -10,6 +10,7 @@
 
 Giving the nonce to the new order would cover every refusal. But a gateway may keep what it refuses, so two orders would be rivals, and the wallet promises to use a nonce again only after the expiry.
 Other refusals therefore still hold it up, until `cancel`. They take a payment with under five minutes to live, money that was spent elsewhere, or gateways that all lie.
+The only other spend of that nonce which the promise allows is a cancellation. The wallet makes none by itself, or two lying gateways could have any order cancelled.
 
 **Cost.** The bump doubles that fee at least, within the limit, and uses the payment's one replacement.
 
