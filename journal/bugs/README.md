@@ -615,6 +615,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## Pages on several causes
 
+- [What is left open in timing](left-open-in-timing.md)
+- [What is left open in an overload](left-open-in-overload.md)
 - [Work that keys, sales and strangers multiplied](work-that-multiplies.md)
 - [An edited wallet paid twice](edited-wallet-paid-twice.md)
 - [Wrong answers for payments that have no record](untracked-payments.md)

@@ -1,6 +1,6 @@
 # A payment that is due in ten seconds waits in a backlog
 
-This is open at three times the peak. [Listing the newest first](../newest-first.md) has since cured it at the peak. The promises hold in a spike too (R5).
+This is open at three times the peak. [Listing the newest first](../newest-first.md) has since cured most of it at the peak. The promises hold in a spike too (R5).
 
 **Found by.** A developer, who ran the plans of `scripts/fault-runs` in the simulator with 150 ms on every link.
 
@@ -20,6 +20,10 @@ Nothing marks them. The node has its peers list their pools, and gets 2,048 ids 
 In all of them the lists went on for 8 s or more, at that pace, long after most bodies had come. In seed 17, a payment that was made in the very moment of a node's return took 12 s to it.
 
 **What was tried.** Nothing new. It is the limit that [a wiped sender meets](old-payment-timed-as-new.md), and that page says what failed.
+
+**At the peak** it takes two faults that end together. `heal-at-the-peak` fails 3 of the seeds 101 to 125. The payments are a crashed sender's, from the middle of a backlog that fills a home line for 8 s.
+A trace showed a lead: a whole round goes on listing for up to 5 s after the last body has come, and its last bodies come slowly. Its buckets stay unexplained, probably for entries that came around the time of the tally.
+More unknowns in a bucket would explain them, but would let real differences pass unseen. That was not tried.
 
 Seeds 3 and 17 were also [late on real processes](../late-checks.md), on a busy machine, and ten seconds after a heal. That may have been this bug.
 

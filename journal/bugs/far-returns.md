@@ -26,6 +26,8 @@ That rule took the refusals of a 15 s partition at the peak from 1,021 to 127, s
 **Not kept: the assumed rate for the whole line too.** It cured two of the three seeds, and left 13 of the 127.
 But it refuses too late on a line that is really thin. `Admission.ASlowPeerThatThenFreezes…` failed with it.
 
+Since then [a backlog has stopped counting against an unmeasured upload](refused-after-a-heal.md). The fresh seeds 401 to 449 all keep every promise.
+
 ## Two regressions that were none
 
 [The first figures](../newest-first.md#results) had 697 late in `far-return-in-an-overload`, and none in `wiped-sender`. But the very commit that recorded them gives others.

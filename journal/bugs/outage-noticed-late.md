@@ -39,4 +39,6 @@ On 3,000 nodes, `hostile` has 0.2 points more overhead at home, and `black-holes
 Seed 47 is the only late one of the first sixty, by 0.7 s. Its launch reaches one honest public node in time, and one home node gets it from there 3 s later.
 Of 179 fresh seeds from 1001, none was late. Four of them were before [the sender's respite followed its own round trips](../reserve-hop.md#partitions).
 
+`most-peers-lost` is late on 7 of the seeds 1001 to 1446. Six are late by under a second. On seed 1217 the launch reached one public node, and went on from there only 20 s later.
+
 **Test.** The suite `Outage`, `PeerLinks.CloseAStalledLink…`, two tests of `Requests`, and `SwarmFindingWithOtherDice`, which runs 60 seeds of each scenario.

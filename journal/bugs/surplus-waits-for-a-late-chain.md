@@ -9,9 +9,10 @@ This is open. No cure was tried.
 **Cause.** The payment was over its payer's cap at first, so most nodes declined it. They took it 25 s later, while this node was paused. This node took it only with its next block.
 With a lag of 11, 12 or 14 s, the payment still comes 0.14 s after the chain starts. With no lag, or twice the cap, the seed passes.
 
-So the node's old ledger keeps the payment out, though [the cap is loosened after a freeze](cap-of-an-old-ledger.md). We did not trace why.
-The payer may be beyond the looser cap too. Or the node may not ask again for what it had declined before the pause.
+So the node's old ledger keeps the payment out, though [the cap is loosened after a freeze](cap-of-an-old-ledger.md).
+By the code, the node does not ask again for what it had declined before the pause. An overdue block gives the policy work, whose end brings that about. `AccountPolicy::resumed` only loosens the cap, and no block counts as overdue after that.
+Giving it such work too is the likely cure. There was no time to try it.
 
 With a lag of 8 to 10 s the same payment is up to 2.2 s late at nodes that were both wiped and paused. That was not traced either.
 
-**Test.** `test_a_payment_that_was_over_the_cap…` was expected to fail, and now passes by chance.
+**Test.** `test_a_payment_that_was_over_the_cap…` is expected to fail. Its scenario is also late on 5 of the seeds 1001 to 1116, which were not traced.

@@ -10,8 +10,8 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
     swarm(f"--uploads --seed {seed}")
 
 
-# These three bugs were rare, and 19 to 83 other seeds of each are too few to call them gone. So their rows stay.
-def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
+# Other seeds still show the bug of these two.
+def test_on_its_own_seed_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost")
 
 
@@ -19,13 +19,9 @@ def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nod
     swarm("--seed 3690")
 
 
+# Too few other seeds were tried to call this bug gone.
 def test_round_trips_of_a_second_among_traitors_make_no_payment_late():
     swarm("--lines --seed 1375")
-
-
-# It passes since stems take other routes, and so do 40 other seeds of its scenario. But its cause is not cured.
-def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
-    swarm("--shops --seed 14109502")
 
 
 # It passes by chance, and another run still shows that bug.
@@ -51,7 +47,8 @@ def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_sl
 # Other seeds still show each of these bugs.
 @pytest.mark.parametrize("flags", ["--shops --seed 12102793", "--shops --seed 212 --set network.pool_mb=0.1",
                                    "--uploads --lines --seed 1036", "--shops --seed 9210135", "--seed 63000796",
-                                   "--seed 63010533", "--shops --seed 116 --set network.pool_mb=0.1"])
+                                   "--seed 63010533", "--shops --seed 116 --set network.pool_mb=0.1",
+                                   "--shops --seed 708652"])
 def test_a_swarm_that_came_to_keep_every_promise_still_does(flags):
     swarm(flags)
 
@@ -68,3 +65,8 @@ def test_on_other_seeds_a_payment_is_in_time_after_its_senders_return_at_a_node_
 
 def test_a_shop_gets_no_gap_for_a_held_payment_among_wrong_clocks_and_wiped_nodes():
     swarm("--shops --seed 62004558")
+
+
+# Another seed still shows that bug.
+def test_on_another_seed_a_burst_on_a_thin_upload_is_in_time_after_a_heal():
+    simulate("burst-after-a-heal", "--seed", "20")

@@ -5,7 +5,7 @@ import pytest
 from runs import fails_by, simulate, swarm
 
 
-@pytest.mark.parametrize("seed", [707743, 708652, 800066, 11100237, 12100860, 12109711])
+@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12109711])
 @fails_by("late")
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
@@ -19,13 +19,28 @@ def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(
 
 @fails_by("late")
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
-    simulate("burst-after-a-heal", "--seed", "20")
+    simulate("burst-after-a-heal", "--seed", "138")
 
 
 @pytest.mark.parametrize("seed", [1342])
 @fails_by("late")
 def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
+
+
+@fails_by("late")
+def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
+    simulate("most-peers-lost", "--seed", "1217")
+
+
+@fails_by("late")
+def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
+    swarm("--shops --seed 14109502")
+
+
+@fails_by("late", "lost")
+def test_a_wiped_node_is_in_time_though_its_only_seed_crashes_before_it_answers():
+    swarm("--seed 73001224")
 
 
 @fails_by("late", "lost")
@@ -36,6 +51,11 @@ def test_every_payment_arrives_though_pools_fill_on_both_sides_of_a_partition():
 @fails_by("late", "refused_needlessly")
 def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
     simulate("own-backlog")
+
+
+@fails_by("late", "lost")
+def test_nodes_that_are_short_of_cpu_acknowledge_no_more_than_they_carry():
+    simulate("short-of-cpu")
 
 
 @fails_by("late")
