@@ -17,9 +17,9 @@
 By default it asks `is_spent` about the lowest key under the highest account. So a program that already counts sequence numbers needs no change, as it would with a new trait.
 Doubting only the records that were open at the snapshot would miss a wallet's later repeat of a paid transaction, as at a wiped node.
 
-A node that needs no ledger leaves the empty file `had-blocks` with its first block. After a reset it then lacks a ledger like any other, on `--ledger open` too.
+A node that needs no ledger leaves the empty file `had-blocks` with its first block, or at a start that finds an earlier release's blocks, which an outside check of this fix added. After a reset it then lacks a ledger like any other, on `--ledger open` too.
 
 **Cost.** On such a chain, whatever expires unconfirmed within 70 minutes of an incomplete snapshot is `unknown`, and so are the expired records that the node still has. That includes a new node's first snapshot, unless its `since` is 0. A program that checks such accounts needs as much memory for confirmed entries as one that checks none.
 
-**Test.** Four tests of tests/process/test_another_chain.py, from `test_a_note_that_skipped_blocks_may_hide…` on.
+**Test.** Four tests of tests/process/test_another_chain.py, from `test_a_note_that_skipped_blocks_may_hide…` on, and `Snapshots.ALedgerOfAnEarlierReleaseIsMissedAfterAReset…`.
 Two tests of `OneSale` had expected `expired` between a reset and the snapshot, against the manual. They now demand `unknown` there, and `expired` after it.

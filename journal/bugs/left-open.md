@@ -34,6 +34,10 @@ One rule might cure the rest, and was not tried: on a dated chain, answer `503` 
 
 One case is no bug. After an upgrade, a sale that an older version called `replaced` by a guess [is open again](../migrations.md). That takes back an answer which had no proof.
 
+Nor is it one that a node never gets a payment which an incomplete snapshot skips. An outside check at `54622ff0` flagged 106 deliveries of payments that a block had settled first.
+Its recorder was run again at `5c9411d8`, and flagged 23 of 354,429. Each had been confirmed in a block that the node got only inside an incomplete snapshot, which did not list it. The first 106 were not traced.
+[The promises](../../docs/interfaces.md) say: "Promises 1 and 2 end for a transaction when it expires or the chain settles it". No open payment was missing at the end, and no sale without a gap.
+
 ## Leads that nobody has confirmed
 
 None was tried again, and none has a test.

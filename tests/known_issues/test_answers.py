@@ -2,8 +2,11 @@
 
 from contextlib import suppress
 
+from nodes import wait_for
 from raw_peer import plant
 from runs import demand, fails_by
+from test_clock_jumps import WallClock
+from test_proven_answers import pass_minutes
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 
@@ -29,6 +32,19 @@ def test_a_correction_with_no_number_takes_in_no_part_of_the_wrong_snapshot(netw
     node.take_block(9, **head)
     node.take_block(9, accounts=[{"key": "07" * 32, "balance": 7, "next_nonce": 0}], **head)
     demand(node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"], 0, joined=500)
+
+
+@fails_by("refused")
+def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(network, tmp_path):
+    clock = WallClock(tmp_path / "clock")
+    node = network.public(flags=CHAIN, env=clock.env)
+    pass_minutes(node, clock, 0)
+    [first_blocks] = node.data.glob("ledger-blocks-*")
+    for _ in range(40):
+        pass_minutes(node, clock, 100)
+    wait_for(lambda: pass_minutes(node, clock, 100) or not first_blocks.exists(), "the first blocks to go")
+    answer = node.post_block({"height": 9000, "snapshot": True, "since": 0, "hash": "09" * 32, "parent": "00" * 32})
+    demand(answer.status, 204, refused=409)
 
 
 @fails_by("false_ready")

@@ -216,6 +216,36 @@ TEST_F(Snapshots, APartMayBeRepeatedBeforeAndAfterTheLastWithOrWithoutHashes) {
   }
 }
 
+TEST_F(Snapshots, OneFromZerosIsARepeatHoweverItIsSplitAnewAndACorrectionIfItsTotalDiffers) {
+  const std::vector<TxId> ids{sale.id(), next.id(), make({.serial = 9}).id()};
+  for (const std::optional<BlockHash> hash : {std::optional<BlockHash>(), std::optional(BlockHash{60})}) {
+    Block last{.height = hash ? 60U : 50U, .hash = hash, .parent = BlockHash{}, .since = 0};
+    for (const int in_first : {1, 2, 0, 3, 1}) {
+      node->ledger.save_part(first_part(last, {ids.begin(), ids.begin() + in_first}));
+      last.confirmed.assign(ids.begin() + in_first, ids.end());
+      if (node->ledger.height() < last.height) {
+        ASSERT_TRUE(post(last) && post({.height = last.height + 1}));
+      }
+      EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kRepeat) << in_first;
+      node->ledger.save_part(last);
+      EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kRepeat) << "its answer was lost";
+    }
+    last.confirmed = {rival.id()};
+    EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kNew);
+  }
+}
+
+TEST_F(Snapshots, ALedgerOfAnEarlierReleaseIsMissedAfterAResetThoughNoBlockHasComeSince) {
+  folder.remove("had-blocks");
+  restart();
+  ASSERT_TRUE(eventually([&] { return node->ledger.writes_done() == node->ledger.writes_begun(); }));
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("ledger-")) folder.remove(name);
+  }
+  restart();
+  EXPECT_TRUE(node->ledger.is_lacking());
+}
+
 TEST_F(Snapshots, APartThatWasAnsweredIsInTheSnapshotWhereverThePowerFails) {
   for (std::uint64_t point = 0; point < 40; ++point) {
     SCOPED_TRACE(point);

@@ -49,6 +49,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   std::erase_if(unnoted_, [&](const FateRecord& latecomer) { return came_late(latecomer.id); });
   if (auto notes = std::exchange(unnoted_, {}); !notes.empty() && pool_.takes_confirmed())
     write({.later = std::move(notes)}, nullptr);
+  if (height_ > 0) note_first_block();  // an earlier release took it
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) { strays_.add(id.fingerprint(), height); });
 }
@@ -59,7 +60,13 @@ DurableLedger::~DurableLedger() {
 }
 
 Placement DurableLedger::place(const Block& block) const {
-  const Placement placement = recent_.place(block, height_, parts_.contents_before(block));
+  // A header's checksum leaves out earlier parts with no number, so another split must be made to add up to
+  // it.
+  const BlockHeader* known = recent_.at(block.height);
+  const std::uint64_t earlier_parts = known != nullptr && parts_.is_split_anew(block, known->contents)
+                                          ? known->contents - checksum_of(block)
+                                          : parts_.contents_before(block);
+  const Placement placement = recent_.place(block, height_, earlier_parts);
   if (placement.kind == Placement::Kind::kNew && parts_.lacks_some_of(block))
     return {Placement::Kind::kMissingPart};
   const bool is_kept = placement.kind == Placement::Kind::kNew ||
@@ -365,13 +372,17 @@ void DurableLedger::save_part(Block part) {
   wake_();
 }
 
+void DurableLedger::note_first_block() {
+  if (options_.is_needed || !folder_.space().has_room_for(kDiskPage)) return;
+  options_.is_needed = true;
+  enqueue([&folder = folder_] {
+    folder.create(kHadBlocks);
+    folder.sync();
+  });
+}
+
 void DurableLedger::save(Block block) {
-  if (!std::exchange(options_.is_needed, true)) {
-    enqueue([&folder = folder_] {
-      folder.create(kHadBlocks);
-      folder.sync();
-    });
-  }
+  note_first_block();
   enqueue(parts_.end(block));
   BlockHeader header = BlockHeader::of(block, height_);
   header.contents += parts_.contents_before(block);

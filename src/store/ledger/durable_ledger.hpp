@@ -187,6 +187,7 @@ class DurableLedger final : public Ledger {
   // The block at this height matters to a pool entry until that has expired.
   void keep_block_for(std::uint64_t height, Minute expiry);
   void add_incomplete(std::uint64_t height);
+  void note_first_block();
   void keep_snapshot_for(const FateRecord& set_aside);
   void record(const FateRecord& settled);
   void prepare_record();

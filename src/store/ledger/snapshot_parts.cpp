@@ -127,6 +127,24 @@ std::uint64_t SnapshotParts::contents_before(const Block& last) const {
   return sum;
 }
 
+// The oldest parts went with the snapshot that was taken, and the newest go with this one.
+bool SnapshotParts::is_split_anew(const Block& last, std::uint64_t taken) const {
+  const Labels all = of_same_block(last);
+  if (last.partial || last.part != 0 || all.empty()) return false;
+  const auto totals = [](std::uint64_t sum, const auto& labels) {
+    std::set<std::uint64_t> counted;
+    std::set<std::uint64_t> sums{sum};
+    for (const auto& [number, label] : labels) {
+      if (label.ends == 0 && label.part == 0 && counted.insert(label.contents).second)
+        sums.insert(sum += label.contents);
+    }
+    return sums;
+  };
+  const std::set<std::uint64_t> earlier = totals(taken, all);
+  return std::ranges::any_of(totals(checksum_of(last), all | std::views::reverse),
+                             [&](std::uint64_t total) { return earlier.contains(total); });
+}
+
 std::pair<std::size_t, std::size_t> SnapshotParts::size_with(const Block& part) const {
   std::pair size(part.confirmed.size(), part.accounts.size());
   for (const auto& [number, label] : siblings_of(part))

@@ -43,6 +43,8 @@ class SnapshotParts {
   bool lacks_some_of(const Block& last) const;
   // The checksum of the numbered parts that it would be joined with.
   std::uint64_t contents_before(const Block& last) const;
+  // Whether it ends a new split, with no numbers, of the snapshot whose last part had this checksum.
+  bool is_split_anew(const Block& last, std::uint64_t taken) const;
   // These four return nothing if there is nothing to do.
   Work keep(Block part);
   Work end(const Block& last);
