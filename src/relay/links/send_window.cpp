@@ -17,7 +17,13 @@ SendWindow::Stamp SendWindow::stamp(Time now, std::size_t unacknowledged) {
     drained_at_ = now;
   }
   stamped_ = sent_;
-  return {now, sent_, arrived_, in_flight(), std::min(now - cleared_at_, tuning::kBetweenProbes), alone};
+  return {now,
+          sent_,
+          arrived_,
+          in_flight(),
+          std::max(in_flight(), unacknowledged),
+          std::min(now - cleared_at_, tuning::kBetweenProbes),
+          alone};
 }
 
 void SendWindow::arrived(Time now, std::size_t bytes, Duration trip) {
@@ -43,7 +49,8 @@ void SendWindow::clear(Time now, const Stamp& stamp) {
 
 void SendWindow::acknowledged(Time now, const Stamp& stamp, Duration trip, Duration least_trip) {
   clear(now, stamp);
-  shortest_path_ = stamp.alone ? trip : std::min(shortest_path_, trip);
+  if (stamp.leapt) last_alone_ = trip;
+  shortest_path_ = std::min(stamp.alone ? std::exchange(last_alone_, trip) : shortest_path_, trip);
   path_ = std::min(std::max(shortest_path_, least_trip), tuning::kMostStretch);
   if (!is_late(stamp, trip, least_trip)) {
     // A short queue drops what it has no room for, and a receipt then clears more than has arrived.
