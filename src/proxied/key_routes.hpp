@@ -86,6 +86,8 @@ class KeyRoutes {
   void failed(Time now, const Delivery& delivery);
   // Queues its payments again, without waiting for the visit to fail.
   void stalled(Time now, Delivery& delivery);
+  // It has stalled, and not in any queue of the proxy. For a stranded key that is as good as a failure.
+  void hangs_alone(Time now, const Delivery& delivery);
   // How any visit went, with payments or without.
   void heard_from(Time now, const Destination& to, bool answered);
   // When to call `poll`, or since when it has had something.
