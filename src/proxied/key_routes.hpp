@@ -21,6 +21,7 @@
 // that funds it. So the second time is when it must have heard, and widening does not stand in for that.
 //
 // A payment's *first tries* are those by its key's first four routes, as it is sent and after each failure.
+// A stranded key's visit has failed once it hangs while later ones are answered.
 // All other visits are *spare*, and wait behind them. They can be held back, unless their circuit is there
 // from an earlier payment. A stranded key's are the first to go again. What has waited until its time is up
 // is dropped.

@@ -49,8 +49,7 @@ void SendWindow::clear(Time now, const Stamp& stamp) {
 
 void SendWindow::acknowledged(Time now, const Stamp& stamp, Duration trip, Duration least_trip) {
   clear(now, stamp);
-  if (stamp.leapt) last_alone_ = trip;
-  shortest_path_ = std::min(stamp.alone ? std::exchange(last_alone_, trip) : shortest_path_, trip);
+  shortest_path_ = stamp.alone ? trip : std::min(shortest_path_, trip);
   path_ = std::min(std::max(shortest_path_, least_trip), tuning::kMostStretch);
   if (!is_late(stamp, trip, least_trip)) {
     // A short queue drops what it has no room for, and a receipt then clears more than has arrived.

@@ -8,8 +8,7 @@
 // is wide enough for any usual burst, and grows several times over in each round trip.
 //
 // A longer route makes receipts late too. So a window that is in the way *drains* now and then. What a small
-// write takes after that is no queue of ours, and becomes the path. A longer one must show twice, since that
-// write may have been lost and sent again.
+// write takes after that is no queue of ours, and becomes the path.
 #pragma once
 
 #include <algorithm>
@@ -29,7 +28,6 @@ class SendWindow {
     std::size_t ahead = 0;  // the same, or all that sockets still held, if that is more
     Duration since_receipt{};
     bool alone = false;  // nothing of ours is ahead of it
-    bool leapt = false;  // it counts as that, and another write has borne its delay out
   };
 
   // A queue of up to `slack` counts as none.
@@ -80,7 +78,6 @@ class SendWindow {
   // Between late receipts, if a drain comes between.
   Duration longest_lull() const { return tuning::kSlowLink + 3 * path_; }
 
-  Duration last_alone_ = Duration::max();  // the trip of the last write that had nothing ahead of it
   std::uint64_t sent_ = 0;
   std::uint64_t stamped_ = 0;
   std::uint64_t cleared_ = 0;

@@ -93,14 +93,14 @@ void Uplink::judge(Time now, PeerId peer, SendWindow::Stamp stamp) {
   const Peer& state = peers_[peer];
   const bool late = line_.is_late(stamp, state.trip, state.least_trip);
   const Duration delay = state.trip - line_.path();
-  const bool is_ours = stamp.ahead > tuning::kLeastSendWindow &&
+  const bool is_ours = !settings_.listens && stamp.ahead > tuning::kLeastSendWindow &&
                        static_cast<double>(stamp.ahead) > line_.rate() * in_seconds(line_.path() + delay / 2);
   const LateReceipt receipt{peer, stamp.at, state.trip,
                             delay > tuning::kSocketQueue && leapt_at_ < now - tuning::kShortFor && !is_ours};
   const LateReceipt first = std::exchange(first_late_, std::nullopt).value_or(receipt);
   if (late && !line_.queued_within(now, tuning::kSlowLink)) {
     const bool steady = first.leaps && std::chrono::abs(state.trip - first.trip) < tuning::kLateReceipt;
-    stamp.alone = stamp.leapt = steady && stamp.at >= first.written_at + tuning::kLongestQueue;
+    stamp.alone = steady && stamp.at >= first.written_at + tuning::kLongestQueue;
     if (receipt.leaps && !first.leaps) {
       first_late_ = receipt;
     } else if (!stamp.alone && (steady || (first.peer == peer &&
