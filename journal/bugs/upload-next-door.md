@@ -11,7 +11,9 @@ A lost packet also silenced a link for over 5 s, so peers hung up. And at a stea
 
 **Fix.** [Peers date the node's questions](../one-way-delays.md), so it knows when the way up is slow. That page has the runs, the losers and the costs.
 
-**What is left.** When round trips leap to 1.5 s, the payments of the next few seconds take 9 to 11 s. That is BBR's time to follow.
+**What is left.** In eight runs the slowest payment took 5.3, 5.8, 6.1, 6.5, 6.5, 6.6, 9.3 and **12.8 s**. The last had 160 late, in the first ten seconds, and was not traced. With 1 s of queue it took 2.7 s.
+The node is `watching` only a tenth of the time, since its rounds of tallies take too long.
+When round trips leap to 1.5 s, the payments of the next few seconds take 9 to 11 s. That is BBR's time to follow.
 A sender could change its congestion control for a few round trips. That was not tried, since it would deepen the queue of a download that really is full.
 
-**Test.** The suites `SlowUpload` and `OneWay`, and `test_another_programs_upload…` on real TCP.
+**Test.** The suites `SlowUpload` and `OneWay`. `test_another_programs_upload…` seeks what is left on real TCP, and is expected to fail.

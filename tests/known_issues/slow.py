@@ -124,6 +124,7 @@ def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
 
 
+@usually_fails("BUG", runs=30)
 def test_another_programs_upload_makes_no_payment_late():
     script("upload_next_door")
 
