@@ -65,6 +65,11 @@ struct OwnPayment {
     if (holds && before < now) excused += now - before;
     return holds;
   }
+  // What sources showed while the pool had no room takes a while to fetch. That puts a launch off only once.
+  void follow_room(Time now, bool has_room) {
+    const bool came = std::exchange(lacked_room, !has_room) && has_room;
+    if (came && witnesses.size() > 1 && queued_until < began_at) queued_until = now;
+  }
   // The further hops that may be given it.
   std::ptrdiff_t restems(const Settings& settings) const {
     return std::ptrdiff_t{settings.restems} + (excused < tuning::kLongestExcuse ? 0 : 1);
