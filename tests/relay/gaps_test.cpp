@@ -47,25 +47,41 @@ TEST(Gaps, ANodeWithNoPeerReportsNoneUntilItHasOneHoweverLongThatTakes) {
   }
 }
 
-// Its first peers afterwards may not be the holders, so all the waits begin again:
-// journal/bugs/gap-after-a-moment-alone.md.
-TEST(KnownIssue, AGapIsInTimeThoughAllPeersAreLostJustBeforeIt) {
+// Its first peers afterwards are not the holders.
+TEST(Gaps, OneIsInTimeThoughAllPeersAreLostJustBeforeIt) {
+  for (const Duration alone : {1s, 2s, 5s, 20s}) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    TestNode& honest = *holders(network, 1, {})[0];
+    confirm(network, {&shop}, {payment(1), payment(2)});
+    const auto join = [&] {
+      return std::array{&network.dial(shop, honest), &network.script(shop, Direction::kOutbound)};
+    };
+    const auto links = join();
+    network.run(19s);
+    for (TestLink* link : links) network.hang_up(*link);
+    network.run(alone);
+    join();
+    network.run(4s);
+    network.dial(shop, *holders(network, 1, {payment(2)})[0]);
+    network.run(kReturn - 4s - (alone < 5s ? 19s + alone : 0s));  // a longer absence counts from the return
+    EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()}) << alone / 1s;
+  }
+}
+
+TEST(Gaps, StrangersThatKeepLeavingLeaveTimeForAShortCut) {
   TestNetwork network;
-  TestNode& shop = network.add(home());
-  TestNode& honest = *holders(network, 1, {})[0];
+  TestNode& shop = network.add(listening());
+  TestLink& source = network.dial(shop, network.add(listening()));
+  auto strangers = network.scripts(shop, Direction::kInbound, 2);
+  network.run(kSettle);
   confirm(network, {&shop}, {payment(1)});
-  const auto join = [&] {
-    return std::array{&network.dial(shop, honest), &network.script(shop, Direction::kOutbound)};
-  };
-  const auto links = join();
-  network.run(19s);
-  for (TestLink* link : links) network.hang_up(*link);
-  network.run(1s);
-  join();
-  network.run(kReturn - 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 1U), "shop.gaps");
-  network.run(11s);
-  EXPECT_EQ(shop.gaps.size(), 1U);
+  for (int second = 0; second < kReturn / 1s; ++second) {
+    network.hang_up(*std::exchange(strangers[second % 2], &network.script(shop, Direction::kInbound)));
+    source.back.frozen = second >= 26;
+    network.run(1s);
+  }
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
 TEST(Gaps, ANewcomerWhoseFirstPeerComesLateReportsInTimeWhatThatPeerLacksAndNothingElse) {

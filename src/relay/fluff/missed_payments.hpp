@@ -24,8 +24,9 @@
 // gap that some peer has not denied says so, since only the time has run out.
 //
 // A node with no peer reports no gap, since it can't tell whether a node in its reach holds the payment. The
-// asking starts afresh with its next peer. It waits in the same way while the disk has no room for a sale's
-// events, but only until the payments have expired, since their blocks are kept meanwhile.
+// asking starts afresh with its next peer. But if half had given their last answers, and 5 s are left of the
+// shop's 30, it ends in time. It waits in the same way while the disk has no room for a sale's events, but
+// only until the payments have expired, since their blocks are kept meanwhile.
 //
 // A peer that keeps bringing newer payments is also asked, out of turn, for the oldest group that waits for
 // it. So what later blocks confirm can't put a gap off.
@@ -80,7 +81,8 @@ class MissedPayments {
   bool poll_reminded() { return std::exchange(reminded_, false); }
 
   void connected(PeerId peer);
-  // One that leaves in the middle of an answer has denied nothing, and gets a moment to return.
+  // One that leaves in the middle of an answer has denied nothing, and gets a moment to return, unless its
+  // time was up.
   void disconnected(PeerId peer);
   // It may have got payments that it will never mention.
   void may_have_more(PeerId peer) { peers_[peer].may_have_more = !groups_.empty(); }
@@ -116,6 +118,8 @@ class MissedPayments {
     Duration held_until{};    // for a peer that has left
     std::vector<TxId> shown;  // these join `ids` at `kReported`, once there is room
 
+    // This leaves time to ask the others once more, before the shop is owed the sale or a gap.
+    Duration last_delivery() const { return added_at + tuning::kPromisedCatchUp - 3 * tuning::kSlowLink; }
     bool takes(const MissedPayment& missed, Duration at) const {
       return height == missed.height && added_at == at && stage == Stage::kFirstRound && !first_asked_at &&
              ids.size() < tuning::kMissedIdsAtOnce;
@@ -155,6 +159,8 @@ class MissedPayments {
   void report(Group& group);
   void ask_again(Group& group, Stage stage);
   bool withholds(PeerId peer, const Group& group) const;
+  // Whether only stragglers were awaited, and new peers would still have 5 s.
+  bool can_end_in_time(const Group& group) const;
   void age(Group& group);
   std::size_t repeat_newest_gaps();
   void repeat_gaps();
