@@ -120,6 +120,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A shop's count ran while the evidence against it was queued](queued-evidence.md)
 - [Decoys that no shop held kept a rival's evidence back](decoys-that-no-shop-holds.md)
 - [A node that booted with a wrong clock was as good as a partition](booted-node-was-a-partition.md)
+- [Full pools between two rivals are as good as a partition](full-pools-between-rivals.md)
 - [An outbox file whose first write was torn stayed for ever](torn-outbox-file-stayed.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)
@@ -184,6 +185,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A timeout decided whether there was a gap](gap-from-a-timeout.md)
 - [A very slow holder was dropped in the middle of every answer](slow-holder-seemed-dead.md)
 - [Gaps were late on a far line](gaps-late-on-a-far-line.md)
+- [Strangers that came and went used up a gap's time](strangers-used-up-a-gaps-time.md)
 - [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
 - [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
 - [They were still false on a short disk](gaps-on-a-short-disk.md)
@@ -309,7 +311,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A fresh payment waited 20 s behind a backlog](fresh-behind-a-backlog.md)
 - [A payment that is due in ten seconds waits in a backlog](due-payment-in-a-backlog.md)
 - [Nodes that returned on long links refused wallets, and were slow to finish catching up](far-returns.md)
-- [A moment without peers puts a gap off](gap-after-a-moment-alone.md)
+- [A moment without peers put a gap off](gap-after-a-moment-alone.md)
 - [A whole tally left out all but the oldest 128 minutes](more-minutes-than-rows.md)
 - [A request or a round could stay open for the life of its link](answers-without-a-deadline.md)
 - [A home node stopped answering its only peer](lane-never-woken.md)

@@ -139,6 +139,22 @@ TEST(KnownIssue, NoShopShipsWhileAHostilePeerBearsOutThatStrangersClock) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
 }
 
+TEST(KnownIssue, ANodeThatBootsWithAFastClockServesWalletsAndShopsFromItsFirstBlock) {
+  DatedBridge town;
+  town.shop.clock_error = 10;
+  town.network.restart(town.shop);
+  town.network.dial(town.shop, *town.line.line[0]);
+  const RawTx sale = spend(kCheat, 0);
+  town.network.inject(town.far, {sale});
+  town.network.settle(town.shop, town.network.dated());
+  town.network.run(kSettle);
+  ASSERT_TRUE(covered(town.shop, sale));
+  const bool counts = town.shop.relay->vouched_since(sale.id()) != kNever;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts), "counts");
+  const std::string told = answer(town.network, town.shop, sized(kCheat, 1, 300, 1000, 0, kToday + 10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, "after-sync"), "ledger-behind");
+}
+
 TEST(DatedBridge, OneHonestPeerKeepsLiarsFromMovingARightClockAndLiarsAloneDeleteNothing) {
   for (const Minute lie : {Minute{0}, kToday - 5, kToday + 100, Minute{UINT32_MAX}}) {
     for (const bool has_honest_peer : {true, false}) {
@@ -284,6 +300,21 @@ TEST(KnownIssue, NoShopShipsWhileEvidenceIsQueuedOnALinkOfUnder64KilobitsASecond
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
 }
 
+TEST(KnownIssue, AFloodOfEvidenceStopsNoHonestSalesCount) {
+  DecoysBetween town(1000);
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(town.far, town.sales);
+  town.network.inject(town.far, DecoysBetween::decoys(1000, 1, 300, 30));
+  ASSERT_GE(town.longest_count(16s) / 1ms, 10'000);
+  const auto rivals = DecoysBetween::decoys(1000, 1, 300, 74);
+  std::int64_t count_ms = 0;
+  for (auto next = rivals.begin(); next != rivals.end(); next += 200) {
+    town.network.inject(town.far, {next, next + 200});
+    count_ms = town.longest_count(2s) / 1ms;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count_ms, 10'000), "count_ms");
+}
+
 TEST(DatedBridge, ASmallPoolBetweenHasRoomForAllTheEvidenceThatAShopCountsOn) {
   constexpr std::uint64_t kDecoys = 1100;
   DatedBridge town;
@@ -347,6 +378,10 @@ TEST(KnownIssue, RivalsWithOnlyFullPoolsBetweenThemDoNotBothStayCovered) {
   line.network.run(30s);
   ASSERT_TRUE(line.network.nobody_was_dropped());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.no_rival_is_covered()), "no_rival_is_covered");
+  const bool counts = line.shops[0]->relay->vouched_since(line.rivals[0].id()) != kNever;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(counts), "counts");
+  line.settle_all(confirming(spends(2, 0, 30), funding(2, kRich, 30)));
+  EXPECT_TRUE(line.rivals_are_found_out());
 }
 
 }  // namespace
