@@ -7,7 +7,7 @@
 **Cause.** Until its first blocks, the node had only its wall clock by which to take payments from peers.
 
 **Fix.** A public node whose time stands tells it to those who dial it. A node in doubt goes by the nearest of those times, if most of its outbound peers have given one, and all are over a minute to one side of its own.
-That bears nothing out. It deletes nothing, and ends no doubt. Wallets' answers still go by the node's own clocks. A time before the last that was agreed is ignored.
+That bears nothing out. It deletes nothing, and ends no doubt. A wallet's payment is acknowledged by it if the peers are all within two minutes of each other, but none is refused for good by it. A time before the last that was agreed is ignored.
 
 | weighed | why not |
 | --- | --- |

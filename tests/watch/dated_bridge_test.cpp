@@ -139,20 +139,34 @@ TEST(KnownIssue, NoShopShipsWhileAHostilePeerBearsOutThatStrangersClock) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
 }
 
-TEST(KnownIssue, ANodeThatBootsWithAFastClockServesWalletsAndShopsFromItsFirstBlock) {
-  DatedBridge town;
-  town.shop.clock_error = 10;
-  town.network.restart(town.shop);
-  town.network.dial(town.shop, *town.line.line[0]);
+// The shop's node has booted ten minutes fast, and has had one block.
+struct FastShop : DatedBridge {
+  explicit FastShop(wire::Features features) {
+    shop.settings.features = features;
+    shop.clock_error = 10;
+    network.restart(shop);
+    network.dial(shop, *line.line[0]);
+    network.inject(far, {sale});
+    network.settle(shop, network.dated());
+    network.run(kSettle);
+    EXPECT_TRUE(covered(shop, sale));
+  }
+  std::string told(Minute expiry) { return answer(network, shop, sized(kCheat, 1, 300, 1000, 0, expiry)); }
+
   const RawTx sale = spend(kCheat, 0);
-  town.network.inject(town.far, {sale});
-  town.network.settle(town.shop, town.network.dated());
-  town.network.run(kSettle);
-  ASSERT_TRUE(covered(town.shop, sale));
-  const bool counts = town.shop.relay->vouched_since(sale.id()) != kNever;
+};
+
+TEST(DatedBridge, ANodeInDoubtAcknowledgesByItsPeersTimeAndRefusesNothingForGoodByIt) {
+  FastShop town(wire::kFeatures);
+  EXPECT_EQ(town.told(kToday + 70), "ledger-behind");
+  EXPECT_EQ(town.told(kToday + 10), "after-sync");
+}
+
+TEST(KnownIssue, ANodeThatBootsWithAFastClockServesWalletsAndShopsFromItsFirstBlock) {
+  FastShop town(wire::kFeatures & ~wire::kClocks);
+  const bool counts = town.shop.relay->vouched_since(town.sale.id()) != kNever;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(counts), "counts");
-  const std::string told = answer(town.network, town.shop, sized(kCheat, 1, 300, 1000, 0, kToday + 10));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, "after-sync"), "ledger-behind");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(town.told(kToday + 10), "after-sync"), "ledger-behind");
 }
 
 TEST(DatedBridge, OneHonestPeerKeepsLiarsFromMovingARightClockAndLiarsAloneDeleteNothing) {

@@ -163,6 +163,10 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
     return {{usual.earliest, by_wall.latest}, {by_wall.earliest, usual.latest}};
   }
   const ExpiryRange possible{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX};
+  // One honest peer among these is enough to make it valid.
+  if (peers_ && within(2 * tuning::kClocksAgree, peers_->first, peers_->second) &&
+      peers_->first + tuning::kClocksAgree >= reckoning_)
+    return {possible, ExpiryRange::from_wallet(read(wall).minute)};
   // A clock that is known to be that slow may be so by any amount.
   const Offset best_guess = offset_of(blocks_.empty() ? wall : now);
   if (newest_since_ == kNever || !passed_ || *passed_ > best_guess + tuning::kUnprovenClockMargin)
