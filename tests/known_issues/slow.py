@@ -129,7 +129,6 @@ def test_another_programs_upload_makes_no_payment_late():
     script("upload_next_door")
 
 
-@usually_fails("BUG")
 def test_a_count_lasts_on_a_far_and_lossy_line():
     script("count_on_a_far_line")
 

@@ -660,6 +660,42 @@ TEST(Vouching, APeerThatDoubtsTooMuchIsNotBelievedAndTheOthersDecide) {
   EXPECT_GE(town.count(sale), 10'000);
 }
 
+// As on a far and lossy line. Each hold-up makes that peer's last round too old for a moment.
+TEST(Vouching, ACountLastsWhilePeersAreLateInTurnAndBeginsAgainIfThatLeavesNoMajority) {
+  for (const bool one_doubts : {false, true}) {
+    Town town(1);
+    const RawTx sale = spend(kHonest, 0);
+    town.network.inject(*town.hubs[0], {sale});
+    if (one_doubts)
+      town.network.say(*town.shops_links[0], wire::Doubts{.doubts = {{wire::tag_of(key(kHonest)), 0}}});
+    town.run(15s);
+    for (TestLink* link : town.shops_links) {
+      std::optional<wire::Message> tally;
+      link->back.tamper = [&](const wire::Message& message) {
+        if (std::holds_alternative<wire::Tally>(message)) tally = message;
+        return !std::holds_alternative<wire::Tally>(message);
+      };
+      EXPECT_EQ(town.overstatement(sale, 5500ms), 0);
+      link->back.tamper = nullptr;
+      town.network.say(*link, tally.value_or(wire::Tally{}));
+      EXPECT_EQ(town.overstatement(sale, 3s), 0);
+      EXPECT_EQ(town.count(sale) >= 15'000, !one_doubts || link == town.shops_links[0]) << one_doubts;
+    }
+    EXPECT_TRUE(town.network.nobody_was_dropped());
+  }
+}
+
+TEST(KnownIssue, ACountLastsAcrossRoundTripsOfOverTwoSeconds) {
+  Town town(1);
+  for (TestLink* link : town.shops_links) link->out.latency = link->back.latency = 1100ms;
+  for (const RawTx& sale : spends(kHonest, 0, 200)) {
+    town.network.inject(*town.hubs[0], {sale});
+    town.run(200ms);
+  }
+  ASSERT_TRUE(covered(town.shop, spend(kHonest, 0)) && town.network.nobody_was_dropped());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(town.count(spend(kHonest, 0)), 10'000), "count");
+}
+
 // A change that was on its way looks just like the end of a new list.
 TEST(Vouching, APeerSomeOfWhoseDoubtsWereNotKeptNeverVouchesOnThatLinkAgain) {
   Town town(1);

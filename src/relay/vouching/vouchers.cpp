@@ -193,10 +193,27 @@ void Vouchers::forget_lifted(Time now, Source& source) {
   }
 }
 
+void Vouchers::begin_lapse(Time now, std::vector<PeerId> late) {
+  lapses_.back().until = now;
+  std::erase_if(lapses_, [&](const Lapse& each) { return std::ranges::includes(late, each.late); });
+  lapses_.push_back({std::move(late)});
+}
+
+void Vouchers::keep_lapses(std::size_t most) {
+  for (; lapses_.size() > most; lapses_.erase(lapses_.begin())) {
+    for (const PeerId peer : lapses_.front().late) {
+      if (sources_[peer])
+        sources_[peer]->hears_since = std::max(sources_[peer]->hears_since, lapses_.front().until);
+    }
+  }
+}
+
 void Vouchers::count_hearing(Time now) {
   const std::vector<PeerId>& sources = context_.links.sources();
   bool changed = counted_ != sources;
   if (changed) {
+    begin_lapse(now, {});
+    keep_lapses(1);
     for (const PeerId peer : counted_) {
       if (sources_[peer] && std::ranges::count(sources, peer) == 0) sources_[peer]->hears_since = kNever;
     }
@@ -205,16 +222,24 @@ void Vouchers::count_hearing(Time now) {
       too_few_until_[count] = now;
     counted_ = sources;
   }
+  std::vector<PeerId> late;
   for (const PeerId peer : sources) {
     if (!sources_[peer]) continue;
     Source& source = *sources_[peer];
-    const bool hears = source.told_all && !source.overflowed && source.said_deafness == 0 &&
-                       checker_.complete_with(now, peer, tuning::kKeepingUp);
-    const Time since = hears ? std::min(source.hears_since, now) : kNever;
+    const bool says_so = source.told_all && !source.overflowed && source.said_deafness == 0;
+    const bool hears = says_so && checker_.complete_with(now, peer, tuning::kKeepingUp);
+    if (says_so && !hears) late.push_back(peer);
+    const Time since = says_so ? std::min(source.hears_since, now) : kNever;
     changed |= std::exchange(source.hears_since, since) != since;
     const std::uint8_t deafness = hears ? 0 : std::max<std::uint8_t>(source.said_deafness, 1);
     if (std::exchange(source.deafness, deafness) != deafness && context_.links[peer].outbound())
       source.deafness_changed = any_deafness_changed_ = true;
+  }
+  std::ranges::sort(late);
+  if (late != lapses_.back().late) {
+    begin_lapse(now, std::move(late));
+    keep_lapses(tuning::kMostLapses);
+    changed = true;
   }
   losses_ += changed ? 1 : 0;
 }
@@ -259,9 +284,16 @@ Time Vouchers::since(PeerId peer, const Header& header, Position position,
 }
 
 Time Vouchers::since(const Header& header, Position position, std::span<const Prerequisite> run) const {
+  OfPeers<std::pair<PeerId, Time>> by_peer;
+  for (const PeerId peer : counted_) by_peer.emplace_back(peer, since(peer, header, position, run));
   OfPeers<Time> times;
-  for (const PeerId peer : counted_) times.push_back(since(peer, header, position, run));
-  Time since = reached_by_most(times, counted_.size()).value_or(kNever);
+  Time since = kLongAgo;
+  for (const auto& [late, until] : lapses_) {
+    times.clear();
+    for (const auto& [peer, time] : by_peer)
+      times.push_back(std::ranges::binary_search(late, peer) ? kNever : time);
+    since = std::max(since, std::min(until, reached_by_most(times, counted_.size()).value_or(kNever)));
+  }
   // Before some sources left, it took more of them.
   for (std::size_t count = counted_.size() / 2 + 1; count < too_few_until_.size(); ++count)
     since = std::max(since, std::min(too_few_until_[count], count < times.size() ? times[count] : kNever));

@@ -52,8 +52,9 @@ class Vouchers {
   // Call several times a second.
   void review(Time now);
 
-  // Since when most sources have vouched for this entry, which rests on `run`, or `kNever`. Each of them has
-  // done so without a break, as far as we knew at the time. So it is after every moment that had no answer.
+  // Since when most sources have vouched for this entry, which rests on `run`, or `kNever`. Their rounds may
+  // have been late in turn, as long as that always left a majority. So it is after every moment that had no
+  // answer.
   Time since(const Header& header, Position position, std::span<const Prerequisite> run) const;
   // These grow whenever some payment may have got an answer, and whenever any answer may have changed.
   std::uint64_t gains() const { return checker_.rounds(); }
@@ -100,10 +101,16 @@ class Vouchers {
     bool more = false;      // by its last message
     bool told_all = false;
     bool overflowed = false;
-    Time hears_since = kNever;  // by its word and by our rounds
+    Time hears_since = kNever;  // by its word
     std::uint8_t said_deafness = 0;
-    std::uint8_t deafness = 0;      // at least 1 while `hears_since` is `kNever`
+    std::uint8_t deafness = 0;      // at least 1 while it does not hear, or is late
     bool deafness_changed = false;  // since `take_changed`, if it is outbound
+  };
+
+  // Our rounds with these sources were all too old at once.
+  struct Lapse {
+    std::vector<PeerId> late;  // sorted
+    Time until = kNever;
   };
 
   std::size_t most_records(PeerId peer) const;
@@ -112,6 +119,9 @@ class Vouchers {
   void lift(Time now, PeerId peer, Record& record);
   void forget_lifted(Time now, Source& source);
   void count_hearing(Time now);
+  void begin_lapse(Time now, std::vector<PeerId> late);
+  // The sources in the older ones then count as if they had not heard until each ended.
+  void keep_lapses(std::size_t most);
   void majority_changed();
   void follow_deafness();
   void ask_for_more(Time now);
@@ -126,6 +136,7 @@ class Vouchers {
   PerPeer<std::unique_ptr<Source>> sources_;  // those that have been asked
   std::vector<PeerId> counted_;               // the sources, as of the last change of links
   std::vector<Time> too_few_until_;           // for each number of vouchers: when it last became a majority
+  std::vector<Lapse> lapses_{1};              // the last has not ended
   std::vector<wire::SenderTag> changed_;
   Time free_until_ = kLongAgo;  // the free windows so far have used up the time until then
   bool any_deafness_changed_ = false;
