@@ -9,6 +9,8 @@
 **Fix.** The nonce is freed, but the payment is kept. The next call for that order first asks about it. If it is out, it is the order's again.
 If its nonce was spent on nothing that the wallet knows, the order is in doubt.
 At first that held only after the expiry, and a refused bump was still erased. An outside check at `9085b620` broke both, at a node that had the nonce spent by a snapshot and by another balancer. Refused replacements are now kept too.
+A nonce that is only pending counts as well, since a balancer may send the lookup to another node than the account.
+Before the expiry there is no doubt if later nonces show another copy of the key. A restored key that was refused at an empty ledger had been held up.
 
 **Still open.** Another order takes that nonce before the node has heard of the refused payment, and loses to it. The first order is then retried while the node does not know that payment: within those seconds, or over an hour after its expiry.
 Demanding proof that the other order won would cure it. But a user who is refused, pays something else, and retries on the next day would then always be sent to ask the payee.

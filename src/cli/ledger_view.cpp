@@ -52,6 +52,15 @@ bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
          order.outcome != WalletLine::Kind::kReplaced;
 }
 
+// Nodes nearly always know a live payment. So not that, if later nonces show another copy of the key.
+bool LedgerView::may_hold_nonce(const NonceUse& refused) const {
+  if (is_spent(refused) && refused.expiry <= terms_.minute) return true;
+  for (std::uint64_t later = refused.nonce + 1; later < terms_.nonces.pending_nonce; ++later) {
+    if (!book_.holders.contains(later)) return false;
+  }
+  return terms_.chained && refused.nonce < terms_.nonces.pending_nonce;
+}
+
 Outcome LedgerView::readmit_travelled(const std::vector<RefusedUse>& refused) {
   std::optional<RawTx> found;
   for (const RefusedUse& each : refused) {
@@ -59,7 +68,7 @@ Outcome LedgerView::readmit_travelled(const std::vector<RefusedUse>& refused) {
     const auto state = backend_.state_of(each.use.spends().front().id());
     if (!state) return tl::unexpected(state.error().message);
     const bool is_out = *state == "relaying" || *state == "seen" || *state == "confirmed";
-    const bool may_have_won = is_spent(each.use) && !each.is_passed;
+    const bool may_have_won = may_hold_nonce(each.use) && !each.is_passed;
     if (is_out || (!found && (*state != "unknown" || may_have_won))) found = each.use.payment;
     if (is_out) break;
   }
@@ -234,9 +243,8 @@ Outcome LedgerView::check_funds(const Payment& payment) {
   }
   const bool replaces = open_cost(payment.nonce, payment.nonce + 1) > 0;
   // The own node's refusal says more. But it counts no earlier payment that it has set aside.
-  const Coins earlier = open_cost(0, payment.nonce);
-  const bool is_stranded = earlier > 0 && earlier + payment.amount + payment.fee >
-                                              funds_.account.at("balance").to_number<std::uint64_t>();
+  const bool is_stranded =
+      open_cost(0, payment.nonce) > funds_.account.at("balance").to_number<std::uint64_t>();
   if (covers(payment) || (backend_.is_trusted() && !replaces && !is_stranded)) return {};
   return tl::unexpected(fmt::format(
       "{} The balance is said to be {}. With its fee this needs {}, besides the payments that are open.",

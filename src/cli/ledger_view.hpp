@@ -73,6 +73,7 @@ class LedgerView {
   tl::expected<Sent, Unsent> send_again(const NonceUse& use) const;
 
  private:
+  bool may_hold_nonce(const NonceUse& refused) const;
   Outcome readmit_replacement(WalletOrder& order);
   Outcome check_right_to_note(const WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) const;
   Outcome ask_about_rivals(const NonceUse& use);

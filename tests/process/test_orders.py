@@ -448,6 +448,11 @@ class TestARefusalFromAProxysSecondNode:
         stage.paid(40)
         assert stage.paid(25, order=order) == first
 
+    def test_so_it_does_if_the_lookup_goes_to_the_second_node(self, stage, order, first):
+        node, answers = stage.servers[0], [refusal(404, "not-found")]
+        node._get_transactions = lambda *it, usual=node._get_transactions: answers.pop() if answers else usual(*it)
+        assert stage.paid(25, order=order) == first
+
     def test_so_it_does_if_that_has_beaten_the_next_order(self, stage, order, first):
         in_the_stem = self.pay_another_with_its_nonce(stage)
         stage.chain.out |= in_the_stem

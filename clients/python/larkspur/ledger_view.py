@@ -63,7 +63,7 @@ class LedgerView:
             state = "unknown" if self.is_dead(spend) else self._backend.state(spend.payment.id)
             if state in (*HELD, "confirmed"):
                 return refusal
-            if state != "unknown" or (self.is_spent(spend) and not self._book.successors_of(refusal)):
+            if state != "unknown" or (self._may_hold_nonce(spend) and not self._book.successors_of(refusal)):
                 forgotten = forgotten or refusal
         return forgotten
 
@@ -129,6 +129,13 @@ class LedgerView:
             except LarkspurError as trouble:
                 troubles.append(trouble)
         raise troubles[0]
+
+    def _may_hold_nonce(self, refused: Spend) -> bool:
+        """Nodes nearly always know a live payment. So not that, if later nonces show another copy of the key."""
+        if self.is_spent(refused) and refused.expiry <= self.minute:
+            return True
+        later = range(refused.nonce + 1, self._pending_nonce)
+        return self.has_chain and refused.nonce < self._pending_nonce and all(each in self._holders for each in later)
 
     def _covers(self, nonce: int, cost: int) -> bool:
         balance, next_nonce = self._account["balance"], self._account["next_nonce"]

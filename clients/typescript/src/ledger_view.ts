@@ -77,7 +77,7 @@ export class LedgerView {
       const { spend } = refusal;
       const state = this.isDead(spend) ? "unknown" : await this.backend.state(spend.payment.id);
       if (isHeld(state) || state === "confirmed") return refusal;
-      if (state !== "unknown" || (this.isSpent(spend) && this.book.successorsOf(refusal).length === 0)) forgotten ??= refusal;
+      if (state !== "unknown" || (this.#mayHoldNonce(spend) && this.book.successorsOf(refusal).length === 0)) forgotten ??= refusal;
     }
     return forgotten;
   }
@@ -146,6 +146,14 @@ export class LedgerView {
       }
     }
     throw first!;
+  }
+
+  /** Nodes nearly always know a live payment. So not that, if later nonces show another copy of the key. */
+  #mayHoldNonce(refused: Spend): boolean {
+    if (this.isSpent(refused) && refused.expiry <= this.minute) return true;
+    const pending = pendingNonceOf(this.account);
+    for (let later = refused.nonce + 1n; later < pending; later++) if (!this.#holders.has(later)) return false;
+    return this.hasChain && refused.nonce < pending;
   }
 
   #covers(nonce: bigint, cost: bigint): boolean {
