@@ -250,6 +250,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
 - [A bad sector cost the whole ledger, or all events and watches](damage-cost-the-whole-ledger.md)
 - [After a forced reset and block 1, a stale snapshot was taken](stale-snapshot-after-a-reset.md)
+- [A backup that was unpacked over the folder hung a stream, and hid a sale](backup-over-the-folder.md)
 - [Wallets got no answer while the event loop waited for a read](stalled-read-left-wallets-waiting.md)
 - [A shop's own events filled a short disk, and the node stopped at every start](sales-filled-a-short-disk.md)
 - [A node with a short disk used up its allowance at every peer](short-disk-used-up-its-allowance.md)

@@ -10,4 +10,4 @@
 
 **Cost.** Such an answer takes one sync.
 
-**Test.** `test_a_rival_that_a_refusal_names_outlives_a_crash`.
+**Test.** `test_a_rival_that_a_refusal_names_outlives_a_crash`. The lookup of a payment that is still `relaying` did not wait at first: `test_a_lookup_of_a_relaying_payment_waits…`.

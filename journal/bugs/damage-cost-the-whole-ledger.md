@@ -3,7 +3,7 @@
 **Found by.** [An outside check of the repairs](../outside-checks/repairs-fixes.md) at `d3037c89`.
 
 **How it showed.** After damage beyond one byte, a start gave up every block, or every stream and key. If the newest file of events vanished, nothing was logged, and a watch lacked the keys in it.
-Damage to old events stopped a running node, and a damaged part of a snapshot stopped every start.
+Damage to old events stopped a running node, and a damaged part of a snapshot stopped every start. A damaged pool showed its ids again under new `seq`s.
 
 **Cause.** Those files had no copy, and [what is left of them can't be used](damage-stopped-every-start.md) without the rest.
 
@@ -18,7 +18,7 @@ The danger is a spare that still has what its file has cut off or replaced. The 
 | Parity in place of a copy | It mends a sector, but not a file that is cut short or gone. |
 | Keep the spares on a short disk | The documented room would no longer be enough. |
 
-**Cost.** Twice the writes and room for those files: 0.3 GB at the normal load, and 0.6 GB with shops. The two syncs run at the same time. The first start copies the files. Once a disk has been short, it has no spares until the next start.
+**Cost.** Twice the writes and room for those files and the pool's segments: about 0.8 GB at the normal load, and 0.6 GB more with shops. The two syncs run at the same time. The first start copies the files. Once a disk has been short, it has no spares until the next start.
 
 **Test.** `test_a_damaged_file_of_the_ledger_or_the_events_costs_nothing` and the two after it, the suite `Repairs`, and the model's seeds from 400,000,000 on.
-The probe `damage` again allows no lost block, and now no lost event. The tests of a reset now damage both copies.
+The probe `damage` again allows no lost block, and now no lost event. test_disk_trouble.py again allows no id under a second `seq`. The tests of a loss now damage both copies.

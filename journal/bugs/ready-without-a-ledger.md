@@ -1,7 +1,5 @@
 # A node with no ledger said `ready`
 
-This is open until the node's first block.
-
 **Found by.** A reading of the documents and the journal at `a106f72f`.
 
 **How it showed.** A new node was `ready` with an empty pool, while its peers held payments.
@@ -11,6 +9,9 @@ This is open until the node's first block.
 **What was tried.** `a02dfac5` said not ready while there was no ledger and anything was declined. It was undone.
 Only a block that comes once the node is `ready` makes its ledger current, so a chain's software may well wait for that. On a busy network it would then have waited for good, which is worse.
 
-**Fix.** An outside check also found the node `ready` and `watching` at its first block, with only the 2,048 bodies that it had kept. If it declined more, both now wait until most outbound peers owe none of those.
+**Fix.** That change is back. The promise is "`ready` is true once it has peers and has caught up", and no document has told a chain to wait with its first block. The guide and the changelog now say not to.
+An outside check also found the node `ready` and `watching` at its first block, with only the 2,048 bodies that it had kept. If it declined more, both now wait until most outbound peers owe none of those.
 
-**Test.** `test_a_first_block_makes_no_node_ready…`, and `test_a_node_with_no_ledger_is_not_ready…`, which is expected to fail.
+**Cost.** A chain's software that waits for `ready` must be changed.
+
+**Test.** `test_a_first_block_makes_no_node_ready…`, and `test_a_node_with_no_ledger_is_not_ready…`.

@@ -145,7 +145,7 @@ struct Repairs {
 std::unique_ptr<Folder> with_spares(std::unique_ptr<Folder> folder, const StoreOptions& options) {
   return std::make_unique<SparedFolder>(
       std::move(folder), [tell = options.repaired](const std::string& name) {
-        tell(name.starts_with(kEventsName.prefix) ? "events-repaired" : "ledger-repaired",
+        tell(name.substr(0, name.find('-')) + "-repaired",
              name + " is damaged, and has been mended from its spare. Nothing is lost. Suspect the disk");
       });
 }

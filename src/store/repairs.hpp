@@ -1,7 +1,7 @@
 // Starts a store on files that may be damaged. A node that won't start would keep its acknowledged payments
 // from the network, and nothing else in its folder is worth that.
 //
-// The ledger and the events are mended from their spares: spared_folder.hpp. A record of up to 4 KiB with one
+// A file is mended from its spare: spared_folder.hpp. A record of up to 4 KiB with one
 // wrong byte is put right, wherever it is. Any other damage costs:
 //
 //   the pool     the entries that it hit: pool_repair.hpp.

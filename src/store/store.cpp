@@ -340,6 +340,8 @@ TxHistory Store::history(const TxId& id) const {
     history.raw = body->raw();
     history.conflicts = parts.pool.conflicting_ids(body->raw());
   }
+  history.rival_is_syncing = std::ranges::any_of(
+      history.conflicts, [&](const TxId& rival) { return parts.pool.find(rival) >= parts.pool.synced(); });
   return history;
 }
 

@@ -6,6 +6,7 @@ from nodes import wait_for
 from raw_peer import plant
 from runs import demand, fails_by
 from test_clock_jumps import WallClock
+from test_disk_trouble import damage_both
 from test_proven_answers import pass_minutes
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
@@ -47,13 +48,15 @@ def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(network, tmp_path):
     demand(answer.status, 204, refused=409)
 
 
-@fails_by("false_ready")
-def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
-    hub = network.public(flags=CHAIN)
-    hub.take_block(1, accounts=[wallet.account(10**6)])
-    plant(hub, wallet.pay_many(5))
-    node = network.public(hub, flags=CHAIN)
+@fails_by("stopped")
+def test_a_node_starts_though_a_part_of_a_snapshot_and_its_spare_are_damaged(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(9, accounts=[wallet.account(500)], snapshot=True, since=0, more=True)
+    node.stop()
+    damage_both(lambda path: path.write_bytes(b""), next(node.data.glob("ledger-part-*")))
     with suppress(AssertionError):
-        node.wait_ready()
-    assert not node.pool()
-    demand(node.status()["ready"], False, false_ready=True)
+        node.start()
+    status = node.process.poll()
+    if status is not None:
+        network.nodes.remove(node)
+    demand(status, None, stopped=1)

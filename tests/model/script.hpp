@@ -65,7 +65,7 @@ inline constexpr std::uint64_t kFirstSeedThatTriesTheDisk = 200'000'000;
 // From here on it has mishaps instead: wipes, restores, refused posts, and parts that come twice or are
 // wrong.
 inline constexpr std::uint64_t kFirstSeedWithMishaps = 300'000'000;
-// From here on, each orderly stop also ruins a file of the ledger or the events. That must change no answer.
+// From here on, each orderly stop also ruins a file that has a spare. That must change no answer.
 inline constexpr std::uint64_t kFirstSeedWithDamage = 400'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.

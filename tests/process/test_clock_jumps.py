@@ -97,7 +97,7 @@ def outlast_probation(node, clock):
 
     def files_are_gone():
         with suppress(FileNotFoundError):  # one was renamed or deleted as we looked
-            return sum(path.stat().st_size for path in node.data.glob("pool-*")) < 200
+            return sum(path.stat().st_size for path in node.data.glob("pool-*")) < 200 + 32  # a spare's header
 
     wait_for(files_are_gone, "the pool's files to go")
 

@@ -120,3 +120,14 @@ def test_a_first_block_makes_no_node_ready_before_it_has_what_it_declined(networ
         hub.process.send_signal(signal.SIGCONT)
     assert status["pool"]["transactions"] == 2400 or not (status["ready"] or status["watching"])
     assert node.wait_ready().status()["pool"]["transactions"] == 2400
+
+
+def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
+    hub = network.public(flags=CHAIN)
+    hub.take_block(1, accounts=[wallet.account(10**6)])
+    payments = plant(hub, wallet.pay_many(5))
+    node = network.public(hub, flags=CHAIN)
+    wait_for(lambda: "no block" in node.request("GET", "/readyz").body.get("detail", ""), "it to decline them")
+    assert not node.status()["ready"]
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    node.wait_ready().wait_holds(payments)

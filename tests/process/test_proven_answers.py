@@ -1,5 +1,7 @@
 """A node says `expired`, names a block or reports a gap only by what it has stored, never by what it lacks."""
 
+import time
+
 import pytest
 
 from nodes import wait_for
@@ -105,6 +107,24 @@ def test_a_payment_that_is_too_old_to_send_may_have_been_made(lone, wallet):
     answers = [lone.submit(wallet.pay(minutes=minutes)).body for minutes in (-100, 2, 100)]
     assert [(each["code"], each.get("outcome")) for each in answers] == [
         ("bad-expiry", "unknown"), ("bad-expiry", "unknown"), ("bad-expiry", None)]
+
+
+def test_a_lookup_of_a_relaying_payment_waits_for_the_sync_of_its_rival(network, wallet, tmp_path):
+    node = network.public(flags=CHAIN, env=troubled(tmp_path, "pool-"))
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    [own] = node.accept([wallet.pay()])
+    (hangs := tmp_path / "disk.hangs").touch()
+    peer = RawPeer(node)
+    with peer.socket:
+        peer.fluff([wallet.pay(nonce=0, amount=2)])
+
+        def time_to_name_it():
+            began = time.monotonic()
+            return node.get(f"/v1/transactions/{tx_id(own)}")["conflicts"] and time.monotonic() - began
+
+        waited = wait_for(time_to_name_it, "the rival")
+    hangs.unlink()
+    assert waited > 0.2 and node.state(own) == "relaying"
 
 
 def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path):

@@ -1,6 +1,7 @@
 """A node starts whatever is damaged, and tells everybody what that has cost: src/store/repairs.hpp."""
 
 import os
+import shutil
 import threading
 import time
 from pathlib import Path
@@ -11,7 +12,7 @@ from nodes import wait_for
 from old_folders import clock_at
 from payments import ids, tx_id
 from raw_peer import plant
-from test_disk_trouble import FIRST_SEGMENT, cut_short, flip_a_bit, troubled
+from test_disk_trouble import FIRST_SEGMENT, cut_short, damage_both, flip_a_bit, troubled
 from test_watches import WATCH, block, change, read
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
@@ -41,11 +42,6 @@ def shop(network, wallet, tmp_path):
 def largest(node, files):
     paths = [path for path in node.data.glob(f"{files}*") if "-spare-" not in path.name]
     return max(paths, key=lambda each: each.stat().st_size)
-
-
-def damage_both(damage, path):
-    for each in path, path.with_name(path.name.replace("-", "-spare-", 1)):
-        damage(each)
 
 
 def spoil_a_sector(path):
@@ -90,6 +86,32 @@ def test_a_snapshot_is_whole_though_a_part_was_damaged_while_it_waited(lone, wal
         lone.kill(), lone.start()
     lone.take_block(9, **head)
     assert lone.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
+
+
+def test_a_backup_that_is_unpacked_over_newer_events_is_a_gap(lone, wallet, tmp_path):
+    change(lone, add=[bytes([1]) * 32])
+    cursor = lone.get(f"/v1/events?payee={SHOP.hex()}")["next_after"]
+    backup = shutil.copytree(lone.data, tmp_path / "backup", ignore=shutil.ignore_patterns("*.new"))
+    for _ in range(2):
+        change(lone, add=[SHOP])
+        plant(lone, [wallet.pay(SHOP)])
+        read(lone)
+        lone.stop(), lone.start()
+    lone.stop()
+    shutil.copytree(backup, lone.data, dirs_exist_ok=True)
+    assert lone.start().request("GET", f"{WATCH}/events").status == 404
+    assert lone.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"][0]["reason"] == "unknown-cursor"
+
+
+def test_a_missing_file_of_events_and_an_empty_one_after_it_stop_no_start(lone):
+    for number in range(3):
+        change(lone, add=[bytes([number]) * 32])
+        lone.stop(), lone.start()
+    lone.stop()
+    missing, empty = sorted(lone.data.glob("events-[0-9]*"))[-2:]
+    damage_both(Path.unlink, missing)
+    damage_both(lambda path: path.write_bytes(b""), empty)
+    assert "events and watches are given up" in lone.start().log.read_text()
 
 
 def test_no_spare_undoes_an_operators_reset(shop):
@@ -185,7 +207,7 @@ def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_a
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(20)))
     stale = []
-    for lost in [FIRST_SEGMENT], ["pool-manifest", "pool-spare-manifest"]:
+    for lost in [FIRST_SEGMENT, FIRST_SEGMENT.replace("pool-", "pool-spare-")], ["pool-manifest", "pool-spare-manifest"]:
         epoch = home.get("/v1/pool?epoch=")["epoch"]
         stale += [f"after={entry['seq']}{more}" for entry in home.pool() for more in ("", f"&epoch={epoch}")]
         home.stop()
@@ -204,7 +226,7 @@ def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_a
 def test_a_page_says_where_to_read_again_in_the_new_numbers(lone, wallet, tmp_path):
     plant(lone, [wallet.pay()])
     lone.stop()
-    (lone.data / FIRST_SEGMENT).unlink()
+    damage_both(Path.unlink, lone.data / FIRST_SEGMENT)
     plant(lone.start(), [wallet.pay(minutes=minutes) for minutes in (55, 10, 55)])
     first = lone.pool()[0]["seq"]
     lone.stop()
@@ -219,7 +241,7 @@ def test_a_sale_that_the_pool_has_lost_and_got_again_is_seen_once(pair, wallet):
     home.take_block(1, sales[:2])
     wait_for(lambda: sum(event["type"] == "confirmed" for event in read(home)[0]) == 2, "the events")
     home.stop()
-    (home.data / FIRST_SEGMENT).unlink()
+    damage_both(Path.unlink, home.data / FIRST_SEGMENT)
     sales += plant(hub, [wallet.pay(SHOP)])
     home.start()
     wait_for(lambda: len(home.get("/v1/pool?settled=true")["entries"]) == 5, "the pool to be whole")

@@ -125,7 +125,7 @@ def _latecomers(record, history, last):
 def shops(record, history):
     """A shop reads just the payments to it and their rivals, once each, naming the earlier spends.
 
-    It may have passed a rival before the payment came.
+    A live reader may have passed a rival before the payment came. The pages are read last, so they have it.
     """
     chain = record.chain
     for last in _last_readings(record):
@@ -136,12 +136,16 @@ def shops(record, history):
             if any(chain.payments[tx].payee == chain.shop for tx in [*spends, entry.tx]):
                 expected[entry.seq, entry.tx] = set(spends)
             spends.append(entry.tx)
-        sold = {chain.payments[tx].spend for _, tx in expected}
-        allowed = {(entry.seq, entry.tx) for entry in [*last.entries, *late]
-                   if entry.tx in chain.payments and chain.payments[entry.tx].spend in sold}
+        allowed = dict(expected)
+        for entry in (entry for entry in [*last.entries, *late] if entry.tx in chain.payments):
+            sales = [tx for tx in earlier[chain.payments[entry.tx].spend] if chain.payments[tx].payee == chain.shop]
+            if sales:
+                allowed.setdefault((entry.seq, entry.tx), {sales[0]})
+        owed = {"stream": expected.keys(),
+                "pages": {one for one, named in allowed.items() if not named & {entry.tx for entry in late}}}
         for how in ("stream", "pages"):
             read = chain.shops[last.node, how]
-            for _, tx in expected.keys() - {one[:2] for one in [*read, *late]}:  # It may have read before they came.
+            for _, tx in owed[how] - {one[:2] for one in [*read, *late]}:  # It may have read before they came.
                 yield Violation("shop-gap", last.node, tx, last.opened, how)
             for previous, sale in zip([None, *read], read):
                 if sale[:2] not in allowed or (previous and previous.seq >= sale.seq):
@@ -151,7 +155,7 @@ def shops(record, history):
                 pooled = set(earlier[spend])
                 if record.disturbed(last.node, sale.shown, sale.shown + 1):  # A rival may not have been synced yet.
                     pooled |= _spends(chain, set(sale.conflicts))[spend]
-                if not expected.get(sale[:2], set()) <= set(sale.conflicts) <= pooled - {sale.tx}:
+                if not allowed[sale[:2]] <= set(sale.conflicts) <= pooled - {sale.tx}:
                     yield Violation("unflagged", last.node, sale.tx, sale.shown, f"{how}: {sale.conflicts}")
 
 

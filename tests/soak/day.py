@@ -18,9 +18,8 @@ import time
 from pathlib import Path
 
 from . import day_judge, lib
+from .day_judge import BLOCK_EVERY, HOUR, MINUTE, READ_EVERY
 
-MINUTE, HOUR = 60, 3600
-BLOCK_EVERY, READ_EVERY = 10, 8
 FUNDS = 10**15
 JSON, BYTES = {"Content-Type": "application/json"}, {"Content-Type": "application/octet-stream"}
 Block = collections.namedtuple("Block", "height hash time txs")
@@ -405,6 +404,7 @@ async def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("hours", type=float, help="the length of the run, by the nodes' clocks")
     parser.add_argument("--speed", type=int, default=40, help="how many times as fast those clocks run")
+    parser.add_argument("--grace", type=float, default=0, help="true seconds to add to each promised deadline")
     parser.add_argument("--rate", type=int, default=3, help="payments in each of the nodes' seconds")
     parser.add_argument("--seed", type=int, default=1, help="of the faults")
     parser.add_argument("--chain-faults", action="store_true", help="also halt the chain, or leave a node without it")
@@ -416,7 +416,7 @@ async def main():
         options.keep.mkdir(exist_ok=True)
         with open(options.keep / "record", "w") as record:
             await Day(options, record).run()
-        return day_judge.judge(options.keep)
+        return day_judge.judge(options.keep, options.grace)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""Holds the record of day.py against the promises. `python3 -m tests.soak.day_judge FOLDER` judges a kept one."""
+"""Holds the record of day.py against the promises. `python3 -m tests.soak.day_judge FOLDER [GRACE]` judges one."""
 import bisect
 import collections
 import json
@@ -9,13 +9,13 @@ from types import SimpleNamespace
 
 MINUTE, HOUR, MIB = 60, 3600, 1 << 20
 REACH = 30  # seconds in which a payment must be in every pool
-SLACK = 30  # for what the recorder times itself, since a moment's delay is seconds on a fast clock
-GRACE = 2  # true seconds more for a catch-up, since neither the processor nor TCP is any faster
+SLACK = 0.75  # true seconds, for what the recorder times itself
+BLOCK_EVERY, READ_EVERY = 10, 8
 MOST_EVENTS = 800 * MIB  # 0.6 GB, and 2 KiB for each sale of the last hours
 
 
 class Judge:
-    def __init__(self, folder):
+    def __init__(self, folder, grace):
         self.folder, self.breaches = folder, collections.defaultdict(list)
         self.lines = collections.defaultdict(list)  # by kind, and by kind and node
         with open(folder / "record") as record:
@@ -25,7 +25,7 @@ class Judge:
                     self.lines[line.kind].append(line)
                     self.lines[line.kind, line.node].append(line)
         self.begin, self.nodes, self.end = self.lines["begin"][0].at, self.lines["begin"][0].nodes, line.at
-        self.grace = GRACE * self.lines["begin"][0].speed
+        self.grace, self.slack = (seconds * self.lines["begin"][0].speed for seconds in (grace, SLACK))
         self.payments, self.spends = {pay.id: pay for pay in self.lines["pay"]}, collections.defaultdict(list)
         for pay in self.lines["pay"]:
             self.spends[pay.spend].append(pay.id)
@@ -57,32 +57,38 @@ class Judge:
         """The end of the first `wait` seconds from `start` in which none of the nodes has a fault."""
         for fault in sorted((fault for node in nodes for fault in self.faults[node] if fault.until > start),
                             key=lambda fault: fault.at):
-            if fault.at > start + wait + SLACK:
+            if fault.at > start + wait + self.slack:
                 break
             start = max(start, fault.until)
         return start + wait
 
-    def open_until(self, pay):
-        blocks = [self.listings[id][0].at for id in self.spends[pay.spend] if self.listings[id]]
-        return min(pay.expiry - SLACK, self.end - SLACK, *blocks)
+    def owed_until(self, pay):
+        """A block that lists the payment ends nothing, but one that lists a rival does."""
+        rivals = [self.listings[id][0].at for id in self.spends[pay.spend] if id != pay.id and self.listings[id]]
+        return min(pay.expiry - self.slack, self.end - self.slack, *rivals)
+
+    def is_excused(self, node, status, asked, at):
+        """Only a fault excuses silence. A refusal may outlast it by the time that a node has to catch up."""
+        return status in (0, 503) and not self.calm(node, asked - self.grace - (REACH if status else 0), at)
 
     def demand(self, holds, promise, node, at, detail=""):
         if not holds:
             self.breaches[promise].append(f"{node} at {at - self.begin:.0f} s: {detail}")
 
     def check_answers(self):
-        # A sync of 0.85 s causes a refusal, and that is a few hundredths of a true second.
-        held_up = {pay.id for pay in self.lines["pay"] if pay.code == "queue-full" and pay.at - pay.sent > 0.8}
-        self.demand(len(held_up) <= len(self.payments) / 500, "R19 many waits for the disk", "all", self.end)
-        for pay in (pay for pay in self.lines["pay"] if pay.id not in held_up):
+        for pay in self.lines["pay"]:
+            in_time = pay.at - pay.sent <= 1 + self.slack + self.grace
+            self.demand(in_time or self.is_excused(pay.node, 0, pay.sent, pay.at), "R17 slow", pay.node, pay.at, pay)
             rivals = len(self.spends[pay.spend]) - 1
             contested = rivals > 0 if pay.status in (402, 409) else rivals > 1 and pay.code == "ledger-behind"
-            excused = pay.status in (0, 503) and not self.calm(pay.node, pay.sent - 2 * MINUTE, pay.at)
+            excused = self.is_excused(pay.node, pay.status, pay.sent, pay.at)
+            # The node's own deadline for a sync is a few hundredths of a true second, and gets no grace.
+            excused |= self.grace > 0 and pay.code == "queue-full" and "disk" in (pay.detail or "")
             self.demand(pay.status == 202 or contested or excused, f"R19 refused: {pay.code}", pay.node, pay.at, pay)
         for line in self.lines["forged"]:
             self.demand(line.status in (0, 422, 503), "R13 a forgery is taken", line.node, line.at, line)
         for line in self.lines["post"] + self.lines["unread"]:
-            excused = line.status in (0, 410, 503) and not self.calm(line.node, line.at - 2 * MINUTE, line.at)
+            excused = line.status in (0, 410, 503) and self.is_excused(line.node, 503, line.at - self.slack, line.at)
             excused |= line.code == "events-pending"
             self.demand(line.status == 204 or excused, f"C2, A8 refused: {line.code}", line.node, line.at, line)
 
@@ -90,9 +96,10 @@ class Judge:
         for look in self.lines["look"]:
             pay, where = self.payments[look.id], (look.node, look.at, look)
             self.demand(look.told in (None, look.account), "C8 a wrong account", *where)
-            if look.at < max(pay.expiry, pay.sent + 70 * MINUTE):
-                self.demand(look.status != 404, "A20 an acknowledged payment is unknown", *where)
-                self.demand(look.repeat in (0, 202, 503), "A1 a repeat is refused", *where)
+            if look.at < max(pay.expiry, pay.sent + 71 * MINUTE):
+                for status, owed, promise in (look.status, 200, "A20 no state"), (look.repeat, 202, "A1 refused"):
+                    excused = self.is_excused(look.node, status, look.asked, look.at)
+                    self.demand(status == owed or excused, promise, *where)
             true = {look.truth}
             if look.truth == "open" and look.asked < pay.expiry + MINUTE:
                 true |= {"seen", "relaying"}
@@ -111,28 +118,20 @@ class Judge:
                 last = seq
 
     def check_reach(self):
-        waits, overdue = [], []
         for pay in (pay for pay in self.lines["pay"] if pay.status == 202):
-            open_until = self.open_until(pay)
-            calm = {node for node in self.nodes if self.calm(node, pay.sent - REACH, pay.at + REACH)}
             for node in self.nodes:
                 came = self.pools[node].get(pay.id, math.inf)
-                if came < math.inf and node in calm and pay.node in calm:
-                    waits.append(came - pay.at)
-                if came > pay.at + REACH and (due := self.deadline(pay.at, node, pay.node)) < open_until:
-                    overdue += [came - due] * (due < came < math.inf)
-                    due = self.deadline(pay.at, node, pay.node, wait=REACH + self.grace)
-                    promise = "R6, R10 late" if came < math.inf else "B1, R6 it never came"
-                    self.demand(came <= due or due >= open_until, promise, node, due, pay)
-        print(f"{len(overdue)} deliveries missed their {REACH} s, by up to {max(overdue, default=0):.0f} s")
-        waits.sort()
-        late = len(waits) - bisect.bisect(waits, 10)
-        print(f"{len(waits)} deliveries with no fault: p99 {waits[len(waits) * 99 // 100]:.1f} s, {late} over 10 s")
-        self.demand(late <= len(waits) / 100, "R4 over 1% are late", "all", self.end)
+                if came <= pay.at + 10:
+                    continue
+                due = self.deadline(pay.at, node, pay.node, wait=REACH + self.grace)
+                promise = "R6, R10 late" if came < math.inf else "B1, R3, R6 it never came"
+                if came <= due and all(self.calm(each, pay.sent - REACH, came) for each in (node, pay.node)):
+                    due, promise = pay.at + 10 + self.grace, "R4 late"  # 99% of seven nodes are all of them
+                self.demand(came <= due or due >= self.owed_until(pay), promise, node, due, (came - due, pay))
 
     def check_stream(self, node, stream):
         payees = ("till",) if stream == "till" else ("till", "order")
-        verdicts, missed, last = {}, set(), 0
+        verdicts, missed, covered, last = {}, set(), {}, 0
         events = (event for page in self.lines["events", node] if page.stream == stream for event in page.events)
         for event in events:
             kind, id, at = event["type"], event.get("id"), event.get("at_ms", 0) / 1000
@@ -141,21 +140,41 @@ class Judge:
             last = event.get("seq", last)
             if kind == "gap":
                 self.demand(event["reason"] == "missed-payments", "C13, S16 a needless gap", *where)
-                missed.add(event.get("height"))
+                missed.update(lacked[:14] for lacked in event.get("ids", []))
+                if event.get("count", 0) > len(event.get("ids", [])):
+                    missed.add(event["height"])
+                self.check_told_in_time(node, event, at)
                 for lacked in event.get("ids", []):
                     self.demand(not self.held_by_a_peer(lacked[:14], node, at), "S10 a gap for what a peer holds",
                                 node, at, lacked)
             elif pay := self.payments.get(id):
                 self.demand((kind == "seen") != (id in verdicts) and pay.to in payees, "S17 seen once, first", *where)
                 self.demand(self.is_true(event, pay, at), f"S20 to S22, S12 a false {kind}", *where)
+                said = verdicts.get(id, {}).get("type")
+                follows = {"covered": id not in covered and said in ("seen", "unsettled"), "uncovered": id in covered,
+                           "safe": id in covered, "unsettled": said not in ("seen", "unsettled")}
+                self.demand(follows.get(kind, True), f"S19 {kind} is no change", *where)
+                if kind == "covered":
+                    covered[id] = at
+                elif kind not in ("safe", "conflict"):
+                    covered.pop(id, None)
+                if kind == "safe":
+                    self.demand(at >= self.pools[node].get(id, 0) + 9.99, "N12 safe too soon", *where)
+                if kind == "confirmed":
+                    self.check_told_in_time(node, event, at)
                 if kind in ("seen", "confirmed", "replaced", "expired", "unsettled"):
                     verdicts[id] = event
         for pay in self.lines["pay"]:
             if pay.to in payees:
                 self.check_last_word(node, pay, verdicts.get(pay.id), missed)
 
+    def check_told_in_time(self, node, event, at):
+        posted = [when for when in self.posted[event.get("height")] if when <= at + self.slack]
+        due = self.deadline(max(posted, default=at), *self.nodes, wait=REACH + self.grace)
+        self.demand(at <= due, f"S8, S9 a late {event['type']}", node, at, event)
+
     def held_by_a_peer(self, id, node, at):
-        if id not in self.payments or self.payments[id].expiry < at + SLACK or not self.calm(node, at - REACH, at):
+        if id not in self.payments or self.payments[id].expiry < at + self.slack or not self.calm(node, at - REACH, at):
             return False
         return any(self.pools[peer].get(id, math.inf) < at - REACH and self.calm(peer, at - REACH, at)
                    for peer in self.nodes if peer.startswith("public"))
@@ -170,6 +189,8 @@ class Judge:
                 return any(block.at <= at + 1 for rival in rivals for block in self.listings[rival.id])
             case "expired":
                 return at >= pay.expiry
+            case "conflict":
+                return bool(rivals)
             case "safe":
                 return not any(sum(pool.get(rival.id, math.inf) < at - 10 for pool in self.pools.values()) >= 5
                                for rival in rivals if rival.expiry > at)
@@ -192,15 +213,18 @@ class Judge:
     def check_shops(self):
         for node, stream in {(page.node, page.stream) for page in self.lines["events"]}:
             self.snapshots = {post.height: post.since for post in self.lines["post", node] if post.since is not None}
+            self.posted = collections.defaultdict(list)
+            for post in self.lines["post", node]:
+                self.posted[post.height].append(post.at)
             self.check_stream(node, stream)
 
     def check_gateways(self):
         for node in {page.node for page in self.lines["listed"]}:
-            listed = {id for page in self.lines["listed", node] for id in page.ids}
+            listed = {id: page.at for page in reversed(self.lines["listed", node]) for id in page.ids}
             for id, at in self.pools[node].items():
-                pay = self.payments.get(id)
-                if pay and pay.to == "till" and id not in listed and at + MINUTE < pay.expiry:
-                    self.demand(not self.calm(node, at, at + MINUTE), "N4 a payment is not listed", node, at, pay)
+                pay, due = self.payments.get(id), at + 1 + READ_EVERY + self.slack + self.grace
+                if pay and pay.to == "till" and due < min(listed.get(id, math.inf), pay.expiry):
+                    self.demand(not self.calm(node, at, due), "N4 not listed in time", node, at, pay)
 
     def check_makers(self):
         for best in self.lines["best"]:
@@ -209,7 +233,7 @@ class Judge:
                 self.demand(place == taken[payer], "M1 no block could take the best", best.node, best.at, payer)
                 taken[payer] += 1
         for node in self.nodes:
-            copy = set()
+            copy, lag = set(), BLOCK_EVERY + self.slack + self.grace
             for number, page in enumerate(self.lines["changes", node]):
                 for kind, id in page.changes:
                     if kind in ("added", "reopened"):
@@ -221,7 +245,7 @@ class Judge:
                 if number % 30 == 0 and page.current and self.calm(node, page.at - 5 * MINUTE, page.at):
                     for pay in map(self.payments.get, copy & self.payments.keys()):
                         ends = [self.confirmed[id].at for id in self.spends[pay.spend] if id in self.confirmed]
-                        self.demand(page.at < min([pay.expiry, *ends]) + 2 * MINUTE, "N10 a copy keeps a payment",
+                        self.demand(page.at < min([pay.expiry, *ends]) + lag, "N10 a copy keeps a payment",
                                     node, page.at, pay)
 
     def check_health(self):
@@ -231,7 +255,7 @@ class Judge:
                 halted = any(halt.at <= status.at <= halt.until for halt in self.lines["halt"])
                 if status.watching or halted or not self.calm(node, well, status.at):
                     well = status.at
-                self.demand(status.at - well < MINUTE + 4 * self.grace, "A13 not watching", node, status.at, status)
+                self.demand(status.at - well < MINUTE + self.grace, "A13 not watching", node, status.at, status)
             for line in (self.folder / f"{node}.log").read_text().splitlines():
                 self.demand("misbehaved" not in line, "R30 an honest peer is dropped", node, self.begin, line)
                 self.demand('"level":"error"' not in line, "O1 an error is logged", node, self.begin, line)
@@ -243,7 +267,7 @@ class Judge:
         """The last third may not need much more than the others. Events have a bound that takes over a day to reach."""
         third = (self.end - self.begin) / 3
         measures = {"memory": (lambda use: use.memory / MIB, 8), "open files": (lambda use: use.open_files, 100),
-                    "disk": (lambda use: (sum(use.disk.values()) - use.disk.get("events", 0)) / MIB, 32)}
+                    "disk": (lambda use: sum(size for of, size in use.disk.items() if "events" not in of) / MIB, 32)}
         for node in self.nodes:
             uses = self.lines["use", node]
             for use in uses:
@@ -251,15 +275,15 @@ class Judge:
             for name, (measure, noise) in measures.items():
                 peaks = [round(max((measure(use) for use in uses if (use.at - self.begin) // third == part), default=0))
                          for part in range(3)]
-                print(f"{node}: the most {name} in each third: {peaks}")
                 levels_off = peaks[2] <= 1.25 * max(peaks[:2]) + noise
                 comparable = third >= 3 * HOUR and (name != "memory" or not self.faults[node])
+                print(f"{node}: the most {name} in each third: {peaks}", "" if comparable else "(not judged)")
                 self.demand(levels_off or not comparable, f"V9, O13 {name} grows", node, self.end, peaks)
 
 
-def judge(folder):
+def judge(folder, grace=0):
     """Prints what it finds. Returns whether a promise was broken, and a summary."""
-    it = Judge(folder)
+    it = Judge(folder, grace)
     for check in (it.check_answers, it.check_looks, it.check_pools, it.check_reach, it.check_shops,
                   it.check_gateways, it.check_makers, it.check_health, it.check_growth):
         check()
@@ -272,6 +296,6 @@ def judge(folder):
 
 
 if __name__ == "__main__":
-    broken, summary = judge(Path(sys.argv[1]))
+    broken, summary = judge(Path(sys.argv[1]), *map(float, sys.argv[2:]))
     print(summary)
     sys.exit(broken)

@@ -381,6 +381,34 @@ TEST(PoolRepair, EachLossMovesTheSeqsBeyondAllThatWereShownAndNothingElseMovesTh
   }
 }
 
+TEST(PoolRepair, MovesTheSeqsBeyondAllThatWereShownWheneverThePowerFailedBeforeTheDamage) {
+  Position most_shown = 0;
+  for (std::size_t point = 0; point < 120; ++point) {
+    FragileFolder folder;
+    std::mt19937_64 random(point);
+    Position shown = 0;
+    {
+      RunningPool node(folder, 600);
+      folder.fail_after(point);
+      for (Minute expiry = 100; expiry < 105 && !node.alarm.raised(); ++expiry) {
+        node.pool.append(make({expiry, expiry}), false);
+        node.settle();
+        shown = node.pool.synced();
+      }
+    }
+    folder.lose_power(random);
+    folder.repair();
+    for (const std::string& name : folder.list()) {
+      if (name != (point % 2 == 0 ? kSpare : "pool-manifest")) folder.remove(name);
+    }
+    std::set<TxId> rescued;
+    repair_if_damaged(folder, rescued);
+    EXPECT_GE(RunningPool(folder).pool.seq_base(), shown) << point;
+    most_shown = std::max(most_shown, shown);
+  }
+  EXPECT_EQ(most_shown, 5U);
+}
+
 TEST_F(PoolDamage, APoolThatAnOlderVersionClosedForGoodGetsNewSeqsAndKeepsThem) {
   RecordFile file = RecordFile::draft(folder, Segment{0}.file_name());
   const DroppedSpends lost{.range = {.expiry = INT32_MAX}};

@@ -50,8 +50,18 @@ void add_send_proxy(Exposition& out, const ProxiedPayments::Status& status) {
 
 }  // namespace
 
+bool Health::awaits_ledger(const RelayStatus& status) const {
+  return settings.chain_ledger && ledger.height() == 0 && status.declined > 0;
+}
+
+RelayStatus Health::relay_status(Now now) const {
+  RelayStatus status = relay.status(now);
+  status.ready &= !awaits_ledger(status);
+  return status;
+}
+
 HttpResponse Health::status() const {
-  const RelayStatus now = relay.status(read_clocks());
+  const RelayStatus now = relay_status(read_clocks());
   json::object document{
       {"ready", now.ready},
       {"watching", watch.watching(read_clocks())},
@@ -106,7 +116,7 @@ HttpResponse Health::readiness(const HttpRequest& request) const {
   if (must_watch != "true" && must_watch != "false")
     return HttpResponse::bad_field("watching", "must be true or false");
   const Now clocks = read_clocks();
-  const RelayStatus now = relay.status(clocks);
+  const RelayStatus now = relay_status(clocks);
   if (send_proxy != nullptr && send_proxy->status().proxy_down && !disk_failed)
     return HttpResponse::problem(503, code(Refusal(Busy::kProxyDown)), send_proxy->problem().value_or(""));
   const auto not_ready = [](std::string_view why) { return HttpResponse::problem(503, "not-ready", why); };
@@ -118,6 +128,8 @@ HttpResponse Health::readiness(const HttpRequest& request) const {
   if (now.ready)
     return not_ready("The node is not watching, since it is behind its peers or has met too few.");
   if (now.peers.empty()) return not_ready("The node has no peers.");
+  if (awaits_ledger(now))
+    return not_ready("The node has had no block, so it can't take the payments that its peers hold.");
   if (!pool.takes_more())
     return not_ready("The node's disk is almost full, or is far behind with its writes.");
   if (relay.closed_minutes(clocks) > 0)
@@ -134,7 +146,7 @@ HttpResponse Health::liveness() const {
 }
 
 HttpResponse Health::metrics() const {
-  const RelayStatus now = relay.status(read_clocks());
+  const RelayStatus now = relay_status(read_clocks());
   const Traffic traffic = links.traffic();
   Exposition out;
   out.add_info("info", "What this node is.",

@@ -32,6 +32,12 @@ struct Health {
   HttpResponse readiness(const HttpRequest& request) const;
   // Whether the process should be left running. A node with no peers should, since a restart finds it none.
   HttpResponse liveness() const;
+
+ private:
+  // The relay counts what it has declined as dealt with, so that the first block can make the ledger current.
+  // But without a ledger it declines everything, and has then not caught up.
+  bool awaits_ledger(const RelayStatus& status) const;
+  RelayStatus relay_status(Now now) const;
 };
 
 }  // namespace larkspur

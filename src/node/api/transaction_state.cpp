@@ -56,7 +56,7 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
   return std::nullopt;
 }
 
-// Holds `seen` back for the moment until the entry is synced, so that whoever hears it finds it on a page.
+// Holds the answer back until the entry and its rivals are synced, so that its reader finds them on a page.
 // A stalled disk ends the wait, since the payment is in the pool all the same.
 class OnceSynced final : public BodySource {
  public:
@@ -65,7 +65,7 @@ class OnceSynced final : public BodySource {
   Next produce(std::string& out) override {
     history_ = store_.history(id_);
     if (why_no_state(history_)) return Next::kRefused;
-    if (history_.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
+    if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
     out += describe(store_.chain(), id_, history_, watch_).body;
     return Next::kDone;
   }
@@ -91,7 +91,7 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
     history = store.history(*id);
   }
   if (auto refusal = why_no_state(history)) return std::move(*refusal);
-  if (history.state == State::kSyncing) {
+  if (history.awaits_sync()) {
     store.hurry_pool();
     return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, watch)};
   }

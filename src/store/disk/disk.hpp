@@ -84,4 +84,14 @@ class Folder {
   virtual bool mend(const std::string& /*name*/) { return false; }
 };
 
+// Calls `read` again if it has found damage to this file, which the folder could mend.
+auto read_or_mend(Folder& folder, const std::string& name, const auto& read) {
+  try {
+    return read();
+  } catch (const Damage&) {
+    if (!folder.mend(name)) throw;
+    return read();
+  }
+}
+
 }  // namespace larkspur::store

@@ -41,7 +41,8 @@ std::vector<std::string> data_files(Folder& folder, std::string_view prefix) {
 }
 
 std::string spare_of(const std::string& name) {
-  if (!name.starts_with("ledger-") && !name.starts_with("events-")) return {};
+  if (!name.starts_with("ledger-") && !name.starts_with("events-") && !name.starts_with("pool-segment-"))
+    return {};
   std::string_view stem = name;
   if (stem.ends_with(RecordFile::kDraftSuffix)) stem.remove_suffix(RecordFile::kDraftSuffix.size());
   return is_of_todays_format(stem) ? std::string(name).insert(name.find('-'), kSpareMark) : std::string();

@@ -71,8 +71,8 @@ class RecordFile {
   static Survey salvage(const std::string& name, ByteView contents, std::size_t largest, const Visitor& visit,
                         const std::function<void()>& lost,
                         const std::function<bool(ByteView)>& proves_itself);
-  // For a file in which the order of records matters. It changes nothing. A file that is missing has no
-  // remains.
+  // For a file in which the order of records matters. It only has the folder mend it. A file that is missing
+  // has no remains.
   static Remains remains_of(Folder& folder, const std::string& name);
   // Puts right, in place, the small records that have one wrong byte, up to any worse damage. Returns whether
   // there were any.

@@ -1,6 +1,7 @@
 // A folder that keeps a *spare* of each file of the ledger and the events, since no peer can give those back.
+// So it does of the pool's segments, since no peer knows which ids this node has shown, or under which `seq`.
 //
-//   ledger-spare-*, events-spare-*   byte for byte as the file without `spare-` in its name
+//   ledger-spare-*, events-spare-*, pool-spare-segment-*   as the file without `spare-` in its name
 //
 // Each write goes to both, and both are synced at the same time. So damage costs nothing unless it hits one
 // record in both: `mend` takes each record from whichever has it intact.

@@ -90,6 +90,12 @@ std::size_t size_on_disk(const Bytes& value) {
 
 Recipient hash_of_name(std::string_view name) { return TxId::of(Bytes(name.begin(), name.end())).bytes; }
 
+std::uint64_t bytes_from(const KeyedLog& log, std::uint64_t first_file) {
+  std::uint64_t bytes = 0;
+  for (const auto& [number, file] : log.files()) bytes += number >= first_file ? file.bytes : 0;
+  return bytes;
+}
+
 }  // namespace
 
 EventLog::EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept_bytes)
@@ -113,6 +119,8 @@ EventLog::EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept
       !records_.select(has_lost_stream).empty() ||
       (notes_.oldest_file != 0 && log_.files().begin()->first > notes_.oldest_file))
     throw DamagedLog("an events-* file is missing");
+  if (notes_.bytes_before != 0 && bytes_from(log_, notes_.oldest_file) <= notes_.bytes_before)
+    throw DamagedLog("an events-* file has been put back to an older copy, and a later one has not");
   for (const Item& item : heads) {
     const auto number = static_cast<StreamNumber>(item.id.low);
     stream_of(number) = {item.as_padded<StreamHead>()};
@@ -239,6 +247,7 @@ bool EventLog::seal() {
     stream.unwritten = false;
   }
   if (!log_.files().empty()) notes_.oldest_file = log_.files().begin()->first;
+  notes_.bytes_before = bytes_from(log_, notes_.oldest_file);
   if (std::exchange(notes_unwritten_, false) || log_.has_unsealed())
     log_.put({.kind = ItemKind::kNotes}, bytes_of(notes_));
   return log_.seal();

@@ -66,6 +66,9 @@ struct TxHistory {
   std::optional<RawTx> raw;     // if the pool or the outbox has it
   bool hosted = false;          // a gateway's guest has submitted it
   bool is_undecided = false;  // its record has expired, and a block that the node lacks may have confirmed it
+  bool rival_is_syncing = false;
+
+  bool awaits_sync() const { return state == State::kSyncing || rival_is_syncing; }
 };
 
 }  // namespace larkspur
