@@ -18,6 +18,16 @@ The danger is a spare that still has what its file has cut off or replaced. The 
 | Parity in place of a copy | It mends a sector, but not a file that is cut short or gone. |
 | Keep the spares on a short disk | The documented room would no longer be enough. |
 
+An outside check of the first version found these faults.
+
+| fault | cure |
+| --- | --- |
+| A backup of an older format was unpacked over the folder, and some of its files were rolled forward from the spares. | An upgrade removes all spares. |
+| A copy of a running node had newer accounts than blocks, and called a paid sale `replaced`. | That is damage. |
+| A bad sector that no write cures stopped every start. | The file is then made anew. |
+| A file vanished in use and was made anew, but its writer kept the old one. | Writers open theirs again. |
+| Spares filled a quota, and raised `LarkspurDiskLow`. | They go at any write that finds no room, and the metric counts them as free. |
+
 **Cost.** Twice the writes and room for those files and the pool's segments: about 0.8 GB at the normal load, and 0.6 GB more with shops. The two syncs run at the same time. The first start copies the files. Once a disk has been short, it has no spares until the next start.
 
 **Test.** `test_a_damaged_file_of_the_ledger_or_the_events_costs_nothing` and the two after it, the suite `Repairs`, and the model's seeds from 400,000,000 on.

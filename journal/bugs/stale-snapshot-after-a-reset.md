@@ -6,7 +6,8 @@
 
 **Cause.** Such snapshots were refused only while the ledger had no block.
 
-**Fix.** The note of the loss has the height that was lost. They are refused until the ledger is back there, or has taken a snapshot that names its parent. Whatever was made for the old ledger is harmless from then on.
+**Fix.** The note of the loss has the height that was lost. They are refused until the ledger is back there. Whatever was made for the old ledger is harmless from then on.
+If the damage hides the height too, a snapshot that names its parent ends the refusal, and so does a block that is dated after the node's start. At first such a snapshot always ended it, and an outside check got a stale one in after a lower one.
 
 An honest snapshot with no `parent` was refused after any damage. [The spares](damage-cost-the-whole-ledger.md) cure that, unless both copies are hit. Then no rule can.
 Take two chains, of which one had an account A in the lost record, and the other never had A. The first's snapshot of what has changed since, and the second's of every account, can be the same bytes, and so can the two disks. To take the first calls A unfunded.

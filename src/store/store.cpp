@@ -123,7 +123,7 @@ struct Store::Parts final : store::PoolListener {
   store::MissedQueue missed;
   store::UnsavedGaps gaps;
   store::DurableLedger ledger;
-  store::LostLedger lost_ledger{*folder, ledger};
+  store::LostLedger lost_ledger{*folder, ledger, wall_ms()};
   // Until the relay has reviewed the next block. What is set aside meanwhile may be funded on both branches.
   std::optional<std::uint64_t> rolled_back_to;
   Position reported_synced = pool.synced();

@@ -196,11 +196,37 @@ def test_such_a_snapshot_is_refused_until_the_ledger_is_back_at_its_height(shop,
     shop.start()
     for height in range(1, 8):
         assert refusal(shop.post_block({"height": 9, "snapshot": True, "since": 7})) == (409, "unknown-parent")
-        shop.take_block(height)
+        shop.take_block(height, **({"snapshot": True, "since": 0, "parent": "0" * 64} if height == 1 else {}))
         if height == 3:
             shop.kill(), shop.start()
     shop.take_block(9, snapshot=True, since=7)
     assert not (shop.data / "ledger-lost").exists()
+
+
+def test_a_new_block_ends_that_refusal_if_the_damage_has_hidden_the_height(shop):
+    for files in "ledger-accounts", "ledger-blocks-":
+        damage_both(cut_short, largest(shop, files))
+    shop.start().take_block(1, time=int(time.time()) - 30)
+    assert refusal(shop.post_block({"height": 9, "snapshot": True, "since": 1})) == (409, "unknown-parent")
+    shop.take_block(2, time=int(time.time()) + 1)
+    shop.take_block(9, snapshot=True, since=2)
+
+
+def test_accounts_that_were_copied_later_than_the_blocks_are_damage(shop, wallet, tmp_path):
+    backup = shutil.copytree(shop.data, tmp_path / "backup", ignore=shutil.ignore_patterns("*-accounts"))
+    block(shop.start(), "a8", "a7", *shop.own, accounts=[wallet.account(10**6, 7)])
+    shop.stop()
+    shutil.copytree(backup, shop.data, dirs_exist_ok=True)
+    assert shop.start().status()["chain"]["height"] == 0 and shop.state(shop.own[0]) != "replaced"
+
+
+def test_no_spare_joins_a_backup_of_an_older_format(shop, tmp_path):
+    backup = shutil.copytree(shop.data, tmp_path / "backup", ignore=shutil.ignore_patterns("ledger-spare-*"))
+    (backup / "format").write_text("larkspur data, format 4, network test\n")
+    block(shop.start(), "a8", "a7")
+    shop.stop()
+    shutil.copytree(backup, shop.data, dirs_exist_ok=True)
+    assert shop.start().status()["chain"]["height"] == 7
 
 
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):

@@ -257,6 +257,8 @@ CASES = {
     "once it is replaced": (lambda r: repeat(never_pooled_b(r), B, 409, "conflict"), {"repeat-refused-once-replaced"}),
     "a shop misses a payment": (lambda r: shop(r).pop(0), {"shop-gap"}),
     "a shop misses the alert": (lambda r: shop(r).pop(), {"shop-gap", "slow-alert"}),
+    "its pages lack an earlier rival": (lambda r: [sales.pop(0) for sales in amend(
+        amend(r, B, payee="other"), RIVAL, payee="shop").chain.shops.values()], {"shop-gap"}),
     "a shop reads one twice": (lambda r: shop(r).append(shop(r)[-1]), {"shop-surplus"}),
     "a shop reads another's": (lambda r: shop(r).insert(0, Sale(1, A, [], 102.1)), {"shop-surplus"}),
     "the alert names nothing": (lambda r: shop(r)[1].conflicts.clear(), {"unflagged", "slow-alert"}),

@@ -164,6 +164,18 @@ TEST(Repairs, SparesCountAsFreeRoomAndGoBeforeTheDiskIsShort) {
   EXPECT_EQ(disk.total_size(), 2 * file.size());
 }
 
+TEST(Repairs, AWriterGoesOnInAFileThatVanishedAndWasMadeAnew) {
+  FragileFolder disk;
+  SparedFolder folder(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});
+  RecordFile file = RecordFile::draft(folder, "ledger-accounts");
+  file.sync();
+  disk.remove("ledger-accounts");
+  ASSERT_TRUE(folder.mend("ledger-accounts"));
+  file.add(Bytes(10), {});
+  file.sync();
+  EXPECT_EQ(RecordFile::remains_of(disk, "ledger-accounts").head.size(), 1U);
+}
+
 // Records of one size lie at the same offsets in every version of the file, so a stale one would fit in.
 TEST(Repairs, NoSpareBringsBackWhatItsFileHadGivenUpBeforeAPowerCut) {
   const std::string name = "ledger-accounts";

@@ -4,6 +4,7 @@
 
 #include "node/api/exposition.hpp"
 #include "program/version.hpp"
+#include "store/disk/own_files.hpp"
 
 namespace larkspur {
 namespace {
@@ -24,8 +25,16 @@ std::uint64_t blurred(std::uint64_t bytes) {
 
 std::uint64_t available_bytes(const std::filesystem::path& folder) {
   std::error_code error;
-  const auto space = std::filesystem::space(folder, error);
-  return error ? 0 : space.available;
+  std::uintmax_t bytes = std::filesystem::space(folder, error).available;
+  if (error) return 0;
+  for (std::filesystem::directory_iterator file(folder, error), end; !error && file != end;
+       file.increment(error)) {
+    std::error_code gone;
+    const std::uintmax_t spare =
+        store::file_of_spare(file->path().filename()).empty() ? 0 : file->file_size(gone);
+    if (!gone) bytes += spare;
+  }
+  return bytes;
 }
 
 json::object to_json(const SendProxy& proxy) {
@@ -185,7 +194,8 @@ HttpResponse Health::metrics() const {
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
   out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());
-  out.add("disk_available_bytes", "Room left where the data folder is.", available_bytes(config.data));
+  out.add("disk_available_bytes", "Room left where the data folder is, with that of its spares.",
+          available_bytes(config.data));
   add_send_proxy(out, send_proxy != nullptr ? send_proxy->status() : ProxiedPayments::Status{});
   out.add_process();
   return {.content_type = "text/plain; version=0.0.4", .body = out.text()};

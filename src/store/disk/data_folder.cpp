@@ -60,6 +60,7 @@ class PosixFile final : public File {
     for (std::size_t done = 0; done < bytes.size();) {
       const ssize_t step =
           ::pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+      if (step < 0 && (errno == ENOSPC || errno == EDQUOT)) throw NoRoom(failure_to("write", path_, errno));
       if (step < 0 && errno != EINTR) fail("write", path_);
       if (step > 0) done += static_cast<std::size_t>(step);
     }

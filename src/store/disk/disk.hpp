@@ -18,6 +18,12 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// A write has met a full disk, or a quota.
+class NoRoom : public DiskError {
+ public:
+  using DiskError::DiskError;
+};
+
 // The disk works, and has not kept what was synced to it.
 class Damage : public DiskError {
  public:

@@ -54,6 +54,15 @@ std::string file_of_spare(const std::string& name) {
   return spare_of(file) == name ? file : std::string();
 }
 
+void remove_spares(Folder& folder) {
+  for (const std::string& name : folder.list()) {
+    const auto spare = file_of_spare(name).empty() ? nullptr : folder.open(name);
+    if (!spare) continue;
+    spare->truncate(0);  // an open file would keep its room
+    folder.remove(name);
+  }
+}
+
 void remove_dead_drafts(Folder& folder) {
   for (const std::string& name : folder.list()) {
     if (name.ends_with(RecordFile::kDraftSuffix) &&

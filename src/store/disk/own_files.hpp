@@ -20,5 +20,6 @@ void remove_dead_drafts(Folder& folder);
 // an empty one for any other name.
 std::string spare_of(const std::string& name);
 std::string file_of_spare(const std::string& name);
+void remove_spares(Folder& folder);
 
 }  // namespace larkspur::store

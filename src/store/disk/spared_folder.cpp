@@ -1,6 +1,7 @@
 #include "store/disk/spared_folder.hpp"
 
 #include <future>
+#include <ranges>
 
 #include "store/disk/own_files.hpp"
 #include "store/disk/record_file.hpp"
@@ -33,13 +34,23 @@ void write_differences(File& file, ByteView present, ByteView wanted) {
   file.sync();
 }
 
+// That needs no room, but a write does not cure every bad sector.
+bool mend_in_place(File& file, ByteView present, ByteView wanted) try {
+  write_differences(file, present, wanted);
+  const Bytes found = file.read(0, wanted.size());
+  return std::ranges::equal(found | std::views::drop(RecordFile::kHeaderSize),
+                            wanted.subspan(RecordFile::kHeaderSize));
+} catch (const DiskError&) {
+  return false;
+}
+
 }  // namespace
 
-// Most are only read, so the spare is opened for the first change.
+// A file, and its spare if it has one. Most are only read, so that is opened for the first change.
 class SparedFolder::Pair final : public File {
  public:
-  Pair(SparedFolder& folder, std::unique_ptr<File> file, std::string spare_name)
-      : folder_(folder), file_(std::move(file)), unopened_(std::move(spare_name)) {}
+  Pair(SparedFolder& folder, std::unique_ptr<File> file, const std::string& name)
+      : folder_(folder), file_(std::move(file)), name_(name), unopened_(spare_of(name)) {}
 
   std::size_t size() override { return file_->size(); }
   Bytes read(std::size_t offset, std::size_t count) override { return file_->read(offset, count); }
@@ -49,7 +60,12 @@ class SparedFolder::Pair final : public File {
       spare_->write(offset, bytes);
       resized(std::max(spare_size_, offset + bytes.size()));
     });
-    file_->write(offset, bytes);
+    try {
+      file_->write(offset, bytes);
+    } catch (const NoRoom&) {
+      folder_.give_up_spares();  // `space` shows no quota
+      file_->write(offset, bytes);
+    }
   }
 
   void truncate(std::size_t size) override {
@@ -69,6 +85,10 @@ class SparedFolder::Pair final : public File {
 
  private:
   void change_spare(std::size_t bytes, const std::function<void()>& change) {
+    if (!spare_ && unopened_.empty()) return;
+    if (const std::size_t now = folder_.files_remade_; std::exchange(files_remade_, now) != now) {
+      if (auto file = folder_.real_->open(name_)) file_ = std::move(file);
+    }
     folder_.change_spares(bytes, [&] {
       if (!unopened_.empty()) {
         spare_ = folder_.real_->open(std::exchange(unopened_, {}));
@@ -85,6 +105,8 @@ class SparedFolder::Pair final : public File {
 
   SparedFolder& folder_;
   std::unique_ptr<File> file_;
+  std::string name_;
+  std::size_t files_remade_ = folder_.files_remade_;
   std::string unopened_;  // the spare's name, until then
   std::unique_ptr<File> spare_;
   std::size_t spare_size_ = 0;
@@ -155,32 +177,36 @@ void SparedFolder::make_spare(const std::string& name) try {
 bool SparedFolder::mend(const std::string& name) {
   const auto spare = giving_up_ || spare_of(name).empty() ? nullptr : real_->open(spare_of(name));
   if (!spare) return false;
-  auto file = real_->open(name);
+  const auto file = real_->open(name);
   const Bytes present = file ? read_what_remains(*file) : Bytes();
   const auto merged = RecordFile::merge(name, present, read_what_remains(*spare));
   if (!merged || merged->contents.empty()) return false;
-  if (!file) file = real_->create(name);
-  write_differences(*file, present, merged->contents);
-  real_->sync();
+  if (!file || !mend_in_place(*file, present, merged->contents)) {
+    const std::string draft = name + ".mended";
+    write_differences(*real_->create(draft), {}, merged->contents);
+    real_->rename(draft, name);
+    real_->sync();
+    ++files_remade_;
+  }
   if (merged->was_damaged) mended_(name);
   return true;
 }
 
 std::unique_ptr<File> SparedFolder::open(const std::string& name) {
   auto file = real_->open(name);
-  if (!file || spare_of(name).empty()) return file;
-  return std::make_unique<Pair>(*this, std::move(file), spare_of(name));
+  if (!file) return nullptr;
+  return std::make_unique<Pair>(*this, std::move(file), name);
 }
 
 std::unique_ptr<File> SparedFolder::create(const std::string& name) {
-  if (spare_of(name).empty()) return real_->create(name);
+  if (spare_of(name).empty()) return std::make_unique<Pair>(*this, real_->create(name), name);
   remove_spare(name);
   auto file = real_->create(name);
   change_spares(0, [&] {
     const std::lock_guard lock(naming_);
     if (!giving_up_) real_->create(spare_of(name));
   });
-  return std::make_unique<Pair>(*this, std::move(file), spare_of(name));
+  return std::make_unique<Pair>(*this, std::move(file), name);
 }
 
 void SparedFolder::rename(const std::string& from, const std::string& to) {
@@ -240,12 +266,7 @@ void SparedFolder::change_spares(std::size_t bytes, const std::function<void()>&
 void SparedFolder::give_up_spares() {
   std::unique_lock lock(naming_);
   giving_up_ = true;
-  for (const std::string& name : real_->list()) {
-    const auto spare = file_of_spare(name).empty() ? nullptr : real_->open(name);
-    if (!spare) continue;
-    spare->truncate(0);  // an open file would keep its room
-    real_->remove(name);
-  }
+  remove_spares(*real_);
   lock.unlock();
   real_->sync();
   given_up_ = true;

@@ -53,7 +53,8 @@ class SparedFolder final : public Folder {
   std::unique_ptr<Folder> real_;
   Mended mended_;
   std::atomic<std::ptrdiff_t> spare_bytes_ = 0;
-  std::mutex naming_;  // so that no spare gets a name once they are being given up
+  std::atomic<std::size_t> files_remade_ = 0;  // by `mend`, after which writers must open theirs again
+  std::mutex naming_;                          // so that no spare gets a name once they are being given up
   std::atomic<bool> giving_up_ = false;
   std::atomic<bool> given_up_ = false;
 };

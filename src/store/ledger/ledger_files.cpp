@@ -42,13 +42,17 @@ LedgerFiles::LedgerFiles(Folder& folder, Accounts& accounts) : folder_(folder) {
 void LedgerFiles::recover_blocks(const Visitor& visit) {
   with_remedy([&] {
     bool any_void = false;
+    std::uint64_t reached = head_.height;
     for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
       open_generation_ = generation;
       blocks_file_ = read_generation(generation, [&](const BlockRecord& record, std::size_t) {
+        reached = record.height;
         any_void |= record.height > head_.height;
         if (record.height <= head_.height) visit(generation, record);
       });
     }
+    // As in a copy that was made file by file, while a block came.
+    if (reached < head_.height) throw Damage(kAccountsFile, "it is newer than the files of the blocks");
     if (any_void) cut_void_records();
     if (blocks_file_) blocks_file_->sync_end();
     remove_other_generations();

@@ -149,6 +149,7 @@ MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const Migrat
     settle_interrupted(folder, *file, network, from);
     remove_dead_drafts(folder);
     if (from < kDataFormat) {
+      remove_spares(folder);  // an older backup may have been unpacked over their files
       StagedFolder staged(folder, kDataFormat);
       stage({chain, staged, from, loss}, staged, steps);
       write_format(*file, network);
