@@ -1,6 +1,7 @@
 #include "store/disk/spared_folder.hpp"
 
 #include <future>
+#include <utility>
 #include <ranges>
 
 #include "store/disk/own_files.hpp"
