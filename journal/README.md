@@ -34,7 +34,6 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Large pools compare digests](digests.md) | A catch-up beside 110 strangers fell from 27 to 1.9 s. |
 | [Peers are ranked by a secret hash](discovery.md) | A tenth of the nodes, poisoning discovery, won 10.3% of the links. |
 | [Dead peers are dropped together](outages.md) | In a harsh outage, 37 runs of 300 broke a promise, where 62 had. |
-| [Peers date a home node's questions](one-way-delays.md) | It tells a slow upload from a thin download. Beside another program's upload, payments take 7 s and not a minute. |
 | [The receiver decides what a full download brings](full-download.md) | A line that is five times too thin keeps its links, and its own payments are in time. |
 | [A node catches up newest first](newest-first.md) | After a return in a spike on long links, nothing is late and the catch-up takes half as long. |
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |

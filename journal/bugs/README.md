@@ -292,7 +292,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A longer route made a thin public node flood its line again](distance-lifted-a-limit.md)
 - [Public nodes with fast uploads throttled themselves, and each other](limits-that-spread.md)
 - [A short partition made a public node throttle itself](outage-taken-for-a-queue.md)
-- [Peers that keep changing their delay made payments late](peers-vary-their-delay.md)
+- [Peers that keep changing their delay make payments late](peers-vary-their-delay.md)
 - [Payments are late after a pause, a shortage of CPU or heavy loss](late-after-pauses-and-loss.md)
 - [The limit on TCP's window starved far links](window-starved-far-links.md)
 - [A node with a round trip of over a second could make no link](far-node-never-linked.md)
@@ -300,8 +300,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
-- [Another program's upload made a home node a minute late](upload-next-door.md)
-- [A wallet that overfilled a thin upload made its node send more](wallets-overfill-an-upload.md)
+- [Another program's upload makes a home node a minute late](upload-next-door.md)
 - [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 

@@ -13,7 +13,7 @@ constexpr std::array kNames{"link",      "link",      "link",      "stem",     "
                             "catch-up",  "discovery", "discovery", "doubts",   "doubts",    "link",
                             "evidence",  "evidence",  "evidence",  "evidence", "pulse",     "discovery",
                             "discovery", "link",      "catch-up",  "catch-up", "stem",      "link",
-                            "link",      "link",      "catch-up",  "link"};
+                            "link",      "catch-up",  "link"};
 static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace

@@ -63,11 +63,6 @@ void Visitor::tick(Time now) {
   while (const auto id = clogged_ ? std::nullopt : stalls_.poll(now)) {
     if (const auto visit = open_.find(*id); visit != open_.end())
       routes_.stalled(now, std::get<KeyRoutes::Delivery>(visit->second.errand));
-    stalled_.push(*id);
-  }
-  while (!stalled_.empty() && !queue_.may_be_queued(stalled_.front())) {
-    if (const auto visit = open_.find(*stalled_.pop()); visit != open_.end())
-      routes_.hangs_alone(now, std::get<KeyRoutes::Delivery>(visit->second.errand));
   }
   while (open_.size() < most_open_ && begin_next(now)) {
   }

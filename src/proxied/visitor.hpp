@@ -63,7 +63,6 @@ class Visitor {
   std::size_t most_open_;
   std::map<VisitId, Open> open_;
   Timers<VisitId> stalls_;
-  Fifo<VisitId> stalled_;  // and perhaps only waiting their turn
   Timers<Ask> further_asks_;
   bool clogged_ = false;  // at the last `tick`
   Fifo<ProxyVisit> begun_;

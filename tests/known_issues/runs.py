@@ -28,15 +28,15 @@ def fails_by(*kinds):
     return pytest.mark.xfail(raises=broken(*kinds), strict=True, reason="a known issue: " + ", ".join(kinds))
 
 
-def usually_fails(*kinds, runs=5):
-    """It depends on the timing of real processes. So the bug has several runs to show, and is called gone after those."""
+def usually_fails(*kinds):
+    """It depends on the timing of real processes. So the bug has five runs to show, and is called gone after those."""
     def repeated(test):
         @fails_by(*kinds)
         @wraps(test)
-        def again():
-            for _ in range(runs):
+        def five_times():
+            for _ in range(5):
                 test()
-        return again
+        return five_times
     return repeated
 
 

@@ -120,11 +120,12 @@ def test_a_home_node_whose_only_peer_moves_away_gets_payments_in_time():
     script("only_peer_moves_away")
 
 
+@usually_fails("BUG")
 def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
 
 
-@usually_fails("BUG", runs=30)
+@usually_fails("BUG")
 def test_another_programs_upload_makes_no_payment_late():
     script("upload_next_door")
 

@@ -55,7 +55,6 @@ std::vector<Example> examples() {
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
       {Pulse{258, 3, 4, 5, {ShortId{6}}}, joined("1b 02010000 03000000 04 05 01 06000000")},
-      {Date{258}, joined("1a 02010000")},
       {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
       {Clock{258, 59}, joined("19 02010000 3b")},

@@ -32,8 +32,7 @@ inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kListings = 64;      // `GetListing` and `Listing`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kClocks = 512;       // `Clock`
-inline constexpr Features kDates = 1024;       // `Date`
 inline constexpr Features kFeatures = kRelaunching | kClocks | kVouching | kEvidence | kListings | kPulses |
-                                      kDeclines | kDates;  // what the relay supports
+                                      kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

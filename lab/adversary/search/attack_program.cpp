@@ -25,7 +25,6 @@ MessageType message_type(std::uint8_t byte) {
   constexpr std::size_t kShared = kTypeOf<GetDoubts>;
   if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
   if (byte == 134) return kTypeOf<wire::Clock>;
-  if (byte == 133) return kTypeOf<Date>;
   if (byte == 131) return kTypeOf<GetListing>;
   if (byte == 130) return kTypeOf<Listing>;
   if (byte == 209) return kTypeOf<GetGateway>;

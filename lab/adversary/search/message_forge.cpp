@@ -195,7 +195,6 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
       [&](LedgerStatus& ledger) { ledger.lacking = bit(0); },
       [&](wire::Clock& clock) { clock.minute = variant << (variant % 25); },
       [&](Height& ledger) { ledger.height = variant; },
-      [&](Date& date) { date.ms = variant << (variant % 25); },
       [&](Declined& declined) { declined.why = static_cast<Declined::Why>(variant % 3); },
       [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },
       [&](Subscribe& subscription) { subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0}; },

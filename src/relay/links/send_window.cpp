@@ -17,13 +17,7 @@ SendWindow::Stamp SendWindow::stamp(Time now, std::size_t unacknowledged) {
     drained_at_ = now;
   }
   stamped_ = sent_;
-  return {now,
-          sent_,
-          arrived_,
-          in_flight(),
-          std::max(in_flight(), unacknowledged),
-          std::min(now - cleared_at_, tuning::kBetweenProbes),
-          alone};
+  return {now, sent_, arrived_, in_flight(), std::min(now - cleared_at_, tuning::kBetweenProbes), alone};
 }
 
 void SendWindow::arrived(Time now, std::size_t bytes, Duration trip) {

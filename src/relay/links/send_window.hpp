@@ -25,7 +25,6 @@ class SendWindow {
     std::uint64_t sent = 0;
     std::uint64_t arrived = 0;
     std::size_t in_flight = 0;
-    std::size_t ahead = 0;  // the same, or all that sockets still held, if that is more
     Duration since_receipt{};
     bool alone = false;  // nothing of ours is ahead of it
   };

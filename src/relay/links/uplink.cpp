@@ -1,7 +1,5 @@
 #include "relay/links/uplink.hpp"
 
-#include "relay/containers/recent_rate.hpp"
-
 namespace larkspur {
 namespace {
 
@@ -92,16 +90,15 @@ void Uplink::judge(Time now, PeerId peer, SendWindow::Stamp stamp) {
   newest_judged_ = stamp.at;
   const Peer& state = peers_[peer];
   const bool late = line_.is_late(stamp, state.trip, state.least_trip);
-  const Duration delay = state.trip - line_.path();
-  const bool is_ours = !settings_.listens && stamp.ahead > tuning::kLeastSendWindow &&
-                       static_cast<double>(stamp.ahead) > line_.rate() * in_seconds(line_.path() + delay / 2);
-  const LateReceipt receipt{peer, stamp.at, state.trip,
-                            delay > tuning::kSocketQueue && leapt_at_ < now - tuning::kShortFor && !is_ours};
+  const LateReceipt receipt{peer, stamp.at, state.trip};
   const LateReceipt first = std::exchange(first_late_, std::nullopt).value_or(receipt);
   if (late && !line_.queued_within(now, tuning::kSlowLink)) {
-    const bool steady = first.leaps && std::chrono::abs(state.trip - first.trip) < tuning::kLateReceipt;
+    const auto leaps = [&](Duration trip) {
+      return trip > line_.path() + tuning::kSocketQueue && leapt_at_ < now - tuning::kShortFor;
+    };
+    const bool steady = leaps(first.trip) && std::chrono::abs(state.trip - first.trip) < tuning::kLateReceipt;
     stamp.alone = steady && stamp.at >= first.written_at + tuning::kLongestQueue;
-    if (receipt.leaps && !first.leaps) {
+    if (leaps(state.trip) && !leaps(first.trip)) {
       first_late_ = receipt;
     } else if (!stamp.alone && (steady || (first.peer == peer &&
                                            (links_.sources().size() > 1 || first.written_at == stamp.at)))) {
@@ -123,7 +120,7 @@ void Uplink::judge(Time now, PeerId peer, SendWindow::Stamp stamp) {
 }
 
 bool Uplink::has_room(Time now, Lane lane, std::size_t promised) const {
-  if (lane == Lane::kOwn && links_.stays_full() && !links_.queues_upward())
+  if (lane == Lane::kOwn && links_.stays_full())
     return line_.in_flight() + promised <
            std::max(line_.size(now, queue_allowed(lane)), 2 * tuning::kCrowdingBytes);
   return is_trickle(now, lane) ||
@@ -141,7 +138,7 @@ std::size_t Uplink::link_size(Time now, PeerId peer, Lane lane) const {
 bool Uplink::link_has_room(Time now, PeerId peer, Lane lane) const {
   if (lane == Lane::kFresh ? !is_full(now) : is_trickle(now, lane)) return true;
   const SendWindow& window = peers_[peer].window;
-  if (lane == Lane::kOwn && links_.stays_full() && !links_.queues_upward()) return true;
+  if (lane == Lane::kOwn && links_.stays_full()) return true;
   return !window.draining() && window.in_flight() < link_size(now, peer, lane);
 }
 

@@ -6,9 +6,9 @@
 //
 // The first late receipt may be a lost packet, so the rate falls only once a second link has been late too.
 // A queue builds up. So a long delay that comes all at once and then stays the same is taken for a longer
-// route, unless our own bytes ahead of it explain it. A drain soon checks that. A queue also keeps its order.
-// So where writes overtake each other on a very long path, as by satellite, some delay is taken for jitter.
-// Or the window would shrink in every round trip.
+// route, and a drain soon checks that. A queue also keeps its order. So where writes overtake each other on a
+// very long path, as by satellite, some delay is taken for jitter. Or the window would shrink in every round
+// trip.
 //
 // Each link has a wider window of its own. Without it a socket would hide seconds of a backlog from the
 // line's receipts. On a full line, a link that has yet to prove a rate gets an equal share. On any other,
@@ -65,7 +65,6 @@ class Uplink {
     PeerId peer{};
     Time written_at{};
     Duration trip{};
-    bool leaps = false;  // it is far later than what we had sent ahead of it can explain
   };
   struct Peer {
     bool gives_receipts = false;

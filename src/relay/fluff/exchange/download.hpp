@@ -7,9 +7,6 @@
 //
 // The line is *too thin* once most pushers are seconds late, and less comes in than the network makes. That
 // is over when the network makes less than the line has brought meanwhile, or when the node has caught up.
-//
-// Pushers are late too while the way up is slow, for seconds on end. Requests would fare worse, since they
-// take that way. So the line then counts as too thin only while it has long brought much too little.
 #pragma once
 
 #include "larkspur/protocol/tuning.hpp"
@@ -23,7 +20,6 @@ class Download {
     bool pushers_are_late = false;
     Time level_at = kLongAgo;  // as `TallyChecker::level_at`
     Duration push_lag{};
-    bool slow_upward = false;  // as in `Links`
   };
 
   // The pool has taken a transaction.
@@ -36,11 +32,7 @@ class Download {
     nearly_fits_ =
         tuning::kShareOfLine * reading.network_rate < brings_ || now < since_ + tuning::kPromisedSpread;
     stays_full_ &= reading.level_at <= std::max(since_, now - tuning::kKeepingUp);
-    shortfall_ += tuning::kShareOfSlowLine * reading.network_rate - brought_ -
-                  shortfall_ * tuning::kReviewInterval / tuning::kPromisedSpread;
-    if (reading.slow_upward && shortfall_ <= 0) {
-      too_thin_ = false;
-    } else if (too_thin_) {
+    if (too_thin_) {
       // Offers take a while to begin, and come in bursts.
       if (!fits) fits_from_ = std::max(fits_from_, now + tuning::kUsualSpread);
       too_thin_ = stays_full_ && now < fits_from_;
@@ -66,8 +58,6 @@ class Download {
  private:
   double brought_ = 0;  // older ones fade over `tuning::kRateWindow`
   double brings_ = 0;   // the most that this has been while the line was too thin
-  // Against a share of what the network makes. It fades over `tuning::kPromisedSpread`.
-  double shortfall_ = 0;
   bool too_thin_ = false;
   bool nearly_fits_ = true;
   bool stays_full_ = false;

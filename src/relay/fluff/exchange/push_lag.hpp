@@ -34,9 +34,10 @@ class PushLag {
       offered_at_.erase(in_order_.pop()->second);
   }
 
-  bool pushes(Time now, PeerId peer) const { return peers_[peer].at > now - tuning::kUsualSpread; }
   // Zero for a peer that has stopped pushing, since nothing is on its way from there.
-  Duration of(Time now, PeerId peer) const { return pushes(now, peer) ? peers_[peer].lag : Duration{}; }
+  Duration of(Time now, PeerId peer) const {
+    return peers_[peer].at > now - tuning::kUsualSpread ? peers_[peer].lag : Duration{};
+  }
 
  private:
   struct Sample {
