@@ -13,3 +13,11 @@ It then goes by requests, which wait in the upload too, and gets a fifth of the 
 So that mode does most of the harm, and needs a way out, such as a trial of the pushes. But that alone would not keep the promise.
 
 **Test.** `test_another_programs_upload…`, which is expected to fail.
+
+## A cure that was taken out
+
+`682bc4e8` has peers date a home node's questions, which shows which way a delay lies. It also retries sooner through Tor. Beside another program's upload, seven runs then took 5 to 9 s and one 12.8 s, against over 62 s.
+Of `swarm --uploads --lines --seeds 71001..71300`, 43 runs fail at `a106f72f`, 46 at `54622ff0`, and 40 with it.
+
+With it, seven pinned seeds that must keep every promise did not, while four expected failures passed. That may be only a shift of the dice. `NoWalletIsRefusedWhileTor…` failed too.
+Nobody has traced those, or measured its cost in privacy, so it was taken out.

@@ -31,3 +31,5 @@ Each check records what clients send and get back while real nodes fail under lo
 | [A cluster on `lark`](cluster-on-lark.md) | Boots, short disks, loss and late blocks, with a count of each sender's hops, at `54622ff0` |
 | [The clients on `lark`](clients-on-lark.md) | Load balancers, old ledgers, the examples, and older programs, at `54622ff0` |
 | [Remedies and embedders](remedies-and-embedders.md) | Restores, upgrades, snapshots without hashes, and other chains, at `54622ff0` |
+| [The clients' third fixes](clients-third-fixes.md) | Refusals behind a proxy, old ledgers, and the examples |
+| [The spares](spares.md) | Damage, restores and quotas, with a spare of each file |

@@ -50,7 +50,9 @@ def test_a_rival_counts_though_it_came_before_the_node_knew_its_payer(network, w
     accounts = set_aside(network, hub, wallet, [wallet.pay(nonce=1, amount=18_000)])
     (sale,) = network.home(hub, flags=["--ledger", "open"]).accept([wallet.pay(SHOP, 9000, nonce=1)])
     wait_for(lambda: len(hub.pool()) == 2, "the hub to show the rival")
-    shop = network.home(hub, flags=CHAIN).wait_ready()  # it has caught up before its chain has
+    shop = network.home(hub, flags=CHAIN)
+    wait_for(lambda: shop.status()["peers"]["outbound"], "its link")
+    time.sleep(3)  # it is offered all before its chain has begun, and is not ready until then
     shop.wait_watching(2, accounts=accounts, snapshot=True, since=0)
     must_hear_in_time(shop, sale)
 

@@ -111,6 +111,7 @@ def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet,
         for file in before.glob("events-*"):
             shutil.copy(file, shop.data)
     shop.start()
-    wait_for(lambda: story(shop, sale) == ["seen", "confirmed", "unsettled", "expired"], "the news", seconds=10)
+    last = "unknown" if cause == "a reset of the ledger" else "expired"  # the lost block may still stand
+    wait_for(lambda: story(shop, sale) == ["seen", "confirmed", "unsettled", last], "the news", seconds=10)
     reasons = [event["reason"] for event in Shop(shop).page() if event["type"] == "gap"]
     assert reasons == (["ledger-reset"] if cause == "a reset of the ledger" else [])

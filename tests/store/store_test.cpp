@@ -561,6 +561,7 @@ TEST_F(StoreOnDisk, DamageFoundWhileRunningIsReportedOnce) {
   Store::open(*chain, options).value()->pool().append(make({1}), false);
   const auto store = Store::open(*chain, options).value();
   fs::resize_file(options.folder / "pool-segment-00000000000000000000", 40);
+  fs::resize_file(options.folder / "pool-spare-segment-00000000000000000000", 40);
   EXPECT_TRUE(store->page({}).entries.empty());
   EXPECT_THAT(store->poll().failure, testing::Optional(HasSubstr("is damaged")));
   EXPECT_EQ(store->poll().failure, std::nullopt);

@@ -1,8 +1,8 @@
 #include "store/disk/spared_folder.hpp"
 
 #include <future>
-#include <utility>
 #include <ranges>
+#include <utility>
 
 #include "store/disk/own_files.hpp"
 #include "store/disk/record_file.hpp"
