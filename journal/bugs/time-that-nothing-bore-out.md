@@ -38,7 +38,7 @@ An outside check of the second version, on real nodes, found five more.
 **Left open.** A node that has just booted with a wrong clock still takes from peers by that clock, until its first blocks. It says that it is deaf, but only nodes that have dialled it listen.
 If none on the shop's side has, it is as good as down, and the shop is behind a partition. Taking whatever may be valid would have a right clock accept expired payments. It has since learnt to [go by its peers](booted-node-was-a-partition.md).
 
-**Cost.** After a boot, wallets are refused until the chain posts its newest block. The promises don't allow that, nor the count of 0. Their wording and the lab's judge did for a while, and no longer do: `KnownIssue.ANodeThatBootsWithAFastClock…`. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
+**Cost.** After a boot, wallets are refused until the chain posts its newest block. The promises don't allow that, nor the count of 0. The lab's judge still excuses the refusal. Without that, `swarm --seed 30374` fails, and 2 of 400 seeds with shops. The test is `KnownIssue.ANodeThatBootsWithAFastClock…`. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
 
 **Test.** `test_wrong_clocks.py`, `AgreedClock.NothingFinalRestsOnAWrongWallClock`, `DatedBridge.NoShopShipsWhileTheOnlyWayAcross…` and `DatedBridge.ANodeVouchesForNothingAfterABoot…`.
 In the store's model a power cut is now a boot, and no final answer may rest on the wall clock if blocks have a time. The soak's judge of verdicts no longer excuses `expired`, `bad-expiry` or a third spend after a start.

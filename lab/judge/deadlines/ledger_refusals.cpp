@@ -12,6 +12,7 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   const TxIndex tx = plan.submissions[submission].tx;
   if (answer.refusal == "conflict") return conflicts(tx, answer);
   if (!plan.settings.chain_ledger) return false;
+  if (answer.refusal == "ledger-behind" && may_doubt_the_time(answer)) return true;
   const bool repeats_fresh_funds = tx != submission && plan.submissions[tx].fresh_funds;
   const Duration signed_at = std::min(evidence_.record.answers[tx].first_sent(), answer.sent);
   if (answer.refusal == "unfunded" || answer.refusal == "ledger-behind")
@@ -30,6 +31,24 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   return std::max(bytes, stops_soon(answer) ? bytes_out(spend_of(plan, tx).payer, answer.answered) : 0) +
              more >
          plan.settings.sender_cap;
+}
+
+// One new block bears out a right clock, and three in one run overrule a wrong one. The disk then remembers.
+bool LedgerRefusals::may_doubt_the_time(const Answer& answer) const {
+  if (!evidence_.plan.scenario.chain.time) return false;
+  const Settlements& settlements = evidence_.record.settlements;
+  const Cohort& cohort = evidence_.cohorts.of(node_);
+  const Duration skew = evidence_.plan.nodes[node_].clock_skew;
+  const int needed = std::chrono::abs(skew) < tuning::kClocksAgreeAgain ? 1 : 3;
+  int fresh = 0;
+  Duration last{};
+  for (BlockNumber block = 1; fresh < needed; ++block) {
+    const Duration heard = settlements.heard_of(node_, cohort.disk_at(answer.sent), block).end;
+    if (heard >= answer.sent) return block > 1;
+    if (any_touches(cohort.stopped, std::exchange(last, heard), heard)) fresh = 0;
+    if (block == settlements.made.size() || heard < settlements.made_at(block + 1)) ++fresh;
+  }
+  return false;
 }
 
 bool LedgerRefusals::lacked_block(const Answer& answer, Duration made_by, Duration at) const {

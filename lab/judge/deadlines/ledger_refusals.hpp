@@ -18,6 +18,7 @@ class LedgerRefusals {
 
  private:
   bool conflicts(TxIndex tx, const Answer& answer) const;
+  bool may_doubt_the_time(const Answer& answer) const;
   // Whether the node that gave this answer still lacked, `at` that time, a block that was `made_by` then.
   bool lacked_block(const Answer& answer, Duration made_by, Duration at) const;
   // One that was signed on a block which that node lacked.
