@@ -233,7 +233,8 @@ def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_a
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(20)))
     stale = []
-    for lost in [FIRST_SEGMENT, FIRST_SEGMENT.replace("pool-", "pool-spare-")], ["pool-manifest", "pool-spare-manifest"]:
+    segments = [FIRST_SEGMENT, FIRST_SEGMENT.replace("pool-", "pool-spare-")]
+    for lost in segments, ["pool-manifest", "pool-spare-manifest"]:
         epoch = home.get("/v1/pool?epoch=")["epoch"]
         stale += [f"after={entry['seq']}{more}" for entry in home.pool() for more in ("", f"&epoch={epoch}")]
         home.stop()

@@ -1,5 +1,4 @@
 """Holds the record of day.py against the promises. `python3 -m tests.soak.day_judge FOLDER [GRACE]` judges one."""
-import bisect
 import collections
 import json
 import math

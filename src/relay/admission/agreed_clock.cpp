@@ -49,11 +49,6 @@ std::optional<AgreedClock::Offset> AgreedClock::by_peers(Now wall) const {
   return is_possible && !within(tuning::kClocksAgree, own, nearest) ? std::optional(nearest) : std::nullopt;
 }
 
-bool AgreedClock::peers_agree(Now wall) const {
-  return peers_ && !overruled(wall) && within(tuning::kClocksAgree, offset_of(wall), peers_->first) &&
-         within(tuning::kClocksAgree, offset_of(wall), peers_->second);
-}
-
 Now AgreedClock::read_with_peers(Now wall) const {
   const auto offset = by_peers(wall);
   return offset ? Now::at(wall.time, wall.time.time_since_epoch() + *offset) : read_alone(wall);
@@ -150,7 +145,7 @@ bool AgreedClock::follow(Now wall) {
   expired_ = believed_ == offset ? minute : minute_by(believed_, now);
   agreed_ = {.minute = reckoning_ == offset ? minute : minute_by(reckoning_, now),
              .dated = was_borne_out_ || (dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap),
-             .in_doubt = in_doubt() && !peers_agree(wall)};
+             .in_doubt = in_doubt()};
   if (was_borne_out_) {
     agreed_.boot = boot_;
     agreed_.booted_at = stands_ && !confirmed_ && !blocks_.empty() ? blocks_.back() : *chain_;

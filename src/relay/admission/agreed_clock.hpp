@@ -80,8 +80,6 @@ class AgreedClock {
   Now read_alone(Now wall) const {
     return overruled(wall) ? Now::at(wall.time, wall.time.time_since_epoch() + *chain_) : wall;
   }
-  // With the wall clock. That lets the store call a payment expired, but not delete it.
-  bool peers_agree(Now wall) const;
   Now read_with_peers(Now wall) const;
   std::optional<Offset> by_peers(Now wall) const;
   bool overruled(Now wall) const { return chain_ && disagrees(wall); }
