@@ -21,6 +21,10 @@ if(LARKSPUR_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   # Asio uses fences, which g++ warns that the thread sanitizer does not model.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  # Relocations and debug sections are half of each such program, and there are dozens. journal/build-time.md
+  if(LARKSPUR_SANITIZE MATCHES address AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+    string(APPEND CMAKE_EXE_LINKER_FLAGS " -gz -no-pie")
+  endif()
 endif()
 
 # Lets libFuzzer steer by coverage. Its first runs found two bugs, both in reading scenarios. Off, since it needs clang

@@ -163,6 +163,11 @@ def report_failures(watch: Watch) -> None:
             print(f"{address}: {known.get(address, 'works again')}", file=sys.stderr)
 
 
+def read_token(file: Path) -> str:
+    """A node that has lost its folder has none until it starts again, and then a new one."""
+    return file.read_text("utf-8") if file.exists() else ""
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("apis", nargs="+", metavar="HOST:PORT", help="your nodes")
@@ -172,7 +177,9 @@ def main() -> None:
     args = parser.parse_args()
     if len(args.token_file) not in (0, len(args.apis)):
         parser.error("give one --token-file for each node")
-    tokens = [partial(file.read_text, "utf-8") for file in args.token_file]  # a wiped node makes a new one
+    if args.token_file and not any(file.exists() for file in args.token_file):
+        parser.error("no --token-file exists")
+    tokens = [partial(read_token, file) for file in args.token_file]
     processor = Processor(args.apis, args.books, lambda line: print(line, flush=True), tokens)
     host, port = args.listen.rsplit(":", 1)
     threading.Thread(target=serve_orders(processor, host, int(port)).serve_forever, daemon=True).start()

@@ -37,6 +37,7 @@ function save() {
 }
 
 function note(event, payments) {
+  if (event.type === "seen" && event.id in books.payments) books.payments[event.id].amount = event.amount; // older books lack it
   const order = event.type === "seen" && new TextDecoder().decode(readPayment(event.hex).memo);
   if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) payments[event.id] = { order, amount: event.amount };
   if (event.id in payments) payments[event.id].last = event.type;
@@ -70,7 +71,7 @@ async function readEvents() {
 async function isSafe(id) {
   const now = await node.transaction(id);
   // This also checks that the node has the chain's newest block.
-  if (now?.payee) return node.waitUntilSafe(id, { payee, amount: prices.get(books.payments[id].order) ?? 0, timeoutMs: 0 }).catch(() => false);
+  if (now?.payee) return node.waitUntilSafe(id, { payee, amount: prices.get(books.payments[id].order), timeoutMs: 0 }).catch(() => false);
   // The node has forgotten the payment, and only its events remain.
   return books.payments[id].last === "confirmed" && node.isUpToDate(payee, books.cursor);
 }
@@ -79,7 +80,7 @@ async function isSafe(id) {
 async function shipWhatIsSafe() {
   for (; ; await sleep(200)) {
     for (const [id, { order, amount, last }] of Object.entries(books.payments)) {
-      const worthAsking = ["covered", "confirmed", "gap"].includes(last) && !books.shipped.includes(order);
+      const worthAsking = ["covered", "confirmed", "gap"].includes(last) && prices.has(order) && !books.shipped.includes(order);
       const isShort = amount !== undefined && BigInt(amount) < prices.get(order); // the price has gone up since
       if (worthAsking && !isShort && (await isSafe(id))) {
         books.shipped.push(order);

@@ -52,7 +52,9 @@ def take_earlier_payments(cursor):
     while True:
         page = node.request("GET", f"/v1/events?payee={args.key.hex()}&after={page['next_after']}", timeout=math.inf)
         for event in page["events"]:
-            if event["type"] == "seen" and event["id"] not in payments and order_of(event) in new_orders:
+            if event["type"] == "seen" and event["id"] in payments:
+                payments[event["id"]]["amount"] = int(event["amount"])  # older books lack it
+            elif event["type"] == "seen" and order_of(event) in new_orders:
                 wanted.add(event["id"])
             if event.get("id") in wanted:
                 take(event | {"cursor": cursor})

@@ -98,7 +98,10 @@ def choose_nonce():
 
 
 def state_of(payment):
-    return (node.transaction(payment.id) or {"state": "unknown"})["state"]
+    found = node.transaction(payment.id) or {"state": "unknown"}
+    if found.get("current") is False:  # the node may be on a lost branch
+        sys.exit(f"the node's ledger may be old, so it can't tell whether {payment.id} was paid. Run this again.")
+    return found["state"]
 
 
 def has_the_terms(payment):
@@ -131,7 +134,7 @@ def set_aside(payment):
 def refused_attempts():
     """A proxy may have tried another node before the one that refused them."""
     refused = map(Payment.from_hex, wallet.get("refused", []))
-    return [payment for payment in refused if has_the_terms(payment) and order_of(payment) == args.order]
+    return [payment for payment in refused if order_of(payment) == args.order and (args.order or has_the_terms(payment))]
 
 
 def has_travelled(payment):
@@ -156,6 +159,9 @@ def sign():
         fee = fee_for(node.fees(), 163 + len(args.memo.encode()), args.most_fee)
     except FeeTooHigh as error:
         sys.exit(f"not paid: {error}")
+    account = node.account(key.public)  # a refused payment may hold its nonce until it expires
+    if account.get("watching") and args.amount + fee > account.get("available", account["balance"]):
+        sys.exit(f"refused: unfunded: the wallet can't afford {args.amount} and a fee of {fee}")
     return key.sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo, nonce=nonce, fee=fee)
 
 

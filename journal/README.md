@@ -34,6 +34,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Large pools compare digests](digests.md) | A catch-up beside 110 strangers fell from 27 to 1.9 s. |
 | [Peers are ranked by a secret hash](discovery.md) | A tenth of the nodes, poisoning discovery, won 10.3% of the links. |
 | [Dead peers are dropped together](outages.md) | In a harsh outage, 37 runs of 300 broke a promise, where 62 had. |
+| [Peers that date a home node's questions](one-way-delays.md) | Not kept. Beside another program's upload it cut a minute to about 11 s, but it showed a proxied sender's bursts, and kept dead links too long. |
 | [The receiver decides what a full download brings](full-download.md) | A line that is five times too thin keeps its links, and its own payments are in time. |
 | [A node catches up newest first](newest-first.md) | After a return in a spike on long links, nothing is late and the catch-up takes half as long. |
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
@@ -140,6 +141,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [checking-from-outside](checking-from-outside.md) | 59 runs of real nodes against the promises, and what they found |
 | [outside-checks/](outside-checks/README.md) | The record of each such check |
 | [checking-shops-on-fresh-seeds](checking-shops-on-fresh-seeds.md) | 10,000 seeds with cheats, and how soon honest sales count |
+| [senders-on-fresh-seeds](senders-on-fresh-seeds.md) | Spies on fresh seeds of the three scenarios that once named senders, and launches on real nodes |
 | [last-fresh-seeds](last-fresh-seeds.md) | The last sweeps of the simulator, and the cause of each failure |
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |
 | [traitors](traitors.md) | What one outbound peer can do, and the adversaries of the new fluff |

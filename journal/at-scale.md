@@ -31,7 +31,7 @@ The 200 virtual machines had 8 AMD EPYC cores each, of family 26, with AVX-512 I
 Their hosts took over a tenth of the time from 98 of them, and 56% from the worst. 55 reported an overload, and on the worst the lab's links ran 175 ms late at p99.
 So the machines were a limit. That probably explains the slowest payment, but it was not traced, and only the merged results were kept. Among 1,400 nodes on 20 machines the slowest took 1.24 s (33).
 
-**Runs 36 and 37 each count 100 late**, which may be a cap of the record. Nothing was lost. The examples are of one watched node in each, whose entries showed over a second after the time that they claim. Both were on overloaded machines. That was not traced further.
+**Runs 36 and 37 each count 100 late**, which may be a cap of the record. Nothing was lost. The examples are of one watched node in each, whose entries showed over a second after the time that they claim. Both were on overloaded machines. Each was [one stall of 1.2 s](bugs/entries-shown-late.md).
 
 A cold start of all nodes at 16 seeds takes three times as long as simulated. Nodes logged over 100,000 times that a seed had hung up.
 

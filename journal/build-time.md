@@ -52,3 +52,10 @@ Starting the long fault tests first was considered, and left. They run almost al
 All 2,155 C++ tests took 148 s there, which left too little for real nodes. Two fifths of their time went on the suites named `Swarm` and `Teeth`, which simulate whole networks on many seeds.
 `make check` leaves those to `make test`. It took 168 and 162 s in two runs, on eight cores of a machine whose load average was 43 to 66.
 At `8570c259` it took 154 s on eight quiet cores. `.ci/run` took 30 minutes there, with a warm compiler cache and other work beside it for part of that time.
+
+## The disk that `make test` needs
+
+**Problem.** A run of `749faea0` failed as it linked the last sanitized test, on a machine with 11 GB free. It needs about 14: 7.1 for the sanitized build, 3.5 for the others, and 2.8 for the folders of the tests of real nodes.
+
+**Decision.** The sanitized programs are linked with compressed debug sections and at a fixed address. One of them fell from 306 MB to 239 by the first, and to 177 by both. The build takes 5.1 GB, and a report still names its lines.
+`--gc-sections` saved nothing more. CONTRIBUTING.md states the room that a run needs.

@@ -46,5 +46,12 @@ It has lost requests and answers, kills at each sync, two callers, bumps, cancel
 | `ad674401` | 1000 to 1333, which were fresh | 0 of 1,002 |
 | `db8238e5`, with wrong clocks, another copy of the key, and kills without ids | 5000 to about 5110 | At least 13 of about 330. Ten were bumps at a stale ledger of orders that were paid, which the judge now allows again. Three were [TypeScript's late retry](bugs/killed-as-pay-returned.md), which is open, and which the story now avoids. |
 | `02ce72ef` | 6000 to 6333, which were fresh | 0 of 1,002 |
+| `96436352`, with a proxy that repeats requests, and no excuse for a stale ledger | 83000 to 83333, Python alone | 7 of 334: 4 orders signed with two nonces, and 3 false successes |
+| `01a1b2d5`, also with nodes that take turns | 95000 to 95333, which were fresh | 0 of 1,002 |
+| `53f1a673`, whose lookups say if their ledger is old | 96000 to 96059, which were fresh | 0 of 180 |
+| `2f51fccb`, after the last fix | 98000 to 98333, which were fresh | 0 of 1,002 |
+
+At `53f1a673` the web wallet passed its six cases in a real browser, and the wallets opened the files of `3fb37f5`, `185ce3b3` and `a106f72f`.
+The processor and its twin in TypeScript passed the fresh seeds 9101 to 9103 of [their own model](../tests/process/failover.py). On `a106f72f`, 9101 ended both programs, and the other two passed.
 
 Its liar never lies about an account. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).

@@ -164,6 +164,8 @@ class Policy {
   // conflict with it. This says since when it has been so without a break, and nothing if it is not.
   virtual std::optional<Time> covered_since(const TxId& /*id*/) const { return std::nullopt; }
   bool covered(const TxId& id) const { return covered_since(id).has_value(); }
+  // Whether the time is in doubt, and most peers call it minutes off. No cover should rest on it meanwhile.
+  virtual void time_contradicted(bool /*contradicted*/) {}
   // Whether an entry of this contest might be covered at a node that knows no rival, and whose clock is near
   // ours. Evidence against those goes first, so say no to whatever other pools may have turned away.
   virtual bool may_be_covered(const wire::Contest& /*contest*/) const { return true; }

@@ -6,7 +6,10 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 ## A snapshot did not say what it covered
 
 - [The last part of a snapshot passed for the whole after a wipe](lost-part-went-unnoticed.md)
+- [Two guides promised what the node does not do](guides-promised-a-correction-and-a-gap.md)
+- [A lookup gave a forgotten snapshot's height as its block's](forgotten-snapshot-gave-its-height.md)
 - [A snapshot hid sales with no gap](snapshot-hid-sales.md)
+- [A paid payment that came after its snapshot was plainly `expired`](latecomer-was-plainly-expired.md)
 - [A snapshot that left out a sale made it `replaced`](snapshot-left-out-an-id.md)
 - [A fork inside a recent snapshot could not be followed](snapshot-lost-its-base.md)
 - [A snapshot of one block turned a paid sale into a replaced one](snapshot-of-one-block.md)
@@ -28,6 +31,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A snapshot's part got `204` and was not kept](part-of-a-known-block-dropped.md)
 - [A node took a snapshot that it could not place](snapshot-on-an-unknown-parent.md)
 - [A snapshot that built on nothing mended nothing](snapshot-from-zeros-was-a-repeat.md)
+- [A snapshot from zeros got `409` at any node that had run for 80 minutes](zeros-on-an-old-ledger.md)
 - [A snapshot from zeros with no hash was laid over the old ledger](zeros-without-a-hash.md)
 - [An entry was called `replaced` once an incomplete snapshot was forgotten](snapshot-forgotten-before-its-entry.md)
 - [A fork replaced a sale that a forgotten snapshot had spent](fork-replaced-after-a-forgotten-snapshot.md)
@@ -57,6 +61,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A dropped block's note hid the gap for a forgotten sale](dropped-block-hid-a-gap.md)
 - [A fork inside the first snapshot made the pool drop funded sales](fork-dropped-funded-sales.md)
 - [A fork made a restart report gaps for payments that the node had](fork-forgot-late-arrivals.md)
+- [So did a fork of a block whose payments had expired](fork-forgot-expired-payments.md)
 - [After a reset of the ledger, own payments stayed `relaying`](relaying-after-a-reset.md)
 
 ## A payment's state was put together from several places
@@ -89,6 +94,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One wrong clock decided what had expired
 
+- [A replaced payment is unknown after a kill and a boot with a fast clock](replaced-payment-unknown-after-a-fast-boot.md)
+- [A node with an empty pool forgot that its time was in doubt](empty-pool-forgot-the-doubt.md)
+- [A kill just after a block put the time in doubt again](kill-lost-the-chains-time.md)
 - [A gateway named its wrong clock's minute](gateway-named-its-wall-clock.md)
 - [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
 - [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
@@ -120,7 +128,14 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A shop's count ran while the evidence against it was queued](queued-evidence.md)
 - [Decoys that no shop held kept a rival's evidence back](decoys-that-no-shop-holds.md)
 - [A node that booted with a wrong clock was as good as a partition](booted-node-was-a-partition.md)
-- [Full pools between two rivals are as good as a partition](full-pools-between-rivals.md)
+- [A node that lacked blocks kept a sale and its rival apart](blockless-node-between-rivals.md)
+- [Lying peers had more say in the time than one honest peer could undo](liars-time-outlasted-them.md)
+- [A node in doubt used its peers' time in some places only](peers-time-was-half-used.md)
+- [A node in doubt of the time gave four wrong answers](wrong-answers-by-the-peers-time.md)
+- [Entries showed over a second after their `at_ms`](entries-shown-late.md)
+- [Shops' smaller bugs and old leads](left-open-for-shops.md)
+- [A test of forgotten sales outran the cleaning of the log](test-outran-the-cleaning.md)
+- [Full pools between two rivals were as good as a partition](full-pools-between-rivals.md)
 - [An outbox file whose first write was torn stayed for ever](torn-outbox-file-stayed.md)
 - [`best` and `covered` went by an old time](answers-by-an-old-time.md)
 - [A start under a slightly fast clock deleted an entry early](slightly-fast-start-deleted-early.md)
@@ -143,7 +158,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A node stayed with peers that all lacked a ledger](peers-without-a-ledger.md)
 - [Peers with a ledger were thrown out for the ones that they had replaced](replaced-peer-came-back.md)
 - [A new node replaces an honest peer that it no longer needs to](replaced-on-an-old-count.md)
-- [A payment that was over the cap waits for a paused node's late chain](surplus-waits-for-a-late-chain.md)
+- [A payment that was over the cap waited for a paused node's late chain](surplus-waits-for-a-late-chain.md)
 - [Every block of a slow chain counted as overdue](slow-chain-always-overdue.md)
 - [A refused block left the ledger current](refused-block-left-ledger-current.md)
 
@@ -248,6 +263,15 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [The slowest disks raised no alert](slowest-disk-raised-no-alert.md)
 - [A pool that had lost entries was closed for 70 minutes, or for good](damaged-pool-stayed-closed.md)
 - [One damaged byte in the ledger or the events stopped every start](damage-stopped-every-start.md)
+- [An old cursor passed after a start that could not write `epochs`](stale-epochs.md)
+- [A sale that returned to the pool during a rollback was `seen` twice](seen-twice-in-a-rollback.md)
+- [An own sale stayed `relaying` after the outbox was lost](own-sale-stayed-relaying.md)
+- [An upgraded outbox did not note its branch](upgraded-outbox-had-no-branch.md)
+- [A log that lacked a fork brought a `confirmed` back](log-that-lacked-a-fork.md)
+- [An own payment was forgotten up to a minute early](forgotten-a-minute-early.md)
+- [A snapshot's parts could stop a start, or keep every block out](parts-that-held-up-a-node.md)
+- [Spares went in silence, and stayed away until a restart](spares-stayed-away.md)
+- [A full disk gave a needless gap long after it had room again](notes-on-a-full-disk.md)
 - [A bad sector cost the whole ledger, or all events and watches](damage-cost-the-whole-ledger.md)
 - [After a forced reset and block 1, a stale snapshot was taken](stale-snapshot-after-a-reset.md)
 - [A backup that was unpacked over the folder hung a stream, and hid a sale](backup-over-the-folder.md)
@@ -258,6 +282,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## One version misread another's data
 
+- [A backup from before an upgrade played a shop's stream again](old-backup-repeated-a-stream.md)
 - [After an upgrade, a sale's last `confirmed` still named a dropped block](upgrade-kept-a-dropped-block.md)
 - [An upgrade kept a `confirmed` that `3fb37f5` gave by missing a fork](upgrade-kept-a-missed-fork.md)
 - [An older node called a sound folder damaged](format-number.md)
@@ -301,6 +326,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
 - [On long routes, jitter passed for a queue](jitter-taken-for-a-queue.md)
 - [Another program's upload makes a home node a minute late](upload-next-door.md)
+- [A wallet that overfills a thin upload makes its node send more](wallets-overfill-an-upload.md)
 - [A shop's count keeps starting again on a far and lossy line](count-on-a-far-line.md)
 - [Payments hardly left where one system call was refused](receipts-that-never-came.md)
 
@@ -369,6 +395,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 ## A stem showed its sender
 
 - [A payment that nobody could take showed its sender](doomed-payment-showed-its-sender.md)
+- [On a line that was too thin, a sender launched what had got out](long-thin-spell-ended-in-a-launch.md)
+- [Two lying hops held up any payment of a sender whose time was in doubt](doubt-believed-two-liars.md)
+- [A payment that lost acquitted a hop of others that it had swallowed](lost-payment-acquitted-a-black-hole.md)
 - [Restarts name senders](restarts-name-senders.md)
 - [A replayed stem showed which links it had crossed](replay-after-launch.md)
 - [A spy on a stem could trace it back to its sender](replay-on-the-stem.md)
@@ -413,6 +442,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## Tor was slow, or its recipients were few or false
 
+- [A sender with a proxy acknowledged more than its upload carries](tor-overfilled-an-upload.md)
+- [With one seed of three down, a sender through Tor learns no recipients](tor-with-one-seed-of-three-down.md)
+- [A payment through Tor waits long after a very late block](tor-waits-after-a-late-block.md)
 - [Tor's return was noticed slowly](tor-return-noticed-slowly.md)
 - [Payments through Tor were late while recipients were away](tor-recipients-away.md)
 - [A node behind Tor refused wallets that used many keys](tor-refused-new-keys.md)
@@ -465,7 +497,8 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 - [An old ledger had a paid order called cancelled](old-ledger-called-an-order-cancelled.md)
 - [`wallet pay` signed behind a payment that no block could take](paid-behind-an-unaffordable-payment.md)
 - [`wallet status` said only `expired` of a payment that was made](status-dropped-an-unknown-outcome.md)
-- [At a stale ledger, a wallet returns the version of an order that has lost](stale-ledger-names-the-losing-version.md)
+- [At a stale ledger, a wallet returned the version of an order that had lost](stale-ledger-names-the-losing-version.md)
+- [The clients said `ledger-behind` at a ledger that was current](clients-doubted-a-current-ledger.md)
 
 ## A wallet guessed whether a call was a retry
 
@@ -578,6 +611,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## Starting, stopping or the manual went wrong
 
+- [The guide's way to make a node forget its keys did nothing](forgotten-keys-came-back.md)
 - [Stopping a node left batches half taken and unanswered](stop-drops-batches.md)
 - [A start deleted other people's files](start-deleted-other-files.md)
 - [A node could die with nothing in its log](silent-deaths.md)
@@ -596,6 +630,9 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## The lab or a test was wrong
 
+- [The day's judge demanded three things that no promise gives](days-judge-demanded-too-much.md)
+- [A tutorial waited for ever for a chain that had not started](tutorial-waited-for-a-dead-chain.md)
+- [The lying gateways' cases starved each other](wallets-starved-each-other.md)
 - [The judge left out senders whose own node went down](judge-left-out-senders.md)
 - [The judge excused more than the promises do](judge-excused-too-much.md)
 - [The judge missed entries that a wipe took from a pool](judge-missed-unsynced-entries.md)
@@ -619,6 +656,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 ## Pages on several causes
 
 - [What is left open in timing](left-open-in-timing.md)
+- [What is left open on thin lines, in traffic and under attack](left-open-on-lines.md)
 - [What is left open in an overload](left-open-in-overload.md)
 - [Work that keys, sales and strangers multiplied](work-that-multiplies.md)
 - [An edited wallet paid twice](edited-wallet-paid-twice.md)

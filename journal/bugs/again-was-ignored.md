@@ -6,8 +6,8 @@
 
 **Cause.** Any equal call resumed the unfinished order.
 
-**Fix.** An order records whether `again` made it. Such a call resumes only such an order. If it always made a new one, its own retry would pay twice.
+**Fix.** An order records whether `again` made it. Such a call resumes only such an order. If it always made a new one, its own retry would pay twice. Beside any other unfinished order it [is refused](again-after-a-doubt-paid-twice.md).
 
 **Cost.** Two equal calls with `again`, of which the first failed, still count as one. They need ids.
 
-**Test.** `test_again_makes_a_second_order…`.
+**Test.** `test_again_may_be_a_retry…`.

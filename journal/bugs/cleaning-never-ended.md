@@ -10,4 +10,4 @@
 
 **Cost.** A restart may cause one more round.
 
-**Test.** `Cleaning.EndsThoughEachOpenSaleIsInManyWatches`.
+**Test.** `Cleaning.EndsThoughEachOpenSaleIsInManyWatches`. The first reproduction trips over the spares' names as it words its result. With those left out of that one line it passes, and a second reader found it as strict.

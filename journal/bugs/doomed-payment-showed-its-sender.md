@@ -27,4 +27,11 @@ Calling the reserve only until it had the payment was worse than before: its lin
 **What is left.** A node that has no room is soon offered nothing. It then can't tell a payment that got out from one that was swallowed, and the 10 s force its hand. The check's script showed 10 launches of 48 before, and 3 of 24 after.
 A lag of over 20 s still takes a third node's word, now the reserve's, since [two may lie](two-lying-hops.md). So those two scripts still fail. The other four pass.
 
+**A second cure for the short disk was undone.** A payment that only one peer has shown is launched at 6.5 s, if room comes just before. `26ebbc2e` gave it 8 s then, as if both hops were away.
+An outside check on real nodes found that this added to the time that lying hops gain: 14 of 15 payments were late, against 4. It also broke the promise of a launch "within 6.5 s of the acknowledgement, or 8 s if both hops are away".
+`ASenderWhoseDiskRecoversAtItsDeadlineFetchesWhatOnlyOnePeer…` is expected to fail, and `AnEchoAndTwoBlackHoles…` holds the launch to its time.
+
+So stays a sender with no room whose second hop is slow to say that it holds the payment. It blames the first, and its next round goes to a peer.
+With two real black holes that round gets the payment out after 7.7 s. So there is hardly time to wait for that answer, and no wait was built.
+
 **Test.** In the suite `Hearing`: `ASenderWhoseTimeIsInDoubt…`, `ASenderWhoseClockIsSecondsSlow…`, `APaymentInItsLastSeconds…`, `BumpsThatLose…`, `ASenderWhoseDiskRecovers…` and `TheReserveIsCalled…`. `KnownIssue.ASenderThatIsOfferedNothing…` is expected to fail.

@@ -1,21 +1,33 @@
-# Full pools between two rivals are as good as a partition
+# Full pools between two rivals were as good as a partition
 
-This is open. No cure was built.
+**Found by.** [The check of evidence in full pools](../evidence.md#full-pools). That a count can run too was first shown at `54622ff0`, and with pools of one size at `96436352`.
 
-**Found by.** [The check of evidence in full pools](../evidence.md#full-pools). That a count can run too was first shown at `54622ff0`.
+**How it showed.** Most of a network filled its pools during a partition, and held a rival. After the heal, the only link to the shop's side was one that a full node had dialled. The count ran on, even if that very node held the rival.
 
-**How it shows.** Three full nodes lie between two rivals, and hold neither. Both stay `covered`. If nobody on a shop's side has dialled a full node, its count runs. Both covers end within 10 s of a block that makes room.
+**Cause.** A node checks an inbound peer only when that hints, and a hint came only from a round. A full node begins no round. So the shop's side, which had room, never fetched anything from it.
 
-**Cause.** Evidence begins where two spends meet, and a full node fetches nothing.
+**Fix.** A node that has had no room for a round in two tally periods hints to that outbound peer, once for whatever it has taken since. The peer then fetches all that it holds, and so do the nodes behind that peer.
+A node whose pool is no larger gets the rival, or fills up and shows no count. No word is trusted, since the peer fills only with valid payments. Older peers heed the hint too.
 
-**What is promised.** Neither rival "stays covered beyond promise 2's deadlines, with its clocks and excuses". One of those is that "a backlog that can't fit a node's link in that time, or its pool, may take longer".
-That excuses the two covers. "No unpaid sale" excuses only a partition, so the count is a bug.
+**Cost.** A whole round for each such hint, at a peer that has room.
+
+**Test.** `FullPools.AShopBehindThem…`.
+
+## What is left
+
+The nodes between may have smaller pools than the shop's side, or be short of disk, and hold neither rival. Both then stay `covered`, and the count runs if few on the shop's side have dialled those nodes. Both covers end within 10 s of a block that makes room.
+The promise for covers excuses "a backlog that can't fit a node's link in that time, or its pool". "No unpaid sale" excuses only a partition, so the count is a bug.
+
+The shop's side can't cure it alone. All that it gets from those nodes is a small pool and the word that it is full, and a stranger can send just that to a network that is whole. To stop the count in one case is to stop it in both.
+So the full nodes would have to carry something of payments for which they have no room. That is not shown to be impossible, but it is a second relay.
 
 | weighed | why not |
 | --- | --- |
 | End every cover while the pool is full | Neither node with a cover is full. |
 | End it while any peer is full | The full nodes are inbound there, and any stranger can say so. |
-| Let full nodes carry evidence of every spend | Nothing marks the one with a rival, and a piece is larger than its payment. That is only a larger pool. |
+| Let full nodes carry evidence of every spend | Nothing marks the one with a rival. Each link would carry 120 bytes of offer, question and answer for every payment: 48 kB a second at the usual load, or three times a public node's allowance. |
+| Keep the last 30 s of payments outside the pool, and pass them on | It needs its own offers, requests and budgets, and misses two rivals that are both older than a heal. |
+| [Make evidence of what they turn away](blockless-node-between-rivals.md) | They fetch nothing. If they did, the first of a row would have one spend, and the last the other. |
 | Let them pass questions on | Nothing proves a question, so strangers could use up any quota for nothing. |
 
-**Test.** `KnownIssue.RivalsWithOnlyFullPools…`.
+`KnownIssue.RivalsWithOnlyFullPools…` shows it.

@@ -1,6 +1,6 @@
 # Payments are late after a pause, a shortage of CPU or heavy loss
 
-These three are open. All are at the normal load, on real nodes. No fix was tried.
+The far peer's pause is open, and no fix was tried for it. The tests of the other two now pass. All are at the normal load, on real nodes.
 
 **Found by.** Testers of the last fixes found the first two. The developers had admitted the third.
 
@@ -14,4 +14,4 @@ Five silent seconds end a link. So the likely cause is that the node must dial a
 Given the same share in turns of 30 ms, it is in time. With a fifth of the time, in long turns, three runs of five were late, and the worst took 30 s.
 The cause is not traced. In one late run the node had set no limit on its upload, and the home node's request window was at its narrowest. Relays in memory that pause in the same way are in time.
 
-**Tests.** `test_payments_that_follow_a_spell…`, `test_a_short_pause_of_a_far…` and `test_a_node_that_is_short_of_cpu…` in tests/known_issues/slow.py are expected to fail. Each script takes `control` as its argument, and then holds.
+**Tests.** `test_payments_that_follow_a_spell…`, `test_a_short_pause_of_a_far…` and `test_a_node_that_is_short_of_cpu…` are in tests/known_issues/slow.py. The second is expected to fail. Each script takes `control` as its argument, and then holds.

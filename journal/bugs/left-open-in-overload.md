@@ -37,5 +37,6 @@ It was not kept. It gains 3% at most, which no promise asks for, and takes up to
 | Processors carry under 3,200 a second. In `short-of-cpu`, payments take up to 36 s. | The fourth promise forbids a refusal at 3,000 a second, whatever strangers do. They can lengthen the wait for input, which is the only sign that a node has of its own. No cure was tried. | `test_nodes_that_are_short_of_cpu…` |
 | [A lag of 0.3 s at 10,000 a second](../heavy-cluster.md) gets wallets refused. | The manual promises refusals from 0.2 s. Twice what the uploads carry already makes payments take 7 to 9 s, so the cut can't come much later. The real runs had cores that were over 93% busy. No cure was tried. | `ALagOfAThirdOfASecond…` |
 | A busy wallet begins just before a rush. | Its node sees just what it would if that wallet were the cause. No cure was tried. | `AWalletThatBegins…` |
+| Most of a node's peers feign lag. | It has only their word for the lag of others. The floor of 3,170 a second bounds what they gain. No cure was tried. | `PeersThatFeignLag…` |
 
-There was no time for the 9,436 refusals of [a real hour](../cold-entries.md), or for [entries that showed later than they claim](../at-scale.md).
+There was no time for the 9,436 refusals of [a real hour](../cold-entries.md), which may be of the second kind. Nor was there for answers that take over a second on overloaded machines, or for [entries that showed later than they claim](../at-scale.md).

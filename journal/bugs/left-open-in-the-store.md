@@ -32,3 +32,30 @@ A clock that was right and is now behind shows the same times as one that was ah
 Only the peers' clocks could tell the two apart, and no message carries those. That cure was not built.
 
 **A pool that had lost entries stayed closed.** [That is cured](damaged-pool-stayed-closed.md).
+
+## A fast clock on a full disk
+
+A start with under 16 MiB free deletes the pool's files that its wall clock calls expired. If the clock is fast, the pool then refuses those minutes.
+Going only by the last time that blocks bore out was weighed, and not built. After a true absence that frees nothing. The blocks that would show the time then get `503` for want of room, and the node never recovers by itself, which is worse.
+Deleting only the oldest files was weighed too. One long-lived payment in them closes as many minutes. `KnownIssue.AFastClockOnAFullDisk…` is expected to fail.
+
+## A sale with no sender
+
+`3fb37f5` kept a sale's sender and nonce only in its `seen` event and its pool entry. Once both have gone, nothing in the folder has them, and no peer holds the expired payment. A block names only ids and accounts.
+So no design can tell that its nonce was spent on something else. It stays `expired`, which tells a shop as well that it is unpaid, and a block that lists it still confirms it. `KnownIssue.ASaleOfTheFirstRelease…` is expected to fail.
+
+## A start reads expired records
+
+An own payment that expired unconfirmed stays in memory, since a late block may confirm or replace it. That takes its sender and nonce, which only its body has on disk. So a start reads up to 131,072 bodies.
+A cure needs those two in the index of the outbox's files, which is a new format. [Floods are cured](../reviewed-checks.md) by forgetting such records. Doing that for all would turn a `replaced` into `unknown`. Neither was built, since the cost is only a slower start.
+
+## A confirmation with no height
+
+The excuses of the store's model were held against the promises, and none allows this one. Without it, 81 of 300 seeds fail.
+After its expiry, a stranger's payment is only twelve bytes in a ring, which has no room for a height. The answer is still true. A wider ring would have to follow each fork and snapshot too, and was not built. `test_a_strangers_confirmed_payment…` is expected to fail.
+
+## Spares go unchecked
+
+An outside check of the operator's tools at `96436352` damaged `ledger-accounts` under a running node, and then filled the disk. The spares went, and the next start reset the ledger, though a sound copy had been there.
+Comparing each pair first was weighed, and not built. Whichever thread meets the short disk gives them all up, in the middle of a write. It would read gigabytes while wallets wait, and mend files that other threads are writing.
+A cure needs each writer to check its own files in the background. `test_a_damaged_file_is_mended_before…` is expected to fail.

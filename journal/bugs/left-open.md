@@ -30,6 +30,9 @@ One rule might cure the rest, and was not tried: on a dated chain, answer `503` 
 - A node that [lacks the last fork after 120 s](../outside-checks/ninth.md). Cold `quiet` 19042 held with its recorder unchanged, in one run on three busy cores.
 - A wallet that waits over a second. On those cores it waited 0.09 s at worst in `bench/full_pool.py`, which rolls back 350,000 ids. While blocks made ten million accounts it waited 0.2 s. A rollback of millions was not run.
   Each account took 67 to 84 bytes, and a start with them 15 s and briefly 1.1 GiB. A stop during a block of 245 MB took 2 s. Each figure is from one run.
+- A slow stop or rollback, in a second try that was meant to give each an expected failure. A stop took 1.2 s during a snapshot of 2 million accounts, and 1.1 s at the end of one of 10 million in parts.
+  No wallet waited 0.1 s during a fork that dropped 10 million ids, though the pool held none of them.
+- [A ban by a hop of `a106f72f`](banned-for-a-strangers-stems.md), with 36,000 and then 72,000 fresh stems from twelve strangers, by `--connect`. The script that first showed it is gone.
 - Seeds 9089, 18906 and 12326 of the shops' swarm, which were once late.
 
 One case is no bug. After an upgrade, a sale that an older version called `replaced` by a guess [is open again](../migrations.md). That takes back an answer which had no proof.

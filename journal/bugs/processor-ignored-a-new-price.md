@@ -6,8 +6,8 @@
 
 **Cause.** Any post of a known name passed for a repeat.
 
-**Fix.** Another price gets `409`. A check of that found that both example shops also shipped for an order's old price. They now keep each payment's amount.
+**Fix.** Another price gets `409`. A check of that found that both example shops also shipped for an order's old price. They now keep each payment's amount, and take it from the events if older books lack it. A check at `96436352` had shop.mjs ship for the old price in a run that did not name the order. Like shop.py, it now ships only the orders that it is given.
 
 **Cost.** None.
 
-**Test.** `test_the_processor_refuses_another_price…` in tests/process/test_failover.py, and `test_a_payment_of_an_orders_old_price…` in tests/process/test_both_example_shops.py.
+**Test.** `test_the_processor_refuses_another_price…` in tests/process/test_failover.py, and `test_a_payment_of_an_orders_old_price…` and the one after it in tests/process/test_both_example_shops.py.

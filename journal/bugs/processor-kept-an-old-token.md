@@ -8,6 +8,8 @@
 
 **Fix.** A client's token may be a function, which is asked again after a `401`. The examples give one that reads the file. Asking at each request broke a file that is a pipe, as a check of this fix showed. The processor prints each failure of a node, and each return.
 
+An outside check at `96436352` found that it could not start while the spare had no token's file. It now goes on without that node, unless none has one.
+
 **Cost.** None.
 
-**Test.** `test_the_processor_tells_of_a_failed_node…` in tests/process/test_failover.py.
+**Test.** `test_the_processor_tells_of_a_failed_node…` in tests/process/test_failover.py, and `test_the_processor_starts_while_its_spare…`.

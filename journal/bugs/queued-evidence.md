@@ -21,7 +21,15 @@ An outside check then put a home node between, whose budget let evidence out too
 **Cost.** A cheat who keeps up 8 kB a second of funded rivals that travel only as evidence makes honest sales wait for their blocks.
 
 **Left open.** A queue that drains at under 8 kB a second: `KnownIssue.NoShopShipsWhileEvidenceIsQueued…`. The shop's side then gets the same bytes as from a cheat who sends rivals at that pace and queues nothing.
-So a lower threshold only makes it cheaper to stop every shop, and leaves a still slower link. Such a link carries a fifteenth of the usual load.
+That holds at any pace. The node between can't rank the decoys below the sale, since each is a funded payment that may be covered, and no shop may say which it follows. The cheat can add decoys until the sale's piece comes after 10 s.
+Until then the shop's side has the same checked pieces in both cases. It also has offers and the word of that one inbound peer, which a stranger can give for nothing. So a rule that stops the count behind a link that brings *n* pieces a second lets any cheat stop every count for *n* fees a second.
+As *n* nears 0 that is free, and a link that brings no piece in 10 s is a partition. The threshold only chooses between the two harms. A link below it carries a fifteenth of the usual load.
+Two more cures were looked at after `749faea0`.
+
+- **A threshold of 5.8 kbit/s**, about the least that keeps a link. It was built. The expected failure then passes, and so do the other tests of evidence in tests/watch. But four funded rivals a second would stop every count of any network, where it now takes 41, and round trips of over 2.5 s would stay open. It was undone.
+- **Asking in a random order, and stopping only the counts of payers that such a peer still offers.** A false offer would soon be drawn, so that does tell a queue from a stranger's bluff. But an offer takes 44 bytes, so nine times the decoys queue the offers themselves, and the argument above holds again. It was not built.
+
+So this is no proof that nothing can be done. It shows that each cure for a thinner link makes it cheaper to stop honest sales.
 [Decoys that only the node between holds](decoys-that-no-shop-holds.md) are cured.
 
 **Test.** `DatedBridge.NoShopShipsWhileThousandsOfFundedRivals…` and `DatedBridge.NoShopShipsOnceRivalsHaveUsedUp…`.

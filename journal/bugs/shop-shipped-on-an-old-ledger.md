@@ -11,6 +11,14 @@ Demanding `watching` was turned down. A node on a thin line, or with a full pool
 
 **Cost.** Three more requests for each sale that ships on `confirmed`. None ships while the chain has been silent for longer than `--block-timeout`.
 
-**What is left.** `--ledger open`, which is only for tests, needs no blocks and has no `current`.
+**An older reproduction now shows that cost.** `wait_never_ends.py` restarts a node that has a confirmed sale, posts no further block, and wants the wait to end in 20 s.
+To the node that is the same as the case above: a start, and no word from the chain. The promise is "What only a dropped block confirmed or replaced is unsettled again … also if the node was away meanwhile".
+The guide of `a106f72f` says "After a restart or a freeze, the node waits for a block", and tells a quiet chain to repeat its newest. So the wait goes on, and ends at the next block or repeat.
+Against that, the clients' README said "Returns once the payment is confirmed", and that a wait which can no longer tell ends with `Forgotten`. A second reader weighed both, and agreed that this is a cost.
+Two ways to end it sooner were turned down. `Forgotten` after 15 s, for an expired payment only, would ship nothing unpaid. But a shop that was off for a night, and whose chain needs minutes to catch up, would then get it for every paid sale. Believing a confirmation that came during the wait would ship unpaid after a fork in that restart.
+The port is `test_a_wait_whose_node_was_down_until_after_the_expiry…`, which posts that repeat, and demands `confirmed` where any end passed.
+The case with no block is `test_a_wait_for_a_confirmed_sale_ends…`, which is expected to fail. Peers could not stand in for the chain either: after a power cut they may all lack the same fork.
+
+`--ledger open` at first had no `current`, and an outside check at `1af49381` made both shops ship there. Once it has a block, it now has one too, with no timeout, and a watch's page is not `watching` without it. So on such a test network, a restart holds up shipping until the next block.
 
 **Test.** `test_a_confirmation_counts_only_once…` in tests/process/test_both_example_shops.py.

@@ -6,7 +6,9 @@
 
 **Cause.** A spare must keep the key for 15 s after a sale, and only the program's memory says that it is to go.
 
-**Fix.** None yet. Three were weighed, and none was built.
+**Fix.** After a restart, `Watch` learns the recent sales again from the node that it last read. Those of their keys that `keys()` lacks are now removed at the spares, 15 s later. A key that has just been added has no such sale.
+
+**Still open.** The key had no sale, or one over `depth` blocks old, and the spare was down or behind from the removal until the restart. Or the node that was read has gone too. Three cures for that were weighed, and none was built.
 
 | cure | why not |
 | --- | --- |
@@ -14,6 +16,6 @@
 | Hide the events of such keys | A payment that came before the removal, and was not yet read, would be hidden too. |
 | Keep pending removals in the cursor | It needs whole keys, so it would grow with the shop. |
 
-**Cost.** None.
+**Cost.** One more call of `keys()` after a restart.
 
-**Test.** `test_a_spare_drops_a_key…` is expected to fail.
+**Test.** `test_a_spare_drops_a_key_that_was_removed_just_before…`. `test_a_spare_that_was_down_drops_a_key…` is expected to fail.

@@ -15,3 +15,6 @@ Take two chains, of which one had an account A in the lost record, and the other
 **Cost.** None.
 
 **Test.** `test_such_a_snapshot_is_refused_until_the_ledger_is_back_at_its_height`.
+
+If the damage has hidden the old height and blocks have no `time`, nothing ended the refusal but a snapshot from zeros. It now also ends once the new ledger has forgotten its first block, which takes 100 blocks and 80 minutes.
+Ending it at the first block without `catching_up` would trust a mark that a replaying chain may leave out. `Branches.BlocksWithNoTimeMakeUpALoss…` holds this.

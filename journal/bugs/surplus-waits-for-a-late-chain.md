@@ -1,6 +1,4 @@
-# A payment that was over the cap waits for a paused node's late chain
-
-This is open. No cure was tried.
+# A payment that was over the cap waited for a paused node's late chain
 
 **Found by.** The swarm, in `--shops` seed 14109502.
 
@@ -10,9 +8,12 @@ This is open. No cure was tried.
 With a lag of 11, 12 or 14 s, the payment still comes 0.14 s after the chain starts. With no lag, or twice the cap, the seed passes.
 
 So the node's old ledger keeps the payment out, though [the cap is loosened after a freeze](cap-of-an-old-ledger.md).
-By the code, the node does not ask again for what it had declined before the pause. An overdue block gives the policy work, whose end brings that about. `AccountPolicy::resumed` only loosens the cap, and no block counts as overdue after that.
-Giving it such work too is the likely cure. There was no time to try it.
+The node did not ask again for what it had declined before the pause. An overdue block gives the policy work, whose end brings that about. A freeze only loosened the cap, and no block counted as overdue after that.
 
-With a lag of 8 to 10 s the same payment is up to 2.2 s late at nodes that were both wiped and paused. That was not traced either.
+**Fix.** A freeze that loosens the cap gives the policy such work too.
 
-**Test.** `test_a_payment_that_was_over_the_cap…` is expected to fail. Its scenario is also late on 5 of the seeds 1001 to 1116, which were not traced.
+**Cost.** After a freeze, a node looks once more at what it has declined, as it does after each block.
+
+With a lag of 8 to 10 s the same payment was up to 2.2 s late at nodes that were both wiped and paused. That was not traced.
+
+**Test.** `LateChain.ANodeFetchesWhatItDeclinedForTheCapOnceItHasBeenFrozen`, and the seed in `test_a_payment_that_was_over_the_cap…`. Before the fix its scenario was also late on 5 of the seeds 1001 to 1116, which were not traced.

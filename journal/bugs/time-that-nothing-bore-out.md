@@ -38,7 +38,29 @@ An outside check of the second version, on real nodes, found five more.
 **Left open.** A node that has just booted with a wrong clock still takes from peers by that clock, until its first blocks. It says that it is deaf, but only nodes that have dialled it listen.
 If none on the shop's side has, it is as good as down, and the shop is behind a partition. Taking whatever may be valid would have a right clock accept expired payments. It has since learnt to [go by its peers](booted-node-was-a-partition.md).
 
-**Cost.** After a boot, wallets are refused until the chain posts its newest block. The promises don't allow that, nor the count of 0. The lab's judge still excuses the refusal. Without that, `swarm --seed 30374` fails, and 2 of 400 seeds with shops. The test is `KnownIssue.ANodeThatBootsWithAFastClock…`. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
+**Cost.** After a boot, wallets are refused until the chain posts its newest block. The promises don't allow that, nor the count of 0. The lab's judge at first excused the refusal until a wrong clock's third block. It now does so only while the chain catches the node up, as the promises do. So the swarm's seed 30374 fails, as did 2 of 400 seeds with shops with no excuse at all. No cure was tried, since fewer blocks would let one wrong date overrule a right clock. The tests are `KnownIssue.ANodeThatBootsWithAFastClock…` and `ANewNodeWithAWrongClock…`. The manifest has a third record, which older programs ignore. The systemd unit lost `ProcSubset=pid`, which hid the id of the boot.
 
 **Test.** `test_wrong_clocks.py`, `AgreedClock.NothingFinalRestsOnAWrongWallClock`, `DatedBridge.NoShopShipsWhileTheOnlyWayAcross…` and `DatedBridge.ANodeVouchesForNothingAfterABoot…`.
 In the store's model a power cut is now a boot, and no final answer may rest on the wall clock if blocks have a time. The soak's judge of verdicts no longer excuses `expired`, `bad-expiry` or a third spend after a start.
+
+## Which payments the swarm's nodes refuse
+
+Of the seeds 72000001 to 72020000, the 2,529 that have dated blocks and a power cut or a wipe ran again at `a3796ff2`, with the clock's state printed at each refusal. 34 fail, all by `ledger-behind` alone.
+The first refusals of each run were read. All are of ordinary payments, with about 20 minutes to live by the node's clock.
+
+| runs | the node at that moment |
+| --- | --- |
+| 30 | It has booted, mostly under 3 s ago. The chain has given it no block since. Too few of its outbound peers have given a time, and often none. |
+| 4 | One or two fresh blocks have come, and then one that was not fresh. So the chain no longer calls any its newest. Some outbound peers have given no time. These are 72011993, 72013738, 72015064 and 72015991. |
+
+**Where no block and no peer has spoken, `202` can't be safe.** Take a second machine that was off for half an hour, and whose clock stood still. Its disk, its clock and the payment's bytes are the same.
+There the payment has expired for every peer, so `202` would be a loss. A disk and an old block show only how late it is at least.
+
+| weighed, and not built | why not |
+| --- | --- |
+| Take what is valid by every possible time | That is the rule already. No time is too late to be possible. |
+| Keep and relay it until the doubt ends | No peer takes an expired payment, and the wallet has had its `202`. |
+| Believe the peers that have spoken, if they agree with the clock | A liar that answers first would bear a slow clock out. Many runs have a refusal before any has spoken. |
+| Hold the answer back | An answer is due within 1 s. In many runs the doubt lasts longer. |
+
+So the refusals stay, and the judge still counts them. `a106f72f` passes these seeds by trusting the wall clock, which the swarm sets back by four minutes at most.

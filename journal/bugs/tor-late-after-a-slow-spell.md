@@ -11,7 +11,11 @@ Once it opened, the key waited behind the needless spare visits of the spell.
 
 **Cost.** The window opens faster, also at a proxy that has a queue and answers out of order.
 
-**What is left.** During the spell itself such a key still waits, since the delay may be a queue that spare visits would keep long. `KnownIssue.AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow` shows it.
+**During the spell itself** such a key still waited, since the delay might be a queue that spare visits would keep long. But a visit that a later one has overtaken is in no queue.
+So a stranded key's first try that stalls and is overtaken now counts as failed, and the next is a first try too. That costs a key four more circuits for each such round, and only while Tor answers others.
+`ProxiedPayments.AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow` was an expected failure, and shows it.
+
+**What is left.** A key whose four routes hang needs two circuits in a row, so it is late if each takes over about 4.5 s.
 A key whose recipients answer and swallow its payment is not stranded, so it waits behind the backlog.
 
 **Test.** `ProxyQueue.TheWindowReopensThoughMostVisitsAreOvertaken` and `KeyRoutes.AStrandedKeyDoesNotWaitBehindABacklogOfSpareVisits`.

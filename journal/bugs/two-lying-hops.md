@@ -17,3 +17,15 @@ Peers could list what their newest blocks settled, to every node that lags. That
 
 **Test.** `Hearing.TwoHopsThatLieMakeNoPaymentLateWhoseSenderOnlyLacksABlock`. `…WhoseSenderIsCatchingUp` is expected to fail.
 `ASenderWhoseBlockIsLateShowsWhatThatHasSettled…` hid a payment from a sender that kept up, which no honest pool does. Its sender now restarts, and the bump has a test of its own.
+
+## A sender with no room, or too thin a line
+
+An outside check of the stems at `94baf550` found that such a sender counts as catching up for as long as that lasts. `96436352` has it too. These are real nodes, whose payments take at most 6.5 s without the fault.
+
+| the hops | the sender | the payment takes |
+| --- | --- | --- |
+| One says that it holds the payment, and one is silent | Its disk stays short, or its line is too thin | 25 to 28 s |
+| Both say so | Its disk is short, but for one second | 39 s, in one run |
+| Both hang up, or fall mute | Its disk is short | 13 to 17 s, not traced |
+
+No cure was tried, for want of time. `OneLiarAndOneBlackHoleMakeNoPaymentLate…` is expected to fail. The last row has no test.

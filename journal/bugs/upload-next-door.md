@@ -19,5 +19,7 @@ So that mode does most of the harm, and needs a way out, such as a trial of the 
 `682bc4e8` has peers date a home node's questions, which shows which way a delay lies. It also retries sooner through Tor. Beside another program's upload, seven runs then took 5 to 9 s and one 12.8 s, against over 62 s.
 Of `swarm --uploads --lines --seeds 71001..71300`, 43 runs fail at `a106f72f`, 46 at `54622ff0`, and 40 with it.
 
-With it, seven pinned seeds that must keep every promise did not, while four expected failures passed. That may be only a shift of the dice. `NoWalletIsRefusedWhileTor…` failed too.
-Nobody has traced those, or measured its cost in privacy, so it was taken out.
+With it, seven pinned seeds that must keep every promise did not, while four expected failures passed. So it was taken out. [The part for Tor](tor-late-after-a-slow-spell.md) is back.
+`cef366ba` asks for dates only while answers are late, and then no pinned seed fails. Payments took 8 to 12 s at worst in three runs. But [a download that is far too thin fared worse](../one-way-delays.md#why-it-stays-out), so that is out too.
+
+`NoWalletIsRefusedWhileTor…` failed beside the first form too, but not by it. The judge had lost [an excuse](time-that-nothing-bore-out.md), which was put back.

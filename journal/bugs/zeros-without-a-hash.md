@@ -15,11 +15,4 @@ An outside check of this fix found that a repeat in another split, with no numbe
 **Test.** `Branches.WithoutHashesASnapshotFromZerosReplacesTheLedger…` and `Branches.ASnapshotFromZerosIsNotLaidOver…`.
 `Snapshots.OneFromZerosIsARepeatHoweverItIsSplitAnew…` has the splits.
 
-## Left open
-
-The same check found these by reading. There was no time to try a cure.
-
-- **Zeros get `409` once the ledger has dropped its first block.** The operator must then reset it. `test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age` is expected to fail.
-  A cure needs a reset in a running node. Undoing the kept blocks and clearing the unlisted accounts would leave older false confirmations, and can't go below the oldest kept height.
-- **Parts of abandoned snapshots go only when a block is taken.** On a short disk they can keep every block out. Numbered ones could go to make room, since their loss is noticed. Others can't.
-- **A failed write of `epochs` is not tried again.** If that start had a new pool, the next one knows nothing of the change.
+The same check found three more by reading: [zeros on an old ledger](zeros-on-an-old-ledger.md), [a stale list of epochs](stale-epochs.md), and [parts that fill a short disk](parts-that-held-up-a-node.md).

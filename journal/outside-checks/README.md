@@ -19,6 +19,7 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The relay's fixes](relay-fixes.md) | Links, missed payments, few network groups, and a sender's patience |
 | [The fixes for operators](operators-fixes.md) | Upgrades, restores, power cuts, and disks that hang, fill or fail |
 | [A day](a-day.md) | A day of the nodes' time, with a busy shop, a gateway and absences of hours, at `831a808e` |
+| [A second day](a-second-day.md) | The same on busy cores, with a stricter judge, at `96436352` |
 | [The clients again](clients-again.md) | Give-ups, wrong clocks, stale gateways, Tor, TLS and makers of blocks, at `831a808e` |
 | [Upgrades and lines](upgrades-and-lines.md) | Folders that every release wrote under load, the token, and far or full lines, at `831a808e` |
 | [The repairs](repairs-fixes.md) | Damaged folders, pinned keys, spare peers and slow holders |
@@ -33,3 +34,19 @@ Each check records what clients send and get back while real nodes fail under lo
 | [Remedies and embedders](remedies-and-embedders.md) | Restores, upgrades, snapshots without hashes, and other chains, at `54622ff0` |
 | [The clients' third fixes](clients-third-fixes.md) | Refusals behind a proxy, old ledgers, and the examples |
 | [The spares](spares.md) | Damage, restores and quotas, with a spare of each file |
+| [The relay, read again](relay-read-again.md) | Peers' time and hops that decline, by reading, at `28ab8073` |
+| [The clients on lost branches](clients-on-lost-branches.md) | Long runs of shops and wallets on `lark`, older programs, and ledgers that are not current, at `96436352` |
+| [Restores and old logs](restores-and-old-logs.md) | Folders that every release wrote under load, backups, resets and damage, at `96436352` |
+| [The peers' time](peers-time.md) | Six recorded clusters on `lark`, with boots, halts, rivals and older nodes, at `96436352` |
+| [The clients' last fixes](clients-last-fixes.md) | Submissions that name a node, balancers before old ledgers, and `Watch` after a restore |
+| [The store's last fixes](store-last-fixes.md) | Logs that lack a fork, parts of snapshots, and changed tests |
+| [The fixes to the peers' time](peers-time-fixes.md) | Older, silent and lying peers beside wrong clocks, and a recorded cluster |
+| [The stems' last fixes](stems-last-fixes.md) | Hops that swallow, beside a short disk, a thin line or a time in doubt |
+| [The last record](last-record.md) | Four clusters, the upgrade and changed tests, at `f8d72257` and `c42f3956` |
+| [The last runs](last-runs.md) | All reproductions, 20,000 swarms and the store's model, at `2f51fccb` |
+| [Proxied senders](proxied-senders.md) | Five recorded clusters with send proxies and short disks, at `749faea0` |
+| [Wallets under kills](wallets-under-kills.md) | A few minutes of the three wallets and the example shops, at `749faea0` |
+| [Upgrades and corrections](upgrades-and-corrections.md) | Folders of every release, damage, mixed releases and corrected snapshots, at `749faea0` |
+| [The store's and the proxy's fixes](store-and-proxy-fixes.md) | Marks of verdicts, corrected snapshots, the pace through a proxy, and the model's excuses |
+| [Doubt, and missing blocks](doubt-and-missing-blocks.md) | Liars beside a wrong clock, evidence of what a node turns away, and older peers |
+| [Dates, and clusters](dates-and-clusters.md) | The cure for a slow way up, which it undid, and seven recorded clusters at `05f46d50` |

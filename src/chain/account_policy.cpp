@@ -328,6 +328,11 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   return found->second.covered_since;
 }
 
+void AccountPolicy::time_contradicted(bool contradicted) {
+  time_contradicted_ = contradicted;
+  review_due(~Minute{0});
+}
+
 bool AccountPolicy::may_be_covered(const wire::Contest& contest) const {
   const Payer* payer = find(contest.sender);
   return payer != nullptr && payer->may_be_covered(contest.conflict_key, now().minute);
@@ -381,7 +386,7 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
     payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
   }
   update_doubt(key, payer, end);
-  end = std::min(end, payer.first_untimely);
+  end = time_contradicted_ ? 0 : std::min(end, payer.first_untimely);
   const std::uint64_t before = std::exchange(payer.covered_end, end);
   const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
   const auto last = entries.lower_bound(std::max(before, end));
@@ -698,12 +703,14 @@ std::size_t AccountPolicy::sweep_next() {
 bool AccountPolicy::is_overdue(const Payer& payer) const { return has_work() && payer.review_at <= due_by_; }
 
 bool AccountPolicy::has_work() const {
-  return !loading_.done() || !reopening_.done() || next_place_ || !queue_.empty() || block_is_overdue();
+  return !loading_.done() || !reopening_.done() || next_place_ || !queue_.empty() || loosened_ ||
+         block_is_overdue();
 }
 
 // Reviews come after the passes over the pool, which may give one payer more to review again and again.
 void AccountPolicy::work() {
   may_lag_ |= block_is_overdue();
+  loosened_ = false;
   for (std::size_t cost = 0; cost < settings().reviewed_at_once && has_work();) {
     cost += !loading_.done()     ? load_next()
             : !reopening_.done() ? reopen_next()

@@ -72,6 +72,7 @@ class AccountPolicy final : public Policy {
 
   // Nothing is covered on an open ledger.
   std::optional<Time> covered_since(const TxId& id) const override;
+  void time_contradicted(bool contradicted) override;
   bool may_be_covered(const wire::Contest& contest) const override;
   // Only if the chain could confirm it, and has heard of its payer. So spam from new keys costs no check.
   bool wants_to_hear(const Header& header) const override;
@@ -162,7 +163,7 @@ class AccountPolicy final : public Policy {
   void review_payers_of(const Block& block);
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
-  void resumed() override { may_lag_ = true; }
+  void resumed() override { loosened_ |= !std::exchange(may_lag_, true) && settings().chain_ledger; }
   // Loosening the cap counts as work, so that the relay looks again at what it has declined or shelved.
   bool block_is_overdue() const { return !may_lag_ && settings().chain_ledger && now().time >= block_due_; }
   // As `PendingSpends::verdict_past_decoys`, but with the looser cap while the ledger may lag.
@@ -197,7 +198,9 @@ class AccountPolicy final : public Policy {
   bool started_ = false;
   bool surveying_ = false;
   bool loaded_ = false;  // and every payer has been reviewed since
-  bool may_lag_ = true;  // no block has come since the start, since a freeze, or since `block_due_`
+  bool time_contradicted_ = false;
+  bool may_lag_ = true;    // no block has come since the start, since a freeze, or since `block_due_`
+  bool loosened_ = false;  // by a freeze, and `work` has yet to be called
   std::set<PublicKey> unsorted_;
   Time sorts_again_at_ = kLongAgo;
   Time block_at_ = kLongAgo;

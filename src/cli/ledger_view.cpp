@@ -154,15 +154,31 @@ Outcome LedgerView::ask_about_rivals(const NonceUse& use) {
   return {};
 }
 
-// An old one may be on a lost branch. So it overrules no outcome, and calls no order cancelled.
+Outcome LedgerView::check_may_win() const {
+  if (!terms_.may_be_old()) return {};
+  return tl::make_unexpected(
+      "ledger-behind: it is sent, but a ledger that may be old can't say whether a block has taken the "
+      "payment or its bump.");
+}
+
+// An old one may be on a lost branch. So it overrules no outcome, and names no winner among rivals.
 Outcome LedgerView::check_right_to_note(const WalletOrder& order, WalletLine::Kind outcome,
                                         const RawTx& payment) const {
   using enum WalletLine::Kind;
+  std::size_t versions = 0;
+  for (const WalletOrder& each : book_.orders) {
+    for (const NonceUse& use : each.attempts) {
+      if (use.nonce == payment.header().conflict_key)
+        versions += use.spends().size() + use.refused_replacements.size();
+    }
+  }
+  // On any branch, a live payment with no rival is at worst on its way.
+  const bool is_plain =
+      versions == 1 && payment.id() == order.payment().id() && payment.header().expiry > terms_.minute;
   const bool is_weighty =
-      order.outcome == kConfirmed ||
-      (outcome == kConfirmed && (order.outcome == kReplaced || !have_same_terms(payment, order.payment()) ||
-                                 is_beaten(order, payment.header().conflict_key)));
-  if (!terms_.nonces.is_stale || !is_weighty || backend_.has_current_ledger()) return {};
+      order.outcome == kConfirmed || (outcome == kConfirmed && (order.outcome == kReplaced || !is_plain));
+  if (!is_weighty) return {};
+  if (!terms_.may_be_old() && (outcome != kConfirmed || backend_.is_firmly(payment, "confirmed"))) return {};
   return tl::make_unexpected(
       "ledger-behind: a ledger that may be old can't say what has become of the payment.");
 }
@@ -186,6 +202,7 @@ Outcome LedgerView::forget_undone_outcomes() {
 }
 
 Outcome LedgerView::save_confirmations(std::string_view but_order) {
+  if (terms_.may_be_old()) return {};
   std::string lines;
   for (const WalletOrder& order : book_.orders | std::views::reverse) {
     const NonceUse& use = order.newest();
@@ -204,8 +221,8 @@ Outcome LedgerView::save_confirmations(std::string_view but_order) {
 Outcome LedgerView::check_acceptable(const Payment& payment) {
   const Coins least =
       Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + payment.memo.size());
-  if (!backend_.is_trusted() && payment.fee < least)
-    return tl::unexpected(fmt::format("this payment needs a fee of {}.", least));
+  if (payment.fee < least)
+    return tl::unexpected(fmt::format("fee-too-low: This payment needs a fee of {}.", least));
   const ExpiryRange range = ExpiryRange::from_wallet(terms_.minute);
   if (const std::int64_t expiry = payment.expiry - terms_.minutes_ahead;
       expiry < range.earliest || expiry > range.latest)
@@ -234,21 +251,17 @@ bool LedgerView::covers(const Payment& payment) const {
 
 // The user may have seen the money come in a block that is still on its way here, so it waits for that.
 Outcome LedgerView::check_funds(const Payment& payment) {
-  for (std::chrono::seconds waited{}; !covers(payment) && !funds_.nonces.is_stale && waited < kBlockLag;
+  for (std::chrono::seconds waited{}; !covers(payment) && !funds_.may_be_old() && waited < kBlockLag;
        waited += kRetryPause) {
     std::this_thread::sleep_for(kRetryPause);
     const auto newer = backend_.terms(payer_);
     if (!newer) return tl::unexpected(newer.error());
     funds_ = *newer;
   }
-  const bool replaces = open_cost(payment.nonce, payment.nonce + 1) > 0;
-  // The own node's refusal says more. But it counts no earlier payment that it has set aside.
-  const bool is_stranded =
-      open_cost(0, payment.nonce) > funds_.account.at("balance").to_number<std::uint64_t>();
-  if (covers(payment) || (backend_.is_trusted() && !replaces && !is_stranded)) return {};
+  if (covers(payment)) return {};
   return tl::unexpected(fmt::format(
       "{} The balance is said to be {}. With its fee this needs {}, besides the payments that are open.",
-      funds_.nonces.is_stale ? kLedgerBehind : "unfunded: the wallet can't afford it.",
+      funds_.may_be_old() ? kLedgerBehind : "unfunded: the wallet can't afford it.",
       text(funds_.account.at("balance")), Coins{payment.amount} + payment.fee));
 }
 
@@ -316,9 +329,9 @@ tl::expected<LedgerView::Sent, Unsent> LedgerView::send(const RawTx& payment, Su
   }
   if (auto unsent = backend_.submit(payment, kind)) {
     // That is not final from a ledger below the one that showed the money, as behind a proxy.
-    if (is_new && !unsent->may_travel && unsent->error.code == "unfunded" &&
+    if (is_new && unsent->error.code == "unfunded" &&
         unsent->error.height.value_or(UINT64_MAX) < funds_.account.at("height").to_number<std::uint64_t>())
-      unsent->error.message = kLedgerBehind;
+      unsent->error.message = unsent->may_travel ? "ledger-behind: the ledger may be old." : kLedgerBehind;
     const bool may_have_spent_its_nonce = unsent->error.status == 409 && (unsent->may_travel || !is_new);
     const std::string state = may_have_spent_its_nonce ? state_if_any() : "";
     if (state == "confirmed" || state == "replaced") return Sent{payment, state};

@@ -54,13 +54,15 @@ class LedgerView {
   // Asks about the order's payments and their rivals, until one is confirmed. Nodes soon forget, so that is
   // saved.
   tl::expected<States, std::string> update_outcome(WalletOrder& order);
+  // For a payment that has a bump, or is one. A block that an old ledger lacks may have the other.
+  Outcome check_may_win() const;
   Outcome save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment);
   // A reorganisation has opened their nonces again, and anything may spend those now.
   Outcome forget_undone_outcomes();
   // Of earlier orders that a command may name again, while nodes still know.
   Outcome save_confirmations(std::string_view but_order);
 
-  // A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
+  // A refused payment may hold its nonce until it expires. So none is signed that would be refused.
   Outcome check_acceptable(const Payment& payment);
   // The first in the way of this nonce that never got out, and that no pool takes any more without a bump.
   const WalletOrder* underpriced(std::uint64_t nonce) const;

@@ -62,19 +62,13 @@ Outcome check_no_repeat(const PayRequest& request, const WalletOrder& last, Wall
                   id));
 }
 
-// A script may add --again whenever a plain command fails.
-Outcome check_none_in_doubt(const EqualOrders& equal, WalletBackend& backend) {
-  const auto is_out = [&](const RawTx& payment) {
-    const auto state = backend.state_of(payment.id());
-    return state == "relaying" || state == "seen" || state == "confirmed";
-  };
+// A script may add --again in a retry.
+Outcome check_none_unfinished(const EqualOrders& equal) {
   for (const WalletOrder* order : equal) {
     if (!order->is_unfinished() || order->is_named() || order->newest().given_up) continue;
-    if (order->newest().is_cancelled() ||
-        !(order->confirmed() || std::ranges::any_of(order->payments(), is_out)))
-      return tl::unexpected(
-          fmt::format("payment {} is for an equal order that is in doubt. Finish that without --again.",
-                      order->payment().id().hex()));
+    return tl::unexpected(
+        fmt::format("payment {} is for an equal order that is unfinished. Finish that without --again.",
+                    order->payment().id().hex()));
   }
   return {};
 }
@@ -112,8 +106,7 @@ tl::expected<const WalletOrder*, std::string> choose_order(const PayRequest& req
         "Finish that one first, by adding --order {}",
         resumed->id));
   }
-  if (resumed == nullptr && request.again)
-    return check_none_in_doubt(equal, backend).map([&] { return resumed; });
+  if (resumed == nullptr && request.again) return check_none_unfinished(equal).map([&] { return resumed; });
   if (resumed != nullptr || last == nullptr) return resumed;
   return check_no_repeat(request, *last, backend).map([&] { return resumed; });
 }

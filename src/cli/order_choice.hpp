@@ -2,8 +2,8 @@
 //
 // With `--order` it is the one that has that id. Without, the wallet has to guess, and errs towards not
 // paying twice. An unfinished order with equal terms and no id is resumed. `--again` resumes only one that
-// `--again` made, since only then can it be the same command. Otherwise the order is new, and needs `--again`
-// while an equal one may yet be confirmed, or if only its fee differs.
+// `--again` made, since only then can it be the same command, and is refused beside any other. Otherwise the
+// order is new, and needs `--again` while an equal one may yet be confirmed, or if only its fee differs.
 //
 // If the last command was cut off as it ended, nothing says whether its caller heard. Then it won't guess.
 #pragma once

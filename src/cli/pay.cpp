@@ -60,13 +60,17 @@ class Paying {
   static Outcome not_its_payment() { return signed_nothing("--was-paid names no payment of this order."); }
 
   Outcome take_payees_word() {
-    const std::vector<RawTx> payments = order_->payments();
+    std::vector<RawTx> payments = order_->payments();
+    std::ranges::copy(order_->newest().refused_replacements, std::back_inserter(payments));
     const auto named = std::ranges::find(payments, TxId::parse(request_.was_paid).value(), &RawTx::id);
     if (named == payments.end() || !have_same_terms(*named, order_->payment())) return not_its_payment();
     if (const auto states = ledger_.update_outcome(*order_); !states) return signed_nothing(states.error());
     if (order_->confirmed()) return look_back();
     if (!ledger_.may_be_forgotten(*order_) || ledger_.is_beaten(*order_, named->header().conflict_key))
       return signed_nothing("that payment is not in doubt, or is known not to have paid its order.");
+    if (std::ranges::count(order_->payments(), named->id(), &RawTx::id) == 0) {
+      if (Outcome saved = wallet_.add(replacement_line(*named)); !saved) return saved;
+    }
     return ledger_.save_outcome(*order_, WalletLine::Kind::kWasPaid, *named).and_then([&] {
       return report(*named, "the payee has got it", false);
     });
@@ -88,7 +92,8 @@ class Paying {
     const auto sent = ledger_.send_again(use);
     if (is_open && !sent) return unfinished(sent.error().error.message, use.spends().back());
     if (!is_open || !sent->is_on_its_way()) return look_back();
-    const Outcome clear = ledger_.clear_the_way(use.nonce);
+    Outcome clear = ledger_.clear_the_way(use.nonce);
+    if (clear && use.replacement) clear = ledger_.check_may_win();
     return clear ? report(*sent) : unfinished(clear.error(), sent->payment);
   }
 

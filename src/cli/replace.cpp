@@ -11,7 +11,7 @@
 namespace larkspur {
 namespace {
 
-enum class Purpose : std::uint8_t { kBump, kCancel };
+enum class Purpose : std::uint8_t { kBump, kBumpOnTheWay, kCancel };
 
 struct Replaced {
   RawTx payment;
@@ -81,7 +81,7 @@ class Replacing {
   // A cancellation is worth sending behind a gap, which a later order may fill.
   Outcome clear_the_way(std::uint64_t nonce) const {
     const Outcome clear = ledger_.clear_the_way(nonce);
-    return purpose_ == Purpose::kBump ? clear : Outcome();
+    return purpose_ != Purpose::kCancel ? clear : Outcome();
   }
 
   tl::expected<RawTx, std::string> sign(const RawTx& payment) {
@@ -92,7 +92,7 @@ class Replacing {
                   .payee = key_.public_key(),
                   .nonce = old.nonce,
                   .expiry = std::max(old_expiry, terms_.minute + PayRequest().expires_in)};
-    if (purpose_ == Purpose::kBump) {
+    if (purpose_ != Purpose::kCancel) {
       order.payee = payee_of(payment);
       order.amount = amount_of(payment);
       order.memo.assign(memo_in(payment).begin(), memo_in(payment).end());
@@ -127,7 +127,7 @@ class Replacing {
     const std::string id = both.replacement.id().hex();
     const bool pays_itself =
         payee_of(both.replacement) == key_.public_key() && amount_of(both.replacement) == 1;
-    if (purpose_ == Purpose::kBump ? is_cancelled : !pays_itself) {
+    if (purpose_ != Purpose::kCancel ? is_cancelled : !pays_itself) {
       return tl::unexpected(
           fmt::format("the payment has had its one replacement, the {} {}. A third spend of "
                       "the nonce would make this wallet a cheat.",
@@ -159,6 +159,8 @@ class Replacing {
       return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
                                         sent.state == "replaced" ? "replaced" : "expired"));
     }
+    if (const Outcome may = purpose_ == Purpose::kBump ? ledger_.check_may_win() : Outcome(); !may)
+      return in_doubt(may.error(), both);
     const auto suggested = terms_.fees.at("suggested").to_number<std::uint64_t>();
     for (const auto& [nonce, use] : ledger_.book().holders) {
       if (nonce < terms_.nonces.next_nonce || nonce >= both.payment.header().conflict_key || !use.payment)
@@ -203,7 +205,9 @@ Outcome bump_on_the_way(WalletBackend& backend, const ReplaceRequest& request, c
                         LockedWallet& wallet, const PaymentTerms& terms) {
   fmt::print(stderr, "First bumping the unfinished payment {}, whose fee no pool takes any more.\n",
              request.id);
-  return Replacing(backend, request, Purpose::kBump, key, wallet, terms).run().map([](const Replaced&) {});
+  return Replacing(backend, request, Purpose::kBumpOnTheWay, key, wallet, terms)
+      .run()
+      .map([](const Replaced&) {});
 }
 
 Outcome bump(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request) {
@@ -227,14 +231,23 @@ Outcome cancel(const CommandContext& context, WalletBackend& backend, const Repl
     });
   };
   const Time end = monotonic_time() + std::chrono::seconds(request.timeout);
-  while (!both->is_confirmed) {
+  for (bool is_current = false; !both->is_confirmed;) {
     const std::string state = backend.state_of(both->replacement.id()).value_or("");
-    if (state == "confirmed") break;
-    const auto state_of_payment = backend.state_of(both->payment.id());
-    if (state_of_payment == "confirmed")
-      return note_confirmed(both->payment).and_then([&]() -> Outcome { return too_late(both->payment); });
-    if (state == "replaced" && state_of_payment)
+    const std::string state_of_payment =
+        state == "confirmed" ? "" : backend.state_of(both->payment.id()).value_or("");
+    const bool has_ended = state == "confirmed" || state_of_payment == "confirmed" ||
+                           (state == "replaced" && !state_of_payment.empty());
+    const bool is_lost = state_of_payment == "confirmed";
+    if (has_ended && is_current &&
+        backend.is_firmly(is_lost ? both->payment : both->replacement, is_lost ? state_of_payment : state)) {
+      if (state == "confirmed") break;
+      if (is_lost)
+        return note_confirmed(both->payment).and_then([&]() -> Outcome { return too_late(both->payment); });
       return tl::make_unexpected("not cancelled: the chain has spent the nonce otherwise.");
+    }
+    is_current = has_ended && !is_current &&
+                 backend.terms(both->payment.header().sender).map(&PaymentTerms::may_be_old) == false;
+    if (is_current) continue;  // since it may have been old a moment ago
     if (monotonic_time() >= end) {
       return tl::unexpected(
           fmt::format("not cancelled yet, so the payment may still be made. Run the same command "

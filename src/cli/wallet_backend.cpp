@@ -7,6 +7,11 @@
 
 namespace larkspur {
 
+bool PaymentTerms::may_be_old() const {
+  const boost::json::value* current = account.as_object().if_contains("current");
+  return nonces.is_stale && (current == nullptr || *current != true);
+}
+
 PaymentTerms PaymentTerms::of(Minute minute, Network network, const boost::json::value& account,
                               const boost::json::value& fees) {
   const boost::json::value* watching = account.as_object().if_contains("watching");
@@ -35,20 +40,13 @@ tl::expected<bool, ApiError> WalletBackend::was_undone(const RawTx& payment) {
   return tl::unexpected(answer.error());
 }
 
-bool WalletBackend::has_current_ledger() {
-  if (!is_trusted()) return false;
-  const auto status = ask_own("/v1/status", {});
-  boost::system::error_code lacking;
-  const boost::json::value* current = status ? status->find_pointer("/chain/current", lacking) : nullptr;
-  return current != nullptr && *current == true;
-}
-
 tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& payer) {
   const Minute minute = read_clocks().minute;
   const auto status = node_.get("/v1/status");
   const auto account =
       status.and_then([&](const auto&) { return node_.get("/v1/accounts/" + to_hex(payer)); });
   if (!account) return tl::unexpected(account.error().message);
+  run_ = account->as_object().contains("run") ? text(account->at("run")) : "";
   const auto network = parse_network(text(status->at("network")));
   if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
   auto fees = node_.get("/v1/fees");
@@ -60,11 +58,16 @@ tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& paye
 
 std::optional<Unsent> NodeBackend::submit(const RawTx& payment, Submission kind) {
   bool may_travel = false;
+  std::string run = run_;
   for (int attempt = 1;; ++attempt) {
-    const auto answer = node_.submit(payment, kind == Submission::kReplace);
+    auto answer = node_.submit(payment, kind == Submission::kReplace, run);
+    if (!answer && answer.error().field == "run" && !run.empty()) {  // from another node
+      run.clear();
+      answer = node_.submit(payment, kind == Submission::kReplace);
+    }
     if (answer) return std::nullopt;
     const ApiError& error = answer.error();
-    may_travel |= !error.is_final();
+    may_travel |= !error.is_final() || run.empty() || error.run != run;
     if ((error.is_final() && error.status != 503) || attempt == kSubmitAttempts)
       return Unsent{error, may_travel};
     std::this_thread::sleep_for(kRetryPause);
@@ -76,6 +79,11 @@ tl::expected<std::string, ApiError> NodeBackend::state_of(const TxId& id) {
   if (answer) return text(answer->at("state"));
   if (answer.error().code == "not-found") return "unknown";
   return tl::unexpected(answer.error());
+}
+
+bool NodeBackend::is_firmly(const RawTx& payment, std::string_view state) {
+  const auto answer = node_.get("/v1/transactions/" + payment.id().hex());
+  return answer && text(answer->at("state")) == state && !answer->as_object().contains("current");
 }
 
 std::string NodeBackend::why_held_up() { return node_.get("/v1/status").map(send_proxy_line).value_or(""); }

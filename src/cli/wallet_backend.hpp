@@ -22,6 +22,9 @@ struct PaymentTerms {
   boost::json::value fees;         // as `/v1/fees` has it
   std::int64_t minutes_ahead = 0;  // gateways' clocks, of this machine's
 
+  // A node that is not `watching` may only lack peers. Gateways and older nodes don't say.
+  bool may_be_old() const;
+
   static PaymentTerms of(Minute minute, Network network, const boost::json::value& account,
                          const boost::json::value& fees);
 };
@@ -30,7 +33,7 @@ enum class Submission : std::uint8_t { kNew, kReplace };
 
 struct Unsent {
   ApiError error;
-  bool may_travel = false;  // some attempt ended without the final word of a node that the user trusts
+  bool may_travel = false;  // some attempt lacks the final word of the only node that could take it
 };
 
 class WalletBackend {
@@ -44,12 +47,12 @@ class WalletBackend {
   virtual std::optional<Unsent> submit(const RawTx& payment, Submission kind) = 0;
   // `unknown` if no such payment is known.
   virtual tl::expected<std::string, ApiError> state_of(const TxId& id) = 0;
+  // Whether its own answer says that this state comes from a current ledger. Gateways don't say.
+  virtual bool is_firmly(const RawTx& /*payment*/, std::string_view /*state*/) { return true; }
   // One cheap try, which shows nobody more than paying did.
   virtual bool is_plainly_confirmed(const RawTx& payment) { return state_of(payment.id()) == "confirmed"; }
   // Whether a fork took its confirmation back. Nodes know that long after they have forgotten the payment.
   tl::expected<bool, ApiError> was_undone(const RawTx& payment);
-  // A node that is not `watching` may only lack peers. Gateways and older nodes don't say.
-  bool has_current_ledger();
   // Asks the node or gateway that may know the wallet's key. It may take `wait` longer than usual.
   virtual ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) = 0;
   // What may keep an acknowledged payment from leaving, after a line break. Empty if nothing is known.
@@ -65,6 +68,8 @@ class NodeBackend final : public WalletBackend {
   tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) override;
   std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
   tl::expected<std::string, ApiError> state_of(const TxId& id) override;
+  bool is_firmly(const RawTx& payment, std::string_view state) override;
+  bool is_plainly_confirmed(const RawTx& payment) override { return is_firmly(payment, "confirmed"); }
   ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) override {
     return node_.get(target, wait);
   }
@@ -72,6 +77,7 @@ class NodeBackend final : public WalletBackend {
 
  private:
   ApiClient node_;
+  std::string run_;  // of the node that last told the account. Older ones don't say.
 };
 
 }  // namespace larkspur

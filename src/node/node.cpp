@@ -96,7 +96,7 @@ class Node {
             },
             config.settings.dated_blocks),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
-        undone_(io, config.data),
+        undone_(io, config.data, store),
         api_{program,
              keeper_,
              store,
@@ -105,7 +105,8 @@ class Node {
              blocks_,
              PoolFeed(store, relay_),
              changes_,
-             PolicyAnswers({io, program, config.settings, relay_, keeper_, store, blocks_, watch_, &undone_}),
+             PolicyAnswers({io, program, config.settings, relay_, keeper_, store, blocks_, watch_, &undone_,
+                            submissions_.run()}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_, send_proxy_.get()},
@@ -221,10 +222,11 @@ class Node {
 
   const Outcome& outcome() const { return outcome_; }
 
-  // The time that the relay goes by, for the store.
-  std::int64_t agreed_ms() const {
+  // The time that the relay goes by, for the store. Peers have no say in what that can't undo.
+  std::int64_t agreed_ms(bool with_peers) const {
     const std::chrono::milliseconds wall(system_wall_ms());
-    return relay_.clock(Now::at(monotonic_time(), wall)).instead.value_or(wall) / 1ms;
+    const ClockStatus clock = relay_.clock(Now::at(monotonic_time(), wall));
+    return (with_peers && clock.by_peers ? *clock.by_peers : clock.instead.value_or(wall)) / 1ms;
   }
   NodeDoors doors() {
     return {io_, relay_, [this] { links_.wake(); }, std::bind_front(&Api::handle, &api_)};
@@ -409,6 +411,13 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   options.repaired = [](std::string_view event, std::string_view sentence) {
     log_event(spdlog::level::err, event, {}, sentence);
   };
+  options.spares_kept = [](bool kept) {
+    kept ? log_event(spdlog::level::info, "spares-renewed", {}, "the disk has room for spare files again")
+         : log_event(spdlog::level::warn, "spares-dropped", {},
+                     "the disk has no room for spare files, or has failed to write one. Without them, damage "
+                     "can cost "
+                     "the ledger or the shops' events");
+  };
   const RoomyHeap heap;
   auto store = Store::open(*config.chain, options);
   if (!store) return store;
@@ -444,7 +453,8 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
                            running->poll_store();
                          });
                        }};
-  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
+  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms(false) : system_wall_ms(); };
+  options.stamp_ms = [&] { return running != nullptr ? running->agreed_ms(true) : system_wall_ms(); };
   const auto store = open_store(config, std::move(options));
   if (!store) return tl::unexpected(store.error());
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;

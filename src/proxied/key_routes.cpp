@@ -250,6 +250,14 @@ void KeyRoutes::stalled(Time now, Delivery& delivery) {
   if (2 * std::ranges::count_if(key->routes, hangs) > std::ssize(key->routes)) widen(now, delivery.key);
 }
 
+void KeyRoutes::hangs_alone(Time now, const Delivery& delivery) {
+  Key* key = key_of(delivery);
+  if (key == nullptr || delivery.spare || now < key->stranded_at) return;
+  Route& route = key->routes[delivery.route];
+  route.spare = route.waiting.empty();
+  reorder(now, delivery.key, *key);
+}
+
 void KeyRoutes::heard_from(Time now, const Destination& to, bool answered) {
   std::erase_if(answering_, [&](const auto& each) { return each.first == to; });
   if (answered) answering_.emplace(answering_.begin(), to, now);

@@ -21,6 +21,7 @@
 // that funds it. So the second time is when it must have heard, and widening does not stand in for that.
 //
 // A payment's *first tries* are those by its key's first four routes, as it is sent and after each failure.
+// A stranded key's visit has failed once it hangs while later ones are answered.
 // All other visits are *spare*, and wait behind them. They can be held back, unless their circuit is there
 // from an earlier payment. A stranded key's are the first to go again. What has waited until its time is up
 // is dropped.
@@ -86,6 +87,8 @@ class KeyRoutes {
   void failed(Time now, const Delivery& delivery);
   // Queues its payments again, without waiting for the visit to fail.
   void stalled(Time now, Delivery& delivery);
+  // It has stalled, and not in any queue of the proxy. For a stranded key that is as good as a failure.
+  void hangs_alone(Time now, const Delivery& delivery);
   // How any visit went, with payments or without.
   void heard_from(Time now, const Destination& to, bool answered);
   // When to call `poll`, or since when it has had something.

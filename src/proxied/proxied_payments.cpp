@@ -118,6 +118,7 @@ void ProxiedPayments::Parts::send(Time now, Payment& payment) {
   }
   if (std::exchange(payment.held_up, false) && payment.fits) routes.hurry(now, payment.transaction.sender());
   const bool may_widen = routes.send(now, payment.transaction.raw());
+  if (first && !may_widen) visitor.handovers().sent(now, payment.transaction.id());
   payment.wait = first ? tuning::kPromisedSpread
                        : std::min(2 * payment.wait, payment.fits ? kLongestWait : kLongestWaitIfUnfit);
   payment.send_at = now + payment.wait;

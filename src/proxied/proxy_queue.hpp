@@ -48,6 +48,7 @@ class ProxyQueue {
   static constexpr Duration kRise = std::chrono::milliseconds(500);
 
   bool clogged(Time now) const { return many_are_old(now) || first_tries_fill_window(now); }
+  bool may_be_queued(VisitId id) const { return std::ranges::binary_search(queued_, id, {}, &Queued::id); }
   // When the next visit may begin.
   Time free_at() const { return first_tries_fill_window(ran_at_) ? trickle_at() : free_at_; }
   // The same for a spare one.

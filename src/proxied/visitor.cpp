@@ -11,7 +11,7 @@ Visitor::Visitor(Time now, std::size_t seeds, bool local_addresses, std::size_t 
 }
 
 bool Visitor::congested(Time now) const {
-  return queue_.clogged(now) ||
+  return queue_.clogged(now) || handovers_.backed_up(now) ||
          (open_.size() >= most_open_ && routes_.next_due(true) < now - tuning::kSlowLink);
 }
 
@@ -23,7 +23,11 @@ void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit)
   if (std::holds_alternative<KeyRoutes::Delivery>(errand)) stalls_.set(now + kStalledAfter, visit.id);
   const auto* delivery = std::get_if<KeyRoutes::Delivery>(&errand);
   queue_.began(now, visit.id, new_circuit, delivery == nullptr || (delivery->spare && new_circuit));
-  open_.emplace(visit.id, Open{std::move(errand), visit.to});
+  std::vector<TxId> carried;
+  if (delivery != nullptr) {
+    for (const KeyRoutes::Parcel& parcel : delivery->parcels) carried.push_back(parcel.raw.id());
+  }
+  open_.emplace(visit.id, Open{std::move(errand), visit.to, now, std::move(carried)});
   begun_.push(std::move(visit));
   health_.visit_began(now);
 }
@@ -44,8 +48,10 @@ bool Visitor::begin_next(Time now) {
     begin(now, *ask, {.to = (*ask)->seed, .circuit = (*ask)->circuit}, false);
     return true;
   }
+  if (now < handovers_.free_at()) return false;
   auto delivery = routes_.poll(now, now >= queue_.spare_at());
   if (!delivery) return false;
+  handovers_.began(now, delivery->parcels.size());
   wire::Stem stem{.hops = 0};
   std::ranges::transform(delivery->parcels, std::back_inserter(stem.transactions), &KeyRoutes::Parcel::raw);
   ProxyVisit visit{.to = delivery->to, .circuit = delivery->circuit, .messages = {std::move(stem)}};
@@ -59,10 +65,15 @@ void Visitor::tick(Time now) {
   queue_.running(now);
   if (health_.down()) routes_.clear();
   // In a clogged proxy a visit is only waiting its turn.
-  clogged_ = queue_.clogged(now);
+  clogged_ = queue_.clogged(now) || handovers_.backed_up(now);
   while (const auto id = clogged_ ? std::nullopt : stalls_.poll(now)) {
     if (const auto visit = open_.find(*id); visit != open_.end())
       routes_.stalled(now, std::get<KeyRoutes::Delivery>(visit->second.errand));
+    stalled_.push(*id);
+  }
+  while (!stalled_.empty() && !queue_.may_be_queued(stalled_.front())) {
+    if (const auto visit = open_.find(*stalled_.pop()); visit != open_.end())
+      routes_.hangs_alone(now, std::get<KeyRoutes::Delivery>(visit->second.errand));
   }
   while (open_.size() < most_open_ && begin_next(now)) {
   }
@@ -73,7 +84,9 @@ Time Visitor::deadline() const {
   if (open_.size() >= most_open_) return timers;
   const Time ask = has_room_to_ask() ? further_asks_.deadline() : kNever;
   const Time routes = std::min(routes_.next_due(false), std::max(routes_.next_due(true), queue_.spare_at()));
-  const Time due = health_.down() ? kNever : std::min({recipients_.deadline(), ask, routes});
+  const Time due = health_.down()
+                       ? kNever
+                       : std::min({recipients_.deadline(), ask, std::max(routes, handovers_.free_at())});
   return std::min({timers, health_.next_probe(), std::max(due, queue_.free_at())});
 }
 
@@ -95,6 +108,7 @@ void Visitor::ended(Time now, VisitId id, const VisitResult& result) {
   if (result) {
     ++answered_;
     health_.visit_answered();
+    handovers_.answered(now, visit.mapped().began, visit.mapped().carried);
     if (delivery != nullptr) routes_.delivered(now, *delivery);
   } else {
     ++failed_;

@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "proxied/handovers.hpp"
 #include "proxied/key_routes.hpp"
 #include "proxied/proxy_health.hpp"
 #include "proxied/proxy_queue.hpp"
@@ -24,8 +25,9 @@ class Visitor {
 
   Recipients& recipients() { return recipients_; }
   KeyRoutes& routes() { return routes_; }
+  Handovers& handovers() { return handovers_; }
   bool proxy_down() const { return health_.down(); }
-  // Whether the proxy is clogged, or payments have been waiting a while for a socket.
+  // Whether the proxy is clogged, the way is backed up, or payments have been waiting a while for a socket.
   bool congested(Time now) const;
   std::uint64_t answered() const { return answered_; }
   std::uint64_t failed() const { return failed_; }
@@ -46,6 +48,8 @@ class Visitor {
   struct Open {
     Errand errand;
     Destination to;
+    Time began{};
+    std::vector<TxId> carried;  // a delivery that stalls gives up its parcels
   };
 
   void begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit = true);
@@ -60,9 +64,11 @@ class Visitor {
   KeyRoutes routes_{recipients_, random_};
   ProxyHealth health_;
   ProxyQueue queue_;
+  Handovers handovers_;
   std::size_t most_open_;
   std::map<VisitId, Open> open_;
   Timers<VisitId> stalls_;
+  Fifo<VisitId> stalled_;  // and perhaps only waiting their turn
   Timers<Ask> further_asks_;
   bool clogged_ = false;  // at the last `tick`
   Fifo<ProxyVisit> begun_;

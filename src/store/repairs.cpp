@@ -7,6 +7,7 @@
 #include "store/disk/spared_folder.hpp"
 #include "store/ledger/ledger_files.hpp"
 #include "store/ledger/lost_ledger.hpp"
+#include "store/ledger/snapshot_parts.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/records/records.hpp"
 #include "tx/validity.hpp"
@@ -115,8 +116,13 @@ struct Repairs {
   void mend_ledger(const DamagedLedger& error) const {
     if (correct_any(folder, "ledger-")) return tell("ledger-repaired", error.cause.what(), "Nothing is lost");
     if (!lasts) return;
-    // The last part of a snapshot does not count the others, so it would be taken without this one.
-    if (std::string_view(error.cause.what()).find(kPartPrefix) != std::string_view::npos) throw error;
+    if (std::string_view(error.cause.what()).find(kPartPrefix) != std::string_view::npos) {
+      SnapshotParts::give_up_damaged(folder);
+      return tell(
+          "snapshot-part-lost", error.cause.what(),
+          "The chain is told to send its snapshot again. If snapshots with no `part` keep being refused, "
+          "stop the node and the chain's software, remove the ledger-*part-* files, and start both");
+    }
     tell("ledger-lost", error.cause.what(),
          "The ledger is reset, so the chain must post a snapshot of every account. Shops are told of a gap. "
          "The files are now called damaged-ledger-*");
@@ -144,10 +150,12 @@ struct Repairs {
 
 std::unique_ptr<Folder> with_spares(std::unique_ptr<Folder> folder, const StoreOptions& options) {
   return std::make_unique<SparedFolder>(
-      std::move(folder), [tell = options.repaired](const std::string& name) {
+      std::move(folder),
+      [tell = options.repaired](const std::string& name) {
         tell(name.substr(0, name.find('-')) + "-repaired",
              name + " is damaged, and has been mended from its spare. Nothing is lost. Suspect the disk");
-      });
+      },
+      options.spares_kept);
 }
 
 }  // namespace

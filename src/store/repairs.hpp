@@ -7,11 +7,13 @@
 //   the pool     the entries that it hit: pool_repair.hpp.
 //   the ledger   all its blocks and accounts, since any that were left would give wrong verdicts. That is a
 //                reset: the next block is refused, the chain posts a snapshot, and shops get a gap.
+//   a part       of a snapshot, which the chain must send again: snapshot_parts.hpp.
 //   the events   all streams and watches. Nothing says what a lost record was, and a watch that lacked a key
 //                would miss sales in silence. Each cursor is then unknown, which is a gap too.
 //
-// The files of the last two are renamed, and stay until the next such loss. A read error may pass, so once a
-// start has failed, reads are tried again for 10 s in all. After a crash in a repair, the next start ends it.
+// The files of the ledger and the events are renamed, and stay until the next such loss. A read error may
+// pass, so once a start has failed, reads are tried again for 10 s in all. After a crash in a repair, the
+// next start ends it.
 #pragma once
 
 #include "store/store.hpp"

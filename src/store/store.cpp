@@ -29,6 +29,7 @@ struct Store::Parts final : store::PoolListener {
   Parts(const Chain& its_chain, std::unique_ptr<store::Folder> opened, const StoreOptions& options)
       : chain(its_chain),
         wall_ms(options.wall_ms),
+        stamp_ms(options.stamp_ms ? options.stamp_ms : wall_ms),
         wake(options.wake),
         folder(std::move(opened)),
         alarm(options.wake),
@@ -37,7 +38,7 @@ struct Store::Parts final : store::PoolListener {
                  std::min(options.kept_event_bytes / store::EventLog::kFilesKept,
                           store::RecordsOptions{}.shop_file_bytes)}),
         events(chain, records, settlements, pool, ledger,
-               {options.wake, options.wall_ms, options.kept_event_bytes, options.monotonic}),
+               {options.wake, wall_ms, stamp_ms, options.kept_event_bytes, options.monotonic}),
         settlements(
             chain, records, pool, ledger, [this] { return wall_minute(); },
             [this](Fingerprint id) { record_changed(id); }, options.wake),
@@ -49,13 +50,15 @@ struct Store::Parts final : store::PoolListener {
               .most_set_aside = options.most_set_aside,
               .most_expired = options.most_expired,
               .warm_segments = options.warm_segments},
-             options.wall_ms, this),
+             wall_ms, this, stamp_ms),
         ledger(
             *folder, pool, alarm, options.wake,
             {.most_strays = options.most_strays,
              .crowded_out = std::bind_front(&Parts::keep_recovered, this),
              .lowest_unread =
                  [this] { return std::min({missed.lowest_needed(), gaps.lowest(), records.notes().fork}); },
+             .recovered =
+                 [this](const store::ReadListed& read) { settlements.check_branches(events.branch(), read); },
              .is_needed = options.needs_ledger}) {
     if (options.pool_is_shown) pool.drop_own_too();
     settlements.start();
@@ -112,6 +115,7 @@ struct Store::Parts final : store::PoolListener {
 
   const Chain& chain;
   std::function<std::int64_t()> wall_ms;
+  std::function<std::int64_t()> stamp_ms;
   std::function<void()> wake;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
@@ -156,6 +160,9 @@ std::optional<std::string> Store::torn_tail() const { return parts_->records.own
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
+bool Store::has_confirmed(Fingerprint id) const {
+  return parts_->pool.has_confirmed(id) || parts_->ledger.height_of(id) != 0;
+}
 Recovered Store::recovered() {
   return {parts_->outbox->payments(/*proxied=*/false), parts_->records.notes().routes,
           parts_->ledger.take_missed(), parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true)};
@@ -214,8 +221,9 @@ store::Placement Store::place_block(const Block& block) {
   const store::Placement placement = parts_->ledger.place(block);
   if (placement.kind != kNew && (placement.kind != kRepeat || !block.partial)) return placement;
   const std::size_t bytes = parts_->ledger.bytes_to_save(block, placement.after);
-  if (parts_->folder->space().has_room_for(bytes)) return placement;
-  parts_->ledger.make_room();
+  const std::size_t lacking = parts_->folder->space().lacking_for(bytes);
+  if (lacking == 0) return placement;
+  parts_->ledger.make_room(block, lacking);
   return {kNoRoom};
 }
 std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
@@ -232,6 +240,7 @@ void Store::save_block(Block block) {
 }
 std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
 std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }
+bool Store::is_saving_clock() const { return parts_->pool.is_saving_clock(); }
 
 void Store::hurry_pool() { parts_->pool.hurry(); }
 void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); }
@@ -286,6 +295,10 @@ store::DetachedBodies Store::detach(std::span<const Position> positions) const {
 std::uint64_t Store::seq_base() const { return parts_->pool.seq_base(); }
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
+std::optional<Position> Store::seems_expired(const TxId& id) const {
+  return parts_->pool.seems_expired(id.fingerprint());
+}
+
 TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
   Parts& parts = *parts_;
@@ -316,7 +329,8 @@ TxHistory Store::history(const TxId& id) const {
       history.fate = Fate::kConfirmed;
       history.height = height;
     }
-    history.height = if_exact(history.height);
+    // A block that the ledger has forgotten may have been such a snapshot too.
+    history.height = history.height < parts.ledger.oldest_kept() ? 0 : if_exact(history.height);
     return history;
   }
 

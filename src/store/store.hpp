@@ -35,7 +35,8 @@ struct StoreOptions {
   std::filesystem::path folder;  // made, for its owner only, if it is missing
   // Called from any thread, from the end of `open` until the destructor returns. It must not call the store.
   std::function<void()> wake = [] {};
-  std::function<std::int64_t()> wall_ms = system_wall_ms;  // stamps `at_ms`
+  std::function<std::int64_t()> wall_ms = system_wall_ms;
+  std::function<std::int64_t()> stamp_ms;  // for `at_ms`, on which nothing rests, if that is not `wall_ms`
   std::function<Time()> monotonic = system_monotonic_time;
   // Memory for the newest bodies, which peers ask for many times over. A public node wants about 16 MiB.
   std::size_t recent_bytes = std::size_t{1} << 20;
@@ -62,6 +63,8 @@ struct StoreOptions {
   // Called, on any thread, for what was found damaged, with an event and a sentence for the log: repairs.hpp.
   std::function<void(std::string_view, std::string_view)> repaired = [](std::string_view, std::string_view) {
   };
+  // Called, on any thread, when the spares are given up, and when there is room for them again.
+  std::function<void(bool)> spares_kept = [](bool) {};
 };
 
 struct StoreNews {
@@ -98,6 +101,8 @@ class Store {
   const Chain& chain() const;
   Pool& pool();
   const Ledger& ledger() const;
+  // Whether a block has confirmed it. It may forget one that has expired.
+  bool has_confirmed(Fingerprint id) const;
   // The outbox and first hops as they are now, for the relay's constructor. Only the first call has the
   // missed payments.
   Recovered recovered();
@@ -151,6 +156,8 @@ class Store {
   // The blocks and fates of some moment are on disk once `ledger_writes_done` reaches the `begun` of then.
   std::uint64_t ledger_writes_begun() const;
   std::uint64_t ledger_writes_done() const;
+  // Whether blocks have borne the time out, or ceased to, and that is not on disk yet.
+  bool is_saving_clock() const;
 
   // The pool is synced every second or two, unless somebody waits: for what it holds now, or for all to come.
   void hurry_pool();
@@ -175,6 +182,8 @@ class Store {
   // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever
   // a stem.
   TxHistory history(const TxId& id) const;
+  // An entry of the pool that only a clock in doubt hides. `detach` reads those too.
+  std::optional<Position> seems_expired(const TxId& id) const;
 
  private:
   struct Parts;

@@ -20,6 +20,8 @@ class LedgerAge {
   // The chain has blocks that the ledger lacks.
   void behind() { came_at_.reset(); }
 
+  // Whether a block has come since the start, and nothing has shown newer ones.
+  bool has_newest() const { return came_at_.has_value(); }
   // Whether the newest block is within the timeout, and came no earlier than `since`.
   bool is_recent(Time now, Time since = kLongAgo) const {
     return came_at_ && *came_at_ >= since && now - *came_at_ < timeout_;

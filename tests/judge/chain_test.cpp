@@ -327,9 +327,8 @@ TEST(Settlement, LedgerBehindIsExcusedOnlyWhereUnfundedWouldBe) {
   }
 }
 
-TEST(Settlement, ANodeMayDoubtTheTimeOnlyUntilItsFirstDatedBlocks) {
-  for (const auto& [skew, blocks, broken] :
-       {std::tuple(0min, 1, "refused_needlessly"), {3min, 2, ""}, {3min, 3, "refused_needlessly"}}) {
+TEST(Settlement, AWrongClockExcusesNoRefusalAfterANewBlock) {
+  for (const auto& [skew, blocks] : {std::pair(0min, 1), {3min, 1}, {3min, 2}, {3min, 3}}) {
     ChainedRun run;
     run.plan.scenario.chain.time = true;
     run.plan.nodes[3].clock_skew = skew;
@@ -337,7 +336,7 @@ TEST(Settlement, ANodeMayDoubtTheTimeOnlyUntilItsFirstDatedBlocks) {
     const TxIndex tx = run.acknowledge(2, 5.5);
     run.deliver_to_all_but(tx, 8);
     run.repeat(tx, 3, 6, "ledger-behind");
-    EXPECT_EQ(run.broken(), broken) << blocks;
+    EXPECT_EQ(run.broken(), "refused_needlessly") << blocks;
   }
 }
 

@@ -1,10 +1,11 @@
 """Open bugs that show in a figure for which the lab's judge has no limit. `make test-known-issues` runs them."""
 
 import json
+import runpy
 
 import pytest
 
-from runs import demand, fails_by, simulate
+from runs import ROOT, demand, fails_by, simulate
 
 SHIPPED = "../../../scenarios/"
 
@@ -38,3 +39,11 @@ def test_on_a_quiet_network_checks_name_hardly_any_light_wallet(measure):
 @fails_by("overhead")
 def test_on_a_quiet_network_a_home_node_moves_under_twice_the_size_of_the_payments(measure):
     demand(measure(SHIPPED + "small", "load.rate=8")["overhead"]["home_wire"] < 1, True, overhead=False)
+
+
+@fails_by("named")
+def test_spies_name_under_a_fifth_of_the_busy_keys_in_ninety_days():
+    """This runs a model of the node's rules, since the simulator can't reach such a span."""
+    model = runpy.run_path(ROOT / "bench/hop_turnover.py")
+    shares = model["shares"](model["World"](), model["Rules"](waits=True), days=90)
+    demand(shares[model["Fate"].NAMED] < 0.2, True, named=False)

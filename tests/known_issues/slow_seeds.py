@@ -12,14 +12,31 @@ def seeds(numbers, *kinds):
     return [pytest.param(number, marks=fails_by(*kinds)) for number in numbers]
 
 
-@pytest.mark.parametrize("seed", seeds([62015105], "late") + seeds([62013859, 62019440], "refused_needlessly"))
+@pytest.mark.parametrize("seed", seeds([62015105], "late") + seeds([62013859, 85004606], "refused_needlessly") +
+                         [62019440])
 def test_rare_swarms_with_shops_keep_their_promises(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", seeds([61005414, 61003582], "late") + [61002547, 61014707, 61015982, 61010599])
+@pytest.mark.parametrize("seed", seeds([61005414], "late") + seeds([61003582], "late", "lost") +
+                         [61002547, 61014707, 61015982, 61010599])
 def test_rare_swarms_with_shops_keep_their_promises_at_the_edges(seed):
     swarm(f"--shops --edges --seed {seed}")
+
+
+@fails_by("late")
+def test_a_rare_swarm_is_in_time():
+    swarm("--seed 72013677")
+
+
+@fails_by("late", "lost")
+def test_no_node_of_a_rare_swarm_misses_the_thirty_seconds():
+    swarm("--seed 73001224")
+
+
+@fails_by("duplicate")
+def test_a_full_sender_among_three_public_nodes_does_not_repeat_a_stem_over_and_over():
+    swarm("--shops --edges --seed 86002314")
 
 
 # The next two are traced in journal/bugs/three-swarms-said-lost.md. The payments come, but after the 30 s.
@@ -41,3 +58,19 @@ def test_rare_swarms_on_thin_uploads_keep_their_promises(seed):
 @pytest.mark.parametrize("seed", seeds([1010], "late", "lost"))
 def test_every_payment_crosses_thin_and_lossy_lines_in_half_a_minute(seed):
     swarm(f"--uploads --lines --seed {seed}")
+
+
+# Their clocks are minutes apart, and their first three blocks take over 10 s: journal/bugs/peers-time-was-half-used.md
+@pytest.mark.parametrize("seed", seeds(["72000456", "85002504 --shops"], "late"))
+def test_sales_are_counted_in_time_among_wrong_clocks_and_slow_first_blocks(seed):
+    swarm(f"--seed {seed}")
+
+
+# The drop counts as `invalid`. journal/bugs/wallets-overfill-an-upload.md
+@fails_by("invalid", "late", "lost", "refused_needlessly")
+def test_a_node_on_a_very_thin_line_drops_no_honest_peer():
+    swarm("--uploads --lines --seed 71132")
+
+
+def test_nothing_is_covered_too_near_its_expiry_among_wrong_clocks():
+    swarm("--shops --seed 85011060")

@@ -2,12 +2,14 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
 from light_wallets import SHOP
-from mock_gateways import refusal, terms_of
-from nodes import wait_for
+from mock_gateways import MockGateway, MockNetwork, refusal, terms_of
+from nodes import larkspur, wait_for
+from ports import lasting
 from runs import demand, fails_by
 from test_lying_gateways import Scene
 
@@ -68,3 +70,22 @@ def test_a_payment_that_three_gateways_swallow_is_out_with_three_seconds_left_to
     with ThreadPoolExecutor(12) as wallets:
         slowest = max(wallets.map(seconds_past_three_swallowers, (tmp_path / str(number) for number in range(12))))
     assert slowest < 7
+
+
+@fails_by("read")
+def test_an_impostor_at_the_address_of_a_gateway_that_was_found_reads_no_request(network, tmp_path):
+    host, port = (address := lasting("127.0.0.1:0")).split(":")
+
+    class Impostor(MockGateway):
+        def server_bind(self):
+            self.server_address = host, int(port)
+            super().server_bind()
+
+    gateway = network.public(flags=["--public-api", address])
+    status = "wallet", "status", "--network", "test", "--seed-node", gateway.listen
+    larkspur("wallet", "new", cwd=tmp_path)
+    assert larkspur(*status, cwd=tmp_path).returncode == 0
+    gateway.stop()
+    with closing(Impostor(MockNetwork())) as impostor:
+        larkspur(*status, cwd=tmp_path)
+        demand(bool(impostor.asked("accounts")), False, read=True)

@@ -19,7 +19,7 @@ def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nod
     swarm("--seed 3690")
 
 
-# Too few other seeds were tried to call this bug gone.
+# Other dice still show this bug.
 def test_round_trips_of_a_second_among_traitors_make_no_payment_late():
     swarm("--lines --seed 1375")
 
@@ -70,3 +70,7 @@ def test_a_shop_gets_no_gap_for_a_held_payment_among_wrong_clocks_and_wiped_node
 # Another seed still shows that bug.
 def test_on_another_seed_a_burst_on_a_thin_upload_is_in_time_after_a_heal():
     simulate("burst-after-a-heal", "--seed", "20")
+
+
+def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
+    swarm("--shops --seed 14109502")

@@ -33,11 +33,6 @@ def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost", "--seed", "1217")
 
 
-@fails_by("late")
-def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
-    swarm("--shops --seed 14109502")
-
-
 @fails_by("late", "lost")
 def test_a_wiped_node_is_in_time_though_its_only_seed_crashes_before_it_answers():
     swarm("--seed 73001224")

@@ -15,6 +15,7 @@ add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfAWatch COMMAND store-model --seed
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOnAShortDiskAndTheFolderLevelsOff COMMAND store-model --seeds 200000000..200000060)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThroughWipesRestoresAndBadPosts COMMAND store-model --seeds 300000000..300000600)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughFilesAreRuined COMMAND store-model --seeds 400000000..400000400)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughSnapshotsReplaceOldLedgers COMMAND store-model --seeds 500000000..500000200)
 
 # Each has a row in docs/known-issues.md, and a seed that is expected to show it. If a change makes one pass, search
 # other seeds with `--kind` before you call it gone.
@@ -22,6 +23,9 @@ macro(known_issue name seed kind)
   add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
   set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
 endmacro()
+known_issue(NoLateKeyFollowsARestore 317027227 "events: a needless gap late-key")
+known_issue(ARivalOfAnOwnPaymentGetsNoQueueFull 17026380 "submit: queue-full needlessly")
+known_issue(NoGapFollowsAKillInsideAFork 112007282 "events: a gap for a payment that it had")
 
 # Each of these seeds once showed a wrong answer.
 macro(cured name seed)
@@ -73,3 +77,14 @@ cured(AWatchsFirstPageMayHaveAGapForItsLateKey 107195385)
 cured(NoDroppedBlockReturnsAfterAKillAndAPowerCut 9000985)
 cured(AnOwnPaymentToALateKeyIsNoGap 1741)
 cured(AStartNotesALatecomerThatACrashLeftUnnoted 3258)
+cured(AReplacedSaleStaysSoThroughAKillAfterAFork 312001359)
+cured(AReplacedSaleDoesNotTurnUnknownThroughAKillAfterAFork 312006854)
+cured(APaidPaymentIsNotPlainlyExpiredAfterAForkOfASnapshot 112010488)
+cured(ALivePaymentIsNotExpiredByOneClockAfterALongHalt 112010979)
+cured(NoGapFollowsAForkOfASnapshotAndAPowerCut 112005937)
+cured(ALookupIsAnsweredAfterASleepAndAKill 12010031)
+cured(ALookupIsAnsweredAfterASleepAndAKillWithAFastClock 312003232)
+cured(NoWalletIsToldToWaitForNothing 412008021)
+cured(AnExpiredPaymentIsNotCoveredAfterASleepAndAKillWithASlowClock 113001930)
+cured(AForgottenSnapshotsHeightIsNotGivenAsABlocks 16003718)
+cured(NorIsItAfterAClockHasLeapt 16016729)

@@ -30,8 +30,9 @@ void ChainSoftware::post_blocks(TestedNode& node) {
   for (std::uint64_t height = common + 1; height <= tip; ++height) begin(node, chain_.at(height), 1);
 }
 
-void ChainSoftware::post_snapshot(TestedNode& node, std::uint64_t since, std::size_t parts) {
-  const Post post = chain_.snapshot(common_height(), since);
+void ChainSoftware::post_snapshot(TestedNode& node, std::uint64_t builds_on, std::uint64_t since,
+                                  std::size_t parts) {
+  const Post post = chain_.snapshot(builds_on, since);
   model_.transcript.note("the chain posts {} snapshot at {}, on block {}, since {}, in {} part(s)",
                          post.complete() ? "a complete" : "an INCOMPLETE", post.height, post.builds_on, since,
                          parts);
@@ -40,7 +41,9 @@ void ChainSoftware::post_snapshot(TestedNode& node, std::uint64_t since, std::si
 
 void ChainSoftware::begin(TestedNode& node, const Post& post, std::size_t parts) {
   room_needed_ = with_crowd_ ? Crowd::room_for(post, model_.ledger.tip().height) : 0;
-  if (post.builds_on < model_.ledger.tip().height) {
+  resets_ = post.since && post.builds_on == 0 && model_.ledger.may_have_forgotten_blocks();
+  if (resets_) model_.reset_ledger();
+  if (resets_ || post.builds_on < model_.ledger.tip().height) {
     model_.drop_above(post.builds_on);
     for (Shop& shop : shops_) shop.blocks_dropped();
   }
@@ -64,7 +67,7 @@ Answer ChainSoftware::post_part(TestedNode& node, const boost::json::object& req
 }
 
 void ChainSoftware::deliver(TestedNode& node, const boost::json::object& request) {
-  // Excuse: a block that would leave under 2 MiB gets 503 (operating.md). Its ids take under 16 KiB.
+  // Excuse: a block that would leave under 2 MiB gets 503 (C2). Its ids take under 16 KiB.
   const bool may_not_fit = disk_.read().space().available < room_needed_ + (std::size_t{2064} << 10);
   Answer answer = post_part(node, request);
   if (answer.status == 503 && may_not_fit) {
@@ -137,6 +140,7 @@ void ChainSoftware::retry(TestedNode& node) {
 
 void ChainSoftware::send(TestedNode& node) {
   const Post post = *unanswered_;
+  for (Shop& shop : resets_ ? shops_ : std::span<Shop>()) shop.ledger_may_be_reset();
   const bool newest = post.height == chain_.tip().height;
   const bool counts = with_time_ && newest && is_new_;
   // One wild date among good ones must change nothing. It is never the very date that a wrong wall clock
@@ -155,6 +159,7 @@ void ChainSoftware::send(TestedNode& node) {
   if (counts && post.made_at >= model_.started_at) model_.dates.block_taken();
   model_.current_at = newest ? std::optional(true_date()) : std::nullopt;
   unanswered_.reset();
+  resets_ = false;
 }
 
 }  // namespace larkspur::model

@@ -24,7 +24,7 @@ class ChainSoftware {
   void post_blocks(TestedNode& node);
   // The height that the next post builds on.
   std::uint64_t common_height() const { return model_.ledger.last_on(chain_).height; }
-  void post_snapshot(TestedNode& node, std::uint64_t since, std::size_t parts);
+  void post_snapshot(TestedNode& node, std::uint64_t builds_on, std::uint64_t since, std::size_t parts);
   // Posts a block or snapshot that the node can't read or place.
   void post_badly(TestedNode& node);
   // Posts again what got no answer.
@@ -51,6 +51,7 @@ class ChainSoftware {
   std::size_t next_part_ = 0;    // the first that has had no answer
   std::size_t room_needed_ = 0;  // by that post, in bytes
   bool is_new_ = false;
+  bool resets_ = false;
 };
 
 }  // namespace larkspur::model

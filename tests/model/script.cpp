@@ -49,7 +49,8 @@ Script script_of(std::uint64_t seed) {
                 .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk && seed < kFirstSeedWithMishaps,
                 .has_mishaps = seed >= kFirstSeedWithMishaps,
                 .numbers_parts = seed >= kFirstSeedWithMishaps && seed % 2 == 0,
-                .has_damage = seed >= kFirstSeedWithDamage};
+                .has_damage = seed >= kFirstSeedWithDamage,
+                .starts_from_zeros = seed >= kFirstSeedFromZeros};
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
   if (random() % 4 != 0) script.steps.push_back({Act::kFollow, random()});
   for (std::size_t left = kFewestSteps + random() % (kMostSteps - kFewestSteps); left > 0; --left) {
@@ -61,6 +62,9 @@ Script script_of(std::uint64_t seed) {
     if (script.has_mishaps && random() % 7 == 0)
       script.steps.back().act =
           std::array{Act::kBadPost, Act::kBackUp, Act::kRestore, Act::kSnapshot}[random() % 4];
+    if (script.starts_from_zeros && random() % 4 == 0)
+      script.steps.back().act = std::array{Act::kQuietBlocks, Act::kQuietBlocks, Act::kSleep, Act::kSnapshot,
+                                           Act::kSqueeze}[random() % 5];
   }
   script.steps.push_back({Act::kSetClockRight, random()});
   script.steps.push_back({Act::kCatchUp, random()});

@@ -55,6 +55,7 @@ struct Script {
   bool has_mishaps = false;
   bool numbers_parts = false;
   bool has_damage = false;
+  bool starts_from_zeros = false;
 };
 
 // From here on, shop 0 reads a watch, and a processor has another. Tests name many of the seeds below.
@@ -67,6 +68,9 @@ inline constexpr std::uint64_t kFirstSeedThatTriesTheDisk = 200'000'000;
 inline constexpr std::uint64_t kFirstSeedWithMishaps = 300'000'000;
 // From here on, each orderly stop also ruins a file that has a spare. That must change no answer.
 inline constexpr std::uint64_t kFirstSeedWithDamage = 400'000'000;
+// From here on, half of the snapshots build on nothing, and many ledgers have forgotten their first blocks.
+// The disk is short at times too, so that spares go and come back.
+inline constexpr std::uint64_t kFirstSeedFromZeros = 500'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);

@@ -31,6 +31,7 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
     : disk_(disk),
       has_crowd_(script.tries_the_disk),
       has_damage_(script.has_damage),
+      starts_from_zeros_(script.starts_from_zeros),
       model_{transcript},
       software_(model_, shops_, chain_, disk_, script) {
   model_.payments.reserve(kMostPayments);
@@ -130,7 +131,7 @@ void Stage::stopped(const Stop& stop) {
     model_.reset_ledger();
   }
   if (has_damage_ && stop.how == Stop::How::kOrderly)
-    model_.transcript.note("{} is ruined", disk_.ruin_a_file());
+    model_.transcript.note("{} is ruined", disk_.ruin_a_file(/*may_lack_spares=*/starts_from_zeros_));
   const bool boots = stop.how == Stop::How::kPowerCut;
   boot_ += boots ? 1 : 0;
   model_.dates.node_stops(boots);
@@ -226,11 +227,12 @@ void Stage::advance_chain(TestedNode& node, Act act) {
                        : act != kCatchUp)
     make_block();
   if (act == kSnapshot) {
-    const std::uint64_t base = software_.common_height(), tip = chain_.tip().height;
+    const bool from_zeros = starts_from_zeros_ && one_of({true, false});
+    const std::uint64_t base = from_zeros ? 0 : software_.common_height(), tip = chain_.tip().height;
     const std::uint64_t old = chain_.height_at(true_date() - 70min);
     const std::uint64_t since =
         one_of({base, old, old, std::min(base, old), base + dice_() % (tip - base + 1)});
-    software_.post_snapshot(node, since, one_of<std::size_t>({1, 1, 2, 3}));
+    software_.post_snapshot(node, base, since, one_of<std::size_t>({1, 1, 2, 3}));
   } else if (act != kUntoldBlock && act != kUntoldFork) {
     software_.post_blocks(node);
   }
@@ -320,6 +322,7 @@ void Stage::squeeze(TestedNode& node) {
   model_.transcript.note("the disk has {} KiB free", kib);
   disk_.squeeze(kib << 10);
   model_.disk_is_short = true;
+  model_.squeezed_at = true_date();
   model_.observe();
   advance_chain(node, one_of({Act::kBlock, Act::kBlock, Act::kFork, Act::kSnapshot}));
   end_squeeze(node);

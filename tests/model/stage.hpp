@@ -77,6 +77,7 @@ class Stage {
   Disk& disk_;
   bool has_crowd_;
   bool has_damage_;
+  bool starts_from_zeros_;
   std::uint64_t boot_ = 1;
   Model model_;
   PoolReader pool_reader_{model_};

@@ -28,9 +28,9 @@ def plain(status, body="", kind="text/html", after_forwarding=False):
     return fault
 
 
-def problem(status, code):
+def problem(status, code, **more):
     """As if the node had refused."""
-    return plain(status, json.dumps({"status": status, "code": code, "detail": "No."}), "application/problem+json")
+    return plain(status, json.dumps({"status": status, "code": code, "detail": "No.", **more}), "application/problem+json")
 
 
 class _Handler(StreamRequestHandler):

@@ -94,7 +94,7 @@ class ModelServer(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Handler)
         self.chain, self.is_gateway, self.asked, self.given = chain, is_gateway, [], set()
         self.address = f"127.0.0.1:{self.server_port}"
-        self.cursor, self.arrivals = str(self.server_port), []
+        self.cursor, self.arrivals, self.run = str(self.server_port), [], "first"
         self.heal()
         Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
 
@@ -102,6 +102,7 @@ class ModelServer(ThreadingHTTPServer):
         self.is_down = self.loses_payments = self.loses_answers = self.swallows = self.is_older = False
         self.says_unknown = False  # in place of 404, once it has forgotten an own payment
         self.refuses_after = None  # what a second node answers, once a proxy has lost this one's answer
+        self.takes_turns = False  # with other nodes behind a balancer, so each request meets another run
         self.doubts = ()  # the kinds of request that get 503
         self.busy_for = 0  # requests
         self.stale_at = None  # the number of confirmed payments that its ledger has
@@ -115,6 +116,7 @@ class ModelServer(ThreadingHTTPServer):
 
     def answer(self, path, query, body):
         self.asked.append(path[0])
+        self.run = str(len(self.asked)) if self.takes_turns else self.run
         self.chain.after_request()
         raw = bytes.fromhex(json.loads(body)["transactions"][0]) if "batch" in path else body
         payment = raw and Signed(tx_id(raw), *struct.unpack_from("<QQQI", raw, 69))
@@ -132,10 +134,16 @@ class ModelServer(ThreadingHTTPServer):
             return refusal(503, "ledger-behind")
         if not payment:
             return getattr(self, f"_get_{path[0]}")(path[-1], query)
+        if "run" in query and query["run"] != self._run().get("run"):
+            return refusal(400, "bad-request", field="run", **self._run())
         status, document = self._take(payment, "replace" in query) or (202, {"id": payment.id})
+        document |= self._run() if status != 202 else {}
         self.chain.after_post(payment, is_new)
         status, document = self.refuses_after or (status, document)
         return None if self.loses_answers else (200, {"results": [document]}) if "batch" in path else (status, document)
+
+    def _run(self):
+        return {} if self.is_gateway or self.is_older else {"run": self.run}
 
     @property
     def _ledger(self):
@@ -187,7 +195,7 @@ class ModelServer(ThreadingHTTPServer):
         if "payment" in query:
             account["undone"] = query["payment"] in self.chain.undone - {each.id for each in self._ledger}
         watching = {"watching": self.stale_at is None} if self.has_chain else {}
-        return 200, account | {"height": next_nonce + 1 + self.chain.other_blocks} | watching
+        return 200, account | {"height": next_nonce + 1 + self.chain.other_blocks} | watching | self._run()
 
     def _get_transactions(self, payment_id, _):
         state = self._state(payment_id)

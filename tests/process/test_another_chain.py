@@ -5,6 +5,7 @@ import os
 import struct
 import subprocess
 import time
+from unittest.mock import ANY
 
 import pytest
 
@@ -252,7 +253,7 @@ def test_a_programs_options_accounts_gauges_and_answers_reach_the_api(start, tmp
     [own] = node.accept([note(0)])
     account = {"key": ALICE.hex(), "sequence": 1, "stamps": 9}
     assert node.post_block({"height": 1, "accounts": [account]}).status == 204
-    assert node.get(f"/v1/accounts/{ALICE.hex()}") == account | {"height": 1}
+    assert node.get(f"/v1/accounts/{ALICE.hex()}") == account | {"height": 1, "run": ANY}
     assert node.state(own) == "replaced"
 
 

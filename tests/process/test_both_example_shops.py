@@ -1,5 +1,6 @@
 """examples/shop.py and examples/shop.mjs, held to the same cases."""
 
+import json
 import os
 import subprocess
 import sys
@@ -20,6 +21,7 @@ from test_unpaid_sales import clocks  # noqa: F401, a fixture
 class Shop:
     def __init__(self, folder, script):
         self.folder, self.script, self.out = folder, script, folder / "shop.out"
+        self.books = folder / ("shop.json" if script.suffix == ".py" else "books.json")
 
     @contextmanager
     def running(self, node, *orders):
@@ -39,9 +41,8 @@ class Shop:
             process.wait()
 
     def wait_has_read(self, node):
-        cursor = last_event(node)["cursor"]
-        books = self.folder / ("shop.json" if self.script.suffix == ".py" else "books.json")
-        wait_for(lambda: books.exists() and f'"{cursor}"' in books.read_text(), "the shop to read its events")
+        wait_for(lambda: self.books.exists() and f'"{last_event(node)["cursor"]}"' in self.books.read_text(),
+                 "the shop to read its events")
         time.sleep(1)  # it looks for what to ship five times a second
 
     def shipped(self):
@@ -62,8 +63,9 @@ def wait_told(node, kind, sale):
     wait_for(lambda: {"type": kind, "id": tx_id(sale)}.items() <= last_event(node).items(), f"the event {kind}")
 
 
-def test_a_confirmation_counts_only_once_a_restarted_node_has_heard_from_its_chain(shop, network):
-    node, honest, cheat = network.public(flags=["--ledger", "chain"]), Wallet(), Wallet()
+@pytest.mark.parametrize("ledger", ["chain", "open"])
+def test_a_confirmation_counts_only_once_a_restarted_node_has_heard_from_its_chain(shop, network, ledger):
+    node, honest, cheat = network.public(flags=["--ledger", ledger]), Wallet(), Wallet()
     node.get(f"/v1/events?payee={SHOP.hex()}")
     node.take_block(1, accounts=[honest.account(10**6), cheat.account(10**6)], **branch("1a", "0a"))
     paid, undone = plant(node, [honest.pay(SHOP, amount=5, memo=b"paid"), cheat.pay(SHOP, amount=5, memo=b"undone")])
@@ -125,4 +127,24 @@ def test_a_payment_of_an_orders_old_price_does_not_ship_it_at_a_higher_one(shop,
     with shop.running(node, "tea=500", "cake=5"):
         shop.wait_ships("cake")
         shop.wait_has_read(node)
+    with shop.running(node, "milk=5"):
+        time.sleep(3)
+    assert shop.shipped() == ["cake"]
+
+
+def test_nor_does_it_from_books_that_lack_the_amount_once_only_events_remain(shop, network, clocks):  # noqa: F811
+    clock = clocks()
+    node = network.public(env=clock.env)
+    node.get(f"/v1/events?payee={SHOP.hex()}")
+    sales = plant(node, [clocks.pay(Wallet(), 20, payee=SHOP, amount=5, memo=order) for order in (b"tea", b"cake")])
+    node.take_block(1, sales)
+    wait_told(node, "confirmed", sales[-1])
+    payments = {tx_id(sale): {"order": order, "last": "confirmed"} for sale, order in zip(sales, ["tea", "cake"])}
+    shop.books.write_text(json.dumps({"cursor": last_event(node)["cursor"], "payments": payments, "shipped": []}))
+    node.stop()
+    clock.set(clocks.minute + 90)
+    node.start().take_block(2)
+    with shop.running(node, "tea=500", "cake=5"):
+        shop.wait_ships("cake")
+        time.sleep(1)
     assert shop.shipped() == ["cake"]

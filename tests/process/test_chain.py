@@ -30,6 +30,7 @@ def settled_account(node, wallet):
     """Of a wallet that has nothing pending."""
     account = node.get(f"/v1/accounts/{wallet.account(0)['key']}")
     assert (account.pop("available"), account.pop("pending_nonce")) == (account["balance"], account["next_nonce"])
+    assert account.pop("run")
     return account
 
 

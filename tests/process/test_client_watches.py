@@ -120,7 +120,7 @@ def test_a_spare_keeps_a_removed_key_while_its_seen_sale_may_be_on_its_way(read_
     assert tx_id(sale) in [event.get("id") for event in read(two)[0]]
 
 
-def test_a_spare_drops_a_key_that_was_removed_just_before_a_restart(read_watch, network, wallet, request):
+def test_a_spare_drops_a_key_that_was_removed_just_before_a_restart(read_watch, network, wallet):
     hub, one = network.watching_pair(wallet.account(10**6))
     two = network.home(flags=one.flags).wait_watching(1, accounts=[wallet.account(10**6)])
     plant(hub, [wallet.pay(FIRST)])
@@ -128,11 +128,27 @@ def test_a_spare_drops_a_key_that_was_removed_just_before_a_restart(read_watch, 
     after = reader.having("place")[-1]["place"]
     reader.process.kill()
     reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="", after=after)
+    wait_for(lambda: len(reader.having("place")) > 3, "it to catch up")
     time.sleep(17)  # a spare keeps it for 15 s on purpose
     unwanted, wanted = plant(hub, [wallet.pay(FIRST), wallet.pay(LATER)])
     wait_for(lambda: tx_id(wanted) in [event.get("id") for event in read(two)[0]], "a later sale")
-    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue: the removed key's payment is reported"))
     assert tx_id(unwanted) not in [event.get("id") for event in read(two)[0]]
+
+
+def test_a_spare_that_was_down_drops_a_key_that_was_removed_before_a_restart(read_watch, network, wallet, request):
+    one, two = network.public(), network.public()
+    for node in one, two:
+        change(node, add=[DROPPED])
+    two.stop()
+    change(one, remove=[DROPPED])  # as the last reader did
+    two.restart()
+    reader = read_watch(apis=[one.api, two.api], keys=[LATER.hex()], later=LATER.hex(), last="")
+    wait_for(lambda: len(reader.having("place")) > 3, "it to catch up")
+    one.kill()
+    unwanted, wanted = plant(two, [wallet.pay(DROPPED), wallet.pay(LATER)])
+    wait_for(lambda: tx_id(wanted) in [event["id"] for event in reader.having("hex")], "a later sale")
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue: the removed key's payment is reported"))
+    assert tx_id(unwanted) not in [event["id"] for event in reader.having("hex")]
 
 
 @pytest.mark.parametrize("dies_first", [False, True, "and the reader restarts twice"])

@@ -171,20 +171,21 @@ def test_it_waits_for_the_nodes_send_proxy_and_names_it_if_it_gives_up(client, n
 def test_a_refusal_says_whether_an_earlier_try_may_have_got_through(client, lone, wallet):
     payment = wallet.pay(network=b"lark").hex()
     assert client.ask(lone.api, "submit", payment=payment) == error("Refused", "wrong-network", "network")
-    lone.kill()
-    call = client.start(lone.api, "submit", payment=payment)
-    call.wait_retries()
-    lone.restart()
-    assert call.result() == error("Refused", "wrong-network", "network", may_travel=True)
+    with FaultyProxy(lone, POST=[lose_answer]) as proxy:
+        assert client.ask(proxy.api, "submit", payment=payment) == error("Refused", "wrong-network", "network", may_travel=True)
 
 
-@pytest.mark.parametrize("first_try, travels", [(lose_answer, True), (pass_on, True), (problem(401, "unauthorized"), False)],
+@pytest.mark.parametrize("first_try, travels", [(lose_answer, True), (pass_on, True), (None, False)],
                          ids=["unanswered", "taken", "refused"])
 def test_a_refusal_says_whether_an_earlier_call_may_have_got_through(client, lone, first_try, travels):
-    with FaultyProxy(lone, POST=[first_try, problem(401, "unauthorized")]) as proxy:
+    def final(code):
+        refused = {"status": 422, "code": code, "detail": "No.", "run": lone.get(f"/v1/accounts/{SHOP.hex()}")["run"]}
+        return plain(200, json.dumps({"results": [refused]}), "application/json")
+
+    with FaultyProxy(lone, POST=[first_try or final("conflict"), final("unfunded")]) as proxy:
         order = {"seed": "07" * 32, "payee": SHOP.hex()}
         results = client.ask(proxy.api, "sign_and_submit", order=order, times=2, retry_for=0)
-    assert results[1] == error("Refused", "unauthorized", may_travel=travels)
+    assert results[1] == error("Refused", "unfunded", may_travel=travels)
 
 
 def test_a_saved_payment_that_is_refused_may_have_gone_out_before(client, lone, wallet):
@@ -235,6 +236,43 @@ def test_a_wait_for_a_confirmed_payment_ends_after_its_expiry_too(client, networ
     assert client.wait(node, to_another, timeout=5).result() == error("Forgotten")
 
 
+def test_a_wait_whose_node_was_down_until_after_the_expiry_ends_at_the_next_block(client, network, wallet, tmp_path):
+    clock, payment = WallClock(tmp_path / "clock"), wallet.pay(SHOP)
+    expiry = int.from_bytes(payment[93:97], "little")
+    clock.set(expiry - 1)
+    node = network.public(flags=["--ledger", "chain"], env=clock.env)
+    node.get(f"/v1/events?payee={SHOP.hex()}")
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    block = 2, plant(node, [payment]), [wallet.account(1000, 1)]
+    wait = client.wait(node, payment, timeout=60)
+    api = node.api
+    node.stop()
+    wait.wait_retries()
+    clock.set(expiry + 3)
+    node.start().take_block(*block)  # at another port, where the wait can't see it
+    node.stop()
+    node.api = api
+    node.restart()
+    assert node.state(payment) == "confirmed"
+    time.sleep(2)
+    assert wait.process.poll() is None, "a fork may have come while the node was down"
+    node.take_block(*block)
+    assert wait.result().get("state") == "confirmed"
+
+
+def test_a_wait_for_a_confirmed_sale_ends_at_a_restarted_node_that_gets_no_block(client, network, wallet, request):
+    node, payment = network.public(flags=["--ledger", "chain"]), wallet.pay(SHOP)
+    node.get(f"/v1/events?payee={SHOP.hex()}")
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    node.take_block(2, plant(node, [payment]), [wallet.account(1000, 1)])
+    assert client.wait(node, payment, timeout=60).result().get("state") == "confirmed"
+    node.stop()
+    node.restart()
+    result = client.wait(node, payment, timeout=1).result()
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue"))
+    assert result.get("error") != "TimedOut"
+
+
 def test_a_wait_ends_when_the_node_forgets_the_payment(client, lone):
     known = {"id": "ab" * 32, "state": "seen", "payer": "00" * 32, "payee": SHOP.hex(), "amount": "1", "fee": "0", "nonce": "0",
              "expiry": 1, "hex": ""}
@@ -271,6 +309,34 @@ def test_an_account_from_a_node_that_lags_does_not_show_that_a_payment_was_not_p
 
     with FaultyProxy(lone, GET=[plain(200, json.dumps(terms | {"state": "seen"})), *[all_but_accounts] * 1000]) as proxy:
         assert client.ask(proxy.api, "wait", payment=terms["id"], payee=SHOP.hex(), amount=1, timeout=180) == error("Forgotten")
+
+
+def test_a_sale_that_only_an_old_ledger_calls_replaced_is_not_called_unpaid(client, network, wallet):
+    node, sale = network.public(flags=["--ledger", "chain"]), wallet.pay(SHOP, nonce=0)
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    plant(node, [sale])
+    node.take_block(2, [wallet.pay(nonce=0)], [wallet.account(1000, 1)])
+    node.stop()
+    node.restart()
+    with FaultyProxy(node, GET=[lambda forward: forward().replace(b'"current":false}', b'"current":true }', 1)] * 99) as proxy:
+        for way in node, proxy:  # as if a current node gave each status
+            assert client.wait(way, sale, timeout=1).result()["error"] == "TimedOut"
+    node.take_block(3)
+    assert client.wait(node, sale, timeout=10).result() == error("NotPaid")
+
+
+@pytest.mark.parametrize("is_named", [False, True])
+def test_only_the_named_nodes_refusal_is_final(client, lone, is_named):
+    run = lone.get(f"/v1/accounts/{SHOP.hex()}")["run"] if is_named else "another"
+    refused = json.dumps({"results": [{"status": 422, "code": "unfunded", "detail": "No.", "run": run}]})
+    with FaultyProxy(lone, POST=[plain(200, refused, "application/json")]) as proxy:
+        results = client.ask(proxy.api, "sign_and_submit", order={"seed": "07" * 32, "payee": SHOP.hex()}, times=1)
+    assert results == [error("Refused", "unfunded", may_travel=not is_named)]
+
+
+def test_it_submits_though_a_proxy_has_no_account_to_give(client, lone, wallet):
+    with FaultyProxy(lone, GET=[plain(200, "<html>")] * 9) as proxy:
+        assert client.ask(proxy.api, "submit", payment=(payment := wallet.pay()).hex(), retry_for=0) == tx_id(payment)
 
 
 def test_it_splits_a_large_batch_and_keeps_the_results_in_order(client, lone, wallet):

@@ -5,13 +5,14 @@ import http.client
 import json
 import shutil
 import subprocess
+import sys
 import threading
 import time
 from contextlib import closing, suppress
 
 import pytest
 
-from nodes import BUILD, GuardedNode, Network, exchange, larkspur
+from nodes import BUILD, ROOT, GuardedNode, Network, exchange, larkspur, wait_for
 
 PRIVATE = [("GET", path) for path in ("/v1/status", "/v1/peers", "/v1/pool", "/metrics", "/openapi.json", "/nothing",
                                       "/v1/transactions/" + "00" * 32, "/readyz/../v1/status", "/livez/")]
@@ -114,3 +115,18 @@ def test_undated_blocks_do_for_an_open_ledger_and_stay_good_on_disk(network, wal
     node.start().take_block(5, snapshot=True, since=1, more=True)
     node.take_block(5, snapshot=True, since=1, time=int(time.time()))
     assert node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
+
+
+def test_the_processor_starts_while_its_spare_has_no_folder_and_uses_it_once_it_is_back(network, tmp_path):
+    nodes = first, spare = network.public(), network.public()
+    spare.kill()
+    shutil.rmtree(spare.data)
+    command = [sys.executable, "-B", ROOT / "examples/processor.py", first.api, spare.api, "--listen", "127.0.0.1:0"]
+    command += [f"--token-file={node.data}/api.token" for node in nodes]
+    with subprocess.Popen(command, cwd=tmp_path) as processor:
+        try:
+            wait_for(lambda: first.request("GET", "/v1/watches/orders/events").status == 200, "the watch")
+            spare.restart()
+            wait_for(lambda: spare.request("GET", "/v1/watches/orders/events").status == 200, "the spare's watch")
+        finally:
+            processor.kill()

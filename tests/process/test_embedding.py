@@ -61,7 +61,8 @@ def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, 
 
         for node in hub, home:
             node.take_block(1, accounts=[author], time=int(time.time()))
-        assert home.get(f"/v1/accounts/{author['key']}") == author | {"height": 1, "watching": ANY}
+        added = {"height": 1, "watching": ANY, "current": True, "run": ANY}
+        assert home.get(f"/v1/accounts/{author['key']}") == author | added
         assert home.submit(note[:-1] + bytes([note[-1] ^ 1])).body["code"] == "bad-signature"
         hub.wait_holds(home.accept([note]))
 

@@ -20,7 +20,7 @@ from unittest.mock import Mock
 import pytest
 
 from embedding import made_once, run
-from failover import Episode, Failover
+from failover import DEPTH, Episode, Failover
 from nodes import ROOT, GuardedNode, wait_for
 from test_clients import DRIVERS, NPM_QUIETLY
 
@@ -94,7 +94,7 @@ def test_a_spare_that_lags_keeps_a_shipped_orders_key_until_it_has_seen_the_sale
     wait_for(lambda: spare.node.get("/v1/watches/orders/events")["events"][-1]["type"] == "confirmed", "the sale")
 
 
-def test_a_height_that_no_node_has_any_more_stops_the_shipping_only_while_their_chain_stands_still(failover):
+def test_a_height_that_no_node_has_any_more_stops_the_shipping_only_while_they_may_be_on_a_lost_branch(failover):
     first, wallet = failover.sites[0], failover.funded_wallet()
     first.gets_blocks = False
     first.node.take_block(10**5, snapshot=True, since=99_999, hash="7" * 64, parent="0" * 64, time=failover.chain.now)
@@ -102,7 +102,14 @@ def test_a_height_that_no_node_has_any_more_stops_the_shipping_only_while_their_
     first.gets_blocks = True
     first.lose_folder(restores=False)
     failover.confirm(wallet, *failover.spread([failover.sign(wallet, failover.processor.order("tea"))]))
+    for _ in range(2 * DEPTH):  # which the nodes get as a replay, and may end on a lost branch
+        failover.chain.add()
     time.sleep(75)  # so far, nodes and chain might all have come from a backup
+    assert not failover.processor.times_said("tea: SHIPPED")
+    for _ in range(DEPTH // 2):  # and these might be the rest of a lost branch
+        failover.chain.add()
+        failover.settle()
+    time.sleep(3)
     assert not failover.processor.times_said("tea: SHIPPED")
 
     def ships_after_a_block():

@@ -142,7 +142,8 @@ def test_the_wallet_signs_one_replacement_whatever_is_lost_or_repeated(hub, paye
     assert "twice the fee" in failed(command(payer, hub, "bump", first, "--fee", 325))
     assert "--max-fee" in failed(command(payer, hub, "bump", first, "--max-fee", 325))
     assert "afford" in failed(command(payer, hub, "bump", first, "--fee", 10**6))
-    with FaultyProxy(hub, POST=[problem(422, "unfunded")] + [lose_answer] * TRIES) as proxy:
+    run = hub.get(f"/v1/accounts/{payer.key}")["run"]
+    with FaultyProxy(hub, POST=[problem(422, "unfunded", run=run)] + [lose_answer] * TRIES) as proxy:
         assert "stands as it was" in failed(command(payer, proxy, "bump", first, "--fee", 400))
         assert "may still travel" in failed(command(payer, proxy, "bump", first))
     spike(hub, wallet)

@@ -51,8 +51,7 @@ def test_a_rival_counts_though_it_came_before_the_node_knew_its_payer(network, w
     (sale,) = network.home(hub, flags=["--ledger", "open"]).accept([wallet.pay(SHOP, 9000, nonce=1)])
     wait_for(lambda: len(hub.pool()) == 2, "the hub to show the rival")
     shop = network.home(hub, flags=CHAIN)
-    wait_for(lambda: shop.status()["peers"]["outbound"], "its link")
-    time.sleep(3)  # it is offered all before its chain has begun, and is not ready until then
+    wait_for(lambda: "larkspur_declined_transactions 2\n" in shop.request("GET", "/metrics").body, "both offers")
     shop.wait_watching(2, accounts=accounts, snapshot=True, since=0)
     must_hear_in_time(shop, sale)
 

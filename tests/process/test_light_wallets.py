@@ -14,8 +14,9 @@ from light_wallets import KINDS, SHOP, LightWallet
 from mock_gateways import MockGateway, MockNetwork
 from nodes import BUILD, ROOT, connect, larkspur, wait_for
 from pages import follow
-from payments import Wallet
+from payments import Wallet, tx_id
 from ports import lasting
+from raw_peer import plant
 from socks_proxies import take_request
 from test_clients import installed  # noqa: F401
 from test_clock_jumps import WallClock
@@ -216,6 +217,24 @@ def test_each_wallet_hears_of_a_fork_after_its_node_forgot_the_payment(installed
     for wallet, _ in wallets:
         wallet.let_minutes_pass(200)
     assert pay_all() == [None] * 6 + paid[-1:]
+
+
+def test_a_kill_after_a_fork_leaves_no_payment_undone_that_was_confirmed_again(network, wallet):
+    def undone():
+        return [node.get(f"/v1/accounts/{'00' * 32}?payment={each}")["undone"] for each in ids]
+
+    node = network.public()
+    ids = [tx_id(*plant(node, [wallet.pay()])), "11" * 32, "22" * 32]  # the node never has the last two
+    take(node, block("a1", "a0"))
+    take(node, block("a2", "a1") | {"confirmed": ids})
+    take(node, block("b2", "a1"))
+    file = node.data / "undone-payments"
+    at_the_fork = wait_for(lambda: file.exists() and file.read_bytes(), "the file")
+    take(node, block("b3", "b2") | {"confirmed": ids[:2]})
+    node.stop()
+    file.write_bytes(at_the_fork)  # as a kill may leave it
+    node.restart()
+    assert undone() == [False, False, True]
 
 
 def test_a_wallet_pays_at_a_gateway_that_thousands_of_addresses_crowd(network, wallet, tmp_path):

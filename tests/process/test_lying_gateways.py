@@ -19,6 +19,7 @@ from payments import Wallet, tx_id
 from test_clients import installed  # noqa: F401
 
 SIZE = 163
+MOST_AT_ONCE = 16  # more copies of Node.js that start together can starve each other past a gateway's 3 s
 CASES = {}
 
 
@@ -397,6 +398,6 @@ def test_a_light_wallet_passes_every_case(kind, installed, tmp_path):  # noqa: F
             return f"{name}\n{traceback.format_exc()}"
 
     names = [name for name in CASES if os.environ.get("CASES", "") in name]
-    with ThreadPoolExecutor(len(names)) as threads:
+    with ThreadPoolExecutor(MOST_AT_ONCE) as threads:
         if failures := list(filter(None, threads.map(failure_of, names))):
             pytest.fail("\n".join(failures), pytrace=False)

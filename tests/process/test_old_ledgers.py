@@ -89,6 +89,27 @@ def test_a_node_below_the_height_that_the_wallet_knows_calls_no_payer_unfunded(n
     assert submit(3).status == 202
 
 
+def test_only_the_run_that_a_submission_names_takes_it(network, wallet):
+    node, payment = network.public(flags=CHAIN), wallet.pay()
+    node.take_block(1)
+    account = f"/v1/accounts/{wallet.account(0)['key']}"
+
+    def submit(run):
+        return node.request("POST", f"/v1/transactions?run={run}", payment,
+                            {"Content-Type": "application/octet-stream"})
+
+    first = node.get(account)["run"]
+    assert submit(first).body.items() >= {"code": "unfunded", "run": first}.items()
+    node.stop()
+    node.restart()
+    node.take_block(2, accounts=[wallet.account(10**6)])
+    second = node.get(account)["run"]
+    batch = node.request("POST", f"/v1/transactions/batch?run={first}", json.dumps({"transactions": [payment.hex()]}),
+                         {"Content-Type": "application/json"})
+    assert [(answer.status, answer.body["run"]) for answer in (submit(first), batch)] == [(400, second)] * 2
+    assert node.get(account)["pending_nonce"] == 0 and submit(second).status == 202
+
+
 def test_a_payment_that_only_higher_nonces_crowd_out_is_taken_once_they_wait_for_it(network, wallet):
     node, _ = network.watching_pair(wallet.account(1400))
     plant(node, [wallet.pay(nonce=nonce, amount=400) for nonce in (2, 3)])

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+from itertools import count
 from resource import RLIMIT_FSIZE, prlimit
 
 import pytest
@@ -415,6 +416,14 @@ def test_money_in_a_block_that_is_seconds_late_is_waited_for(stage):
 
 
 @only("gateways", 0)
+@only("is_current", False, True)
+def test_only_a_current_ledger_says_unfunded_though_its_node_is_not_watching(stage, is_current):
+    node, said = stage.servers[0], {"watching": False, "current": is_current}
+    node._get_accounts = lambda *asked, usual=node._get_accounts: (200, usual(*asked)[1] | said)
+    assert ("unfunded" if is_current else "ledger-behind") in stage.pay(FUNDS).said
+
+
+@only("gateways", 0)
 def test_a_node_below_the_block_that_showed_the_money_gives_no_final_unfunded(stage):
     def lag_at_payments():
         is_behind = stage.servers[0].asked[-1] == "transactions"
@@ -430,10 +439,12 @@ def test_a_node_below_the_block_that_showed_the_money_gives_no_final_unfunded(st
 
 @only("gateways", 0)
 @only("order", None, "rent")
-class TestARefusalFromAProxysSecondNode:
+class TestARefusalThatSeemedFinal:
+    """The last release saved a proxy's second node's so."""
+
     @pytest.fixture
     def first(self, stage, order):
-        stage.set_all(refuses_after=refusal(422, "unfunded"))
+        stage.set_all(refuses_after=refusal(422, "unfunded", run=stage.servers[0].run))
         assert not stage.pay(25, order=order).id
         stage.heal()
         stage.let_minutes_pass(1)
@@ -476,40 +487,91 @@ class TestARefusalFromAProxysSecondNode:
             stage.paid(amount)
         assert stage.paid(25, order=order) != first
 
-    def test_a_late_retry_pays_nothing_if_that_has_beaten_the_next_order(self, stage, order, first, request):
-        in_the_stem = self.pay_another_with_its_nonce(stage)
-        stage.chain.out |= in_the_stem
-        stage.chain.block()
-        stage.let_minutes_pass(200)
-        stage.pay(25, order=order)
-        request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue: it is paid twice"))
-        assert stage.chain.nonces_signed(25) == {0}
+
+@only("gateways", 0)
+@only("order", None, "rent")
+@only("fault", {}, {"takes_turns": True}, {"is_older": True})
+def test_an_order_that_a_proxys_second_node_refuses_keeps_its_nonce(stage, order, fault):
+    stage.set_all(refuses_after=refusal(422, "unfunded", run="second"), **fault)
+    assert not stage.pay(25, order=order).id
+    stage.heal()
+    in_the_stem, stage.chain.out = stage.chain.out, {}
+    assert stage.chain.posted[stage.paid(40)].nonce == 1
+    stage.chain.out |= in_the_stem
+    stage.chain.block()
+    stage.let_minutes_pass(200)
+    stage.pay(25, order=order)
+    assert stage.chain.nonces_signed(25) == {0}
 
 
 @only("gateways", 0)
 @only("kind", "python")
-def test_the_example_wallet_finds_a_refused_payment_that_has_travelled(stage):
-    def pay():
+@only("run", "first", "second")
+def test_the_example_wallet_finds_a_refused_payment_that_has_travelled(stage, run):
+    def pay(amount):
         flags = ["--order=rent", "--seed", SEED, "--file", stage.wallet.file, "--api", stage.servers[0].address]
-        return subprocess.run([sys.executable, ROOT / "examples/wallet.py", SHOP, "25", *flags], timeout=60).returncode
+        command = [sys.executable, ROOT / "examples/wallet.py", SHOP, amount, *flags]
+        return subprocess.run(command, timeout=60).returncode
 
-    stage.set_all(refuses_after=refusal(422, "unfunded"))
-    assert pay() == 1
+    stage.set_all(refuses_after=refusal(422, "unfunded", run=run))
+    assert pay("25") == 1
     stage.heal()
     stage.chain.block()
-    assert pay() == 0 and len(stage.chain.posted) == 1
+    assert (pay("20"), pay("25")) == (1, 0) and len(stage.chain.posted) == 1
 
 
-@only("gateways", 0)
-def test_a_refused_bump_that_is_confirmed_all_the_same_pays_its_order(stage):
+def refused_bump_that_wins(stage, run):
     first = stage.paid(25, order="rent")
-    stage.set_all(refuses_after=refusal(422, "unfunded"))
+    stage.set_all(refuses_after=refusal(422, "unfunded", run=run))
     assert not stage.call("bump", first)[0]
     stage.heal()
     stage.chain.block()
-    for minutes in 0, 200:
-        stage.let_minutes_pass(minutes)
-        assert stage.paid(25, order="rent") == stage.chain.confirmed[0].id != first
+    assert stage.chain.confirmed[0].id != first
+    return stage.chain.confirmed[0].id
+
+
+@only("gateways", 0)
+@only("run", "first", "second")
+class TestARefusedBumpThatIsConfirmedAllTheSame:
+    def test_it_pays_its_order(self, stage, run):
+        bump = refused_bump_that_wins(stage, run)
+        for minutes in 0, 200:
+            stage.let_minutes_pass(minutes)
+            assert stage.paid(25, order="rent") == bump
+
+    def test_the_payee_may_name_it_once_nodes_have_forgotten_it(self, stage, run):
+        bump = refused_bump_that_wins(stage, run)
+        stage.let_minutes_pass(200)
+        assert stage.paid(25, order="rent", was_paid=bump) == bump
+
+
+@only("gateways", 0)
+def test_a_bump_is_not_reported_if_only_a_later_answer_is_current(stage):
+    first = stage.paid(25)
+    stage.chain.block()
+    stage.set_all(stale_at=0)
+    stage.servers[0]._get_transactions = lambda *_: (200, {"state": "seen"})  # as the node that lags says
+    stage.chain.after_post = lambda *_: stage.set_all(stale_at=None)
+    assert not stage.call("bump", first)[0] and len(stage.chain.out) == 2
+
+
+@only("gateways", 0)
+@only("kind", "command-line")
+def test_a_mistyped_number_holds_up_no_wallet_whose_refusals_are_not_final(stage, tmp_path):
+    stage.set_all(is_older=True)
+    flags = ["--seed", SEED, "--file", tmp_path / "example", "--api", stage.servers[0].address]
+    example = subprocess.run([sys.executable, ROOT / "examples/wallet.py", SHOP, str(FUNDS), *flags], timeout=60)
+    assert example.returncode == 1 and "fee-too-low" in stage.pay(25, fee=1).said and not stage.chain.posted
+
+
+def test_an_old_ledger_takes_a_bump_but_names_neither_version(stage):
+    first = stage.paid(25, order="rent")
+    stage.chain.block()
+    stage.set_all(stale_at=0)
+    for said in stage.call("bump", first)[1], stage.pay(25, order="rent").said:
+        assert "may be old" in said and len(stage.chain.out) == 2
+    stage.heal()
+    assert stage.paid(25, order="rent") == first
 
 
 @only("gateways", 0)
@@ -519,7 +581,7 @@ def test_only_a_current_ledger_confirms_a_payment_that_was_seen_replaced(stage, 
     stage.chain.spend_elsewhere()
     assert not stage.pay(25, order="rent").id
     stage.chain.confirmed, node.stale_at = [stage.chain.out[first]], 1
-    node._get_status = lambda *_: (200, node._get_fees()[1] | {"chain": {"current": is_current}})
+    node._get_accounts = lambda *asked, usual=node._get_accounts: (200, usual(*asked)[1] | {"current": is_current})
     assert stage.pay(25, order="rent").id == (first if is_current else None)
 
 
@@ -538,6 +600,54 @@ def test_an_old_ledger_on_a_lost_branch_calls_no_order_cancelled(stage, has_seen
     stage.chain.confirmed = [payment]
     stage.let_minutes_pass(200 * has_seen_it_paid)
     assert stage.paid(25, order="rent") == first
+
+
+@only("gateways", 0)
+@only("minutes", 0, 30)
+def test_an_old_ledger_on_a_lost_branch_calls_no_order_paid_that_is_cancelled_or_expired(stage, minutes):
+    first = stage.paid(25, order="rent")
+    if not minutes:
+        stage.set_all(loses_answers=True)
+        assert not stage.call("cancel", first)[0]
+        stage.heal()
+    stage.chain.confirmed = [stage.chain.out[first]]
+    stage.let_minutes_pass(minutes)
+    stage.set_all(stale_at=1)
+    stage.paid(40)  # which notes earlier orders' confirmations
+    assert "may be old" in stage.pay(25, order="rent").said
+
+
+@only("gateways", 0)
+def test_no_other_answer_vouches_for_a_lookup_that_says_its_ledger_is_old(stage):
+    def started(process):
+        requests = count()
+        stage.chain.after_request = lambda: next(requests) == 60 and process.kill()
+
+    first, node = stage.paid(25, order="rent"), stage.servers[0]
+    usual = node._get_transactions
+    node._get_transactions = lambda *asked: (usual(*asked)[0], usual(*asked)[1] | {"current": False})
+    stage.chain.after_post = lambda *_: stage.chain.block()
+    assert not stage.call("cancel", first, started=started)[0] and stage.chain.confirmed[0].amount == 1
+    stage.heal()
+    stage.chain.confirmed = [stage.chain.out[first]]
+    assert "may be old" in stage.pay(25, order="rent").said
+
+
+def test_a_cancellation_that_only_an_old_ledger_confirms_is_no_success(stage):
+    def started(process):
+        def after_request():
+            if (number := next(requests)) == 5:
+                stage.chain.block()
+                stage.set_all(stale_at=1)
+            elif number == 40:
+                process.kill()
+
+        stage.chain.after_post = lambda *_: setattr(stage.chain, "after_request", after_request)
+
+    first, requests = stage.paid(25), count()
+    assert not stage.call("cancel", first, started=started)[0] and stage.chain.confirmed[0].amount == 1
+    stage.heal()
+    assert stage.call("cancel", first)[0]
 
 
 @only("gateways", 0)
@@ -577,18 +687,32 @@ def test_an_unconfirmed_order_is_repeated_only_with_again(stage):
     assert first in stage.pay(25).said and stage.paid(25, again=True) != first
 
 
-def test_again_makes_a_second_order_beside_an_unfinished_one_and_is_safe_to_retry(stage):
+@only("is_confirmed", False, True)
+def test_again_may_be_a_retry_so_it_makes_a_second_order_only_once_the_first_is_finished(stage, is_confirmed):
     first = stage.fail_to_pay(25)
+    if is_confirmed:
+        stage.chain.block()
+    assert first in stage.pay(25, again=True).said and len(stage.chain.posted) == 1
+    assert stage.paid(25) == first
     stage.chain.block()
     second = stage.fail_to_pay(25, again=True)
-    assert [stage.paid(25, again=True), stage.paid(25)] == [second, first]
+    assert stage.paid(25, again=True) == second != first
+
+
+@only("gateways", 0)
+def test_again_is_not_refused_beside_an_unfinished_order(stage, request):
+    stage.fail_to_pay(25)
+    result = stage.pay(25, again=True)
+    assert result.id or "unfinished" in result.said
+    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue"))
+    assert result.id
 
 
 def test_again_makes_no_second_order_beside_one_that_is_in_doubt(stage):
     stage.fail_to_pay(25)
     stage.chain.block()
     stage.let_minutes_pass(200)
-    assert not stage.pay(25).id and "in doubt" in stage.pay(25, again=True).said and len(stage.chain.posted) == 1
+    assert not stage.pay(25).id and "unfinished" in stage.pay(25, again=True).said and len(stage.chain.posted) == 1
 
 
 @only("gateways", 0)

@@ -212,6 +212,66 @@ def test_a_last_part_that_is_sent_again_in_halves_loses_no_account_though_it_lan
     assert [balance(node, each) for each in wallets] == [7, 7, 7]
 
 
+def test_a_correction_with_no_number_takes_in_no_part_of_the_wrong_snapshot(network, wallet):
+    node = network.public(flags=CHAIN)
+    head = {"snapshot": True, "since": 0} | named("09", "00")
+    node.take_block(9, accounts=[wallet.account(500)], more=True, **head)
+    node.take_block(9, **head)
+    right = Wallet()
+    assert node.post_block({"height": 9, "accounts": [right.account(7)]} | head).body["code"] == "missing-part"
+    node.take_block(9, accounts=[right.account(7)], part=1, **head)
+    assert (balance(node, wallet), balance(node, right)) == (0, 7)
+
+
+def test_a_snapshot_from_zeros_may_correct_just_its_since(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, accounts=[wallet.account(10**6)], **named("01", "00"))
+    [own] = node.accept([wallet.pay()])
+    head = {"snapshot": True, "accounts": [wallet.account(10**5, 1)]} | named("09", "00")
+    node.take_block(9, since=0, **head)
+    assert node.state(own) == "replaced"
+    node.take_block(9, since=8, **head)
+    assert node.state(own) != "replaced"
+
+
+def test_a_numbered_correction_may_be_just_the_old_last_part(network, wallet):
+    node, right = network.public(flags=CHAIN), Wallet()
+    last = {"snapshot": True, "since": 0, "accounts": [right.account(7)]} | named("09", "00")
+    node.take_block(9, **last | {"accounts": [wallet.account(500)], "more": True})
+    node.take_block(9, **last)
+    node.take_block(9, part=1, **last)
+    assert (balance(node, wallet), balance(node, right)) == (0, 7)
+    node.take_block(10, **named("0a", "09"))
+    node.kill()
+    node.start().take_block(9, part=1, **last)
+    assert node.status()["chain"]["height"] == 10
+
+
+@pytest.mark.parametrize("is_correction", [True, False])
+def test_parts_from_before_a_fork_join_only_what_adds_up_to_them(network, wallet, is_correction):
+    node, accounts = network.public(flags=CHAIN), [wallet.account(500), Wallet().account(7)]
+    head = {"height": 9, "snapshot": True, "since": 0} | named("09", "00")
+    node.take_block(accounts=accounts[:1], more=True, **head)
+    node.take_block(accounts=accounts[1:], **head)
+    node.take_block(**head | named("19", "00"))
+    answer = node.post_block(head | {"accounts": [Wallet().account(8)] if is_correction else accounts})
+    assert (answer.status, balance(node, wallet)) == ((409, 0) if is_correction else (204, 500))
+
+
+def test_a_repeat_in_any_split_changes_nothing_though_the_first_try_was_abandoned(network):
+    node, accounts = network.public(flags=CHAIN), [Wallet().account(7) for _ in range(4)]
+    head = {"snapshot": True, "since": 0} | named("09", "00")
+    node.take_block(9, accounts=accounts[:1], more=True, **head)
+    for order in "1230", "0123", "2031", "3102", "1230":
+        for number in order:
+            node.take_block(9, accounts=[accounts[int(number)]], more=number != order[-1], **head)
+        node.take_block(10, **named("0a", "09"))
+    for split in (2, 3):
+        node.take_block(9, accounts=accounts[:split], more=True, **head)
+        node.take_block(9, accounts=accounts[split:], **head)
+    assert node.status()["chain"]["height"] == 10
+
+
 def test_a_numbered_part_joins_no_snapshot_that_has_no_number(network, wallet):
     node = network.public(flags=CHAIN)
     head = {"snapshot": True, "since": 0} | named("09", "00")

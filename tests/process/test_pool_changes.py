@@ -180,3 +180,16 @@ def test_a_reader_notices_a_wiped_or_restored_pool_but_not_a_restart(lone, walle
     assert (resume(late).status, resume(late).body["code"]) == (409, "unknown-cursor")
     assert lone.request("GET", "/v1/pool?epoch=", headers=as_a_browser).status == 409
     assert resume(early).status == (200 if restored else 409)
+
+
+def test_a_reader_notices_a_new_pool_though_its_first_start_could_not_save_its_epoch(lone, wallet):
+    plant(lone, wallet.pay_many(2))
+    page = lone.get("/v1/pool?epoch=")
+    lone.stop()
+    for file in lone.data.glob("pool-*"):
+        file.unlink()
+    (lone.data / "epochs.new").mkdir()
+    plant(lone.start(), wallet.pay_many(5))
+    lone.stop()
+    (lone.data / "epochs.new").rmdir()
+    assert lone.start().request("GET", f"/v1/pool?after={page['next_after']}&epoch={page['epoch']}").status == 409

@@ -27,6 +27,14 @@ def pass_minutes(node, clock, minutes):
         node.take_block(node.status()["chain"]["height"] + 1, time=(clock.true_minute + minutes) * 60)
 
 
+def forget_the_first_blocks(node, clock):
+    """It takes 100 minutes."""
+    first = min(node.data.glob("ledger-blocks-*"))
+    for _ in range(40):
+        pass_minutes(node, clock, 100)
+    wait_for(lambda: pass_minutes(node, clock, 100) or not first.exists(), "the first blocks to go")
+
+
 def reset_ledger(node):
     node.stop()
     for file in node.data.glob("ledger-*"):
@@ -164,3 +172,21 @@ def test_a_late_block_of_payments_to_others_is_a_gap_only_for_a_newer_key(networ
     node.wait_ready().take_block(5, [*paid, nobodys], [wallet.account(10**5, 1)], time=(clock.true_minute + 9) * 60)
     gaps = wait_for(lambda: [event["ids"] for event in events(node) if event["type"] == "gap"], "the gap", 60)
     assert list(map(set, gaps)) == [set(map(tx_id, [nobodys, *paid] if new_key else [nobodys]))]
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(paying, clock, is_killed):
+    node, (own, sale, strangers, _), spent = paying
+    node.take_block(5, [own, sale, strangers], accounts=spent, time=clock.true_minute * 60)
+    forget_the_first_blocks(node, clock)
+    assert (told(node, sale)[-1], node.state(strangers)) == ("confirmed", "confirmed")
+    newcomer = Wallet()
+    node.take_block(9000, accounts=[newcomer.account(7)], snapshot=True, since=0, parent="00" * 32,
+                    time=(clock.true_minute + 100) * 60)
+    if is_killed:
+        node.kill(), node.start()
+    balances = [node.get("/v1/accounts/" + each["key"])["balance"] for each in [*spent, newcomer.account(0)]]
+    assert balances == [0, 0, 0, 7]
+    assert [event["reason"] for event in events(node) if event["type"] == "gap"] == ["ledger-reset"]
+    wait_for(lambda: "unsettled" in told(node, sale), "the confirmation to be taken back")
+    assert "confirmed" not in [state for state, _ in said(node, own, sale, strangers)]

@@ -1,6 +1,7 @@
 """A node starts whatever is damaged, and tells everybody what that has cost: src/store/repairs.hpp."""
 
 import os
+import re
 import shutil
 import threading
 import time
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from nodes import wait_for
+from nodes import ROOT, wait_for
 from old_folders import clock_at
 from payments import ids, tx_id
 from raw_peer import plant
@@ -88,6 +89,36 @@ def test_a_snapshot_is_whole_though_a_part_was_damaged_while_it_waited(lone, wal
     assert lone.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
 
 
+@pytest.mark.parametrize("has_label", [False, True])
+def test_a_node_starts_though_a_part_of_a_snapshot_and_its_spare_are_damaged(lone, wallet, has_label):
+    head, accounts = {"snapshot": True, "since": 0}, [wallet.account(500)]
+    lone.take_block(9, accounts=accounts, more=True, **head)
+    lone.stop()
+    damage_both(lambda path: path.write_bytes(path.read_bytes()[:-9 * has_label]), largest(lone, "ledger-part-"))
+    for _ in range(2):
+        assert refusal(lone.start().post_block({"height": 9} | head)) == (409, "missing-part")
+        lone.stop()
+    assert "told to send its snapshot again" in lone.log.read_text()
+    first, last = ({}, {}) if has_label else ({"part": 1}, {"part": 2})
+    lone.start().take_block(9, accounts=accounts, more=True, **head, **first)
+    lone.take_block(9, **head, **last)
+    assert lone.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
+    lone.stop()
+    for path in lone.data.glob(re.search(r"remove the (\S+) files", lone.log.read_text())[1]):
+        path.unlink()
+    lone.start().take_block(19, **head)
+
+
+def test_the_log_and_a_metric_show_that_the_spares_are_gone(network, tmp_path):
+    node = network.public(env=troubled(tmp_path, "ledger-spare"))
+    node.take_block(1)
+    assert "\nlarkspur_disk_spare_bytes 0\n" not in node.get("/metrics")
+    (tmp_path / "disk.full").touch()
+    node.take_block(2)
+    assert "\nlarkspur_disk_spare_bytes 0\n" in node.get("/metrics")
+    wait_for(lambda: "no room for spare files" in node.log.read_text(), "the warning")
+
+
 def test_a_backup_that_is_unpacked_over_newer_events_is_a_gap(lone, wallet, tmp_path):
     change(lone, add=[bytes([1]) * 32])
     cursor = lone.get(f"/v1/events?payee={SHOP.hex()}")["next_after"]
@@ -101,6 +132,16 @@ def test_a_backup_that_is_unpacked_over_newer_events_is_a_gap(lone, wallet, tmp_
     shutil.copytree(backup, lone.data, dirs_exist_ok=True)
     assert lone.start().request("GET", f"{WATCH}/events").status == 404
     assert lone.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"][0]["reason"] == "unknown-cursor"
+
+
+def test_the_guides_way_to_make_a_node_forget_its_watches_works(lone):
+    advice = re.search("To make a node forget them all.*", (ROOT / "docs/shops.md").read_text())[0]
+    change(lone, add=[SHOP])
+    lone.stop()
+    for prefix in re.findall("`(.*?)`", advice):
+        for path in lone.data.glob(f"{prefix}[0-9]*"):
+            path.unlink()
+    assert lone.start().request("GET", f"{WATCH}/events").status == 404
 
 
 def test_a_missing_file_of_events_and_an_empty_one_after_it_stop_no_start(lone):

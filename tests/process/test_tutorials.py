@@ -14,6 +14,11 @@ def test_a_tutorial_prints_what_its_page_shows(reader, tmp_path):
     follow(ROOT / f"docs/{reader}/tutorial.md", tmp_path, STRICT_COMPILER)
 
 
+def test_a_tutorial_does_not_wait_for_a_chain_that_failed_to_start(tmp_path):
+    with pytest.raises(AssertionError, match="JSONDecodeError"):
+        follow(ROOT / "docs/shops-and-wallets/tutorial.md", tmp_path, {"BASH_FUNC_larkspur-lab%%": "() { false; }"})
+
+
 def test_the_researchers_estimator_names_about_a_tenth_of_the_senders_and_nearly_all_without_the_stem(tmp_path):
     printed = follow(ROOT / "docs/research/tutorial.md", tmp_path)
     hit_rates = {name: float(rate) for name, rate in re.findall(r"^ +(mine\S*) +([\d.]+)%", printed, re.M)}

@@ -227,3 +227,19 @@ def test_a_browser_may_delete_a_watch(network):
     answer = node.request("OPTIONS", WATCH, headers={"Origin": origin, "Access-Control-Request-Method": "DELETE"})
     assert "DELETE" in answer.headers["Access-Control-Allow-Methods"]
     assert answer.headers["Access-Control-Allow-Origin"] == origin
+
+
+def test_a_page_of_a_restarted_open_ledger_is_watching_only_once_its_chain_has_spoken(network):
+    def is_watching():
+        return node.get(f"{WATCH}/events").get("watching")
+
+    node = network.home(network.public())
+    change(node)
+    wait_for(is_watching, "a page that needs no block")
+    node.take_block(1)
+    node.stop()
+    node.restart()
+    wait_for(lambda: node.status()["watching"], "its peer")
+    assert not is_watching()
+    node.take_block(1)
+    wait_for(is_watching, "a page")

@@ -1,5 +1,6 @@
 """A wrong clock gets no wrong answer from a real node whose blocks carry their time, even just after a start."""
 
+import json
 import time
 
 import pytest
@@ -9,6 +10,7 @@ from payments import tx_id
 from raw_peer import plant
 from test_chain_time import CHAIN, Chain, boot_at, restart_at
 from test_clock_jumps import WallClock
+from test_unpaid_sales import covered
 
 
 @pytest.fixture
@@ -57,6 +59,22 @@ def test_a_restart_with_a_fast_clock_goes_by_the_chains_time(node, wallet, clock
     assert final_answer(node, wallet.pay(minutes=50)) == "acknowledged"
     assert final_answer(node, wallet.pay()) == ("acknowledged" if blocks else None)
     assert final_answer(node, wallet.pay(minutes=200)) == "bad-expiry"
+
+
+def test_a_kill_just_after_the_third_block_keeps_the_chains_time(network, wallet, clock, chain):
+    node = chain.grow(network.public(flags=[*CHAIN, "--block-timeout", 600], env=clock.env))
+    node.kill()
+    clock.set(clock.true_minute - 30)
+    node.start()
+    assert final_answer(node, wallet.pay()) == "acknowledged"
+
+
+def test_a_boot_with_a_fast_clock_disowns_no_live_entry_whose_nonce_is_spent(node, wallet, clock):
+    [payment] = plant(node, [wallet.pay()])
+    wait_for(lambda: lookup(node, payment) == "seen", "the entry")
+    node.take_block(9, accounts=[wallet.account(10**6, 1)], time=int(time.time()), snapshot=True, since=8)
+    assert lookup(node, payment) == "seen"
+    assert lookup(boot_at(node, clock, 180), payment) == "ledger-behind"
 
 
 @pytest.mark.parametrize("blocks", [0, 2])
@@ -149,3 +167,67 @@ def test_a_fast_start_whose_chain_stays_away_beyond_the_probation_closes_no_pool
     chain.grow(start(node, clock, 0))
     assert node.status()["closed_minutes"] == 0
     assert {node.state(payment) for payment in payments} == {"seen"}
+
+
+def test_a_lookup_calls_nothing_missing_that_only_a_clock_in_doubt_hides(node, wallet, clock, chain):
+    def look_up(payment):
+        body = json.dumps({"ids": [tx_id(payment)]})
+        return node.request("POST", "/v1/transactions/lookup", body, {"Content-Type": "application/json"}).body
+
+    [payment], unknown = plant(node, [wallet.pay()]), wallet.pay()
+    boot_at(node, clock, 180)
+    assert lookup(node, payment) == "ledger-behind"
+    assert look_up(payment) == {"found": [payment.hex()], "missing": []}
+    assert look_up(unknown) == {"found": [], "missing": [tx_id(unknown)]}
+    chain.grow(node)
+    assert look_up(payment) == {"found": [payment.hex()], "missing": []}
+
+
+def test_a_node_that_goes_by_its_peers_time_answers_by_it_too(network, wallet, clock, chain):
+    hub = chain.grow(network.public(flags=CHAIN))
+    node = chain.grow(network.home(hub, flags=CHAIN, env=clock.env))
+    boot_at(node, clock, 180)
+    payment = wallet.pay(nonce=0)
+    wait_for(lambda: final_answer(node, payment) == "acknowledged", "the peer's time")
+    node.wait_holds([payment])
+    assert [entry["id"] for entry in node.get("/v1/pool/best?max_bytes=9999")["entries"]] == [tx_id(payment)]
+    assert node.status()["clock"].items() >= {"source": "peers", "in_doubt": True}.items()
+
+
+def test_at_ms_is_right_at_a_node_that_goes_by_its_peers_time(network, wallet, clock, chain):
+    hub = chain.grow(network.public(flags=CHAIN))
+    node = boot_at(chain.grow(network.home(hub, flags=CHAIN, env=clock.env)), clock, 180)
+    wait_for(lambda: node.status()["clock"]["source"] == "peers", "the peer's time")
+    node.wait_holds(hub.accept([wallet.pay()]))
+    assert abs(node.pool()[0]["at_ms"] / 1000 - time.time()) < 300
+
+
+@pytest.mark.parametrize("error, life, blocks", [(10, 7, 0), (10, 7, 3), (-20, 60, 0)])
+def test_a_sale_meets_its_rival_though_the_only_node_between_boots_with_a_wrong_clock(
+        network, wallet, clock, chain, error, life, blocks):
+    near = chain.grow(network.public(flags=CHAIN))
+    between = chain.grow(network.public(near, flags=CHAIN, env=clock.env))
+    far = chain.grow(network.public(between, flags=CHAIN))
+    between.stop()
+    [sale] = plant(near, [wallet.pay(nonce=0, minutes=life)])
+    [rival] = plant(far, [wallet.pay(nonce=0, minutes=life, amount=2)])
+    wait_for(lambda: covered(near, sale) and covered(far, rival), "both covers")
+    clock.boot()
+    clock.set(clock.true_minute + error)
+    chain.grow(between.start(), blocks)
+    wait_for(lambda: not covered(near, sale) and not covered(far, rival), "both covers to end")
+
+
+def test_a_sale_meets_its_rival_though_the_only_node_between_lacks_the_block_that_funded_them(network, wallet, chain):
+    no_funds = Chain(wallet)
+    no_funds.accounts = []
+    near = no_funds.grow(network.public(flags=CHAIN))
+    between = no_funds.grow(network.public(near, flags=CHAIN))
+    far = no_funds.grow(network.public(between, flags=CHAIN))
+    between.stop()
+    [sale] = plant(chain.grow(near), [wallet.pay(nonce=0)])
+    [rival] = plant(chain.grow(far), [wallet.pay(nonce=0, amount=2)])
+    wait_for(lambda: covered(near, sale) and covered(far, rival), "both covers")
+    between.start()
+    wait_for(lambda: not covered(near, sale) and not covered(far, rival), "both covers to end")
+    assert between.pool() == []

@@ -7,7 +7,8 @@ A case is a user who pays, retries, bumps and cancels while things go wrong. The
 - Each success was true when it was given, of the very payment that it names.
 - Once the faults end, retries and the wallet's own advice finish each order.
 
-An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms.
+An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms. The others'
+retries may add `again`.
 """
 
 import os
@@ -34,12 +35,14 @@ class Order:
     give_ups: int = 0
     ended: str | None = None  # an attempt after which it was signed anew. Giving that up must change nothing.
     may_be_cancelled: bool = False
+    has_had_again: bool = False
 
 
 class Case:
     def __init__(self, stage, seed):
         self.stage, self.chain, self.random, self.has_ids = stage, stage.chain, random.Random(seed), seed % 2 == 1
         self.orders, self.log, self.balancer = [], [], random.Random(f"balancer {seed}")
+        self.turns, self.agains = random.Random(f"turns {seed}"), random.Random(f"again {seed}")
 
     def play(self):
         calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
@@ -61,7 +64,7 @@ class Case:
         name = pick(["none"] * 3 + ["answers", "answers", "payments", "kill", "kill", "stale", "rival", "one", "one"])
         skew = pick([0] * 8 + [-10, 3])  # minutes, of the wallet's clock
         stage.wallet.clock.set(chain.minute + skew)
-        stage.set_all(says_unknown=pick([False, True]))
+        stage.set_all(says_unknown=pick([False, True]), takes_turns=self.turns.random() < 0.2)
         changes = {}
         if name == "answers" and not has_gateways and self.balancer.random() < 0.3:
             name = "balancer"
@@ -103,7 +106,17 @@ class Case:
 
     def retry(self, **options):
         order = self.any_order()
-        self.pay(order, **options, give_up=self.random.random() < 0.5 and order.ended)
+        give_up = self.random.random() < 0.5 and order.ended
+        if not (order.id or order.advised or order.may_be_cancelled) and self.agains.random() < 0.5:
+            self.pay_with_again(order, **options)
+        else:
+            self.pay(order, **options, give_up=give_up)
+
+    def pay_with_again(self, order, **options):
+        """The call may be this order's retry or a second order, so it is judged as both."""
+        plain = {each.id for each in self.chain.posted.values() if not order.has_had_again}
+        order.has_had_again = True
+        assert self.pay(order, **options, again=True).id not in plain or order.advised, "`again` was ignored"
 
     def two_at_once(self, **_):
         first = self.any_order()

@@ -84,7 +84,9 @@ struct ProxiedNode : Watched {
   bool failures_hang = false;  // until the visit's time runs out
   Duration circuit_takes{};    // the proxy builds one at a time
   Time proxy_free_at = kLongAgo;
-  Duration circuit_lag{};  // each takes this much more, in no queue
+  Duration circuit_lag{};    // each takes this much more, in no queue
+  Duration payment_takes{};  // on the upload, which sends visits in turn
+  Time upload_free_at = kLongAgo;
 
   std::unique_ptr<ProxiedPayments> own;
   std::vector<Visited> visits;
@@ -136,7 +138,9 @@ struct ProxiedNode : Watched {
       proxy_free_at = std::max(proxy_free_at, network.time()) + circuit_takes;
     const Time turn = std::max(proxy_free_at, network.time());
     if (is_new) circuit->second = turn + circuit_lag;
-    Time ends = std::max(turn, circuit->second) + visit_takes;
+    if (upload_free_at < timeout)
+      upload_free_at = std::max(upload_free_at, network.time()) + payment_takes * std::ssize(seen.ids);
+    Time ends = std::max({turn, circuit->second, upload_free_at}) + visit_takes;
     if (ends > timeout || (failures_hang && !result)) {
       ends = timeout;
       result = tl::unexpected(VisitFailure::kNoAnswer);

@@ -140,6 +140,118 @@ TEST(ProxiedPayments, AKeyThatSendsFiftyASecondKeepsItsCircuitsAndSharesVisits) 
   for (const RawTx& raw : payments(kFirst, 500 - kFirst)) ASSERT_EQ(world.carrying(raw).size(), 2 * kRoutes);
 }
 
+// One key at a time pays fifty times a second for 40 s. Each payment comes back once it has been handed over.
+struct BusyKey {
+  void pay() {
+    std::map<TxId, std::pair<RawTx, Time>> waiting;
+    std::uint64_t nonce = 0;
+    for (Duration at{}; at < 70s; at += 20ms) {
+      if (at < 40s) {
+        const RawTx raw = make({.nonce = nonce % 900, .payer = 1 + nonce / 900});  // within a payer's cap
+        const bool taken = world.submit(raw) == "after-sync";
+        if (taken) waiting.emplace(raw.id(), std::pair(raw, world.network.time()));
+        taken ? ++nonce : ++refused;
+      }
+      world.run(20ms);
+      std::erase_if(waiting, [&](const auto& each) {
+        longest = std::max(longest, world.network.time() - each.second.second);
+        const auto handed = world.handed_over.find(each.first);
+        const bool is_back = handed != world.handed_over.end() && handed->second <= world.network.time();
+        if (is_back) world.bring_back(each.second.first);
+        return is_back;
+      });
+    }
+  }
+
+  ProxiedNode world;
+  std::size_t refused = 0;
+  Duration longest{};
+};
+
+TEST(ProxiedPayments, WalletsAreRefusedWhileTheUploadIsTooThinAndTheOthersAreInTime) {
+  for (const Duration payment_takes : {1800us, 2400us, 3500us, 5000us}) {
+    BusyKey key;
+    key.world.payment_takes = payment_takes;
+    key.pay();
+    EXPECT_GT(key.refused, 0);
+    EXPECT_LT(key.refused, 1000);
+    EXPECT_LT(key.longest, 10s) << payment_takes.count();
+  }
+}
+
+TEST(ProxiedPayments, APauseOfTheProxyLeavesNoPaceThatHoldsABatchUp) {
+  ProxiedNode world;
+  auto pay = [&, count = std::uint64_t{0}]() mutable {
+    const RawTx raw = make({.nonce = count / 10, .payer = 1 + count % 10});
+    ++count;
+    return world.submit(raw) == "after-sync" ? std::optional(raw.id()) : std::nullopt;
+  };
+  const Time resumes = world.network.time() + 13500ms;
+  for (Duration at{}; at < 17s; at += 50ms) {
+    const Duration paused_for = at >= 10s ? resumes - world.network.time() : Duration{};
+    world.visit_takes = 100ms + std::max(paused_for, Duration{});
+    pay();
+    world.run(50ms);
+  }
+  std::vector<TxId> batch;
+  while (batch.size() < 4000) batch.push_back(pay().value());
+  const Time due = world.network.time() + 2s;
+  world.run(2s);
+  for (const TxId& id : batch) ASSERT_TRUE(world.handed_over.contains(id) && world.handed_over[id] <= due);
+}
+
+TEST(KnownIssue, ASuddenLoadThroughTorIsInTimeOnAFarTooThinUpload) {
+  BusyKey key;
+  key.world.payment_takes = 10ms;
+  key.pay();
+  EXPECT_LT(key.longest, 30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(key.longest, 10s), "");
+}
+
+TEST(ProxiedPayments, ABusyKeyIsNotRefusedForAProxysOwnDelay) {
+  for (const Duration delay : {500ms, 2500ms, 5000ms}) {
+    BusyKey key;
+    key.world.visit_takes = delay;
+    key.world.run(20s);
+    key.pay();
+    EXPECT_EQ(key.refused, 0) << delay.count();
+  }
+}
+
+TEST(KnownIssue, ABusyKeyIsNotRefusedWhenTheProxysOwnDelayLeaps) {
+  BusyKey key;
+  key.world.visit_takes = 5s;
+  key.pay();
+  EXPECT_LT(key.longest, 10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key.refused, 0), "");
+}
+
+TEST(KnownIssue, APaymentThroughTorFollowsABlockThatItsRecipientsGetVeryLate) {
+  ProxiedNode world;
+  world.submit(payment(0));
+  world.run(17s);
+  world.visits.clear();
+  world.run(9s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.carrying(payment(0)).empty()), "");
+}
+
+TEST(KnownIssue, TwoSeedsOfThreeGiveASenderRecipientsThatOutlastThem) {
+  ProxiedNode world;
+  std::size_t seeds_away = 1;
+  world.fails = [&](const Destination& to) -> std::optional<VisitFailure> {
+    const auto* seed = std::get_if<SeedIndex>(&to);
+    if (seed == nullptr || static_cast<std::size_t>(*seed) >= seeds_away) return std::nullopt;
+    return VisitFailure::kNoAnswer;
+  };
+  world.recipients.clear();
+  world.restart_all();
+  world.run(15s);
+  seeds_away = ProxiedNode::kSeeds;
+  ASSERT_EQ(world.submit(payment(0)), "after-sync");
+  world.run(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.handed_over.contains(payment(0).id())), "");
+}
+
 TEST(ProxiedPayments, ABurstIsSplitIntoVisitsThatLeaveAtOnce) {
   ProxiedNode world;
   for (const RawTx& raw : payments(0, 600)) world.submit(raw);
@@ -663,7 +775,7 @@ TEST(ProxyQueue, TheWindowReopensThoughMostVisitsAreOvertaken) {
   EXPECT_LT(queue.spare_at(), now + 100ms);
 }
 
-TEST(KnownIssue, AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow) {
+TEST(ProxiedPayments, AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow) {
   Payers payers;
   ProxiedNode& world = payers.world;
   world.circuit_lag = 3700ms;
@@ -673,7 +785,7 @@ TEST(KnownIssue, AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow) {
   payers.pay_for(200ms, 200ms);
   world.fails = [](auto) { return std::nullopt; };
   payers.pay_for(15s, 200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(payers.longest, 10s), "");
+  EXPECT_LT(payers.longest, 10s);
 }
 
 // The proxy builds 30 circuits a second, and first tries take 24 of those.

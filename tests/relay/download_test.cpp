@@ -8,7 +8,7 @@ namespace {
 
 // The leaf's line brings about 400 payments a second.
 struct ThinStar : Star {
-  ThinStar() {
+  explicit ThinStar(std::size_t size = tuning::kOutboundLinks) : Star(home(), size) {
     for (TestLink* feed : feeds) feed->back.line = &download;
     load(2s, 100);
   }
@@ -63,6 +63,23 @@ TEST(ThinDownload, MakesNoOwnPaymentLeaveTwice) {
   for (const RawTx& raw : own) {
     EXPECT_EQ(stemmed_to(star.feeds, raw).size(), 1);
     for (const TestLink* feed : star.feeds) EXPECT_FALSE(feed->out.fluffed(raw));
+  }
+}
+
+// Its hop is among the three peers that offer it everything. If one of those is mute, it asks the second hop.
+TEST(ThinDownload, ThatLastsForLongerThanTwoNodesAreBelievedMakesNoSenderLaunch) {
+  for (const bool one_is_mute : {false, true}) {
+    ThinStar star(3);
+    star.download.bytes_per_second /= 3;
+    star.load(10s, 300);
+    const RawTx own = payment(1'000'000);
+    ASSERT_TRUE(star.network.submit(star.leaf, own));
+    star.network.run(5ms);
+    const TestLink* hop = stemmed_to(star.feeds, own).at(0);
+    if (one_is_mute) star.feeds.at(hop == star.feeds.front() ? 1 : 0)->back.tamper = lose<wire::Offer>;
+    star.load(tuning::kPromisedCatchUp + 1s, 300);
+    EXPECT_EQ(stemmed_to(star.feeds, own).size() > 1, one_is_mute);
+    for (const TestLink* feed : star.feeds) EXPECT_FALSE(feed->out.fluffed(own));
   }
 }
 

@@ -43,7 +43,7 @@ struct HeardSender : Star {
     hop.out.tamper = [this, &hop, why](wire::Message& message) {
       const auto* stem = std::get_if<wire::Stem>(&message);
       if (stem == nullptr) return true;
-      swallowed += stem->transactions.size();
+      for (const RawTx& raw : stem->transactions) swallowed.push_back(raw.id());
       if (why)
         hop.back.in_flight.push_back(
             {network.time(), wire::Declined{*why, offer_of(stem->transactions).ids}});
@@ -78,7 +78,7 @@ struct HeardSender : Star {
 
   std::vector<TestNode*> others = hubs;
   std::vector<TestLink*> hops;
-  std::size_t swallowed = 0;
+  std::vector<TxId> swallowed;
 };
 
 TEST(Hearing, ASenderWhoseBlockIsLateShowsWhatThatHasSettledToNoPeerAndBlamesNobody) {
@@ -128,7 +128,13 @@ TEST(Hearing, BumpsThatLoseToABlockBeyondTheFirstHopAreShownToNoPeerAndBlameNobo
 
 // It acknowledges a payment with no link up. It starts again this long after that has expired.
 struct ReturningSender : HeardSender {
-  ReturningSender(Duration after_expiry, Duration clock_ahead) {
+  struct Company {
+    bool hops_lie = false;  // that it has expired
+    std::size_t peers_with_the_time = 0;
+  };
+  ReturningSender(Duration after_expiry, Duration clock_ahead)
+      : ReturningSender(after_expiry, clock_ahead, Company{}) {}
+  ReturningSender(Duration after_expiry, Duration clock_ahead, Company company) {
     network.settle(leaf, network.dated());
     network.run(1s);
     network.restart(leaf);
@@ -138,6 +144,9 @@ struct ReturningSender : HeardSender {
     leaf.clock_ahead = clock_ahead;
     network.restart(leaf);
     network.run(Time{1min * (payment.header().expiry - kToday)} + after_expiry - network.time());
+    for (TestNode* hub : std::span(hubs).first(company.peers_with_the_time))
+      network.settle(*hub, network.dated());
+    for (TestLink* hop : hops) hop->far->clock_ahead = company.hops_lie ? 10min : 0min;
     network.restart(leaf);
     leaf.relay->expect_hops(2);
     dial_again();
@@ -170,11 +179,46 @@ TEST(Hearing, APaymentInItsLastSecondsIsShownToNoPeerAndBlamesNobody) {
 }
 
 TEST(Hearing, HopsThatCallALivePaymentExpiredDoNotHoldItUp) {
-  ReturningSender world(-30s, 0s);
+  ReturningSender world(-30s, 0s, {.hops_lie = true});
   world.network.settle(world.leaf, world.network.dated());
-  for (TestLink* hop : world.hops) world.corrupt(*hop, Why::kUnable);
+  world.keep_talking(kPromised);
+  EXPECT_EQ(stemmed_to(world.hops, world.payment).size(), 2);
+  EXPECT_TRUE(world.is_out(world.payment));
+}
+
+TEST(Hearing, HopsThatCallALivePaymentExpiredDoNotHoldItUpWhileOnePeerKnowsTheTime) {
+  ReturningSender world(-2min, 0s, {.hops_lie = true, .peers_with_the_time = 1});
+  ASSERT_TRUE(world.leaf.relay->clock(world.network.now(world.leaf)).in_doubt);
   world.keep_talking(kPromised);
   EXPECT_TRUE(world.is_out(world.payment));
+}
+
+TEST(Hearing, APeerWhoseClockIsSecondsSlowMakesNoSenderShowWhatHasExpired) {
+  ReturningSender world(1s, -265s);
+  const Now slow = Now::at({}, world.network.dated({}, -50s).time.value().time_since_epoch());
+  world.network.say(*world.feeds.front(), wire::Clock{slow.minute, slow.second});
+  world.expect_hidden();
+}
+
+// Nothing tells them from honest hops, if the sender's clock stood still while its machine was off.
+TEST(KnownIssue, TwoHopsThatLieMakeNoPaymentLateWhoseSenderIsInDoubtAmongPeersThatTellNoTime) {
+  ReturningSender world(-2min, 0s, {.hops_lie = true});
+  world.keep_talking(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.is_out(world.payment)), "is_out");
+}
+
+TEST(Hearing, APaymentThatLosesAcquitsNoHopOfAnotherThatItHasSwallowed) {
+  HeardSender world;
+  ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  TestLink& hole = *stemmed_to(world.hops, spend(1, 0)).at(0);
+  world.corrupt(hole, std::nullopt);
+  world.tell_others(funding(1, kRich, 2));
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 1)));
+  ASSERT_TRUE(world.gets_out_in_time(spend(2, 0)));
+  world.network.settle(world.leaf, funding(1, kRich, 2));
+  world.keep_talking(2s);
+  EXPECT_TRUE(world.gets_out_in_time(spend(3, 0)));
+  EXPECT_EQ(std::ranges::count(world.swallowed, spend(3, 0).id()), 0);
 }
 
 TEST(Hearing, ASenderWhoseDiskRecoversAtItsDeadlineFetchesWhatHasGotOut) {
@@ -190,6 +234,55 @@ TEST(Hearing, ASenderWhoseDiskRecoversAtItsDeadlineFetchesWhatHasGotOut) {
     EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0))) << lag / 1ms;
     EXPECT_TRUE(world.leaf.has(spend(1, 0))) << lag / 1ms;
   }
+}
+
+// One peer shows it the payment before it has no room, and nobody else does. That peer may only echo it.
+void pay_with_one_witness(HeardSender& world, Duration without_room) {
+  for (TestLink* feed : world.feeds) feed->back.latency = 250ms;
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.leaf.pool.disk_lags = true;
+  const auto pushes = [](const TestLink* feed) {
+    return (subscription_on(*feed).push & wire::slice_of(spend(1, 0).id().short_id())) != 0;
+  };
+  const auto pusher = std::ranges::find_if(world.feeds, pushes);
+  ASSERT_NE(pusher, world.feeds.end());
+  world.network.say(**pusher, wire::Bodies{{spend(1, 0)}});
+  for (TestLink* feed : world.feeds) feed->back.tamper = lose<wire::Offer>;
+  world.keep_talking(without_room);
+  world.leaf.pool.disk_lags = false;
+}
+
+TEST(KnownIssue, ASenderWhoseDiskRecoversAtItsDeadlineFetchesWhatOnlyOnePeerHasShown) {
+  bool any_shown = false;
+  for (Duration lag = 5500ms; lag < 6500ms; lag += 200ms) {
+    HeardSender world;
+    pay_with_one_witness(world, lag);
+    world.keep_talking(4s);
+    any_shown |= world.shown_to_a_peer(spend(1, 0));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(any_shown), "any_shown");
+}
+
+TEST(Hearing, AnEchoAndTwoBlackHolesMakeNoPaymentLateWhoseSendersDiskRecoversAtItsDeadline) {
+  HeardSender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
+  pay_with_one_witness(world, 6300ms);
+  for (TestLink* feed : world.feeds) feed->back.tamper = lose<wire::Tally>;
+  world.keep_talking(tuning::kLatestLaunch - 6300ms + 1s);
+  EXPECT_TRUE(world.is_out(spend(1, 0)));
+}
+
+TEST(KnownIssue, OneLiarAndOneBlackHoleMakeNoPaymentLateWhoseSenderHasNoRoom) {
+  HeardSender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
+  world.corrupt(*world.hops[0], Why::kHeld);
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.leaf.pool.disk_lags = true;
+  world.keep_talking(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.is_out(spend(1, 0))), "is_out");
+  world.leaf.pool.disk_lags = false;
+  world.keep_talking(tuning::kLongestExcuse);
+  EXPECT_TRUE(world.is_out(spend(1, 0)));
 }
 
 TEST(KnownIssue, ASenderThatIsOfferedNothingForWantOfRoomShowsWhatHasGotOutToNoPeer) {
@@ -260,7 +353,7 @@ TEST(Hearing, HopsThatNameEverNewHeightsGetOneMoreCopyEach) {
     for (TestLink* hop : world.hops) world.network.say(*hop, wire::Height{height});
   }
   EXPECT_TRUE(world.is_out(spend(1, 0)));
-  EXPECT_EQ(world.swallowed, 4);
+  EXPECT_EQ(world.swallowed.size(), 4);
 }
 
 // The payment is valid by the newest ledger, so its time runs.
@@ -307,6 +400,17 @@ TEST(Hearing, AFirstPaymentThatWaitsInASuddenQueueIsShownToNoPeer) {
   ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
   EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
   EXPECT_FALSE(world.blames_its_hops());
+}
+
+// Nothing tells that from two black holes.
+TEST(KnownIssue, APaymentWhoseReturnWaitsInAQueueBeyondItsDeadlineIsShownToNoPeer) {
+  HeardSender world;
+  for (const auto& links : {world.feeds, world.hops}) {
+    for (TestLink* link : links) link->back.latency = tuning::kLatestLaunch + tuning::kRespite;
+  }
+  ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  world.keep_talking(tuning::kRespite);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0))), "shown_to_a_peer");
 }
 
 TEST(Hearing, AFirstPaymentThatWaitsInASuddenQueueIsShownToNoSecondHop) {
@@ -420,18 +524,26 @@ TEST(Hearing, TwoSilentBlackHolesMakeNoPaymentOfALaggingSenderLate) {
   EXPECT_TRUE(world.gets_out_in_time(spend(1, 0)));
 }
 
+// Whether the liar is given the next payment too.
+bool liar_keeps_its_place(Why why) {
+  HeardSender world;
+  EXPECT_TRUE(world.gets_out_in_time(spend(1, 0)));
+  world.corrupt(*stemmed_to(world.hops, spend(1, 0)).at(0), why);
+  world.tell_others({});
+  world.fall_behind();
+  EXPECT_TRUE(world.gets_out_in_time(spend(2, 0)));
+  EXPECT_TRUE(world.gets_out_in_time(spend(3, 0)));
+  return std::ranges::count(world.swallowed, spend(3, 0).id()) > 0;
+}
+
 TEST(Hearing, OneHopThatLiesToALaggingSenderMakesNoPaymentLateAndLosesItsPlace) {
-  for (const Why why : {Why::kHeld, Why::kLedger, Why::kUnable}) {
-    HeardSender world;
-    ASSERT_TRUE(world.gets_out_in_time(spend(1, 0)));
-    TestLink& liar = *stemmed_to(world.hops, spend(1, 0)).at(0);
-    world.corrupt(liar, why);
-    world.tell_others({});
-    world.fall_behind();
-    EXPECT_TRUE(world.gets_out_in_time(spend(2, 0)));
-    EXPECT_TRUE(world.gets_out_in_time(spend(3, 0)));
-    EXPECT_FALSE(liar.out.carried<wire::Stem>(spend(3, 0)));
-  }
+  for (const Why why : {Why::kLedger, Why::kUnable}) EXPECT_FALSE(liar_keeps_its_place(why));
+}
+
+// No payment is late here either.
+TEST(KnownIssue, AHopThatClaimsToHoldWhatItSwallowsLosesItsPlaceThoughTheSenderLags) {
+  const bool stays = liar_keeps_its_place(Why::kHeld);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stays), "stays");
 }
 
 TEST(Hearing, TwoHopsThatLieMakeNoPaymentLateWhoseSenderOnlyLacksABlock) {

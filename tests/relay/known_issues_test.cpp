@@ -39,6 +39,21 @@ TEST(KnownIssue, GapsAreInTimeAfterALongAbsenceThoughNoPeerGivesListings) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), kMissed), "shop.gaps");
 }
 
+// The backlog takes the line 29 s.
+TEST(KnownIssue, AGapIsInTimeBehindABacklogThatNearlyFillsAThinLine) {
+  TestNetwork network;
+  const auto backlog = payments(1, 2900);
+  TestNode& shop = network.add(home());
+  Line line{.bytes_per_second = 30'000};
+  for (int count = 0; count < 3; ++count)
+    network.dial(shop, network.add(listening(), backlog)).back.line = &line;
+  confirm(network, {&shop}, {payment(backlog.size() + 1)});
+  network.run(kReturn);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 1U), "shop.gaps");
+  network.run(5s);
+  EXPECT_EQ(shop.gaps.size(), 1U);
+}
+
 TEST(KnownIssue, PeersThatFeignLagGetNoWalletRefused) {
   const auto refused_beside = [](std::size_t liars) {
     Star star(home(), 4);

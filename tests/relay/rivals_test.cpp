@@ -114,9 +114,10 @@ TEST_F(NoSilentRival, WhenForgeriesInThePayersNameAwaitTheSameBlock) {
   }
   pay_both_ends(spends(1, 0, 2), {spend(1, 0), spend(1, 1, 1)});
   network.run(kSettle);
-  ASSERT_FALSE(no_rival_is_covered());
+  ASSERT_FALSE(middle.has(rivals[0]) || middle.has(rivals[1]));
   network.settle(middle, funding(1, 2000));
   network.run(kPromised);
+  EXPECT_TRUE(std::ranges::all_of(all, [&](const TestNode* node) { return node->has(rivals); }));
   EXPECT_TRUE(no_rival_is_covered());
 }
 

@@ -194,6 +194,8 @@ class TestNetwork {
   void run(Duration duration) {
     run_until([] { return false; }, duration);
   }
+  // Time passes, and no node runs.
+  void freeze(Duration duration) { time_ += duration; }
   bool run_until(const std::function<bool()>& done, Duration most) {
     for (const Time end = time_ + most; time_ < end && !done();) step();
     return done();

@@ -165,7 +165,7 @@ class Day:
                 post = self.posts[block.hash] | {"catching_up": block is not tip}
             status, answer = await self.ask(node, "/v1/chain/blocks", post, headers)
             self.note("post", node, height=block.height, since=post.get("since"), status=status,
-                      code=answer.get("code"))
+                      code=answer.get("code"), catching_up=block is not tip)
             if status != 204:
                 return
             given.append(block)

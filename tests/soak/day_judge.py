@@ -3,6 +3,8 @@ import collections
 import json
 import math
 import sys
+from bisect import bisect_left
+from operator import attrgetter
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -32,6 +34,7 @@ class Judge:
         self.read_faults()
         self.pools = {node: {id: at for page in self.lines["pool", node] for _, id, at in page.entries}
                       for node in self.nodes}
+        self.taken = {node: [post for post in self.lines["post", node] if post.status == 204] for node in self.nodes}
 
     def read_chain(self):
         branch, self.listings = [], collections.defaultdict(list)
@@ -60,6 +63,28 @@ class Judge:
                 break
             start = max(start, fault.until)
         return start + wait
+
+    def due_in_pool(self, pay, node):
+        """Promise 2 ends for what the chain has settled. A node that returns must still fetch that, given its block."""
+        wait = REACH + self.grace
+        due, block = self.deadline(pay.at, node, pay.node, wait=wait), self.confirmed.get(pay.id)
+        if block is None or block.at > due - wait:
+            return due
+        posts = self.taken[node]
+        first = bisect_left(posts, block.at, key=attrgetter("at"))
+        given = next((post.at for post in posts[first:] if post.height >= block.height), math.inf)
+        return max(due, self.deadline(given, node, wait=wait))
+
+    def side_of(self, node, start, end):
+        """A partition counts as lasting until promise 2's deadline after its heal."""
+        cuts = [cut.nodes for cut in self.lines["fault"]
+                if cut.what == "cut" and cut.at <= end and start <= cut.until + REACH + self.grace]
+        return [other for other in self.nodes if all((other in cut) == (node in cut) for cut in cuts)]
+
+    def is_catching_up(self, node, at):
+        """The chain's software may take as long as it likes, and until it is done no node may be `watching`."""
+        posts = self.taken[node]
+        return posts[bisect_left(posts, at, key=attrgetter("at")) - 1].catching_up
 
     def owed_until(self, pay):
         """A block that lists the payment ends nothing, but one that lists a rival does."""
@@ -122,7 +147,7 @@ class Judge:
                 came = self.pools[node].get(pay.id, math.inf)
                 if came <= pay.at + 10:
                     continue
-                due = self.deadline(pay.at, node, pay.node, wait=REACH + self.grace)
+                due = self.due_in_pool(pay, node)
                 promise = "R6, R10 late" if came < math.inf else "B1, R3, R6 it never came"
                 if came <= due and all(self.calm(each, pay.sent - REACH, came) for each in (node, pay.node)):
                     due, promise = pay.at + 10 + self.grace, "R4 late"  # 99% of seven nodes are all of them
@@ -148,7 +173,7 @@ class Judge:
                                 node, at, lacked)
             elif pay := self.payments.get(id):
                 self.demand((kind == "seen") != (id in verdicts) and pay.to in payees, "S17 seen once, first", *where)
-                self.demand(self.is_true(event, pay, at), f"S20 to S22, S12 a false {kind}", *where)
+                self.demand(self.is_true(node, event, pay, at), f"S20 to S22, S12 a false {kind}", *where)
                 said = verdicts.get(id, {}).get("type")
                 follows = {"covered": id not in covered and said in ("seen", "unsettled"), "uncovered": id in covered,
                            "safe": id in covered, "unsettled": said not in ("seen", "unsettled")}
@@ -178,7 +203,7 @@ class Judge:
         return any(self.pools[peer].get(id, math.inf) < at - REACH and self.calm(peer, at - REACH, at)
                    for peer in self.nodes if peer.startswith("public"))
 
-    def is_true(self, event, pay, at):
+    def is_true(self, node, event, pay, at):
         rivals = [self.payments[id] for id in self.spends[pay.spend] if id != pay.id]
         match event["type"]:
             case "confirmed":
@@ -191,7 +216,8 @@ class Judge:
             case "conflict":
                 return bool(rivals)
             case "safe":
-                return not any(sum(pool.get(rival.id, math.inf) < at - 10 for pool in self.pools.values()) >= 5
+                pools = [self.pools[each] for each in self.side_of(node, at - 10, at)]
+                return not any(sum(pool.get(rival.id, math.inf) < at - 10 for pool in pools) > len(pools) / 2
                                for rival in rivals if rival.expiry > at)
         return True
 
@@ -207,7 +233,11 @@ class Judge:
             self.demand(event["hash"] == block.hash or event["height"] in self.snapshots, "S11 a stale block", *where)
         else:
             heights = {height for height, since in self.snapshots.items() if since < block.height <= height}
-            self.demand(missed & (heights | {block.height}), f"S8, S9 a paid sale stays {said}, with no gap", *where)
+            # A gap that names the sale excuses it only if the node was not following it.
+            is_followed = event and max(block.at, event["at_ms"] / 1000) <= pay.expiry + 2 * HOUR
+            named = set() if is_followed else {pay.id}
+            self.demand(missed & (heights | {block.height} | named),
+                        f"S8, S9 a paid sale stays {said}, with no gap", *where)
 
     def check_shops(self):
         for node, stream in {(page.node, page.stream) for page in self.lines["events"]}:
@@ -252,7 +282,8 @@ class Judge:
             well = self.begin
             for status in self.lines["status", node]:
                 halted = any(halt.at <= status.at <= halt.until for halt in self.lines["halt"])
-                if status.watching or halted or not self.calm(node, well, status.at):
+                lacks_blocks = halted or self.is_catching_up(node, status.at)
+                if status.watching or lacks_blocks or not self.calm(node, well, status.at):
                     well = status.at
                 self.demand(status.at - well < MINUTE + self.grace, "A13 not watching", node, status.at, status)
             for line in (self.folder / f"{node}.log").read_text().splitlines():

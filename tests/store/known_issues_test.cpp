@@ -3,7 +3,10 @@
 #include <gtest/gtest-spi.h>
 
 #include "relay/admission/agreed_clock.hpp"
+#include "store/disk/own_files.hpp"
 #include "store/migrations/old_ledger.hpp"
+#include "store/migrations/to_records.hpp"
+#include "tests/store/busy_shop.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 #include "tests/store/running_pool.hpp"
@@ -77,6 +80,97 @@ TEST(KnownIssue, AnUpgradeTakesBackWhatAMissedForkHadConfirmed) {
   migrate_ledger_blocks({larkspur_chain(), folder, 1, loss});
   const RunningPool node(folder);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.ledger.confirmed(paid)), "confirmed");
+}
+
+// Its checkpoint has the sale, with no sender. The `seen` event and the pool's entry have gone.
+TEST(KnownIssue, ASaleOfTheFirstReleaseIsReplacedThoughItsSeenEventHadGone) {
+  FragileFolder folder;
+  const Transaction sale = make({.expiry = 100, .payer = 9, .payee = 1});
+  const std::uint64_t none = 0;
+  RecordFile old = RecordFile::draft(folder, "events-0");
+  old.add(Bytes{0}, encode_fields(PublicKey{1}, std::uint64_t{2}, none));
+  old.add(Bytes{1}, encode_fields(sale.id(), none, none, sale.expiry(), std::uint16_t{0}, std::uint16_t{4}));
+  old.sync();
+  MigrationLoss loss;
+  migrate_to_records({larkspur_chain(), folder, 1, loss});
+  RunningStore node(folder, {}, /*started_at=*/110);
+  ASSERT_TRUE(node.take({.height = 1}));
+  ASSERT_EQ(node.state(sale.id()), "expired");
+  ASSERT_TRUE(node.take({.height = 2, .accounts = {{sale.sender(), Account{.next_nonce = 1}}}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.state(sale.id()), "replaced"), "expired");
+}
+
+// A shop's node has had a payment to somebody else, which a block lists once the pool has deleted it.
+class KnownIssueOfAPaymentToOthers : public testing::Test {
+ protected:
+  KnownIssueOfAPaymentToOthers() {
+    shop->follow(1);
+    shop->pool.append(payment, false);
+    EXPECT_TRUE(shop->take({.height = 1}) && shop->catch_up());
+  }
+  void fill_disk() {
+    folder.create("filler")->write(0, Bytes(1'000'000));
+    folder.set_capacity(folder.total_size() + 50'000);
+    shop->pool.measure_disk_soon();
+    ASSERT_TRUE(eventually([&] { return !shop->pool.takes_confirmed(); }));
+  }
+  void delete_it() {
+    shop->pool.expire(shop->minute = 120);
+    ASSERT_TRUE(
+        eventually([&] { return shop->catch_up() && !folder.open("pool-segment-00000000000000000000"); }));
+  }
+  std::size_t gaps_after_a_restart() {
+    shop.reset();
+    folder.set_capacity(SIZE_MAX);
+    shop.emplace(folder, kPlentyKept).minute = 120;
+    EXPECT_TRUE(shop->take({.height = 9, .confirmed = {payment.id()}, .since = 0}));
+    shop->events.missed(9, payment.id());
+    EXPECT_TRUE(shop->catch_up());
+    return std::ranges::count_if(shop->events.page(0, {}, SIZE_MAX).events,
+                                 [](const LoggedEvent& each) { return each.event.count > 0; });
+  }
+
+  const Transaction payment = make({.expiry = 100, .payee = 2});
+  FragileFolder folder;
+  std::optional<BusyShop> shop{std::in_place, folder, kPlentyKept};
+};
+using APaymentToOthers = KnownIssueOfAPaymentToOthers;
+
+TEST_F(APaymentToOthers, IsNoGapThoughItWasDeletedOnAFullDisk) {
+  fill_disk();
+  delete_it();
+  folder.set_capacity(SIZE_MAX);
+  ASSERT_TRUE(eventually([&] { return shop->pool.takes_confirmed() && shop->catch_up(); }));
+  EXPECT_EQ(gaps_after_a_restart(), 0U);
+}
+
+TEST_F(KnownIssueOfAPaymentToOthers, IsNoGapThoughTheDiskStayedFullUntilARestart) {
+  fill_disk();
+  delete_it();
+  const std::size_t gaps = gaps_after_a_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps, 0U), "gaps");
+}
+
+TEST_F(KnownIssueOfAPaymentToOthers, IsNoGapAfterAResetOfTheLedger) {
+  ASSERT_TRUE(shop->take({.height = 2, .confirmed = {payment.id()}}));
+  delete_it();
+  shop.reset();
+  for (const std::string& name : data_files(folder, "ledger-")) folder.remove(name);
+  const std::size_t gaps = gaps_after_a_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps, 0U), "gaps");
+}
+
+TEST(KnownIssue, AFastClockOnAFullDiskDoesNotCloseThePool) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/50);
+    while (node.pool.end() < 100) node.pool.append(make({.serial = node.pool.end(), .expiry = 100}), false);
+    node.pool.remember({.minute = 50, .dated = true});
+    node.pool.expire(50);
+  }
+  folder.set_capacity(folder.total_size());
+  const RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(node.pool.gone_through(), 50U), "gone_through");
 }
 
 TEST(PoolPage, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {

@@ -101,6 +101,22 @@ TEST_P(OldFolder, AfterAPowerCutAtAnyWriteItIsAsItWasOrIsUpgradedWhole) {
   }
 }
 
+TEST_P(OldFolder, UnpackedOverItsOwnUpgradeItTellsNoEventTwice) {
+  const auto told_after_upgrade = [this] {
+    upgrade(folder);
+    const Upgraded upgraded(folder);
+    std::vector<std::string> told;
+    for (StreamNumber payee = 0; payee < upgraded.log.stream_count(); ++payee) {
+      for (const LoggedEvent& each : upgraded.events(payee))
+        told.push_back(fmt::format("{} {} {}", each.cursor.run, each.cursor.seq, each.event.id.hex()));
+    }
+    return told;
+  };
+  const auto once = told_after_upgrade();
+  fill(folder, old);
+  EXPECT_EQ(told_after_upgrade(), once);
+}
+
 TEST_P(OldFolder, OnEveryDiskThatIsTooShortItSaysSoAndLosesNothing) {
   const std::size_t size = folder.total_size();
   for (std::size_t room = 0;; room += 3001) {

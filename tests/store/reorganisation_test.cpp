@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "larkspur/relay.hpp"
+#include "store/ledger/lost_ledger.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 
@@ -289,7 +290,7 @@ TEST_F(Branches, NoBlockIsTakenFromABranchThatIsTooDeep) {
   fork.parent = hash_of(40);
   EXPECT_EQ(kind(snapshot(fork)), Kind::kUnknownParent);
   fork.parent = BlockHash{};
-  EXPECT_EQ(kind(snapshot(fork)), Kind::kUnknownParent);
+  EXPECT_TRUE(node->ledger.place(snapshot(fork)).is_reset);
   Block first = block(1, 1);
   first.parent = std::nullopt;
   EXPECT_EQ(kind(first), Kind::kUnknownParent) << "or the chain would go on to block 2, and back, for ever";
@@ -329,11 +330,39 @@ TEST_F(Branches, WithoutHashesASnapshotFromZerosReplacesTheLedgerAtAnyHeightAndI
 }
 
 TEST_F(Branches, ASnapshotFromZerosIsNotLaidOverALedgerThatIsTooDeepToUndo) {
+  const Sender forgotten = PublicKey{200};
+  Block first = block(1);
+  first.accounts = {{forgotten, Account{.next_nonce = 1}}};
+  ASSERT_EQ(post(first), Kind::kNew);
   grow(150, 100);
-  ASSERT_EQ(post({.height = 151}), Kind::kNew);
-  EXPECT_EQ(kind(snapshot({.height = 200, .parent = BlockHash{}})), Kind::kUnknownParent);
-  EXPECT_EQ(kind(snapshot({.height = 200, .hash = hash_of(200), .parent = BlockHash{}})),
-            Kind::kUnknownParent);
+  ASSERT_GT(node->ledger.oldest_kept(), 1U);
+  const Block whole = snapshot({.height = 200, .parent = BlockHash{}});
+  EXPECT_TRUE(node->ledger.place(whole).is_reset);
+  ASSERT_EQ(post(whole), Kind::kNew);
+  for (int life = 0; life < 2; ++life, restart()) {
+    EXPECT_EQ(node->ledger.account(forgotten), PolicyData{});
+    EXPECT_EQ(node->ledger.oldest_kept(), 1U);
+    EXPECT_EQ(kind(whole), Kind::kRepeat);
+  }
+}
+
+TEST_F(Branches, BlocksWithNoTimeMakeUpALossOfUnknownHeightOnceTheFirstIsForgotten) {
+  LostLedger::leave_note(folder);
+  LostLedger lost(folder, node->ledger, 0);
+  for (const std::uint64_t height : {100, 150}) {
+    grow(height - 1, 100);
+    lost.note_coming(block(height));
+    grow(height, 100);
+    lost.end_if_made_up();
+    EXPECT_EQ(lost.may_build_on_it(snapshot({.height = 900})), height == 100);
+  }
+}
+
+TEST_F(Branches, TheRepeatOfAForgottenSnapshotFromZerosChangesNothing) {
+  const Block whole = snapshot({.height = 2, .hash = hash_of(2), .parent = BlockHash{}});
+  ASSERT_EQ(post(whole), Kind::kNew);
+  grow(150, 100);
+  EXPECT_EQ(kind(whole), Kind::kUnknownParent);
 }
 
 TEST_F(Branches, WithoutHashesTheBlockAtASnapshotsHeightIsARepeat) {

@@ -164,6 +164,29 @@ TEST(Repairs, SparesCountAsFreeRoomAndGoBeforeTheDiskIsShort) {
   EXPECT_EQ(disk.total_size(), 2 * file.size());
 }
 
+TEST(Repairs, SparesComeBackWithTheRoomAndFollowTheirFilesFromThenOn) {
+  FragileFolder disk;
+  std::vector<bool> told;
+  SparedFolder folder(
+      std::make_unique<BorrowedFolder>(disk), [](const auto&) {}, [&](bool kept) { told.push_back(kept); });
+  RecordFile closed = RecordFile::draft(folder, "events-0000000001");
+  closed.sync();
+  RecordFile file = RecordFile::draft(folder, "ledger-accounts");
+  for (const std::size_t capacity : {1'000'000, 3000, 3000, 1'000'000, 1'000'000}) {
+    disk.set_capacity(capacity);
+    file.add(Bytes(500), {});
+    file.sync();
+    folder.renew_spares("ledger-");
+    EXPECT_EQ(disk.open("ledger-spare-accounts") != nullptr, capacity > 3000);
+  }
+  EXPECT_EQ(told, std::vector({false, true}));
+  EXPECT_FALSE(disk.open("events-spare-0000000001")) << "another thread writes it";
+  folder.renew_spares("events-");
+  EXPECT_EQ(disk.total_size(), 2 * (file.size() + closed.size()));
+  disk.remove("ledger-accounts");
+  EXPECT_EQ(RecordFile::remains_of(folder, "ledger-accounts").head.size(), 5U);
+}
+
 TEST(Repairs, AWriterGoesOnInAFileThatVanishedAndWasMadeAnew) {
   FragileFolder disk;
   SparedFolder folder(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});

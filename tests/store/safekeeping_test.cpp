@@ -359,6 +359,40 @@ TEST(Safekeeping, ADiskThatIsFullOfCopiesEmptiesByItself) {
   EXPECT_EQ(node.failure, std::nullopt);
 }
 
+TEST(Safekeeping, APaymentThatCameLateInItsFileIsKnownForAllOf71Minutes) {
+  FragileFolder folder;
+  KeepingNode node(folder, false, true, /*started_at=*/50);
+  const Transaction payment = make({.serial = 1, .expiry = 60});
+  node.send(make({.serial = 0, .expiry = 60}));
+  node.time += 50s;
+  node.send(payment);
+  node.time += 70min + 59s;
+  node.set_clock(121);
+  EXPECT_TRUE(node.store.has_acknowledged(payment.raw()));
+  node.time += 1s;
+  node.set_clock(122);
+  EXPECT_FALSE(node.store.has_acknowledged(payment.raw()));
+}
+
+TEST(Safekeeping, OnlyAFileThatTookAConfirmationBackKeepsItsCopy) {
+  FragileFolder folder;
+  const Transaction payment = make({.expiry = 100});
+  {
+    KeepingNode node(folder, false, true, /*started_at=*/50);
+    node.send(payment);
+    ASSERT_TRUE(node.take({.height = 2, .confirmed = {payment.id()}}));
+    node.time += 100s;
+    ASSERT_TRUE(node.take({.height = 2}, /*after=*/1));
+    node.time += 100s;
+    node.send(make({.serial = 1, .expiry = 100}));
+  }
+  KeepingNode node(folder, false, true, /*started_at=*/55);
+  node.set_clock(55);
+  EXPECT_TRUE(eventually([&] { return node.poll(), !folder.open("outbox-copy-0000000001"); }));
+  node.send(make({.serial = 2, .expiry = 100}));
+  EXPECT_TRUE(folder.open("outbox-copy-0000000100"));
+}
+
 TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsWithTheClock) {
   const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
   constexpr std::size_t kCount = PaymentRecords::kMostExpired + 1;

@@ -36,11 +36,12 @@ struct Life : RunningStore {
     poll();
     store.update_events([&](const TxId& id) { return covered.contains(id); });
   }
-  // False if the disk fails.
+  // False if the disk fails. Only an update that finds all on disk cleans the log, so the last must be one.
   bool catch_up() {
     eventually([&] {
-      for (woken = true; woken.exchange(false);) update();
-      return events.up_to_date() || failure;
+      bool was_up_to_date = false;
+      for (woken = true; woken.exchange(false); update()) was_up_to_date = events.up_to_date();
+      return (was_up_to_date && events.up_to_date()) || failure;
     });
     return events.up_to_date();
   }
@@ -414,6 +415,21 @@ class OneSale : public testing::Test {
   Cursor cursor;
   std::optional<Life> life;
 };
+
+TEST_F(OneSale, IsNotSeenAgainIfItReturnsToARemovedPoolInTheMiddleOfARollback) {
+  confirm_in(2);
+  life.reset();
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("pool-")) folder.remove(name);
+  }
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+  life->store.reorganise(1, {2});
+  ASSERT_TRUE(eventually([&] { return life->poll(), life->ledger.height() == 1; }));
+  life->pool.append(sale, false);
+  ASSERT_TRUE(eventually([&] { return life->poll(), !life->ledger.busy(); }));
+  EXPECT_THAT(news(), ElementsAre(kUnsettled));
+}
 
 TEST_F(OneSale, ARollbackThatACrashHidIsReportedHoweverFarAheadTheNewBranchIs) {
   confirm_in(2);

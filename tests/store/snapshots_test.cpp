@@ -1,5 +1,6 @@
 // What a snapshot may and may not settle, and its parts, with the real relay over the pool and the ledger.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "larkspur/relay.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -231,6 +232,8 @@ TEST_F(Snapshots, OneFromZerosIsARepeatHoweverItIsSplitAnewAndACorrectionIfItsTo
       EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kRepeat) << "its answer was lost";
     }
     last.confirmed = {rival.id()};
+    EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kMissingPart);
+    last.part = 1;
     EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kNew);
   }
 }
@@ -272,6 +275,43 @@ TEST_F(Snapshots, ADamagedPartIsAnErrorAndNeverASmallerSnapshot) {
   folder.tamper("ledger-part-00000000000000000000", [](Bytes& bytes) { bytes.back() ^= 1; });
   EXPECT_FALSE(post(snapshot(1)));
   EXPECT_EQ(fate(sale), Fate::kOpen);
+}
+
+TEST_F(Snapshots, PartsThatGaveTheirRoomToAnotherBlockAreMissedAndKeepTheirOrderWhenTheyComeAgain) {
+  for (const std::uint64_t numbered : {0, 1}) {
+    Block last{.height = 50 + numbered, .since = 0, .part = 3 * numbered};
+    std::array parts{first_part(last, {sale.id()}), first_part(last, {})};
+    for (std::uint64_t each = 0; each < parts.size(); ++each) {
+      parts.at(each).accounts = {payer_at(1 + each + numbered)};
+      parts.at(each).part = (each + 1) * numbered;
+    }
+    node->ledger.make_room(last, 1);
+    ASSERT_TRUE(post(parts[0]));
+    const std::size_t before = folder.total_size();
+    node->ledger.make_room(last, 1);
+    node->ledger.make_room({.height = 60}, 1'000'000);
+    restart();
+    EXPECT_EQ(folder.total_size(), before) << "for its own snapshot, or in vain";
+    node->ledger.make_room({.height = 60}, 1);
+    restart();
+    ASSERT_TRUE(post(parts[1]));
+    EXPECT_EQ(node->ledger.place(last).kind, Placement::Kind::kMissingPart);
+    ASSERT_TRUE(post(parts[0]) && post(parts[1]) && post(last));
+    EXPECT_EQ(fate(sale), Fate::kConfirmed);
+    EXPECT_EQ(node->ledger.account(sale.sender()), payer_at(2 + numbered).account);
+  }
+}
+
+using KnownIssueOfSnapshots = Snapshots;
+
+TEST_F(KnownIssueOfSnapshots, AnAcknowledgedPartOutlastsABlockThatDoesNotFit) {
+  const Block last = snapshot(1);
+  ASSERT_TRUE(post(first_part(last, {sale.id()})));
+  ASSERT_EQ(node->ledger.place(last).kind, Placement::Kind::kNew);
+  node->ledger.make_room({.height = 2}, 1);
+  restart();
+  const bool part_is_lost = node->ledger.place(last).kind == Placement::Kind::kMissingPart;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(part_is_lost), "part_is_lost");
 }
 
 TEST_F(Snapshots, PartsLeaveTheDiskOnceNoBlockOfTheirHeightCanBeTaken) {

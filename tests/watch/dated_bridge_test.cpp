@@ -128,14 +128,180 @@ TEST(DatedBridge, NoShopShipsWhileAStrangerThatHasJustBootedIsTheOnlyWayAcross) 
   }
 }
 
-TEST(KnownIssue, NoShopShipsWhileAHostilePeerBearsOutThatStrangersClock) {
-  DatedBridge town;
-  town.between.clock_error = 10;
-  town.between_hears_blocks = false;
-  town.boot_between();
-  town.network.say(town.network.script(town.between, Direction::kOutbound), wire::Clock{kToday + 10});
+RawTx forged(const RawTx& genuine) {
+  Bytes bytes(genuine.bytes().begin(), genuine.bytes().end());
+  bytes.back() = 1;
+  return larkspur_tx(std::move(bytes));
+}
+
+// The node between has booted, and gets no block. One peer that it has dialled bears its clock out, or gives
+// no time, so it goes by that clock.
+struct MisledBridge : DatedBridge {
+  explicit MisledBridge(int error, bool peer_lies = true) {
+    between.clock_error = error;
+    between_hears_blocks = false;
+    boot_between();
+    TestLink& peer = network.script(between, Direction::kOutbound);
+    if (peer_lies) network.say(peer, wire::Clock{kToday + error});
+  }
+  void expect_no_sale() {
+    EXPECT_LT(longest_count(20s) / 1ms, 3000);
+    EXPECT_TRUE(line.no_rival_is_covered());
+    EXPECT_TRUE(watch.watching(network.now(shop)));
+    EXPECT_TRUE(line.links[1]->open && line.links[2]->open);
+  }
+};
+
+TEST(MisledBridge, NoShopShipsThoughItTurnsAwayBothTheSaleAndItsRival) {
+  for (const auto& [error, life] : {kWrongClocks[0], {180, 30}}) {
+    for (const bool peer_lies : {true, false}) {
+      SCOPED_TRACE(error);
+      MisledBridge town(error, peer_lies);
+      town.cheat(life);
+      town.network.run(1s);
+      EXPECT_FALSE(town.between.has(town.sales));
+      EXPECT_FALSE(town.far.has(town.sales));
+      town.expect_no_sale();
+    }
+  }
+}
+
+TEST(MisledBridge, NorIfItTakesOneOfThemAndCallsTheOtherLongExpired) {
+  for (const bool sale_comes_first : {true, false}) {
+    for (const auto& [sale_life, rival_life] : {std::pair<Minute, Minute>(30, 6), {6, 30}}) {
+      MisledBridge town(10);
+      town.sales = {sized(kCheat, 0, 300, 1000, 1, kToday + sale_life)};
+      const RawTx rival = sized(kCheat, 0, 300, 1000, 2, kToday + rival_life);
+      town.line.links[1]->out.tamper = town.line.links[2]->back.tamper = [](const wire::Message& said) {
+        return !std::holds_alternative<wire::Bodies>(said);  // so that neither side has both
+      };
+      town.network.inject(sale_comes_first ? *town.line.line[0] : town.far,
+                          {sale_comes_first ? town.sales[0] : rival});
+      town.network.run(1s);
+      town.network.inject(sale_comes_first ? town.far : *town.line.line[0],
+                          {sale_comes_first ? rival : town.sales[0]});
+      town.network.run(3s);
+      EXPECT_FALSE(covered(town.shop, town.sales[0])) << sale_comes_first << sale_life;
+      EXPECT_FALSE(covered(town.far, rival)) << sale_comes_first << sale_life;
+    }
+  }
+}
+
+TEST(MisledBridge, NeitherAForgeryNorAnOlderSpendOfThatNonceKeepsThemApart) {
+  MisledBridge town(10);
+  town.network.inject(town.between, {forged(sized(kCheat, 0, 300, 1000, 3, kToday + 9))});
+  for (const std::uint64_t variant : {4, 5})
+    town.network.inject(town.between, {sized(kCheat, 0, 300, 1000, variant, kToday - 30)});
   town.cheat(7);
+  town.expect_no_sale();
+}
+
+TEST(MisledBridge, AnOfferThatAShortLivedSpendHasUsedUpIsMadeAgain) {
+  MisledBridge town(10);
+  for (const std::uint64_t variant : {4, 5})
+    town.network.inject(town.between, {sized(kCheat, 0, 300, 1000, variant, kToday + 100)});
+  for (TestNode* end : {town.line.line[0], &town.far})
+    town.network.inject(*end, {sized(kCheat, 0, 300, 1000, 6, kToday + 1)});
+  town.longest_count(200s);
+  town.network.say(town.network.script(town.between, Direction::kOutbound), wire::Clock{kToday + 13});
+  town.cheat(10);
+  town.expect_no_sale();
+}
+
+TEST(MisledBridge, AnHonestSaleStaysCoveredBesideAForgeryAndItsPayersExpiredSpend) {
+  for (const RawTx& other :
+       {forged(sized(kCheat, 0, 300, 1000, 3, kToday + 7)), sized(kCheat, 0, 300, 1000, 3, kToday - 9)}) {
+    MisledBridge town(10);
+    town.network.inject(town.between, {other});
+    town.sales = {sized(kCheat, 0, 300, 1000, 1, kToday + 7)};
+    town.network.inject(*town.line.line[0], town.sales);
+    EXPECT_GE(town.longest_count(16s) / 1ms, 10'000);
+    EXPECT_TRUE(town.line.links[1]->open && town.line.links[2]->open);
+  }
+}
+
+// Its clock is right.
+TEST(DatedBridge, NoShopShipsWhileTheOnlyWayAcrossLacksTheBlockThatFundedTheCheat) {
+  for (const bool has_booted : {true, false}) {
+    DatedBridge town;
+    town.between_hears_blocks = false;
+    has_booted ? town.boot_between() : town.restart_between();
+    for (TestNode* node : town.line.all) {
+      if (node != &town.between) town.network.settle(*node, town.network.dated(funding(2, 5000)));
+    }
+    town.sales = {spend(2, 0, 1)};
+    town.line.pay_both_ends(town.sales, {spend(2, 0, 2)});
+    EXPECT_LT(town.longest_count(20s) / 1ms, 3000) << has_booted;
+    EXPECT_TRUE(town.line.no_rival_is_covered() && town.network.nobody_was_dropped()) << has_booted;
+  }
+}
+
+TEST(DatedBridge, NorIfItsBlocksHaveOnlyJustStoppedOrCarryNoTime) {
+  for (const bool is_dated : {true, false}) {
+    LineOfNodes line;
+    const auto block = [&](const Block& given) { return is_dated ? line.network.dated(given) : given; };
+    for (int count = 0; count < 3; ++count) line.settle_all(block(funding(kCheat, 5000)));
+    for (TestNode* node : line.all) {
+      if (node != line.line[2]) line.network.settle(*node, block(funding(2, 5000)));
+    }
+    line.network.run(1s);
+    line.pay_both_ends({spend(2, 0, 1)}, {spend(2, 0, 2)});
+    EXPECT_TRUE(line.rivals_are_found_out(3s)) << is_dated;
+  }
+}
+
+TEST(MisledBridge, RivalsOfUnfundedKeysCostItsPeersNoCheckNoLinkAndNoCount) {
+  MisledBridge town(0);
+  std::vector<RawTx> spam;
+  for (std::uint64_t number = 0; number < 20'000; ++number) {
+    spam.push_back(sized(100 + number / 2, 0, 163, 1000, number, kToday + 100'000));
+    if (spam.size() == 100) town.network.inject(town.between, std::exchange(spam, {}));
+  }
+  town.sales = {spend(kCheat, 0)};
+  town.network.inject(town.far, town.sales);
+  EXPECT_GE(town.longest_count(16s) / 1ms, 10'000);
+  EXPECT_EQ(town.line.line[1]->signatures.proofs_checked, 0);
+  EXPECT_TRUE(town.line.links[1]->open && town.line.links[2]->open);
+}
+
+TEST(KnownIssue, NoShopShipsWhileDecoysFillTheRoomOfANodeThatLacksBlocks) {
+  MisledBridge town(10);
+  town.network.inject(town.far, {sized(kCheat, 0, 300, 1000, 2, kToday + 7)});
+  town.network.run(1s);
+  std::vector<RawTx> decoys;
+  for (std::uint64_t nonce = 0; nonce < tuning::kRoomForTurnedAway / 1024; ++nonce) {
+    decoys.push_back(sized(2, nonce, 1024, 2000, 0, kToday + 7));
+    if (decoys.size() == 32) town.network.inject(town.between, std::exchange(decoys, {}));
+  }
+  town.sales = {sized(kCheat, 0, 300, 1000, 1, kToday + 7)};
+  town.network.inject(*town.line.line[0], town.sales);
   const auto count_ms = town.longest_count(20s) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
+}
+
+TEST(KnownIssue, NoShopShipsIfTheCheatPaysJustAsTheNodeBetweenMissesItsFirstBlock) {
+  DatedBridge town;
+  town.between_hears_blocks = false;
+  for (TestNode* node : town.line.all) {
+    if (node != &town.between) town.network.settle(*node, town.network.dated(funding(2, 5000)));
+  }
+  town.sales = {spend(2, 0, 1)};
+  town.network.inject(town.between, town.sales);
+  town.line.pay_both_ends(town.sales, {spend(2, 0, 2)});
+  const auto count_ms = town.longest_count(20s) / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
+}
+
+TEST(KnownIssue, NoShopShipsIfTheSaleIsOlderThanTheLinkOfANodeWhoseClockRulesItOut) {
+  MisledBridge town(10);
+  town.network.hang_up(*town.line.links[1]);
+  town.sales = {sized(kCheat, 0, 300, 1000, 1, kToday + 7)};
+  town.network.inject(*town.line.line[0], town.sales);
+  town.network.inject(town.far, {sized(kCheat, 0, 300, 1000, 2, kToday + 7)});
+  town.longest_count(20s);
+  town.line.heal();
+  town.longest_count(40s);
+  const auto count_ms = town.longest_count(2s) / 1ms;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(count_ms, 10'000), "count_ms");
 }
 
@@ -178,17 +344,354 @@ TEST(DatedBridge, OneHonestPeerKeepsLiarsFromMovingARightClockAndLiarsAloneDelet
       town.between_hears_blocks = false;
       town.boot_between();
       if (!has_honest_peer) town.line.cut();
-      for (TestLink* liar : town.network.scripts(town.between, Direction::kOutbound, 7))
-        town.network.say(*liar, wire::Clock{lie});
-      town.longest_count(has_honest_peer ? 2s : 130s);
+      // They answer nothing, and would be dropped. So others take their places.
+      std::vector<TestLink*> liars;
+      for (int turn = 0; turn < (has_honest_peer ? 1 : 65); ++turn) {
+        for (TestLink* liar : liars) town.network.hang_up(*liar);
+        liars = town.network.scripts(town.between, Direction::kOutbound, 7);
+        for (TestLink* liar : liars) town.network.say(*liar, wire::Clock{lie});
+        town.longest_count(2s);
+      }
       const Now now = town.network.now(town.between);
       EXPECT_EQ(town.between.relay->agreed(now).minute == now.minute, has_honest_peer || lie < kToday) << lie;
       EXPECT_TRUE(town.between.relay->clock(now).in_doubt);
+      for (TestLink* liar : has_honest_peer ? std::vector<TestLink*>() : liars) town.network.hang_up(*liar);
       town.between_hears_blocks = true;
       town.longest_count(2s);
       EXPECT_EQ(fate(town.between, payment), Fate::kOpen) << lie;
     }
   }
+}
+
+// One block has borne its clock out. The wallet comes before the node's next review.
+TEST(DatedBridge, AClockThatHasJustLeftItsOnlyBlockRefusesNoValidPaymentForGood) {
+  for (const Duration step : {Duration(70s), Duration(3h)}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    node.settings.boot = 1;
+    network.restart(node);
+    network.settle(node, network.dated(funding(kCheat, 5000)));
+    network.restart(node);
+    network.run(1s);
+    ASSERT_FALSE(node.relay->clock(network.now(node)).in_doubt);
+    node.clock_ahead = step;
+    EXPECT_EQ(answer(network, node, spend(kCheat, 0)), "ledger-behind") << step / 1s;
+  }
+}
+
+// The chain halted half an hour ago, and the node's clock has stood still since.
+TEST(PeersTime, OneOldBlockDoesNotBearOutASlowClockAgainstEveryPeer) {
+  for (const bool block_comes_first : {true, false}) {
+    LineOfNodes line;
+    TestNetwork& network = line.network;
+    for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
+    TestNode& node = network.add(chained());
+    node.clock_error = -30;
+    network.restart(node);
+    if (!block_comes_first) network.dial(node, *line.line[0]);
+    network.run(1s);
+    network.settle(node, network.dated(funding(kCheat, 5000), -30min));
+    if (block_comes_first) network.dial(node, *line.line[0]);
+    network.run(1s);
+    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday - 10)), "ledger-behind");
+    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday + 50)), "after-sync");
+    const RawTx sale = sized(kCheat, 1, 300, 1000, 0, kToday + 50);
+    network.inject(*line.line[0], {sale});
+    EXPECT_TRUE(network.run_until([&] { return node.has(sale); }, 10s));
+    for (int count = 0; count < 3; ++count) network.settle(node, network.dated());
+    EXPECT_FALSE(node.relay->clock(network.now(node)).in_doubt);
+  }
+}
+
+// Four peers give the right time, and a fifth gives none.
+struct BesideAnOlderPeer {
+  explicit BesideAnOlderPeer(int clock_error) {
+    for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
+    node.clock_error = clock_error;
+    node.settings.dated_blocks = true;
+    network.restart(node);
+    for (TestNode* peer : std::span(line.line).first(4)) network.dial(node, *peer);
+  }
+  TestLink& dial_older_peer() { return network.script(node, Direction::kOutbound); }
+
+  LineOfNodes line;
+  TestNetwork& network = line.network;
+  TestNode& node = network.add(chained());
+};
+
+TEST(PeersTime, NothingIsAcknowledgedOrCountedByAClockThatMostPeersCallSlow) {
+  BesideAnOlderPeer town(-30);
+  town.dial_older_peer();
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -30min));
+  town.network.run(1s);
+  EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 0, 300, 1000, 0, kToday - 10)), "ledger-behind");
+  EXPECT_TRUE(town.node.relay->clock(town.network.now(town.node)).in_doubt);
+  EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 1, 300, 1000, 0, kToday + 20)), "after-sync")
+      << "it is valid by both times";
+}
+
+TEST(PeersTime, ASilentPeerThatComesAndGoesMovesItOnlyOnce) {
+  BesideAnOlderPeer town(180);
+  const auto goes_by_peers = [&] {
+    return town.node.relay->agreed(town.network.now(town.node)).minute < kToday + 100;
+  };
+  ASSERT_TRUE(town.network.run_until(goes_by_peers, 1s));
+  for (int turn = 0; turn < 25; ++turn) {
+    TestLink& link = town.dial_older_peer();
+    town.network.run(2500ms);
+    town.network.hang_up(link);
+    ASSERT_FALSE(town.network.run_until(goes_by_peers, 500ms)) << turn;
+  }
+  EXPECT_TRUE(town.network.run_until(goes_by_peers, 61s));
+}
+
+TEST(PeersTime, ALiarThatComesAndGoesMovesAWrongClocksTimeOnlyOnce) {
+  BesideAnOlderPeer town(180);
+  const auto minute = [&] { return town.node.relay->agreed(town.network.now(town.node)).minute; };
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000)));
+  town.network.run(1s);
+  ASSERT_EQ(minute(), kToday);
+  int moves = 0;
+  for (int turn = 0; turn < 3; ++turn) {
+    TestLink& liar = town.network.script(town.node, Direction::kOutbound);
+    town.network.say(liar, wire::Clock{kToday + 90});
+    const Minute before = minute();
+    town.network.run(1s);
+    moves += minute() != before ? 1 : 0;
+    town.network.hang_up(liar);
+    town.network.run(1s);
+  }
+  EXPECT_LE(moves, 1);
+  EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 0, 300, 1000, 0, kToday + 120)), "ledger-behind");
+  EXPECT_TRUE(town.network.run_until([&] { return minute() <= kToday + 2; }, 61s));
+}
+
+// Their clocks are too little off for blocks to overrule them.
+TEST(PeersTime, ItIsThatOfTheirBlocksAndNotOfTheirClocks) {
+  LineOfNodes line;
+  TestNetwork& network = line.network;
+  for (TestNode* peer : line.all) peer->clock_ahead = -45s;
+  for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
+  TestNode& node = network.add(chained());
+  node.clock_error = 3;
+  node.settings.dated_blocks = true;
+  network.restart(node);
+  network.dial(node, *line.line[0]);
+  network.run(1s);
+  const Now now = node.relay->agreed(network.now(node));
+  const Duration by_blocks = network.dated().time.value().time_since_epoch();
+  EXPECT_LE(std::chrono::abs(std::chrono::minutes(now.minute) + std::chrono::seconds(now.second) - by_blocks),
+            2s);
+}
+
+// One silent peer leaves the node to its own clock, by which a sale that has expired is in time.
+TEST(PeersTime, NothingIsCoveredByATimeThatMostPeersContradict) {
+  for (const int error : {-30, 0}) {
+    BesideAnOlderPeer town(error);
+    town.dial_older_peer();
+    town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
+    town.network.say(town.network.script(town.node, Direction::kOutbound), wire::Clock{kToday - 30});
+    const RawTx sale = sized(kCheat, 0, 300, 1000, 0, kToday + 20 + error);
+    town.network.run(1s);
+    town.network.inject(town.node, {sale});
+    ASSERT_TRUE(town.node.has(sale));
+    ASSERT_TRUE(town.node.relay->clock(town.network.now(town.node)).in_doubt);
+    EXPECT_EQ(covered(town.node, sale), error == 0);
+  }
+}
+
+TEST(PeersTime, ACoverEndsWhenMostPeersContradictTheTimeAndReturnsWithTheBlocks) {
+  BesideAnOlderPeer town(10);
+  town.dial_older_peer();
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000)));
+  const RawTx sale = spend(kCheat, 0);
+  town.network.inject(town.node, {sale});
+  ASSERT_TRUE(covered(town.node, sale));
+  changes(town.node);
+  town.network.run(1s);
+  EXPECT_FALSE(covered(town.node, sale));
+  EXPECT_EQ(changes(town.node).size(), 1);
+  for (int count = 0; count < 2; ++count) town.network.settle(town.node, town.network.dated());
+  town.network.run(1s);
+  EXPECT_TRUE(covered(town.node, sale));
+}
+
+TEST(KnownIssue, ANodeWithAWrongClockGetsPaymentsBeforeItsFirstBlocksThoughOnePeerIsOlder) {
+  BesideAnOlderPeer town(-30);
+  town.dial_older_peer();
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -30min));
+  const RawTx sale = sized(kCheat, 0, 300, 1000, 0, kToday + 50);
+  town.network.inject(*town.line.line[0], {sale});
+  town.network.run(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(town.node.has(sale)), "has(sale)");
+}
+
+TEST(PeersTime, NoCoverReturnsByAContradictedClockWhenThePeersLeave) {
+  BesideAnOlderPeer town(-30);
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
+  const RawTx expired = sized(kCheat, 0, 300, 1000, 0, kToday - 10);
+  town.network.inject(town.node, {expired});
+  town.network.run(1s);
+  ASSERT_EQ(town.node.relay->agreed(town.network.now(town.node)).minute, kToday);
+  for (TestNode* peer : town.line.line) town.network.restart(*peer);
+  town.network.run(1s);
+  ASSERT_EQ(town.node.relay->agreed(town.network.now(town.node)).minute, kToday - 30);
+  EXPECT_FALSE(town.network.run_until([&] { return covered(town.node, expired); }, 5s));
+}
+
+TEST(KnownIssue, ALiarTakesNoMarginFromTheCoversOfANodeThatGoesByItsPeers) {
+  BesideAnOlderPeer town(-30);
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
+  const Now lie = Now::at(town.network.time(), town.network.dated({}, -100s).time.value().time_since_epoch());
+  town.network.say(town.network.script(town.node, Direction::kOutbound),
+                   wire::Clock{lie.minute, static_cast<std::uint8_t>(lie.second)});
+  town.network.run(1s);
+  const RawTx nearly_expired = sized(kCheat, 0, 300, 1000, 0, kToday + 2);
+  town.network.inject(town.node, {nearly_expired});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(covered(town.node, nearly_expired)), "covered");
+}
+
+TEST(KnownIssue, NothingIsCoveredByAWrongClockBeforeThePeersHaveGivenTheirTime) {
+  BesideAnOlderPeer town(-30);
+  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
+  const RawTx expired = sized(kCheat, 0, 300, 1000, 0, kToday - 10);
+  town.network.inject(town.node, {expired});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(covered(town.node, expired)), "covered");
+}
+
+// Its only block is as old as its clock is slow.
+TEST(PeersTime, NeitherOneLiarNorTheLossOfAllLinksEndsTheDoubtOfAClockThatMostCallSlow) {
+  LineOfNodes line;
+  TestNetwork& network = line.network;
+  for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
+  TestNode& node = network.add(chained());
+  node.clock_error = -30;
+  network.restart(node);
+  network.settle(node, network.dated(funding(kCheat, 5000), -30min));
+  std::vector<TestLink*> honest;
+  for (TestNode* peer : std::span(line.line).first(3)) honest.push_back(&network.dial(node, *peer));
+  network.run(1s);
+  const auto is_sure = [&] { return !node.relay->clock(network.now(node)).in_doubt; };
+  TestLink& liar = network.script(node, Direction::kOutbound);
+  network.say(liar, wire::Clock{kToday - 30});
+  EXPECT_FALSE(network.run_until(is_sure, 3s));
+  network.hang_up(liar);
+  for (TestLink* link : honest) network.hang_up(*link);
+  EXPECT_FALSE(network.run_until(is_sure, 90s));
+  node.clock_error = 0;
+  network.settle(node, network.dated());
+  EXPECT_TRUE(network.run_until(is_sure, 1s));
+}
+
+TEST(PeersTime, ARestartWithAFastClockServesWalletsIfThePeersAgreeWithWhatItRemembers) {
+  DatedBridge town;
+  town.between.clock_error = 180;
+  town.restart_between();
+  town.network.run(kSettle);
+  ASSERT_TRUE(town.between.relay->clock(town.network.now(town.between)).in_doubt);
+  EXPECT_EQ(answer(town.network, town.between, spend(kCheat, 0)), "after-sync");
+}
+
+// The node between has booted with a right clock, and gets no block.
+struct AmongLiars : DatedBridge {
+  AmongLiars() {
+    between_hears_blocks = false;
+    boot_between();
+    line.cut();
+  }
+  void dial_liars(Duration ahead) {
+    for (TestLink* liar : std::exchange(liars, {})) network.hang_up(*liar);
+    liars = network.scripts(between, Direction::kOutbound, 5);
+    const Now told = Now::at(network.time(), network.dated({}, ahead).time.value().time_since_epoch());
+    for (TestLink* liar : liars)
+      network.say(*liar, wire::Clock{told.minute, static_cast<std::uint8_t>(told.second)});
+  }
+  TestLink& dial_older_peer() {
+    TestLink& link = network.dial(between, *line.line[1]);
+    link.back.tamper = [](const wire::Message& said) { return !std::holds_alternative<wire::Clock>(said); };
+    return link;
+  }
+  bool is_misled() const {
+    return between.relay->agreed(network.now(between)).minute != network.now(between).minute;
+  }
+  bool is_misled_within(Duration during) {
+    return network.run_until([&] { return is_misled(); }, during);
+  }
+
+  std::vector<TestLink*> liars;
+};
+
+TEST(AmongLiars, TheirTimeEndsWithTheirLinks) {
+  AmongLiars town;
+  town.dial_liars(100min);
+  ASSERT_TRUE(town.is_misled_within(1s));
+  for (TestLink* liar : town.liars) town.network.hang_up(*liar);
+  town.network.run(1s);
+  EXPECT_FALSE(town.is_misled());
+  EXPECT_EQ(answer(town.network, town.between, sized(kCheat, 0, 300, 1000, 0, kToday + 130)),
+            "ledger-behind");
+}
+
+TEST(AmongLiars, AnHonestPeerThatGivesNoTimeKeepsThemFromMovingTheClock) {
+  AmongLiars town;
+  town.dial_older_peer();
+  town.dial_liars(100min);
+  EXPECT_FALSE(town.is_misled_within(5s));
+  const RawTx too_far_ahead = sized(kCheat, 0, 300, 1000, 0, kToday + 130);
+  EXPECT_EQ(answer(town.network, town.between, too_far_ahead), "ledger-behind");
+  town.network.inject(town.between, {too_far_ahead});
+  EXPECT_FALSE(town.between.has(too_far_ahead));
+}
+
+TEST(AmongLiars, ANewPeerHasAMomentToGiveItsTimeAndThenHasItsVeto) {
+  AmongLiars town;
+  town.dial_liars(100min);
+  ASSERT_TRUE(town.is_misled_within(1s));
+  town.dial_older_peer();
+  town.network.run(1s);
+  EXPECT_TRUE(town.is_misled()) << "or each new link would move the time there and back";
+  town.network.script(town.between, Direction::kOutbound);
+  town.network.run(1500ms);
+  EXPECT_FALSE(town.is_misled_within(3s));
+}
+
+TEST(AmongLiars, ALiarThatLinksFirstStopsNoCoverOnceMostPeersAreOthers) {
+  AmongLiars town;
+  const RawTx sale = spend(kCheat, 0);
+  town.network.inject(town.between, {sale});
+  town.network.say(town.network.script(town.between, Direction::kOutbound), wire::Clock{kToday - 100});
+  town.network.run(1s);
+  town.dial_older_peer();
+  town.dial_older_peer();
+  town.network.run(3s);
+  EXPECT_TRUE(covered(town.between, sale));
+}
+
+TEST(AmongLiars, ThreeBlocksOverruleThemThoughTheyStay) {
+  AmongLiars town;
+  town.dial_liars(100min);
+  ASSERT_TRUE(town.is_misled_within(1s));
+  for (int count = 0; count < 3; ++count) town.network.settle(town.between, town.network.dated());
+  EXPECT_FALSE(town.is_misled_within(1s));
+  EXPECT_FALSE(town.between.relay->clock(town.network.now(town.between)).in_doubt);
+}
+
+// The wall clock is fast, so every time that the liars give is nearer than it is.
+TEST(AmongLiars, TheyCannotLeadItToDeleteAPaymentBySmallSteps) {
+  AmongLiars town;
+  const RawTx payment = sized(kCheat, 0, 300, 1000, 0, kToday + 6);
+  town.network.inject(town.between, {payment});
+  town.between.clock_error = 30;
+  town.boot_between();
+  town.line.cut();
+  for (Duration ahead = -1min; ahead < 7min; ahead += 3s) {
+    town.dial_liars(ahead);
+    town.network.run(250ms);
+  }
+  town.between_hears_blocks = true;
+  town.longest_count(10s);
+  ASSERT_TRUE(town.between.has(payment));
+  EXPECT_EQ(fate(town.between, payment), Fate::kOpen);
 }
 
 // The clock is too little off for blocks to overrule it, and turns away only the rivals. A piece of evidence
@@ -375,6 +878,41 @@ TEST(DatedBridge, NoShopShipsOnceRivalsHaveUsedUpMostOfThatRoom) {
   town.longest_count(20s);
   EXPECT_EQ(town.longest_count(12s) / 1ms, 0);
   EXPECT_TRUE(town.watch.watching(town.network.now(town.shop)));
+}
+
+// All pools have the same size, and those beyond the shop's two nodes fill during a partition. The only link
+// across is one that a full node has dialled. It has a rival to the sale, or has had no room for that.
+TEST(FullPools, AShopBehindThemStopsCountingThoughNobodyOnItsSideHasDialledOne) {
+  for (const std::size_t first_with_rival : {1, 4}) {
+    Settings settings;
+    settings.pool_bytes = 3 << 20;
+    LineOfNodes line(0, settings);
+    TestNetwork& network = line.network;
+    TestNode& neighbour = *line.all.emplace_back(&network.add(chained(listening(settings))));
+    network.dial(neighbour, *line.line[0]);
+    network.dial(*line.line[0], neighbour);
+    Block funds = funding(kCheat, 5000);
+    std::vector<RawTx> flood;
+    for (std::uint64_t payer = 100; payer < 100 + settings.pool_bytes / 300; ++payer) {
+      funds.accounts.push_back(funding(payer, 5000).accounts[0]);
+      flood.push_back(spend(payer, 0));
+    }
+    line.settle_all(funds);
+    line.cut();
+    const RawTx sale = spend(kCheat, 0, 1);
+    network.inject(*line.line[0], {sale});
+    for (std::size_t at = 1; at < line.line.size(); ++at) {
+      if (at >= first_with_rival) network.inject(*line.line[at], {spend(kCheat, 0, 2)});
+      network.inject(*line.line[at], flood);
+    }
+    network.run(10s);
+    const auto counts = [&] { return line.shops[0]->relay->vouched_since(sale.id()) != kNever; };
+    ASSERT_TRUE(counts());
+    line.heal();
+    network.run(20s);
+    EXPECT_FALSE(counts()) << first_with_rival;
+    EXPECT_TRUE(network.nobody_was_dropped());
+  }
 }
 
 TEST(KnownIssue, RivalsWithOnlyFullPoolsBetweenThemDoNotBothStayCovered) {

@@ -851,6 +851,24 @@ TEST(LateChain, ANodeFetchesWhatItDeclinedForTheCapOnceABlockIsOverdue) {
   EXPECT_FALSE(covered(node, made[24]));
 }
 
+TEST(LateChain, ANodeFetchesWhatItDeclinedForTheCapOnceItHasBeenFrozen) {
+  TestNetwork network;
+  TestNode& peer = network.add(chained());
+  TestNode& node = network.add(chained(listening({.sender_cap = 6000})));
+  for (TestNode* each : {&peer, &node}) network.settle(*each, funding(kHonest, kRich));
+  network.dial(node, peer);
+  network.run(3s);
+  network.settle(node, {});
+  const std::vector<RawTx> made = spends(kHonest, 0, 25);
+  network.inject(node, {made.begin(), made.begin() + 20});
+  network.inject(peer, made);
+  network.run(3s);
+  ASSERT_EQ(node.pool.end(), 20);
+  network.freeze(tuning::kFreeze + 500ms);
+  network.run(kPromised);
+  EXPECT_EQ(node.pool.end(), 25);
+}
+
 TEST(LateChain, ASlowChainsUsualIntervalLoosensNoCapButOneLongWaitIsNotTakenForIt) {
   for (const int waits : {1, 2}) {
     TestNetwork network;

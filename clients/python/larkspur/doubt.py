@@ -2,6 +2,9 @@
 
 A refusal speaks only for one try. So the answer is no only for a payment that this process signed, and whose every try a node
 has refused for good. A saved payment may have been sent before. It is in doubt unless its bytes are ones that no node takes.
+
+A proxy may have tried another node before the one that refuses. So each try names one node's `run`, and only that
+node's refusal counts.
 """
 
 import threading

@@ -52,7 +52,7 @@ def not_signed(status: int, code: str, detail: str) -> Refused:
     return Refused({"status": status, "code": code, "detail": f"{detail}; nothing was signed"})
 
 
-def not_affordable(is_watching: bool) -> Refused:
-    if is_watching:
+def not_affordable(is_current: bool) -> Refused:
+    if is_current:
         return not_signed(422, "unfunded", "the balance does not cover this payment and the others that are open")
     return not_signed(503, "ledger-behind", "the balance does not cover this payment, but the ledger may be old")

@@ -14,7 +14,7 @@ from .backend import Backend
 from .errors import InDoubt, LarkspurError, TimedOut, not_affordable
 from .orders import terms_of
 from .payment import LONGEST_LIFE_MINUTES, SMALLEST, USUAL_LIFE_MINUTES, Key, Payment, this_minute
-from .sending import is_trusted, judge, send
+from .sending import check_may_win, is_current, is_firmly, judge, send
 
 USUAL_LIMIT_PER_BYTE = 256  # the most that any node demands, so a full pool alone never stops a wallet
 POLL_SECONDS = 1
@@ -41,7 +41,7 @@ def fee_for(fees: dict[str, Any], size: int, max_fee: int | None = None, least: 
 def bump(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Payment], object],
          saved: Payment | None = None, fee: int | None = None, max_fee: int | None = None) -> Payment:
     """Sends the same order again, at twice the fee or the suggested one. The chain confirms one of the two."""
-    return send_rival(backend, key, payment, payment, save, saved, fee, max_fee)
+    return check_may_win(backend, send_rival(backend, key, payment, payment, save, saved, fee, max_fee))
 
 
 def cancel(backend: Backend, key: Key, payment: Payment, *, save: Callable[[Payment], object],
@@ -66,14 +66,20 @@ def check_cancelled(payment: Payment, winner: Payment | None) -> None:
 def wait_for_either(backend: Backend, payment: Payment, cancellation: Payment,
                     timeout: float = CANCEL_SECONDS) -> Payment | None:
     """The one that the chain confirms, or None if it spends their nonce otherwise."""
+
+    def is_final(settled: Payment, state: str) -> bool:
+        return is_current(backend.account(payment.payer)) and is_firmly(backend, settled, state)
+
     deadline = time.monotonic() + timeout
     while True:
         with suppress(TimedOut):
             if (state := backend.state(cancellation.id)) == "confirmed":
-                return cancellation
-            if backend.state(payment.id) == "confirmed":
-                return payment
-            if state == "replaced":
+                if is_final(cancellation, state):
+                    return cancellation
+            elif backend.state(payment.id) == "confirmed":
+                if is_final(payment, "confirmed"):
+                    return payment
+            elif state == "replaced" and is_final(cancellation, state):
                 return None
         if time.monotonic() >= deadline:
             raise TimedOut(f"payment {payment.id} is not known to be cancelled, and may still be made")
@@ -92,6 +98,8 @@ def send_rival(backend: Backend, key: Key, payment: Payment, order: Payment, sav
     if saved and state == "confirmed":
         return saved
     if state in ("confirmed", "replaced") or (backend.state(payment.id) == "confirmed" if saved else is_spent):
+        if saved and not is_current(account):
+            raise TimedOut(f"a ledger that may be old can't say what has become of {saved.id}", "ledger-behind")
         raise TooLate(f"the chain has spent the nonce of payment {payment.id}")
     if saved and is_spent:
         raise InDoubt(saved.id, "may have been confirmed, since its nonce is said to be spent")
@@ -103,12 +111,12 @@ def send_rival(backend: Backend, key: Key, payment: Payment, order: Payment, sav
     fee = fee_for(backend.fees(), size, limit, least) if fee is None else fee
     if fee < least:
         raise ValueError(f"a replacement needs twice the fee, which is {least}")
-    # No gateway's refusal would give the nonce its one replacement back.
-    if is_exact and not is_trusted(backend):
+    # A refusal may not give the nonce its one replacement back.
+    if is_exact:
         fee_for(backend.fees(), size, fee)
     more = order.amount + fee - payment.amount - payment.fee
     if checks_funds and "watching" in account and more > account.get("available", more):
-        raise not_affordable(account["watching"])
+        raise not_affordable(is_current(account))
     now = this_minute()  # the payment may have been signed under a fast clock
     expiry = max(payment.expiry if payment.expiry <= now + LONGEST_LIFE_MINUTES else 0, now + USUAL_LIFE_MINUTES)
     rival = key.sign(network=order.network, payee=order.payee, amount=order.amount, nonce=order.nonce, memo=order.memo,

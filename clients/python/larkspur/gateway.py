@@ -182,7 +182,8 @@ class Gateway:
             headers = {"Content-Type": "application/octet-stream"} if body else {}
             connection.request("POST" if body else "GET", self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
-                text = _read_list(response) if target.startswith("/v1/ids") else response.read(LARGEST_ANSWER)
+                is_list = target.startswith("/v1/ids") and response.status == 200
+                text = _read_list(response) if is_list else response.read(LARGEST_ANSWER)
                 is_kept = wait > 0 and response.isclosed() and connection.sock is not None
                 return response.status, text, response.headers.get("Retry-After", "")
         finally:

@@ -7,7 +7,7 @@ from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
 from .orders import REPLACED, Refusal, Spend
 from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
-from .sending import HELD, is_trusted, send
+from .sending import HELD, is_current, is_trusted, send
 from .wallet_book import Book
 
 BLOCK_LAG_SECONDS = 5  # that a block may take to reach a node which is `watching`
@@ -23,6 +23,7 @@ class LedgerView:
         self.has_chain = "watching" in self._account
         # A ledger that is catching up may not have come to the block that spent a nonce.
         self.is_watching = bool(self._account.get("watching"))
+        self.is_current = is_current(self._account)
 
     def is_holder(self, spend: Spend) -> bool:
         return self._holders.get(spend.nonce) is spend
@@ -92,15 +93,16 @@ class LedgerView:
         for waited in range(BLOCK_LAG_SECONDS + 1):
             if not self.has_chain or self._covers(nonce, cost):
                 return
-            if waited == BLOCK_LAG_SECONDS or not self._account.get("watching"):
-                raise not_affordable(bool(self._account.get("watching")))
+            if waited == BLOCK_LAG_SECONDS or not is_current(self._account):
+                raise not_affordable(is_current(self._account))
             time.sleep(1)
             self._account = self._backend.account(self._payer)
 
     def check_height(self, refused: Refused) -> None:
         """An `unfunded` is not final from a ledger below the one that showed the money, as behind a proxy."""
         if refused.code == "unfunded" and refused.problem.get("height", math.inf) < self._account["height"]:
-            raise not_affordable(is_watching=False) from None
+            problem = {"status": 503, "code": "ledger-behind", "detail": "the node's ledger may be old"}
+            raise Refused(problem, refused.may_travel) from None
 
     def underpriced(self, nonce: int, min_fee: int) -> list[Spend]:
         """Those in the way of this nonce that never got out, and that no pool takes any more without a bump."""

@@ -37,6 +37,11 @@ class _Busy(Exception):
 _PASSING = _Busy, OSError, http.client.HTTPException
 
 
+def firm_state(lookup: dict) -> str | None:
+    """None if its ledger may lack a fork. Behind a balancer, only the lookup's own answer can tell."""
+    return lookup.get("state") if lookup.get("current", True) else None
+
+
 def _deadline(timeout: float | None) -> float:
     return math.inf if timeout is None else time.monotonic() + timeout
 
@@ -77,6 +82,7 @@ class Node:
         self._url, self._read_token = checked_url(api), lambda: checked_token(token() if callable(token) else token)
         self._token = self._read_token()
         self._timeout, self._on_retry = timeout, on_retry
+        self._run: str | None = None  # of the node that last told an account. An older node's is empty.
 
     @property
     def address(self) -> str:
@@ -87,7 +93,9 @@ class Node:
 
     def account(self, key: str) -> dict:
         """Its `balance` and `next_nonce` as of the newest block. `available` and `pending_nonce` count unsettled payments too."""
-        return self._get(f"/v1/accounts/{quote(key, safe='')}", _deadline(self._timeout))
+        account = self._get(f"/v1/accounts/{quote(key, safe='')}", _deadline(self._timeout))
+        self._run = account.get("run", "")
+        return account
 
     def fees(self) -> dict:
         """`min_fee` and `suggested`, for each byte, and the `histogram` of what waits."""
@@ -132,9 +140,11 @@ class Node:
         def send_the_rest():
             rest = [index for index in range(len(payments)) if index not in results]
             busy = None
+            if rest and self._run is None:
+                self._learn_run(payments[0].payer)
             for start in range(0, len(rest), LARGEST_BATCH):
                 indices = rest[start : start + LARGEST_BATCH]
-                for index, answer in zip(indices, self._send([payments[index] for index in indices], replace)):
+                for index, answer in zip(indices, self._send([payments[index] for index in indices], replace, self._run or "")):
                     if isinstance(answer, Refused) and answer.status >= 500:
                         busy = busy or answer
                     else:
@@ -203,15 +213,15 @@ class Node:
         deadline, terms, all_fetched, watched_since = _deadline(timeout), {}, False, math.inf
         expired_by = time.monotonic() + LONGEST_LIFE_SECONDS
 
-        def is_confirmed() -> bool:
-            return self._lookup(payment_id, deadline).get("state") == "confirmed"
+        def is_surely(state: str) -> bool:
+            return self._holds_at_a_current_ledger(lambda: firm_state(self._lookup(payment_id, deadline)) == state, deadline)
 
         while True:
             answer = self._lookup(payment_id, deadline)
             payment = answer if "state" in answer else {}  # one that is on its way is not found
             state = payment.get("state")
             status = self._get("/v1/status", deadline) if state == "expired" else None
-            if state == "replaced":
+            if state == "replaced" and is_surely(state):
                 raise NotPaid(f"payment {payment_id} is {state}")
             # `confirmed` can follow `expired`, until the node has every block from before the expiry.
             watched_since = min(watched_since, time.monotonic()) if status and status["watching"] else math.inf
@@ -229,7 +239,7 @@ class Node:
                 # 0 also means that it is not covered at all.
                 if payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
                     return terms | payment
-                if state == "confirmed" and self._holds_at_a_current_ledger(is_confirmed, deadline):
+                if state == "confirmed" and is_surely(state):
                     return terms | payment
             if answer.get("outcome") == "unknown":
                 raise self._end_of_expired(payment_id, {}, deadline)
@@ -274,23 +284,36 @@ class Node:
                 if event["type"] == "seen" and event["id"] == payment_id:
                     return {name: event[name] for name in TERMS}
 
-    def _send(self, payments, replace):
-        """One try. For each payment: its id, or its refusal."""
+    def _learn_run(self, payer):
+        """One try, which may fail: a proxy may pass on nothing but submissions."""
+        try:
+            with suppress(*_PASSING), self._open(f"/v1/accounts/{payer}") as response:
+                self._run = _document(response.read()).get("run", "")
+        except Refused as refused:
+            if refused.status == 401:
+                raise
+            self._run = ""
+
+    def _send(self, payments, replace, run):
+        """One try, which only that `run` of a node may take. For each payment: its id, or its refusal."""
         for payment in payments:
             doubt.note_try(payment.id)
         body = json.dumps({"transactions": [payment.hex for payment in payments]})
-        target = "/v1/transactions/batch" + ("?replace=true" if replace else "")
+        query = urlencode(({"replace": "true"} if replace else {}) | ({"run": run} if run else {}))
+        target = "/v1/transactions/batch" + (query and f"?{query}")
         try:
             with self._open(target, body, {"Content-Type": "application/json"}) as response:
                 answers = _document(response.read(), "results")["results"]
         except Refused as refused:
-            for payment in () if refused.code.startswith("http-") else payments:  # a proxy may have passed it on
-                doubt.note_refusal(payment.id)
+            if run and refused.field == "run":  # from another node
+                self._run = refused.problem.get("run", "")
+                return self._send(payments, replace, "")
             raise
         if len(answers) != len(payments):
             raise _Busy("the answer is not a node's")
         for payment, answer in zip(payments, answers):
-            if "id" not in answer and (answer["status"] < 500 or answer.get("code") in doubt.NOT_KEPT):
+            is_for_good = "id" not in answer and (answer["status"] < 500 or answer.get("code") in doubt.NOT_KEPT)
+            if is_for_good and run == answer.get("run"):
                 doubt.note_refusal(payment.id)
         return [answer.get("id") or Refused(answer) for answer in answers]
 

@@ -8,7 +8,7 @@ from .errors import InDoubt, NotPaid, TimedOut
 from .ledger_view import LedgerView
 from .orders import REPLACED, WITHDRAWN, Order, terms_of
 from .payment import Payment
-from .sending import HELD, has_current_ledger, is_plainly_confirmed, judge, was_undone
+from .sending import HELD, is_firmly, is_plainly_confirmed, is_trusted, judge, was_undone
 from .wallet_book import Book
 
 
@@ -23,7 +23,7 @@ def forget_undone_outcomes(book: Book, ledger: LedgerView) -> None:
 
 def note_confirmations(backend: Backend, book: Book, ledger: LedgerView) -> None:
     """Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them."""
-    for spend in reversed(book.spends):
+    for spend in reversed(book.spends) if ledger.is_current else ():
         is_wanted = spend.order.id and not spend.order.outcome and not spend.is_cancelled
         if is_wanted and ledger.is_spent(spend) and ledger.is_holder(spend):
             winner = next((it for it in spend.payments if is_plainly_confirmed(backend, it)), None)
@@ -92,14 +92,14 @@ class OrderFate:
         raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
 
     def _demand_right_to_note(self, order: Order, winner: Payment) -> None:
-        seen = [it.order for it in self._book.spends if it.nonce == winner.nonce and it.has_won]
-        overrules = order.outcome == REPLACED or any(it.outcome != winner.id and not it.by_word for it in seen)
-        if overrules or terms_of(winner) != order.terms:
-            self._demand_current_ledger()
+        """On any branch, a live payment with no rival is at worst on its way."""
+        versions = sum(len(it.signed) for it in self._book.spends if it.nonce == winner.nonce)
+        if versions > 1 or order.outcome == REPLACED or winner.expiry <= self._ledger.minute:
+            self._demand_current_ledger(not is_trusted(self._backend) or is_firmly(self._backend, winner, "confirmed"))
 
-    def _demand_current_ledger(self) -> None:
-        """An old one may be on a lost branch. So it overrules no outcome, and calls no order cancelled."""
-        if self._ledger.has_chain and not self._ledger.is_watching and not has_current_ledger(self._backend):
+    def _demand_current_ledger(self, is_firm: bool = True) -> None:
+        """An old one may be on a lost branch. So it overrules no outcome, and names no winner among rivals."""
+        if not (self._ledger.is_current and is_firm):
             why = f"a ledger that may be old can't say what has become of payment {self._spend.payment.id}"
             raise TimedOut(why, "ledger-behind")
 

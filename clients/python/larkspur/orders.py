@@ -55,6 +55,11 @@ class Spend:
         return [self.replacement, self.payment] if self.replacement else [self.payment]
 
     @property
+    def signed(self) -> list[Payment]:
+        """Those, and the refused ones."""
+        return [*self.payments, *self.refused]
+
+    @property
     def has_won(self) -> bool:
         """Whether one of its payments is noted as confirmed."""
         return any(payment.id == self.order.outcome for payment in self.payments)

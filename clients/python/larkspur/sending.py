@@ -1,11 +1,12 @@
 """Sends a payment that may have been sent before, and judges whether it is on its way."""
 
 from contextlib import suppress
+from typing import Any
 
 from .backend import Backend
-from .errors import InDoubt, LarkspurError, Refused
+from .errors import InDoubt, LarkspurError, Refused, TimedOut
 from .gateways import Gateways
-from .node import Node
+from .node import Node, firm_state
 from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
 
 HELD = "relaying", "seen"
@@ -16,16 +17,35 @@ def is_trusted(backend: Backend) -> bool:
     return isinstance(backend, Node)
 
 
-def has_current_ledger(backend: Backend) -> bool:
-    """A node that is not `watching` may only lack peers. Gateways and older nodes don't say."""
-    return isinstance(backend, Node) and backend.status().get("chain", {}).get("current") is True
+def is_current(account: dict[str, Any]) -> bool:
+    """Of its ledger. A node that is not `watching` may only lack peers. Gateways and older nodes don't say."""
+    return bool(account.get("watching", True) or account.get("current"))
+
+
+def is_firmly(backend: Backend, payment: Payment, state: str) -> bool:
+    """Asks again, for a node may say in that same answer that its ledger is old."""
+    if isinstance(backend, Node):
+        return firm_state(backend.transaction(payment.id) or {}) == state
+    return backend.state(payment.id) == state
+
+
+def check_may_win(backend: Backend, payment: Payment) -> Payment:
+    """Returns one that is sent, and has a bump or is one. A block that an old ledger lacks may have the other."""
+    try:
+        account = backend.account(payment.payer)
+        if is_current(account) and (payment.nonce >= account["next_nonce"] or is_firmly(backend, payment, "confirmed")):
+            return payment
+    except Refused as refused:
+        raise Refused(refused.problem, may_travel=True) from None
+    why = "a ledger that may be old can't say which version of it the chain takes"
+    raise TimedOut(f"payment {payment.id} is sent, but {why}", "ledger-behind")
 
 
 def is_plainly_confirmed(backend: Backend, payment: Payment) -> bool:
     """One cheap try, for which no call should wait or fail."""
     with suppress(LarkspurError):
         if isinstance(backend, Node):
-            return backend.request("GET", f"/v1/transactions/{payment.id}", timeout=0).get("state") == "confirmed"
+            return firm_state(backend.request("GET", f"/v1/transactions/{payment.id}", timeout=0)) == "confirmed"
         if isinstance(backend, Gateways):
             return payment.expiry > this_minute() and backend.is_plainly_confirmed(payment.id)
         return backend.state(payment.id) == "confirmed"

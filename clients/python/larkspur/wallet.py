@@ -16,7 +16,7 @@ from .ledger_view import LedgerView
 from .order_fate import OrderFate, forget_undone_outcomes, note_confirmations
 from .orders import Order, Spend, Terms, terms_of
 from .payment import SMALLEST, Key, Payment, this_minute
-from .sending import HELD, judge, send
+from .sending import check_may_win, judge, send
 from .wallet_book import Book, open_book
 
 LONGEST_ORDER_ID = 200
@@ -101,12 +101,13 @@ class Wallet:
         """Ends the doubt about an order whose payee has got this payment. `pay` then returns it."""
         with self._open() as book:
             spend, ledger = self._find(book, payment_id), self._ledger(book)
-            order, named = spend.order, next(it for it in spend.payments if it.id == payment_id.strip().lower())
+            order, named = spend.order, next(it for it in spend.signed if it.id == payment_id.strip().lower())
             known = OrderFate(self._backend, book, ledger, order).confirmed
             may_be_true = ledger.may_be_forgotten(book.spends_of(order)[-1]) and not ledger.is_beaten(spend)
             if terms_of(known or named) != order.terms or not (known or may_be_true):
                 raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
             if not known:
+                spend.replacement = named if named in spend.refused else spend.replacement
                 book.note_winner(order, named, by_word=True)
                 book.save()
 
@@ -114,7 +115,7 @@ class Wallet:
         """Pays the same order with the same nonce, and a higher fee."""
         with self._open() as book:
             spend = self._replaceable(book, payment_id)
-            return self._replace(book, spend, spend.payment, fee)
+            return check_may_win(self._backend, self._replace(book, spend, spend.payment, fee))
 
     def cancel(self, payment_id: str, fee: int | None = None) -> Payment:
         """Returns only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile."""
@@ -179,18 +180,17 @@ class Wallet:
                     raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")
                 return order
         for spend in (it for it in book.unfinished() if it in equal and not book.is_named(it.order)):
-            # A program may set `again` whenever a plain call raises InDoubt.
-            if spend.is_cancelled or not self._is_confirmed(book, spend.order, *HELD):
-                raise InDoubt(spend.payment.id, "is for an equal order that is in doubt. Finish that without `again`")
+            # Only `again` comes this far, and a program may set that in a retry.
+            raise InDoubt(spend.payment.id, "is for an equal order that is unfinished. Finish that without `again`")
         live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
         last = max(live, key=lambda spend: spend.nonce, default=None)
         if last and not self._is_confirmed(book, last.order):
             raise InDoubt(last.payment.id, "is for the same order, and may yet be confirmed")
         return Order(terms, again=again)
 
-    def _is_confirmed(self, book: Book, order: Order, *or_else: str) -> bool:
+    def _is_confirmed(self, book: Book, order: Order) -> bool:
         ids = [payment.id for spend in reversed(book.spends_of(order)) for payment in spend.payments]
-        return order.outcome in ids or any(self._backend.state(each) in ("confirmed", *or_else) for each in ids)
+        return order.outcome in ids or any(self._backend.state(each) == "confirmed" for each in ids)
 
     def _carry_out(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
         spend = book.newest_spends().get(order)
@@ -198,7 +198,8 @@ class Wallet:
             ledger.clear_the_way(spend.nonce)
             payment, state = ledger.send_again(spend)
             if state not in ("confirmed", "replaced"):
-                return judge(payment, state)
+                judge(payment, state)
+                return check_may_win(self._backend, payment) if spend.replacement else payment
         paid = spend and OrderFate(self._backend, book, ledger, order).payment()
         if paid:
             return paid
@@ -237,13 +238,13 @@ class Wallet:
             if not refused.may_travel:
                 book.refuse_newest()
                 book.save()
-                ledger.check_height(refused)
+            ledger.check_height(refused)
             raise
 
     @staticmethod
     def _find(book: Book, payment_id: str) -> Spend:
         for spend in book.spends:
-            if any(payment.id == payment_id.strip().lower() for payment in spend.payments):
+            if any(payment.id == payment_id.strip().lower() for payment in spend.signed):
                 return spend
         raise ValueError("the wallet has no such payment")
 
@@ -279,5 +280,5 @@ class Wallet:
             if spend.replacement is not saved and not doubt.may_travel(spend.newest.id, refused.code):
                 spend.refused, spend.replacement = tuple(dict.fromkeys([*spend.refused, spend.newest])), saved
                 book.save()
-                ledger.check_height(refused)
+            ledger.check_height(refused)
             raise

@@ -61,7 +61,8 @@ class Watch:
         self._read_at: dict[Copy, float] = {}
         self._spread_by: dict[str, float] = {}  # when each key's last sale will have reached every node
         self._tips = [(0, -math.inf)] * 2  # two at which the reader was caught up, with their times
-        self._all_below_since, self._their_tip = math.inf, 0
+        self._all_below_since, self._their_tip, self._their_new_blocks = math.inf, math.inf, 0
+        self._strays: set[str] = set()  # keys that an earlier reader may have been removing
         self._late_adds = 0  # of keys that somebody may have paid before any node had them
 
     @property
@@ -87,6 +88,7 @@ class Watch:
             self._late_adds += not fresh
             self._place.sales.unchecked.difference_update(changes)
             self._place.sales.removed.difference_update(changes)
+            self._strays.difference_update(changes)
             try:
                 for copy in self._copies:
                     copy.owe(changes)
@@ -195,9 +197,21 @@ class Watch:
             self._note_sales(page, 0)
             if page["caught_up"]:
                 self._place.sales.note_recalled()
+                self._finish_removals()
             if page["caught_up"] or not page["events"]:
                 return
             query = {"after": page["next_after"]}
+
+    def _finish_removals(self) -> None:
+        """The spares keep a key for a while after its sale, and the last reader may have ended meanwhile."""
+        with self._changed:
+            self._strays = set(self._place.sales.payees)
+        watched = _checked(self._keys())
+        with self._changed:
+            times = dict.fromkeys(self._strays.difference(watched), time.monotonic() + SPREAD_SECONDS)
+            for copy in self._copies:
+                if copy is not self._current:
+                    copy.remove_at(times, self._place.tip)
 
     def _read(self) -> dict[str, Any] | None:
         """A page counts only if its node has had all keys since it last started, perhaps from a backup."""
@@ -256,13 +270,17 @@ class Watch:
             self._read_at[self._current] = time.monotonic()
 
     def _drop_a_height_that_no_node_has(self, is_current: bool) -> None:
+        """Nodes and chain may have been restored on a lost branch. But none of those has over `depth` blocks."""
         statuses = [{}] if is_current else [copy.recent_status() for copy in self._copies]
         tip = max(status["chain"]["height"] if status.get("watching") else self._place.highest for status in statuses)
-        all_below, now = tip < self._place.highest - self._depth, time.monotonic()
-        self._all_below_since = min(self._all_below_since, now) if all_below else math.inf
-        if now > self._all_below_since + REPLAY_SECONDS and tip > self._their_tip:
-            self._place.go_back_to(tip)
+        now = time.monotonic()
+        if not self._their_tip <= tip < self._place.highest - self._depth:
+            self._all_below_since, self._their_new_blocks = now, 0
+        else:
+            self._their_new_blocks += tip > self._their_tip  # a leap may land on a lost branch, so it counts as one
         self._their_tip = tip
+        if now > self._all_below_since + REPLAY_SECONDS and self._their_new_blocks > self._depth:
+            self._place.go_back_to(tip)
 
     def _wait_for_change(self) -> None:
         began = [(copy, copy.asked, copy.failed_rounds) for copy in self._copies]

@@ -27,6 +27,10 @@ class Sales:
         self._heights: dict[str, dict[str, float]] = {}  # by key and id. An open sale's is infinite.
         self._buried = 0
 
+    @property
+    def payees(self) -> Iterable[str]:
+        return self._heights.keys()
+
     def marks(self) -> str:
         return UNCHECKED * bool(self.has_started_over and (self.inherited or self.unchecked)) + self._marks()
 

@@ -32,6 +32,10 @@ export interface Account {
   height: number;
   /** On a node that follows a chain. Only if it is true does `next_nonce` show that a nonce is unspent. */
   watching?: boolean;
+  /** Whether it has the chain's newest block, with or without peers. Gateways and older nodes don't say. */
+  current?: boolean;
+  /** Names the node until it restarts. Gateways and older nodes don't say. */
+  run?: string;
 }
 
 /** A payment's fields. The amount, fee and nonce are in decimal. */
@@ -56,6 +60,8 @@ export interface Transaction extends Partial<Terms> {
   conflicts: string[];
   covered?: boolean;
   covered_for_ms?: number;
+  /** False if it is confirmed or replaced by a ledger that may lack a fork. */
+  current?: boolean;
 }
 
 /** A newer node may send other types too. Ignore those. */
@@ -83,6 +89,8 @@ export interface Problem {
   min_fee?: number;
   /** Of the ledger, if the refusal rests on that. */
   height?: number;
+  /** Of the node that refused a payment. */
+  run?: string;
   outcome?: "unknown";
 }
 

@@ -2,6 +2,8 @@
 //
 // A refusal speaks only for one try. So the answer is no only for a payment that this process signed, and whose every try a node
 // has refused for good. A saved payment may have been sent before. It is in doubt unless its bytes are ones that no node takes.
+//
+// A proxy may have tried another node before the one that refuses. So each try names one node's `run`, and only its refusal counts.
 
 const REMEMBERED = 65_536; // an older payment counts as a saved one
 /** The node says "try again", and surely did not take that try. */

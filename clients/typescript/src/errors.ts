@@ -56,7 +56,7 @@ export function notSigned(status: number, code: string, detail: string): Refused
   return new Refused({ status, code, detail: `${detail}; nothing was signed` });
 }
 
-export function notAffordable(isWatching: boolean): Refused {
-  if (isWatching) return notSigned(422, "unfunded", "the balance does not cover this payment and the others that are open");
+export function notAffordable(isCurrent: boolean): Refused {
+  if (isCurrent) return notSigned(422, "unfunded", "the balance does not cover this payment and the others that are open");
   return notSigned(503, "ledger-behind", "the balance does not cover this payment, but the ledger may be old");
 }

@@ -1,10 +1,10 @@
 // What to pay, and how to hurry or cancel a payment that blocks pass over.
 import type { Fees } from "./answers.js";
-import type { Backend } from "./backend.js";
+import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, TimedOut } from "./errors.js";
 import { haveSameTerms } from "./orders.js";
 import { type Key, LONGEST_LIFE_MINUTES, type Payment, SMALLEST, thisMinute, USUAL_LIFE_MINUTES } from "./payment.js";
-import { isSettled, isTrusted, judge, send } from "./sending.js";
+import { checkMayWin, isCurrent, isFirmly, isSettled, judge, send } from "./sending.js";
 import { sleep } from "./transport.js";
 
 const USUAL_LIMIT_PER_BYTE = 256; // the most that any node demands, so a full pool alone never stops a wallet
@@ -43,8 +43,8 @@ export function feeFor(fees: Omit<Fees, "histogram">, size: number, maxFee?: big
 }
 
 /** Sends the same order again, at twice the fee or the suggested one. The chain confirms one of the two. */
-export function bump(backend: Backend, key: Key, payment: Payment, how: Replacing): Promise<Payment> {
-  return sendRival(backend, key, payment, payment, how);
+export async function bump(backend: Backend, key: Key, payment: Payment, how: Replacing): Promise<Payment> {
+  return await checkMayWin(backend, await sendRival(backend, key, payment, payment, how));
 }
 
 /** Spends the nonce on paying 1 to the payer itself, and resolves only once the chain has confirmed that. */
@@ -69,12 +69,12 @@ export function checkCancelled(payment: Payment, winner = payment): void {
 
 /** The one that the chain confirms, or undefined if it spends their nonce otherwise. */
 export async function waitForEither(backend: Backend, payment: Payment, cancellation: Payment, timeoutMs = 120_000): Promise<Payment | undefined> {
+  const isFinal = async (settled: Payment, state: State) => isCurrent(await backend.account(payment.payer)) && (await isFirmly(backend, settled, state));
   for (const deadline = performance.now() + timeoutMs; ; await sleep(POLL_MS)) {
     try {
       const state = await backend.state(cancellation.id);
-      if (state === "confirmed") return cancellation;
-      if ((await backend.state(payment.id)) === "confirmed") return payment;
-      if (state === "replaced") return undefined;
+      const winner = state === "confirmed" ? cancellation : (await backend.state(payment.id)) === "confirmed" ? payment : undefined;
+      if (winner ? await isFinal(winner, "confirmed") : state === "replaced" && (await isFinal(cancellation, state))) return winner;
     } catch (error) {
       if (!(error instanceof TimedOut)) throw error;
     }
@@ -92,17 +92,20 @@ export async function sendRival(backend: Backend, key: Key, payment: Payment, or
   const account = await backend.account(key.public);
   const [isSpent, state] = [payment.nonce < account.next_nonce, await backend.state((saved ?? payment).id)];
   if (saved && state === "confirmed") return saved;
-  if (isSettled(state) || (saved ? (await backend.state(payment.id)) === "confirmed" : isSpent)) throw nonceSpent(payment);
+  if (isSettled(state) || (saved ? (await backend.state(payment.id)) === "confirmed" : isSpent)) {
+    if (saved && !isCurrent(account)) throw new TimedOut(`a ledger that may be old can't say what has become of ${saved.id}`, "ledger-behind");
+    throw nonceSpent(payment);
+  }
   if (saved && isSpent) throw new InDoubt(saved.id, "may have been confirmed, since its nonce is said to be spent");
   if (saved) return judge(saved, await send(backend, judge(saved, state), { replace: true }));
   const least = largest(2n * payment.fee, 1n);
   const limit = how.maxFee ?? BigInt(USUAL_LIMIT_PER_BYTE * (SMALLEST + payment.memo.length));
   const fee = BigInt(how.fee ?? feeFor(await backend.fees(), SMALLEST + order.memo.length, limit, least));
   if (fee < least) throw new RangeError(`a replacement needs twice the fee, which is ${least}`);
-  // No gateway's refusal would give the nonce its one replacement back.
-  if (how.fee !== undefined && !isTrusted(backend)) feeFor(await backend.fees(), SMALLEST + order.memo.length, fee);
+  // A refusal may not give the nonce its one replacement back.
+  if (how.fee !== undefined) feeFor(await backend.fees(), SMALLEST + order.memo.length, fee);
   const more = order.amount + fee - payment.amount - payment.fee;
-  if (checksFunds && account.watching !== undefined && more > account.available) throw notAffordable(account.watching);
+  if (checksFunds && account.watching !== undefined && more > account.available) throw notAffordable(isCurrent(account));
   const now = thisMinute(); // the payment may have been signed under a fast clock
   const expiry = Math.max(payment.expiry <= now + LONGEST_LIFE_MINUTES ? payment.expiry : 0, now + USUAL_LIFE_MINUTES);
   const rival = key.sign({ ...order, fee, expiry });

@@ -4,7 +4,7 @@ import type { Backend, State } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
 import { type Refusal, REPLACED, type Spend } from "./orders.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
-import { isHeld, isTrusted, send } from "./sending.js";
+import { isCurrent, isHeld, isTrusted, send } from "./sending.js";
 import { sleep } from "./transport.js";
 import type { Book } from "./wallet_book.js";
 
@@ -104,15 +104,16 @@ export class LedgerView {
    */
   async checkFunds(nonce: bigint, cost: bigint): Promise<void> {
     for (let waited = 0; this.hasChain && !this.#covers(nonce, cost); waited++) {
-      if (waited === BLOCK_LAG_SECONDS || !this.#funds.watching) throw notAffordable(this.#funds.watching === true);
+      if (waited === BLOCK_LAG_SECONDS || !isCurrent(this.#funds)) throw notAffordable(isCurrent(this.#funds));
       await sleep(1000);
       this.#funds = await this.backend.account(this.book.payer);
     }
   }
 
   /** An `unfunded` is not final from a ledger below the one that showed the money, as behind a proxy. */
-  checkHeight({ code, problem }: Refused): void {
-    if (code === "unfunded" && (problem.height ?? Infinity) < this.#funds.height) throw notAffordable(false);
+  checkHeight({ code, problem, mayTravel }: Refused): void {
+    if (code !== "unfunded" || (problem.height ?? Infinity) >= this.#funds.height) return;
+    throw new Refused({ status: 503, code: "ledger-behind", detail: "the node's ledger may be old" }, mayTravel);
   }
 
   /** Those in the way of this nonce that never got out, and that no pool takes any more without a bump. */

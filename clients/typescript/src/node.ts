@@ -35,6 +35,11 @@ export interface Resuming {
   signal?: AbortSignal;
 }
 
+/** Undefined if its ledger may lack a fork. Behind a balancer, only the lookup's own answer can tell. */
+export function firmState(lookup?: Transaction): State | undefined {
+  return lookup?.current === false ? undefined : lookup?.state;
+}
+
 function termsOf(answer?: Partial<Terms>): Terms | undefined {
   if (answer?.amount === undefined) return undefined;
   const { payer, payee, amount, fee, nonce, expiry, hex } = answer as Terms;
@@ -50,6 +55,7 @@ function accountOf(text: string): Account {
 
 export class LarkspurNode implements Backend {
   readonly #http: Transport;
+  #run?: string; // of the node that last told an account. An older node's is empty.
 
   /** `api` is HOST:PORT or a URL. */
   constructor(api = "127.0.0.1:7401", options: NodeOptions = {}) {
@@ -65,7 +71,9 @@ export class LarkspurNode implements Backend {
   }
 
   async account(key: string): Promise<Account> {
-    return accountOf(await this.#get(`/v1/accounts/${encodeURIComponent(key)}`));
+    const account = accountOf(await this.#get(`/v1/accounts/${encodeURIComponent(key)}`));
+    this.#run = account.run ?? "";
+    return account;
   }
 
   async fees(): Promise<Fees> {
@@ -114,9 +122,10 @@ export class LarkspurNode implements Backend {
     const items = payments.map((payment) => ({ payment, result: undefined as string | Refused | undefined }));
     const sendTheRest = async () => {
       let busy: Refused | undefined;
+      if (payments[0]) this.#run ??= await this.#askForRun(payments[0].payer);
       for (const rest = items.filter((item) => !item.result); rest.length > 0; ) {
         const batch = rest.splice(0, LARGEST_BATCH);
-        for (const [index, result] of (await this.#send(batch.map((item) => item.payment), replace)).entries()) {
+        for (const [index, result] of (await this.#send(batch.map((item) => item.payment), replace, this.#run ?? "")).entries()) {
           if (result instanceof Refused && result.status >= 500) busy = result;
           else batch[index]!.result = result;
         }
@@ -188,11 +197,11 @@ export class LarkspurNode implements Backend {
     let terms: Terms | undefined;
     let watchedSince = Infinity;
     const expiredBy = performance.now() + LONGEST_LIFE_MS;
-    const isConfirmed = async () => (await this.#lookUp(id, until)).payment?.state === "confirmed";
+    const isSurely = (state: State) => this.#holdsAtACurrentLedger(async () => firmState((await this.#lookUp(id, until)).payment) === state, until);
     for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
       const { payment, outcome } = await this.#lookUp(id, until); // one that is on its way is not found
       const status = payment?.state === "expired" ? JSON.parse(await this.#get("/v1/status", until)) : undefined;
-      if (payment?.state === "replaced") throw new NotPaid(`payment ${id} is replaced`);
+      if (payment?.state === "replaced" && (await isSurely("replaced"))) throw new NotPaid(`payment ${id} is replaced`);
       // `confirmed` can follow `expired`, until the node has every block from before the expiry.
       watchedSince = status?.watching ? Math.min(watchedSince, performance.now()) : Infinity;
       if (performance.now() >= watchedSince + LATE_BLOCK_MS) throw await this.#endOfExpired(id, terms ?? termsOf(payment), until);
@@ -207,7 +216,7 @@ export class LarkspurNode implements Backend {
           throw new NotPaid(`payment ${id} pays ${terms.amount} to ${terms.payee}`);
         }
         if (payment && (payment.covered_for_ms ?? 0) >= longEnough) return { ...terms, ...payment };
-        if (payment?.state === "confirmed" && (await this.#holdsAtACurrentLedger(isConfirmed, until))) return { ...terms, ...payment };
+        if (payment?.state === "confirmed" && (await isSurely("confirmed"))) return { ...terms, ...payment };
       }
       const hasExpired = terms ? Date.now() >= terms.expiry * 60_000 : performance.now() >= expiredBy;
       if (outcome === "unknown") throw await this.#endOfExpired(id, undefined, until);
@@ -247,19 +256,38 @@ export class LarkspurNode implements Backend {
   }
 
   /** One try. For each payment: its id, or its refusal. */
-  async #send(payments: readonly Payment[], replace: boolean): Promise<(string | Refused)[]> {
+  /** One try, which may fail: a proxy may pass on nothing but submissions. */
+  async #askForRun(payer: string): Promise<string | undefined> {
+    try {
+      return accountOf(await this.#http.text(`/v1/accounts/${payer}`)).run ?? "";
+    } catch (error) {
+      if (error instanceof Refused && error.status !== 401) return "";
+      if (error instanceof Busy) return undefined;
+      throw error;
+    }
+  }
+
+  /** One try, which only that `run` of a node may take. */
+  async #send(payments: readonly Payment[], replace: boolean, run: string): Promise<(string | Refused)[]> {
     for (const { id } of payments) noteTry(id);
     const body = JSON.stringify({ transactions: payments.map((payment) => payment.hex) });
-    const text = await this.#http.text(`/v1/transactions/batch${replace ? "?replace=true" : ""}`, body).catch((error: unknown) => {
-      const fromNode = error instanceof Refused && !error.code.startsWith("http-"); // a proxy may have passed it on
-      if (fromNode) for (const { id } of payments) noteRefusal(id);
+    const query = String(new URLSearchParams({ ...(replace && { replace: "true" }), ...(run && { run }) }));
+    let text: string;
+    try {
+      text = await this.#http.text(`/v1/transactions/batch${query && `?${query}`}`, body);
+    } catch (error) {
+      if (run && error instanceof Refused && error.field === "run") {
+        this.#run = error.problem.run ?? ""; // it is another node
+        return await this.#send(payments, replace, "");
+      }
       throw error;
-    });
+    }
     const answers: ({ id: string } | Problem)[] | undefined = JSON.parse(text).results;
     if (answers?.length !== payments.length) throw new Busy("the answer is not a node's");
     return answers.map((answer, index) => {
       if ("id" in answer) return answer.id;
-      if (answer.status < 500 || NOT_KEPT.includes(answer.code)) noteRefusal(payments[index]!.id);
+      const isForGood = answer.status < 500 || NOT_KEPT.includes(answer.code);
+      if (isForGood && run === answer.run) noteRefusal(payments[index]!.id);
       return new Refused(answer);
     });
   }

@@ -6,7 +6,7 @@ import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
 import { haveSameTerms, type OrderRecord, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
 import type { Payment } from "./payment.js";
-import { hasCurrentLedger, isHeld, isPlainlyConfirmed, judge, wasUndone } from "./sending.js";
+import { isCurrent, isFirmly, isHeld, isPlainlyConfirmed, isTrusted, judge, wasUndone } from "./sending.js";
 
 /** A reorganisation has opened their nonces again, and anything may spend those now. */
 export async function forgetUndoneOutcomes(ledger: LedgerView): Promise<void> {
@@ -17,6 +17,7 @@ export async function forgetUndoneOutcomes(ledger: LedgerView): Promise<void> {
 
 /** Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them. */
 export async function noteConfirmations(ledger: LedgerView): Promise<void> {
+  if (!isCurrent(ledger.account)) return;
   for (const spend of [...ledger.book.spends].reverse()) {
     const { order } = spend;
     if (!order.id || order.outcome || spend.isCancelled || !ledger.isSpent(spend) || !ledger.isHolder(spend)) continue;
@@ -95,15 +96,16 @@ export class OrderFate {
     return noted && !spend.order.byWord && (await wasUndone(ledger.backend, noted)) ? null : spend.order.outcome;
   }
 
+  /** On any branch, a live payment with no rival is at worst on its way. */
   async #demandRightToNote(order: OrderRecord, winner: Payment): Promise<void> {
-    const seen = this.ledger.book.spends.filter((each) => each.nonce === winner.nonce && each.hasWon);
-    const overrules = order.outcome === REPLACED || seen.some((each) => each.order.outcome !== winner.id && !each.order.byWord);
-    if (overrules || !haveSameTerms(winner, order.terms)) await this.#demandCurrentLedger();
+    const versions = this.ledger.book.spends.filter((each) => each.nonce === winner.nonce).flatMap((each) => each.signed);
+    if (versions.length <= 1 && order.outcome !== REPLACED && winner.expiry > this.ledger.minute) return;
+    this.#demandCurrentLedger(!isTrusted(this.ledger.backend) || (await isFirmly(this.ledger.backend, winner, "confirmed")));
   }
 
-  /** An old one may be on a lost branch. So it overrules no outcome, and calls no order cancelled. */
-  async #demandCurrentLedger(): Promise<void> {
-    if (!this.ledger.hasChain || this.ledger.isWatching || (await hasCurrentLedger(this.ledger.backend))) return;
+  /** An old one may be on a lost branch. So it overrules no outcome, and names no winner among rivals. */
+  #demandCurrentLedger(isFirm = true): void {
+    if (isCurrent(this.ledger.account) && isFirm) return;
     throw new TimedOut(`a ledger that may be old can't say what has become of payment ${this.spend.payment.id}`, "ledger-behind");
   }
 
@@ -118,7 +120,7 @@ export class OrderFate {
 
   async #note(outcome: string | null): Promise<void> {
     if (this.spend.order.outcome === outcome) return;
-    if (this.confirmed && !this.spend.order.byWord) await this.#demandCurrentLedger();
+    if (this.confirmed && !this.spend.order.byWord) this.#demandCurrentLedger();
     this.spend.order.outcome = outcome;
     await this.ledger.book.save();
   }

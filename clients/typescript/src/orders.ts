@@ -52,6 +52,11 @@ export class Spend {
     return this.replacement ? [this.replacement, this.payment] : [this.payment];
   }
 
+  /** Those, and the refused ones. */
+  get signed(): Payment[] {
+    return [...this.payments, ...this.refused];
+  }
+
   /** Whether one of its payments is noted as confirmed. */
   get hasWon(): boolean {
     return this.payments.some(({ id }) => id === this.order.outcome);

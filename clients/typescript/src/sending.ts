@@ -1,8 +1,9 @@
 // Sends a payment that may have been sent before, and judges whether it is on its way.
+import type { Account, Transaction } from "./answers.js";
 import type { Backend, State } from "./backend.js";
-import { InDoubt, LarkspurError, Refused } from "./errors.js";
+import { InDoubt, LarkspurError, Refused, TimedOut } from "./errors.js";
 import { Gateways } from "./gateways.js";
-import { LarkspurNode } from "./node.js";
+import { firmState, LarkspurNode } from "./node.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 
 /** If not, any answer may be a lie, and whatever was submitted may come out at any time until it expires. */
@@ -10,9 +11,25 @@ export function isTrusted(backend: Backend): boolean {
   return backend instanceof LarkspurNode;
 }
 
-/** A node that is not `watching` may only lack peers. Gateways and older nodes don't say. */
-export async function hasCurrentLedger(backend: Backend): Promise<boolean> {
-  return backend instanceof LarkspurNode && (await backend.request<{ chain?: { current?: boolean } }>("GET", "/v1/status")).chain?.current === true;
+/** Of its ledger. A node that is not `watching` may only lack peers. Gateways and older nodes don't say. */
+export function isCurrent({ watching, current }: Account): boolean {
+  return watching !== false || current === true;
+}
+
+/** Asks again, for a node may say in that same answer that its ledger is old. */
+export async function isFirmly(backend: Backend, { id }: Payment, state: State): Promise<boolean> {
+  return (backend instanceof LarkspurNode ? firmState(await backend.transaction(id)) : await backend.state(id)) === state;
+}
+
+/** Gives one that is sent, and has a bump or is one. A block that an old ledger lacks may have the other. */
+export async function checkMayWin(backend: Backend, payment: Payment): Promise<Payment> {
+  try {
+    const account = await backend.account(payment.payer);
+    if (isCurrent(account) && (payment.nonce >= account.next_nonce || (await isFirmly(backend, payment, "confirmed")))) return payment;
+  } catch (error) {
+    throw error instanceof Refused ? new Refused(error.problem, true) : error;
+  }
+  throw new TimedOut(`payment ${payment.id} is sent, but a ledger that may be old can't say which version of it the chain takes`, "ledger-behind");
 }
 
 export function isHeld(state?: State): boolean {
@@ -33,7 +50,7 @@ function stateIfAny(backend: Backend, payment: Payment): Promise<State> {
 /** One cheap try, for which no call should wait or fail. */
 export async function isPlainlyConfirmed(backend: Backend, { id, expiry }: Payment): Promise<boolean> {
   try {
-    if (backend instanceof LarkspurNode) return (await backend.request<{ state?: State }>("GET", `/v1/transactions/${id}`, undefined, 0)).state === "confirmed";
+    if (backend instanceof LarkspurNode) return firmState(await backend.request<Transaction>("GET", `/v1/transactions/${id}`, undefined, 0)) === "confirmed";
     if (backend instanceof Gateways) return expiry > thisMinute() && (await backend.isPlainlyConfirmed(id));
     return (await backend.state(id)) === "confirmed";
   } catch (error) {

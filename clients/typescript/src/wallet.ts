@@ -2,7 +2,7 @@
 //
 // docs/shops-and-wallets/orders.md has the rules, which the command line and the Python client share.
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
-import type { Backend, State } from "./backend.js";
+import type { Backend } from "./backend.js";
 import { mayTravel } from "./doubt.js";
 import { InDoubt, LarkspurError, NotPaid, notSigned, Refused } from "./errors.js";
 import { cancelling, checkCancelled, feeFor, sendRival, TooLate, waitForEither } from "./fees.js";
@@ -10,7 +10,7 @@ import { LedgerView } from "./ledger_view.js";
 import { forgetUndoneOutcomes, noteConfirmations, OrderFate } from "./order_fate.js";
 import { haveSameTerms, type OrderRecord, type Purchase, Spend } from "./orders.js";
 import { type Key, keyBytes, type Payment, SMALLEST, thisMinute } from "./payment.js";
-import { isSettled, judge, send } from "./sending.js";
+import { checkMayWin, isSettled, judge, send } from "./sending.js";
 import { Book } from "./wallet_book.js";
 import type { WalletStorage } from "./wallet_storage.js";
 
@@ -105,14 +105,15 @@ export class Wallet {
   markPaid(id: string): Promise<void> {
     return this.#book.open(async () => {
       const named = this.#find(id);
-      const { order, payments } = named;
+      const { order, signed } = named;
       const [ledger, newest] = [await this.#ledger(), this.#book.spendsOf(order).at(-1)!];
       const { confirmed } = await OrderFate.ask(ledger, newest);
-      const paid = confirmed ?? payments.find((payment) => payment.id === id.trim().toLowerCase())!;
+      const paid = confirmed ?? signed.find((payment) => payment.id === id.trim().toLowerCase())!;
       if (!haveSameTerms(paid, order.terms) || !(confirmed || (ledger.mayBeForgotten(newest) && !ledger.isBeaten(named)))) {
         throw new InDoubt(id, "is not in doubt, or is known not to have paid its order");
       }
       if (confirmed) return;
+      if (!named.payments.includes(paid)) named.replacement = paid;
       this.#book.noteWinner(order, paid, { byWord: true });
       await this.#book.save();
     });
@@ -122,7 +123,7 @@ export class Wallet {
   bump(id: string, fee?: bigint): Promise<Payment> {
     return this.#book.open(async () => {
       const spend = this.#replaceable(id);
-      return await this.#replace(spend, spend.payment, fee);
+      return await checkMayWin(this.#backend, await this.#replace(spend, spend.payment, fee));
     });
   }
 
@@ -184,19 +185,18 @@ export class Wallet {
       throw new InDoubt(meant.payment.id, `${why}, so first finish the order ${meant.order.id}, which \`unfinished\` lists`);
     }
     if (meant) return meant.order;
-    for (const { order, payment, isCancelled } of this.#book.unfinished().filter((spend) => equal.includes(spend) && !this.#book.isNamed(spend.order))) {
-      // A program may set `again` whenever a plain call throws InDoubt.
-      if (isCancelled || !(await this.#isConfirmed(order, "relaying", "seen"))) throw new InDoubt(payment.id, "is for an equal order that is in doubt. Finish that without `again`");
-    }
+    // Only `again` comes this far with one, and a program may set that in a retry.
+    const other = this.#book.unfinished().find((spend) => equal.includes(spend) && !this.#book.isNamed(spend.order));
+    if (other) throw new InDoubt(other.payment.id, "is for an equal order that is unfinished. Finish that without `again`");
     const live = equal.filter((spend) => !again && !spend.givenUp && !spend.isOver(thisMinute()));
     const last = live.sort((one, other) => Number(one.nonce - other.nonce)).at(-1);
     if (last && !(await this.#isConfirmed(last.order))) throw new InDoubt(last.payment.id, "is for the same order, and may yet be confirmed");
     return { terms, id: null, again, finished: false, outcome: null };
   }
 
-  async #isConfirmed(order: OrderRecord, ...orElse: State[]): Promise<boolean> {
+  async #isConfirmed(order: OrderRecord): Promise<boolean> {
     const payments = this.#book.spendsOf(order).reverse().flatMap((spend) => spend.payments);
-    for (const { id } of payments) if (id === order.outcome || ["confirmed", ...orElse].includes(await this.#backend.state(id))) return true;
+    for (const { id } of payments) if (id === order.outcome || (await this.#backend.state(id)) === "confirmed") return true;
     return false;
   }
 
@@ -228,7 +228,7 @@ export class Wallet {
     if (spend && ledger.isOpen(spend) && !spend.isCancelled && !spend.givenUp) {
       await ledger.clearTheWay(spend.nonce);
       const [payment, state] = await ledger.sendAgain(spend);
-      if (!isSettled(state)) return judge(payment, state);
+      if (!isSettled(state)) return spend.replacement ? await checkMayWin(this.#backend, judge(payment, state)) : judge(payment, state);
     }
     const paid = spend && (await (await OrderFate.ask(ledger, spend)).payment());
     if (paid) return paid;
@@ -268,15 +268,15 @@ export class Wallet {
       if (error instanceof Refused && !error.mayTravel) {
         book.refuseNewest();
         await book.save();
-        ledger.checkHeight(error);
       }
+      if (error instanceof Refused) ledger.checkHeight(error);
       throw error;
     });
     return judge(payment, state);
   }
 
   #find(id: string): Spend {
-    const found = this.#book.spends.find((spend) => spend.payments.some((payment) => payment.id === id.trim().toLowerCase()));
+    const found = this.#book.spends.find((spend) => spend.signed.some((payment) => payment.id === id.trim().toLowerCase()));
     if (!found) throw new RangeError("the wallet has no such payment");
     return found;
   }
@@ -307,8 +307,8 @@ export class Wallet {
         spend.refused = [...spend.refused.filter(({ id }) => id !== spend.newest.id), spend.newest];
         spend.replacement = saved;
         await this.#book.save();
-        ledger.checkHeight(error);
       }
+      if (error instanceof Refused) ledger.checkHeight(error);
       throw error;
     });
   }

@@ -52,7 +52,9 @@ export class Watch {
   #place: Place;
   #tips = { older: 0, newer: 0, at: -Infinity }; // at which the reader was caught up
   #allBelowSince = Infinity;
-  #theirTip = 0;
+  #theirTip = Infinity;
+  #theirNewBlocks = 0;
+  #strays = new Set<string>(); // keys that an earlier reader may have been removing
   #lateAdds = 0; // of keys that somebody may have paid before any node had them
 
   constructor(name: string, nodes: readonly LarkspurNode[], options: WatchOptions) {
@@ -82,7 +84,7 @@ export class Watch {
     if (added.length === 0) return;
     if (fresh) for (const key of added) this.#fresh.add(key);
     else this.#lateAdds += 1;
-    for (const key of added) for (const gone of [this.#place.sales.unchecked, this.#place.sales.removed]) gone.delete(key);
+    for (const key of added) for (const gone of [this.#place.sales.unchecked, this.#place.sales.removed, this.#strays]) gone.delete(key);
     try {
       for (const copy of this.#copies) copy.owe(added, true);
       await this.#waitForChange();
@@ -184,9 +186,18 @@ export class Watch {
       if (!page || page.run !== this.#runs.get(this.#current)) return;
       this.#noteSales(page);
       if (page.caught_up) this.#place.sales.noteRecalled();
-      if (page.caught_up || page.events.length === 0) return;
+      if (page.caught_up) return await this.#finishRemovals();
+      if (page.events.length === 0) return;
       from = `after=${encodeURIComponent(page.next_after)}`;
     }
+  }
+
+  /** The spares keep a key for a while after its sale, and the last reader may have ended meanwhile. */
+  async #finishRemovals(): Promise<void> {
+    this.#strays = new Set(this.#place.sales.payees);
+    for (const key of checkedKeys(await this.#options.keys())) this.#strays.delete(key);
+    const times = new Map([...this.#strays].map((key) => [key, performance.now() + SPREAD_MS]));
+    for (const copy of this.#copies) if (copy !== this.#current) copy.removeAt(times, this.#place.tip);
   }
 
   /** A page counts only if its node has had all keys since it last started, perhaps from a backup. */
@@ -249,13 +260,15 @@ export class Watch {
     if (choice) this.#readAt.set((this.#current = choice), performance.now());
   }
 
+  /** Nodes and chain may have been restored on a lost branch. But none of those has over `depth` blocks. */
   #dropAHeightThatNoNodeHas(isCurrent: boolean): void {
     const [{ highest, depth }, now] = [this.#place, performance.now()];
     const statuses = isCurrent ? [undefined] : this.#copies.map((copy) => copy.recentStatus());
     const tip = Math.max(...statuses.map((status) => (status?.watching ? status.chain.height : highest)));
-    this.#allBelowSince = tip < highest - depth ? Math.min(this.#allBelowSince, now) : Infinity;
-    if (now > this.#allBelowSince + REPLAY_MS && tip > this.#theirTip) this.#place.goBackTo(tip);
+    if (tip < this.#theirTip || tip >= highest - depth) [this.#allBelowSince, this.#theirNewBlocks] = [now, 0];
+    else if (tip > this.#theirTip) this.#theirNewBlocks += 1; // a leap may land on a lost branch, so it counts as one
     this.#theirTip = tip;
+    if (now > this.#allBelowSince + REPLAY_MS && this.#theirNewBlocks > depth) this.#place.goBackTo(tip);
   }
 
   async #waitForChange(): Promise<void> {

@@ -27,6 +27,10 @@ export class Sales {
     this.inherited = new Set(marks.replace(UNCHECKED, "").match(new RegExp(`.{1,${MARK_DIGITS}}`, "g")));
   }
 
+  get payees(): Iterable<string> {
+    return this.#heights.keys();
+  }
+
   marks(): string {
     return (this.hasStartedOver && this.inherited.size + this.unchecked.size > 0 ? UNCHECKED : "") + this.#marks();
   }

@@ -36,6 +36,7 @@ struct ClockStatus {
   std::optional<Duration> instead;     // the Unix time to go by, if that is not the wall clock's
   bool dated = false;                  // the chain gives its time, or did before the restart
   bool in_doubt = false;               // it has yet to bear out the time that the relay goes by
+  std::optional<Duration> by_peers;  // the Unix time that overrules both meanwhile, in all that can be undone
 };
 
 }  // namespace larkspur

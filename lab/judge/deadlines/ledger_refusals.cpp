@@ -33,22 +33,17 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
          plan.settings.sender_cap;
 }
 
-// One new block bears out a right clock, and three in one run overrule a wrong one. The disk then remembers.
+// The promises allow that only while the chain catches the node up. One new block must then do, whatever the
+// node's clock shows, and the disk must remember it.
 bool LedgerRefusals::may_doubt_the_time(const Answer& answer) const {
   if (!evidence_.plan.scenario.chain.time) return false;
   const Settlements& settlements = evidence_.record.settlements;
-  const Cohort& cohort = evidence_.cohorts.of(node_);
-  const Duration skew = evidence_.plan.nodes[node_].clock_skew;
-  const int needed = std::chrono::abs(skew) < tuning::kClocksAgreeAgain ? 1 : 3;
-  int fresh = 0;
-  Duration last{};
-  for (BlockNumber block = 1; fresh < needed; ++block) {
-    const Duration heard = settlements.heard_of(node_, cohort.disk_at(answer.sent), block).end;
+  const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
+  for (BlockNumber block = 1;; ++block) {
+    const Duration heard = settlements.heard_of(node_, disk, block).end;
     if (heard >= answer.sent) return block > 1;
-    if (any_touches(cohort.stopped, std::exchange(last, heard), heard)) fresh = 0;
-    if (block == settlements.made.size() || heard < settlements.made_at(block + 1)) ++fresh;
+    if (block == settlements.made.size() || heard < settlements.made_at(block + 1)) return false;
   }
-  return false;
 }
 
 bool LedgerRefusals::lacked_block(const Answer& answer, Duration made_by, Duration at) const {

@@ -61,7 +61,8 @@ void page_of_the_chain(Api& api, const HttpRequest& request, HttpReply reply) {
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
   api.answers.follow_clock();
   return transaction_state(last_segment(request.path), api.keeper, api.store,
-                           api.health.settings.chain_ledger ? &api.health.watch : nullptr);
+                           api.health.settings.chain_ledger ? &api.health.watch : nullptr,
+                           api.health.is_ledger_current().value_or(true));
 }
 
 HttpResponse description(Api& api, const HttpRequest& /*request*/) {
@@ -85,10 +86,10 @@ const std::vector<Route>& routes() {
   using Request = const HttpRequest&;
   static const std::vector<Route> kRoutes{
       {.path = kSubmission,
-       .parameters = {"replace", "min_height"},
+       .parameters = {"replace", "min_height", "run"},
        .post = [](Api& api, Request request) { return api.submissions.prepare(request); }},
       {.path = kBatch,
-       .parameters = {"replace", "min_height"},
+       .parameters = {"replace", "min_height", "run"},
        .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
       {.path = kLookup, .post = [](Api& api, Request request) { return api.lists.prepare_lookup(request); }},
       {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},
@@ -141,6 +142,10 @@ PreparedRequest route(Api& api, const HttpRequest& request) {
     return tl::unexpected(list_methods(request, found->post ? found->posted_by : "GET, HEAD"));
   if (const auto problem = unusable_parameter(request, found->parameters))
     return tl::unexpected(problem->response());
+  if (const std::string& run = api.submissions.run(); request.parameter("run").value_or(run) != run)
+    return tl::unexpected(HttpResponse::problem(
+        400, "bad-request", "`run` names another node, or this one before a restart. Send it again without.",
+        {{"field", "run"}, {"run", run}}));
   if (reads && !request.body.empty())
     return tl::unexpected(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
   if (found->post) return found->post(api, request);

@@ -6,6 +6,7 @@
 
 #include "link/clock.hpp"
 #include "node/service/logging.hpp"
+#include "store/events/shop_events.hpp"
 #include "store/ledger/snapshot_parts.hpp"
 
 namespace larkspur {
@@ -34,12 +35,13 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
       return out_of_step(store, "height-gap",
                          fmt::format("Send block {} next, or a snapshot.", store.ledger().height() + 1));
     case kUnknownParent:
-      return out_of_step(store, "unknown-parent",
-                         "The parent is none of its recent blocks, so send the parent first. A snapshot's "
-                         "parent must be a block that this node has, or zeros if it lists every account. If "
-                         "zeros are refused, or the chain has "
-                         "branched further back than the node remembers, stop the node, remove the ledger-* "
-                         "files from its data folder, start it, and send a snapshot.");
+      return out_of_step(
+          store, "unknown-parent",
+          "The parent is none of its recent blocks, so send the parent first. A snapshot's "
+          "parent must be a block that this node has, or zeros if it lists every account. If the "
+          "chain has branched further back than the node remembers, send such a snapshot of its "
+          "newest block. If that is refused too, stop the node, remove the ledger-* files from "
+          "its data folder, start it, and send the snapshot again.");
     case kWrongHeight:
       return HttpResponse::problem(400, "bad-request", "`height` must be one more than the parent's.");
     case kDiffers:
@@ -155,16 +157,24 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (placement.after == height) return store_.save_block(std::move(posted->block));
   log_event(spdlog::level::info, "reorganisation", {{"from", height}, {"to", placement.after}},
             fmt::format("the chain has dropped blocks {} to {}", placement.after + 1, height));
-  store_.reorganise(placement.after, std::move(posted->block));
+  if (!placement.is_reset) return store_.reorganise(placement.after, std::move(posted->block));
+  const store::Place gap_ends = store_.events().announce_reset(posted->block.height);
+  reset_ = Reset{std::move(posted->block), gap_ends};
+  store_.wake();
 }
 
 void BlockIntake::store_changed() {
   if (!saving_ || store_.ledger_busy()) return;
+  if (reset_) {
+    if (store_.events().log().is_synced(reset_->gap_ends))
+      store_.reorganise(0, std::exchange(reset_, std::nullopt).value().snapshot);
+    return;
+  }
   watch_.block_ended();
   for (const auto& read : std::exchange(readers_, {})) read();
   if (branch_goes_on_until_ == kNever) branch_goes_on_until_ = monotonic_time() + saving_->wait_for_next;
   if (!saving_->last_write) saving_->last_write = store_.ledger_writes_begun();
-  if (store_.ledger_writes_done() < saving_->last_write) return;
+  if (store_.ledger_writes_done() < saving_->last_write || store_.is_saving_clock()) return;
   saving_.reset();
   finish({.status = 204});
 }

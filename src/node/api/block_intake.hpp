@@ -2,8 +2,10 @@
 //
 // Posts take turns, in the order in which they came. Each is parsed on a thread of its own and synced on the
 // ledger's; only then does the relay see it. The 204 follows once the fates that the relay gave are on disk
-// too. If the block's parent is not the ledger's newest, the blocks after that parent are dropped first. A
-// crash between the two steps leaves the ledger at the parent, and the chain's retry finishes the work.
+// too, and that the time stands, if this block has shown so.
+//
+// If the block's parent is not the ledger's newest, the blocks after that parent are dropped first. A crash
+// between the two steps leaves the ledger at the parent, and the chain's retry finishes the work.
 //
 // A part of a snapshot that is not the last is only put on disk. It drops no block. It is kept even if the
 // ledger has that block, since the chain may leave the block and return to it before the last part.
@@ -26,6 +28,7 @@
 
 #include "node/api/block_json.hpp"
 #include "node/http/http.hpp"
+#include "store/disk/log_writer.hpp"
 #include "store/store.hpp"
 #include "watch/watch.hpp"
 
@@ -84,6 +87,12 @@ class BlockIntake {
     Duration wait_for_next{};                 // of its branch
   };
 
+  // A snapshot that resets the ledger waits until shops can read of that.
+  struct Reset {
+    Block snapshot;
+    store::Place gap_ends;
+  };
+
   void enqueue(Post post);
   void start_next();
   void parse();
@@ -101,6 +110,7 @@ class BlockIntake {
   std::size_t waiting_bytes_ = 0;
   Time last_came_at_ = kLongAgo;
   std::optional<Saving> saving_;
+  std::optional<Reset> reset_;
   std::vector<std::function<void()>> readers_;  // one for each connection at most
   std::uint64_t dropped_height_ = 0;            // of the branch that the last reorganisation left
   Time branch_goes_on_until_ = kLongAgo;

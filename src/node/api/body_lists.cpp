@@ -66,6 +66,7 @@ class BodyLists::List : public BodySource {
   // Appends any further members.
   virtual void end(std::string& /*out*/) const {}
 
+  const Store& store() const { return lists_.store_; }
   const Pool& pool() const { return lists_.store_.pool(); }
 
  private:
@@ -177,7 +178,7 @@ class BodyLists::Lookup final : public List {
     for (const Position position : pool().find_all(id.short_id())) {
       if (entry_at(pool(), position).id == id.fingerprint()) return position;
     }
-    return std::nullopt;
+    return store().seems_expired(id);
   }
   bool goes_on_without(std::size_t item) override {
     missing_.push_back((*ids_)[item]);

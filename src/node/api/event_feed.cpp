@@ -102,12 +102,14 @@ class EventReader final : public FeedReader {
     if (standing_ || !events_.has_logged_all(searches_)) return;
     const std::uint64_t height = node_.store.ledger().height();
     const std::uint64_t sought = node_.store.keeps_missed() ? 0 : node_.relay.lowest_sought();
+    // An open ledger is `watching` with no block, but may have missed a fork of those that it has.
+    const bool has_newest = height == 0 || node_.watch.ledger_age().has_newest();
     standing_ = {.last_seq = last_seq(),
                  .rollbacks = events_.rollbacks(),
                  .height = height,
                  .hash = node_.store.tip(),
                  .complete_through = sought == 0 ? 0 : std::min(height, sought - 1),
-                 .watching = node_.watch.watching(read_clocks())};
+                 .watching = node_.watch.watching(read_clocks()) && has_newest};
   }
 
   // A message with no data is no event, and only moves the reader's Last-Event-ID.

@@ -23,10 +23,9 @@ std::uint64_t blurred(std::uint64_t bytes) {
   return bytes - bytes % kStep;
 }
 
-std::uint64_t available_bytes(const std::filesystem::path& folder) {
+std::uint64_t spare_bytes(const std::filesystem::path& folder) {
   std::error_code error;
-  std::uintmax_t bytes = std::filesystem::space(folder, error).available;
-  if (error) return 0;
+  std::uintmax_t bytes = 0;
   for (std::filesystem::directory_iterator file(folder, error), end; !error && file != end;
        file.increment(error)) {
     std::error_code gone;
@@ -35,6 +34,15 @@ std::uint64_t available_bytes(const std::filesystem::path& folder) {
     if (!gone) bytes += spare;
   }
   return bytes;
+}
+
+void add_disk(Exposition& out, const std::filesystem::path& folder) {
+  std::error_code error;
+  const std::uint64_t free = std::filesystem::space(folder, error).available;
+  const std::uint64_t spared = spare_bytes(folder);
+  out.add("disk_available_bytes", "Room left where the data folder is, with that of its spares.",
+          error ? 0 : free + spared);
+  out.add("disk_spare_bytes", "The size of the spare files, which is 0 while they are given up.", spared);
 }
 
 json::object to_json(const SendProxy& proxy) {
@@ -69,6 +77,11 @@ RelayStatus Health::relay_status(Now now) const {
   return status;
 }
 
+std::optional<bool> Health::is_ledger_current() const {
+  if (settings.chain_ledger) return watch.ledger_age().is_recent(read_clocks().time);
+  return ledger.height() > 0 ? std::optional(watch.ledger_age().has_newest()) : std::nullopt;
+}
+
 HttpResponse Health::status() const {
   const RelayStatus now = relay_status(read_clocks());
   json::object document{
@@ -85,10 +98,10 @@ HttpResponse Health::status() const {
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
-  if (settings.chain_ledger)
-    document["chain"].as_object()["current"] = watch.ledger_age().is_recent(read_clocks().time);
+  if (const auto current = is_ledger_current()) document["chain"].as_object()["current"] = *current;
   const ClockStatus clock = relay.clock(read_clocks());
-  if (clock.dated) document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
+  const char* own_source = clock.instead ? "chain" : "wall";
+  if (clock.dated) document["clock"] = {{"source", clock.by_peers ? "peers" : own_source}};
   if (clock.in_doubt) document["clock"].as_object()["in_doubt"] = true;
   if (clock.wall_ahead) document["clock"].as_object()["wall_ahead_seconds"] = *clock.wall_ahead / 1s;
   if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);
@@ -194,8 +207,7 @@ HttpResponse Health::metrics() const {
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
   out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());
-  out.add("disk_available_bytes", "Room left where the data folder is, with that of its spares.",
-          available_bytes(config.data));
+  add_disk(out, config.data);
   add_send_proxy(out, send_proxy != nullptr ? send_proxy->status() : ProxiedPayments::Status{});
   out.add_process();
   return {.content_type = "text/plain; version=0.0.4", .body = out.text()};

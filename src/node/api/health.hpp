@@ -25,6 +25,8 @@ struct Health {
   const SendProxy* send_proxy = nullptr;
   bool disk_failed = false;
 
+  // An open ledger needs no blocks, but may have missed a fork of those that it has. Without any, nothing.
+  std::optional<bool> is_ledger_current() const;
   HttpResponse status() const;
   HttpResponse peers() const;
   HttpResponse metrics() const;

@@ -11,16 +11,12 @@ namespace {
 // Ten seconds of the designed peak. Choosing more would hold up the node for over a tenth of a second.
 constexpr std::size_t kLargestBestBlock = std::size_t{32} << 20;
 
-Now agreed_time(const Relay& relay, Now wall) {
-  const auto instead = relay.clock(wall).instead;
-  return instead ? Now::at(wall.time, *instead) : wall;
-}
-
 // A wall clock may be up to a minute slow before the chain's overrules it, but the next block goes by the
 // chain's.
 Now latest_time(const Relay& relay, Now wall) {
+  const Now agreed = relay.agreed(wall);
   const Duration ahead = relay.clock(wall).wall_ahead.value_or(Duration{});
-  if (ahead >= Duration{}) return agreed_time(relay, wall);
+  if (ahead >= Duration{} || agreed.minute > wall.minute + 1) return agreed;
   return Now::at(wall.time, std::chrono::minutes(wall.minute) + std::chrono::seconds(wall.second) - ahead);
 }
 
@@ -51,7 +47,7 @@ const NodeProgram::Page* chain_page(const NodeProgram& program, std::string_view
 void PolicyAnswers::follow_clock() {
   const Now wall = read_clocks();
   parts_.relay.follow_clock(wall);
-  parts_.relay.policy().set_time(agreed_time(parts_.relay, wall));
+  parts_.relay.policy().set_time(parts_.relay.agreed(wall));
 }
 
 void PolicyAnswers::when_current(HttpReply reply, std::function<HttpResponse()> answer) {
@@ -86,6 +82,10 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
         account_json(parts_.program, parts_.relay.policy(), parts_.store.ledger(), key, counted);
     // The status may be from another moment, or from another node behind a proxy.
     if (parts_.settings.chain_ledger) document["watching"] = parts_.watch.watching(read_clocks());
+    // An embedder's own fields of these names stay as they were.
+    if (parts_.settings.chain_ledger && !published_end)
+      document.emplace("current", parts_.watch.ledger_age().is_recent(read_clocks().time));
+    if (!published_end) document.emplace("run", parts_.run);
     if (payment) document["undone"] = parts_.undone != nullptr && parts_.undone->contains(*payment);
     return HttpResponse::json(200, document);
   });

@@ -29,6 +29,7 @@ class PolicyAnswers {
     BlockIntake& blocks;
     Watch& watch;
     const UndonePayments* undone = nullptr;
+    std::string_view run{};  // of the submissions
   };
 
   explicit PolicyAnswers(const Parts& parts) : parts_(parts) {}

@@ -17,7 +17,7 @@ void PoolEpochs::begin(const std::filesystem::path& folder, Position end) {
 
   bytes.resize(epochs_.size() * sizeof(Epoch));
   std::memcpy(bytes.data(), epochs_.data(), bytes.size());
-  CacheFile(path).replace(std::move(bytes));
+  if (!CacheFile::replace_or_remove(path, bytes)) epochs_ = {epochs_.back()};
 }
 
 std::string PoolEpochs::current() const { return to_hex(epochs_.back().name); }

@@ -4,7 +4,8 @@
 // and where the pool's log ended as each began. A wiped or restored folder lacks the reader's epoch. A pool
 // that alone was removed or restored has since begun an epoch before the reader's `seq`.
 //
-// Should the file be lost, a reader starts again needlessly. It is never misled.
+// A file that lacked an epoch could mislead a reader, so a start that can't write it removes it. Should it be
+// lost, a reader only starts again needlessly.
 #pragma once
 
 #include <filesystem>

@@ -10,12 +10,14 @@ namespace {
 using State = TxHistory::State;
 
 // `watch` is null on an open ledger.
-HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, Watch* watch) {
+HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, Watch* watch,
+                      bool is_current) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   if (history.is_undecided) body += R"(,"outcome":"unknown")";
+  if (is_settled(history.fate) && !is_current) body += R"(,"current":false)";
   if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);
   if (watch != nullptr) {
@@ -60,13 +62,14 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
 // A stalled disk ends the wait, since the payment is in the pool all the same.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, const Store& store, Watch* watch) : id_(id), store_(store), watch_(watch) {}
+  OnceSynced(const TxId& id, const Store& store, Watch* watch, bool is_current)
+      : id_(id), store_(store), watch_(watch), is_current_(is_current) {}
 
   Next produce(std::string& out) override {
     history_ = store_.history(id_);
     if (why_no_state(history_)) return Next::kRefused;
     if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_.chain(), id_, history_, watch_).body;
+    out += describe(store_.chain(), id_, history_, watch_, is_current_).body;
     return Next::kDone;
   }
   HttpResponse refusal() const override { return why_no_state(history_).value_or(BodySource::refusal()); }
@@ -75,14 +78,15 @@ class OnceSynced final : public BodySource {
   TxId id_;
   const Store& store_;
   Watch* watch_;
+  bool is_current_;
   TxHistory history_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
 
 }  // namespace
 
-HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store,
-                               Watch* watch) {
+HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store, Watch* watch,
+                               bool is_current) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
@@ -93,9 +97,10 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   if (auto refusal = why_no_state(history)) return std::move(*refusal);
   if (history.awaits_sync()) {
     store.hurry_pool();
-    return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, watch)};
+    return {.content_type = "application/json",
+            .source = std::make_unique<OnceSynced>(*id, store, watch, is_current)};
   }
-  return describe(store.chain(), *id, history, watch);
+  return describe(store.chain(), *id, history, watch, is_current);
 }
 
 }  // namespace larkspur

@@ -10,6 +10,8 @@
 namespace larkspur {
 
 // `watch` is null on an open ledger. The response must not outlive it, `keeper` or `store`.
-HttpResponse transaction_state(std::string_view id, const PaymentKeeper& keeper, Store& store, Watch* watch);
+// `is_current` is of the ledger.
+HttpResponse transaction_state(std::string_view id, const PaymentKeeper& keeper, Store& store, Watch* watch,
+                               bool is_current = true);
 
 }  // namespace larkspur

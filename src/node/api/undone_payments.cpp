@@ -10,7 +10,8 @@ constexpr Duration kBetweenSavesOfUndone = std::chrono::seconds(1);
 
 }  // namespace
 
-UndonePayments::UndonePayments(boost::asio::io_context& io, const std::filesystem::path& folder)
+UndonePayments::UndonePayments(boost::asio::io_context& io, const std::filesystem::path& folder,
+                               const Store& store)
     : file_(folder / kUndoneFile), alarm_(io, [this] {
         save();
         file_.retry();
@@ -18,7 +19,10 @@ UndonePayments::UndonePayments(boost::asio::io_context& io, const std::filesyste
       }) {
   constexpr std::size_t kSize = sizeof(Fingerprint);
   const Bytes saved = CacheFile::read(folder / kUndoneFile, 2 * kGeneration * kSize).value_or(Bytes());
-  for (std::size_t at = 0; at + kSize <= saved.size(); at += kSize) add(load<Fingerprint>(saved, at));
+  for (std::size_t at = 0; at + kSize <= saved.size(); at += kSize) {
+    const auto id = load<Fingerprint>(saved, at);
+    store.has_confirmed(id) ? changed() : add(id);
+  }
 }
 
 void UndonePayments::take(const Rollback& rollback) {

@@ -11,6 +11,7 @@
 #include "link/clock.hpp"
 #include "node/service/cache_file.hpp"
 #include "store/disk/fresh_hasher.hpp"
+#include "store/store.hpp"
 #include "tx/sharded_map.hpp"
 
 namespace larkspur {
@@ -19,7 +20,8 @@ class UndonePayments {
  public:
   static constexpr std::size_t kGeneration = std::size_t{1} << 19;
 
-  UndonePayments(boost::asio::io_context& io, const std::filesystem::path& folder);
+  // The file may be older than the store's last blocks.
+  UndonePayments(boost::asio::io_context& io, const std::filesystem::path& folder, const Store& store);
   ~UndonePayments() { save(); }
 
   void take(const Rollback& rollback);

@@ -21,11 +21,19 @@ int write_and_sync(const std::filesystem::path& path, int flags, ByteView bytes)
   return error;
 }
 
+int sync_folder_of(const std::filesystem::path& path) {
+  return write_and_sync(path.parent_path(), O_RDONLY | O_DIRECTORY, {});
+}
+
 int replace_file(const std::filesystem::path& path, const Bytes& bytes) {
   const std::filesystem::path draft = path.string() + ".new";
   if (const int error = write_and_sync(draft, O_WRONLY | O_CREAT | O_TRUNC, bytes)) return error;
   if (::rename(draft.c_str(), path.c_str()) != 0) return errno;
-  return write_and_sync(path.parent_path(), O_RDONLY | O_DIRECTORY, {});
+  return sync_folder_of(path);
+}
+
+void warn_unsaved(const std::filesystem::path& path, int error) {
+  spdlog::warn("cannot save {}: {}", path.string(), std::generic_category().message(error));
 }
 
 }  // namespace
@@ -36,6 +44,13 @@ std::optional<Bytes> CacheFile::read(const std::filesystem::path& path, std::siz
   std::string text(most, '\0');
   text.resize(file.read(text.data(), std::ssize(text)).gcount());
   return Bytes(text.begin(), text.end());
+}
+
+bool CacheFile::replace_or_remove(const std::filesystem::path& path, const Bytes& bytes) {
+  const int error = replace_file(path, bytes);
+  if (error == 0) return true;
+  warn_unsaved(path, error);
+  return ::unlink(path.c_str()) == 0 && sync_folder_of(path) == 0;
 }
 
 CacheFile::~CacheFile() {
@@ -60,8 +75,7 @@ void CacheFile::retry() {
   if (writing_.valid()) {
     if (writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
     const int error = writing_.get();
-    if (error != std::exchange(last_error_, error) && error != 0)
-      spdlog::warn("cannot save {}: {}", path_.string(), std::generic_category().message(error));
+    if (error != std::exchange(last_error_, error) && error != 0) warn_unsaved(path_, error);
     unwritten_ |= error != 0;
   }
   if (std::exchange(unwritten_, false))

@@ -16,6 +16,9 @@ class CacheFile {
  public:
   // Nothing if there is no such file. It reads no more than `most` bytes.
   static std::optional<Bytes> read(const std::filesystem::path& path, std::size_t most);
+  // For a file that would mislead if it were stale. It waits for the disk, and returns false if the old one
+  // can't be removed either.
+  static bool replace_or_remove(const std::filesystem::path& path, const Bytes& bytes);
 
   explicit CacheFile(std::filesystem::path path) : path_(std::move(path)) {}
   // Waits until the latest bytes are written.

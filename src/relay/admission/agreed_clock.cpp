@@ -41,10 +41,23 @@ AgreedClock::Offset AgreedClock::offset_of(Now now) {
   return offset_at(now.time, std::chrono::minutes(now.minute) + std::chrono::seconds(now.second));
 }
 
+void AgreedClock::hear_peers(Time now, std::optional<std::pair<Offset, Offset>> clocks, bool of_all) {
+  // A veto that ends an agreement lingers, or a silent peer could move the time with each new link.
+  if (clocks && !of_all && (heeds_peers() || now < vetoed_until_))
+    vetoed_until_ = now + tuning::kBreakRemembered;
+  peers_ = clocks;
+  all_spoke_ = of_all && now >= vetoed_until_;
+  if (!clocks) return;
+  // So does a time at either end, or a liar could do the same.
+  const Time until = now + tuning::kBreakRemembered;
+  if (clocks->first <= lowest_.offset || now >= lowest_.until) lowest_ = {clocks->first, until};
+  if (clocks->second >= highest_.offset || now >= highest_.until) highest_ = {clocks->second, until};
+}
+
 std::optional<AgreedClock::Offset> AgreedClock::by_peers(Now wall) const {
-  if (!peers_) return std::nullopt;
+  if (!heeds_peers() || !in_doubt()) return std::nullopt;
   const Offset own = offset_of(read_alone(wall));
-  const Offset nearest = std::clamp(own, peers_->first, peers_->second);
+  const Offset nearest = std::clamp(own, lowest_.offset, highest_.offset);
   const bool is_possible = nearest + tuning::kClocksAgree >= reckoning_;
   return is_possible && !within(tuning::kClocksAgree, own, nearest) ? std::optional(nearest) : std::nullopt;
 }
@@ -70,6 +83,8 @@ bool AgreedClock::is_contested(Now wall) const {
 
 bool AgreedClock::stands(Now wall) const {
   if (has_quorum_) return !is_contested(wall);
+  if (peers_ && peers_->first > offset_of(wall) + tuning::kClocksApart) return false;
+  if (called_slow_ && within(tuning::kClocksAgree, offset_of(wall), *called_slow_)) return false;
   return was_borne_out_ && within(tuning::kClocksAgree, offset_of(wall), *chain_);
 }
 
@@ -124,8 +139,12 @@ bool AgreedClock::follow(Now wall) {
   }
   stands_ = stands(wall);
   overruled_ = overruled(wall);
-  if (!in_doubt()) peers_.reset();
-  const Offset offset = by_peers(wall).value_or(overruled_ ? *chain_ : offset_of(wall));
+  if (!asks_peers()) {
+    peers_.reset();
+    called_slow_.reset();
+  }
+  const std::optional<Offset> peers_time = by_peers(wall);
+  const Offset offset = peers_time.value_or(overruled_ ? *chain_ : offset_of(wall));
   confirmed_ = stands_ && within(tuning::kClocksAgree, offset, *chain_);
   const auto leaps_from = [&](Offset earlier) { return offset > earlier + tuning::kClockLeap; };
   const auto steps_from = [&](Offset earlier) { return offset > earlier + tuning::kChainTimeJitter; };
@@ -136,7 +155,8 @@ bool AgreedClock::follow(Now wall) {
   const bool is_wild = stands_ && passed_ > std::max(offset_of(wall), *chain_) + tuning::kClocksAgree;
   if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), is_wild ? *chain_ : *passed_));
   const Time on_probation_until = leaps_from(reckoning_) ? believed_from_ + probation_ : step_stands_at_;
-  if (!steps_from(reckoning_) || (now >= on_probation_until && !in_doubt())) reckoning_ = offset;
+  if (!steps_from(reckoning_) || (now >= on_probation_until && !in_doubt()))
+    reckoning_ = peers_time ? std::min(reckoning_, offset) : offset;
   believed_ = std::max(believed_, reckoning_);
   if (!leaps_from(believed_) || now >= believed_from_ || confirmed()) believed_ = offset;
 
@@ -155,18 +175,29 @@ bool AgreedClock::follow(Now wall) {
 }
 
 AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
+  ForWallets ranges = for_wallets_alone(wall);
+  if (!peers_ || !expects_time() || stands(wall)) return ranges;
+  const auto [lowest, highest] = *peers_;
+  // One honest peer among these is enough to make it valid.
+  if (all_spoke_ && within(tuning::kClocksApart, lowest_.offset, highest_.offset) &&
+      lowest + tuning::kClocksAgree >= reckoning_)
+    return {{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX},
+            ExpiryRange::from_wallet(read(wall).minute)};
+  ExpiryRange& sure = ranges.sure;
+  sure.earliest = std::max(sure.earliest, ExpiryRange::from_wallet(minute_by(lowest, wall.time)).earliest);
+  sure.latest = std::min(sure.latest, ExpiryRange::from_peer(minute_by(highest, wall.time)).latest);
+  return ranges;
+}
+
+AgreedClock::ForWallets AgreedClock::for_wallets_alone(Now wall) const {
   const Now now = read_alone(wall);
   const ExpiryRange usual = ExpiryRange::from_wallet(now.minute);
   if (!expects_time() || stands(wall)) return {usual, usual};
+  const ExpiryRange possible{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX};
   if (is_contested(wall)) {
     const ExpiryRange by_wall = ExpiryRange::from_wallet(wall.minute);
     return {{usual.earliest, by_wall.latest}, {by_wall.earliest, usual.latest}};
   }
-  const ExpiryRange possible{ExpiryRange::from_wallet(gone()).earliest, UINT32_MAX};
-  // One honest peer among these is enough to make it valid.
-  if (peers_ && within(2 * tuning::kClocksAgree, peers_->first, peers_->second) &&
-      peers_->first + tuning::kClocksAgree >= reckoning_)
-    return {possible, ExpiryRange::from_wallet(read(wall).minute)};
   // A clock that is known to be that slow may be so by any amount.
   const Offset best_guess = offset_of(blocks_.empty() ? wall : now);
   if (newest_since_ == kNever || !passed_ || *passed_ > best_guess + tuning::kUnprovenClockMargin)
@@ -184,6 +215,7 @@ ClockStatus AgreedClock::status(Now wall) const {
   ClockStatus status{.dated = dated_, .in_doubt = in_doubt()};
   if (was_borne_out_ || !blocks_.empty()) status.wall_ahead = offset_of(wall) - *chain_;
   if (overruled(wall)) status.instead = wall.time.time_since_epoch() + *chain_;
+  if (const auto offset = by_peers(wall)) status.by_peers = wall.time.time_since_epoch() + *offset;
   return status;
 }
 

@@ -11,6 +11,7 @@ DisputeLog::DisputeLog(Context context, const Chain& chain, const std::unique_pt
       disputes_(0, SaltedHasher{context.random.table_salt()}),
       lowest_(0, disputes_.hash_function()),
       loose_(0, disputes_.hash_function()),
+      turned_away_(chain, disputes_.hash_function()),
       made_(0, disputes_.hash_function()) {}
 
 void DisputeLog::contested(const Header& header) {
@@ -33,6 +34,21 @@ void DisputeLog::heard(const RawTx& rival) {
   if (!is_new || !loose_.contains(contest)) return;
   loose_order_.push(contest);
   if (loose_order_.size() > tuning::kMostLooseRivals) loose_.erase(*loose_order_.pop());
+}
+
+TurnedAway::News DisputeLog::keep_turned_away(const RawTx& spend) {
+  const TurnedAway::News news = turned_away_.keep(spend, end_);
+  if (news == TurnedAway::News::kDispute) {
+    ++end_;
+    release_at_ = kLongAgo;
+  }
+  return news;
+}
+
+bool DisputeLog::turned_away(const RawTx& spend) {
+  if (!in_use()) return true;
+  if (!context_.pool.conflicts(spend.header()).empty()) contested(spend.header());
+  return keep_turned_away(spend) != TurnedAway::News::kForgery;
 }
 
 void DisputeLog::proven(const wire::Contest& contest, Entry entry, Bytes evidence, Minute expiry) {
@@ -166,8 +182,11 @@ std::vector<wire::Contest> DisputeLog::review(Now now) {
     if (ripening_.front().at > now.time - context_.settings.grace) break;
     const auto [at, contest, contested] = *ripening_.pop();
     ripe.push_back(contest);
-    if (!contested && !loose_.contains(contest)) continue;
-    look_at(contest);
+    if (!contested && !loose_.contains(contest) && !turned_away_.has(contest)) continue;
+    // By a wrong clock, a spend may be no rival to an entry either.
+    if (const auto entry = look_at(contest).entry; entry && turned_away_.has(contest)) {
+      if (const auto raw = context_.pool.body(entry->position)) keep_turned_away(*raw);
+    }
     ++looks;
   }
   while (!loose_order_.empty()) {
@@ -203,6 +222,8 @@ DisputeLog::Piece DisputeLog::piece_of(Dispute& dispute, Fingerprint id,
 }
 
 DisputeLog::Piece DisputeLog::evidence(const wire::Contest& contest, Fingerprint against) {
+  if (turned_away_.until(contest) > until(contest))
+    return {chain_.evidence_of(turned_away_.rival_to(contest, against)), /*made_to_order=*/true};
   if (until(contest) == 0) {
     const std::optional<Entry> entry = look_at(contest).entry;
     const bool is_rival = entry && entry_at(context_.pool, entry->position).id != against;
@@ -232,6 +253,7 @@ bool DisputeLog::has_evidence_against(const RawTx& spend) const {
 }
 
 std::uint64_t DisputeLog::read(Rank rank, std::uint64_t from, std::uint64_t to, wire::Disputes& page) const {
+  if (rank == kTurnedAway) return turned_away_.read(from, to, page);
   const std::size_t most = rank == kNotUrgent ? wire::kMaxWanted : wire::kMaxDisputes;
   for (auto line = log_[rank].lower_bound(from); line != log_[rank].end() && line->first < to; ++line) {
     if (page.disputes.size() >= most) return line->first;

@@ -38,6 +38,7 @@
 
 #include "larkspur/policy.hpp"
 #include "relay/containers/salted_hash.hpp"
+#include "relay/evidence/turned_away.hpp"
 #include "relay/links/context.hpp"
 
 namespace larkspur {
@@ -49,8 +50,9 @@ class DisputeLog {
     Minute expiry = 0;
   };
 
-  // The first two are urgent. A rival that is in the pool also travels as a payment.
-  enum Rank : std::uint8_t { kOnlyAsEvidence, kBetweenEntries, kNotUrgent, kRanks };
+  // The first two are urgent. A rival that is in the pool also travels as a payment. The last is the log of
+  // `TurnedAway`.
+  enum Rank : std::uint8_t { kOnlyAsEvidence, kBetweenEntries, kNotUrgent, kTurnedAway, kRanks };
 
   // The policy may be made later, but before any call other than `contested` and `reopened`.
   DisputeLog(Context context, const Chain& chain, const std::unique_ptr<Policy>& policy);
@@ -63,11 +65,15 @@ class DisputeLog {
   // `Admission` says what happens to the pool. An entry is `contested` if it shares its conflict key with
   // another, whether it is new or was found at a start.
   void opened(const Header& header) {
-    if (awaits_entries_ || !loose_.empty()) unstamped_.push_back({.contest = wire::contest_of(header)});
+    if (awaits_entries_ || !loose_.empty() || !turned_away_.empty())
+      unstamped_.push_back({.contest = wire::contest_of(header)});
   }
   void reopened(Position position);
   void contested(const Header& header);
   void heard(const RawTx& rival);
+  // For each readable spend that a peer sends in vain while the node lacks blocks. False if it proves forged.
+  bool turned_away(const RawTx& spend);
+  void has_blocks() { turned_away_.clear(); }
   // Evidence that the chain has checked against this entry.
   void proven(const wire::Contest& contest, Entry entry, Bytes evidence, Minute expiry);
 
@@ -129,6 +135,7 @@ class DisputeLog {
   Piece piece_of(Dispute& dispute, Fingerprint id, const std::function<std::optional<RawTx>()>& body);
   void improve(const wire::Contest& contest, Entry entry, Rival rival, Minute expiry);
   void publish_if_due(const wire::Contest& contest, Dispute& dispute);
+  TurnedAway::News keep_turned_away(const RawTx& spend);
   bool stands(const Dispute& dispute) const;
   // Looks at this share of the log, as 1 in so many.
   void sweep(std::size_t share);
@@ -148,6 +155,7 @@ class DisputeLog {
   std::size_t bytes_ = 0;
   boost::unordered_flat_map<wire::Contest, RawTx, SaltedHasher> loose_;
   Fifo<wire::Contest> loose_order_;
+  TurnedAway turned_away_;
   boost::unordered_flat_map<Fingerprint, Bytes, SaltedHasher> made_;
   Fifo<Fingerprint> made_order_;
   std::size_t made_bytes_ = 0;

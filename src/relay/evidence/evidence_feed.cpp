@@ -76,7 +76,8 @@ std::optional<wire::Message> EvidenceFeed::poll_transmit(PeerId peer) {
   if (!owes_page(peer)) return std::nullopt;
   Reader& reader = readers_[peer];
   wire::Disputes page;
-  for (const auto rank : {DisputeLog::kOnlyAsEvidence, DisputeLog::kBetweenEntries, DisputeLog::kNotUrgent}) {
+  for (const auto rank : {DisputeLog::kOnlyAsEvidence, DisputeLog::kBetweenEntries, DisputeLog::kNotUrgent,
+                          DisputeLog::kTurnedAway}) {
     auto& [cursor, listed, list_end, wants_list] = reader.ranks[rank];
     // One that is under way is finished first, or a slow list would never reach its end.
     if (listed >= list_end && std::exchange(wants_list, false))

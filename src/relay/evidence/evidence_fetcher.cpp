@@ -67,7 +67,8 @@ void EvidenceFetcher::consider(Now now, PeerId peer, Offer offer, wire::GetEvide
   // It may also outlast the entry that we have, and be a rival to the next.
   if (!held.entry || held.until >= held.entry->expiry) {
     if (source.awaited.size() >= tuning::kMostAwaitedOffers) return void(source.needs_list = true);
-    source.awaited[contest] = until;
+    // A peer that lacks blocks may offer any date, and that must not take up a place for ever.
+    source.awaited[contest] = std::min<Minute>(until, now.minute + tuning::kFurthestRival);
     return log_.await_entries(true);
   }
 

@@ -11,8 +11,8 @@
 // knowledge bears them out: it has been deaf, or it holds a rival that the late block may have confirmed. So
 // one liar gains nothing, and nor do any number while the sender keeps up.
 //
-// Its clock can lag too. So "unable" counts if the time is in doubt, or if by either clock the payment is
-// about to expire.
+// Its clock can lag too. So "unable" counts if by either clock the payment is about to expire. It also counts
+// if the time is in doubt, unless a source that knows the time would surely take the payment.
 #pragma once
 
 #include "relay/admission/admission.hpp"
@@ -41,7 +41,10 @@ class Hearing {
   // Whether a lag of the node's own explains what came of an attempt that reached this hop.
   // A hop that passed the payment on just before its block came says nothing.
   bool lag_explains(Now now, const Header& payment, const OwnPayment::Attempt& attempt, PeerId hop) const {
-    if (attempt.unable()) return admission_.clock().in_doubt() || admission_.may_be_too_late(now, payment);
+    if (attempt.unable()) {
+      return admission_.may_be_too_late(now, payment) ||
+             (admission_.clock().in_doubt() && !is_live_at_a_source(now.time, payment));
+    }
     return sources_side_with(hop) || (!attempt.refused() && is_behind(now.time));
   }
 
@@ -68,6 +71,18 @@ class Hearing {
   bool sources_side_with(PeerId hop) const {
     const auto is_ahead = [&](PeerId peer) { return links_[peer].height > links_.height(); };
     return is_ahead(hop) && std::ranges::all_of(links_.sources(), is_ahead);
+  }
+  // An honest one's clock may be off by `kClocksAgree`.
+  bool is_live_at_a_source(Time now, const Header& payment) const {
+    return std::ranges::any_of(links_.outbound(), [&](PeerId peer) {
+      const auto clock = links_[peer].clock;
+      if (!clock) return false;
+      const auto range_in = [&](Duration ahead) {
+        return ExpiryRange::from_peer(Now::at(now, now.time_since_epoch() + *clock + ahead).minute);
+      };
+      return payment.expiry >= range_in(tuning::kClocksAgree + tuning::kPromisedSpread).earliest &&
+             payment.expiry <= range_in(-tuning::kClocksAgree).latest;
+    });
   }
 
   const Links& links_;

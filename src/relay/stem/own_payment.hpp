@@ -70,6 +70,8 @@ struct OwnPayment {
     const bool came = std::exchange(lacked_room, !has_room) && has_room;
     if (came && witnesses.size() > 1 && queued_until < began_at) queued_until = now;
   }
+  // A peer has shown it, but two nodes are no longer believed. Only a further hop can put off the launch.
+  bool needs_a_third_word() const { return excused >= tuning::kLongestExcuse && !witnesses.empty(); }
   // The further hops that may be given it.
   std::ptrdiff_t restems(const Settings& settings) const {
     return std::ptrdiff_t{settings.restems} + (excused < tuning::kLongestExcuse ? 0 : 1);

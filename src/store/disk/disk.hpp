@@ -65,7 +65,10 @@ struct Space {
   // Something else than the pool has taken most of that, so a start may fail for want of room.
   bool is_all_but_full() const { return available < reserve() / 4; }
   // Whether this much can be written, and still leave room for the small writes that can't wait.
-  bool has_room_for(std::size_t bytes) const { return available >= bytes + reserve() / 32; }
+  bool has_room_for(std::size_t bytes) const { return lacking_for(bytes) == 0; }
+  std::size_t lacking_for(std::size_t bytes) const {
+    return std::max(available, bytes + reserve() / 32) - available;
+  }
   // Whether a file of this size can be written beside the one that it replaces. The others grow meanwhile.
   bool has_room_for_copy(std::size_t bytes) const {
     return available >= bytes + std::min(bytes, reserve() / 2);
@@ -88,6 +91,9 @@ class Folder {
   virtual void sync() = 0;
   // A file of records seems damaged. Returns whether the folder had the means to change that.
   virtual bool mend(const std::string& /*name*/) { return false; }
+  // Takes a step in giving back their spares to the files whose names begin like this: spared_folder.hpp.
+  // Only the thread that changes those files may call it, and not while it has a draft of one.
+  virtual void renew_spares(std::string_view /*prefix*/) {}
 };
 
 // Calls `read` again if it has found damage to this file, which the folder could mend.

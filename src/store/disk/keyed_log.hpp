@@ -24,7 +24,18 @@
 namespace larkspur::store {
 
 // These numbers are on disk.
-enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kSale, kStream, kEvent, kMissed, kKeys, kPassed };
+enum class ItemKind : std::uint8_t {
+  kIndex,
+  kNotes,
+  kOwn,
+  kSale,
+  kStream,
+  kEvent,
+  kMissed,
+  kKeys,
+  kPassed,
+  kBranch
+};
 
 // It goes to disk as it is, before the item's value.
 struct ItemHead {

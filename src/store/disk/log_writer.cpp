@@ -66,6 +66,7 @@ void LogWriter::commit(const std::vector<Job>& jobs) {
   for (const auto& batch : batches) {
     for (const auto& chore : batch->chores) chore();
   }
+  if (names_.size() == 1) folder_.renew_spares(names_.front().prefix);  // a log with a copy has none
 }
 
 }  // namespace larkspur::store

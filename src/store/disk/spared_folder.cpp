@@ -11,9 +11,16 @@ namespace larkspur::store {
 namespace {
 
 constexpr std::size_t kBytesSparedAtOnce = std::size_t{1} << 20;
+constexpr std::size_t kBytesRenewedAtOnce = std::size_t{16} << 20;
 
 bool has_room_to_spare(const Space& space, std::size_t bytes) {
   return space.available >= 3 * space.reserve() + 2 * bytes;
+}
+
+std::vector<std::string> files_to_spare(Folder& folder) {
+  std::vector<std::string> names = data_files(folder, "");
+  std::erase_if(names, [](const std::string& name) { return spare_of(name).empty(); });
+  return names;
 }
 
 // A crash can leave them different only in their marks and their ends.
@@ -51,7 +58,7 @@ bool mend_in_place(File& file, ByteView present, ByteView wanted) try {
 class SparedFolder::Pair final : public File {
  public:
   Pair(SparedFolder& folder, std::unique_ptr<File> file, const std::string& name)
-      : folder_(folder), file_(std::move(file)), name_(name), unopened_(spare_of(name)) {}
+      : folder_(folder), file_(std::move(file)), name_(name), spare_name_(spare_of(name)) {}
 
   std::size_t size() override { return file_->size(); }
   Bytes read(std::size_t offset, std::size_t count) override { return file_->read(offset, count); }
@@ -64,7 +71,7 @@ class SparedFolder::Pair final : public File {
     try {
       file_->write(offset, bytes);
     } catch (const NoRoom&) {
-      folder_.give_up_spares();  // `space` shows no quota
+      folder_.give_up_after_failure();  // `space` shows no quota
       file_->write(offset, bytes);
     }
   }
@@ -86,13 +93,13 @@ class SparedFolder::Pair final : public File {
 
  private:
   void change_spare(std::size_t bytes, const std::function<void()>& change) {
-    if (!spare_ && unopened_.empty()) return;
+    if (spare_name_.empty()) return;
     if (const std::size_t now = folder_.files_remade_; std::exchange(files_remade_, now) != now) {
       if (auto file = folder_.real_->open(name_)) file_ = std::move(file);
     }
     folder_.change_spares(bytes, [&] {
-      if (!unopened_.empty()) {
-        spare_ = folder_.real_->open(std::exchange(unopened_, {}));
+      if (const std::size_t now = folder_.renewals_; std::exchange(renewals_, now) != now) {
+        spare_ = folder_.real_->open(spare_name_);
         spare_size_ = spare_ ? spare_->size() : 0;
       }
       if (spare_) change();
@@ -108,16 +115,16 @@ class SparedFolder::Pair final : public File {
   std::unique_ptr<File> file_;
   std::string name_;
   std::size_t files_remade_ = folder_.files_remade_;
-  std::string unopened_;  // the spare's name, until then
+  std::string spare_name_;
+  std::optional<std::size_t> renewals_;  // when that was opened
   std::unique_ptr<File> spare_;
   std::size_t spare_size_ = 0;
 };
 
-SparedFolder::SparedFolder(std::unique_ptr<Folder> real, Mended mended)
-    : real_(std::move(real)), mended_(std::move(mended)) {
+SparedFolder::SparedFolder(std::unique_ptr<Folder> real, Mended mended, Kept kept)
+    : real_(std::move(real)), mended_(std::move(mended)), kept_(std::move(kept)) {
   recover_spares();
-  std::vector<std::string> names = data_files(*real_, "");
-  std::erase_if(names, [](const std::string& name) { return spare_of(name).empty(); });
+  std::vector<std::string> names = files_to_spare(*real_);
   // Those that have one come first, since making one may have them all given up.
   std::ranges::stable_partition(names,
                                 [&](const auto& name) { return real_->open(spare_of(name)) != nullptr; });
@@ -165,6 +172,7 @@ void SparedFolder::make_spare(const std::string& name) try {
     const std::lock_guard lock(naming_);
     if (!giving_up_) spare = real_->create(spare_of(name));
   });
+  if (!spare) return;
   for (std::size_t at = 0; at < size && !giving_up_; at += kBytesSparedAtOnce) {
     const Bytes piece = file->read(at, std::min(kBytesSparedAtOnce, size - at));
     change_spares(piece.size(), [&] { spare->write(at, piece); });
@@ -259,18 +267,69 @@ void SparedFolder::change_spares(std::size_t bytes, const std::function<void()>&
   try {
     change();
   } catch (const DiskError&) {
-    give_up_spares();
+    give_up_after_failure();
   }
+}
+
+void SparedFolder::give_up_after_failure() {
+  if (!giving_up_ && has_room_to_spare(real_->space(), 0)) has_failed_ = true;
+  give_up_spares();
 }
 
 // Each thread that would leave a spare behind its file comes here first.
 void SparedFolder::give_up_spares() {
   std::unique_lock lock(naming_);
-  giving_up_ = true;
+  ++givers_;
+  if (!giving_up_.exchange(true)) kept_(false);
+  unspared_.clear();
   remove_spares(*real_);
   lock.unlock();
   real_->sync();
   given_up_ = true;
+  --givers_;
+}
+
+// The margin keeps a disk near the limit from making and dropping them in turn.
+void SparedFolder::take_up_spares_if_they_fit() {
+  const Space space = real_->space();
+  const std::size_t margin = space.reserve() / 4;
+  const std::size_t before = too_little_;
+  if (has_failed_ || !has_room_to_spare(space, margin) ||
+      std::max(before, space.available) - std::min(before, space.available) < margin / 16)
+    return;
+  std::size_t total = 0;
+  std::size_t largest = 0;
+  for (const std::string& name : files_to_spare(*real_)) {
+    const auto file = real_->open(name);
+    const std::size_t size = file ? file->size() : 0;
+    total += size;
+    largest = std::max(largest, size);
+  }
+  const bool fit = has_room_to_spare(space, margin + (total + largest) / 2);
+  too_little_ = fit ? 0 : space.available;
+  const std::lock_guard lock(naming_);
+  if (!fit || givers_ != 0 || !given_up_) return;
+  spare_bytes_ = 0;
+  ++renewals_;
+  giving_up_ = false;
+  given_up_ = false;
+  // Any file that gets its name from now on gets a spare with it.
+  for (std::string& name : files_to_spare(*real_)) unspared_.insert(std::move(name));
+  kept_(true);
+}
+
+void SparedFolder::renew_spares(std::string_view prefix) {
+  if (given_up_) take_up_spares_if_they_fit();
+  for (const std::ptrdiff_t before = spare_bytes_;
+       spare_bytes_ - before < std::ptrdiff_t{kBytesRenewedAtOnce};) {
+    std::unique_lock lock(naming_);
+    const auto next = unspared_.lower_bound(prefix);
+    if (next == unspared_.end() || !next->starts_with(prefix)) return;
+    const std::string name = std::move(unspared_.extract(next).value());
+    lock.unlock();
+    if (!real_->open(spare_of(name))) make_spare(name);
+    ++renewals_;
+  }
 }
 
 }  // namespace larkspur::store

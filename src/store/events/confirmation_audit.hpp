@@ -1,5 +1,5 @@
 // Finds the sales whose last event is a `confirmed` that names a dropped block. An older release told no
-// shop when a fork moved a sale, so a log is read through for those once.
+// shop when a fork moved a sale, so a log is read through for those once. So is one that has missed a fork.
 //
 // Only the heights that the ledger keeps can be checked. Memory holds the suspects of one stream.
 #pragma once

@@ -48,9 +48,11 @@ class EventLog {
     std::uint64_t oldest_file = 0;  // nothing else would show that a watch's first keys had been lost
     // The ledger's first height after its last reset; UINT64_MAX until it has one.
     std::uint64_t reset_through = 0;
-    std::uint32_t is_audited = 0;    // 1 if it needs no `ConfirmationAudit`
-    Minute keys_began_after = 0;     // the newest key's own stream may have missed what expires by then
-    std::uint64_t bytes_before = 0;  // in the files from `oldest_file` on, up to these notes
+    std::uint32_t is_audited = 0;     // 1 if it needs no `ConfirmationAudit`
+    Minute keys_began_after = 0;      // the newest key's own stream may have missed what expires by then
+    std::uint64_t bytes_before = 0;   // in the files from `oldest_file` on, up to these notes
+    std::uint64_t ledger_height = 0;  // these two are of its newest block, as in `DurableLedger::mark_at`
+    std::uint64_t ledger_mark = 0;
 
     bool operator==(const Notes&) const = default;
   };

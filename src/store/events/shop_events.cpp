@@ -77,8 +77,10 @@ void ShopEvents::start() {
   meet_ledger();
   const EventLog::Notes found = log_.notes();
   pool_.keep_records_from(found.logged_before);
+  const bool has_forked = !ledger_.may_have_had(branch());
   rolled_back(std::min(records_.notes().fork, ledger_.height()));
   EventLog::Notes notes = log_.notes();
+  if (has_forked) notes.is_audited = 0;  // the new branch may list a sale at the same height
   if (notes.had_ledger != 0 && !ledger_.oldest_kept()) {
     add({.type = EventType::kGap, .stream = kEveryStream});
     notes.had_ledger = 0;
@@ -179,22 +181,27 @@ void ShopEvents::appended(const Transaction& transaction) {
   if (!follows_any()) return;
   const std::uint64_t height = ledger_.height_of(transaction.id());
   if (height != 0) search_.note_confirmed(transaction.expiry(), height);
-  note_sale(transaction.raw(), Settlement::Kind::kNone, /*may_be_confirmed=*/height != 0);
+  note_sale(transaction.raw(), Settlement::Kind::kNone,
+            /*may_be_confirmed=*/height != 0 || settlements_.undoing());
   if (height != 0) note_passed(transaction.id().fingerprint(), transaction.expiry());
 }
 
-// It only spares shops a gap, so it must not take the room of their sales.
+// It only spares shops a gap, so it must not take the room of their sales. It waits in memory for more.
 void ShopEvents::note_passed(Fingerprint id, Minute expiry) {
-  if (!follows_any() || !pool_.takes_confirmed()) return;
+  if (!follows_any()) return;
   if (const PaymentRecord* record = records_.active(id); record != nullptr && record->sale) return;
-  records_.shop_log().put({.id = id, .kind = ItemKind::kPassed, .pinned = false}, bytes_of(expiry));
+  if (pool_.takes_confirmed()) {
+    records_.shop_log().put({.id = id, .kind = ItemKind::kPassed, .pinned = false}, bytes_of(expiry));
+  } else if (unnoted_.size() < ExpiredIds::kCapacity) {
+    unnoted_.emplace_back(id, expiry);
+  }
 }
 
 void ShopEvents::tell(Telling& telling, Event event) {
   event.stream = telling.stream;
   event.payee = telling.payee;
   event.previous = telling.last;
-  const std::uint64_t seq = log_.add(event, options_.wall_ms());
+  const std::uint64_t seq = log_.add(event, options_.stamp_ms());
   const bool is_of_key = log_.head(telling.stream).kind == EventLog::StreamHead::Kind::kOfKey;
   telling.last = !is_of_key || event.hash ? seq : 0;
   telling.reached = telling.last != 0 ? log_.notes().reached : 0;
@@ -283,6 +290,16 @@ void ShopEvents::rolled_back(std::uint64_t height) {
   notes.snapshot = height;
   notes.snapshot_mark = ledger_.mark_at(height);
   log_.set_notes(notes, /*at_once=*/true);  // so the note of the fork outlasts the old ones
+}
+
+Place ShopEvents::announce_reset(std::uint64_t height) {
+  if (!follows_any()) return {};
+  add({.type = EventType::kGap, .stream = kEveryStream});
+  EventLog::Notes notes = log_.notes();
+  notes.reset_through = height;
+  log_.set_notes(notes, /*at_once=*/true);
+  options_.wake();
+  return log_.end();
 }
 
 void ShopEvents::report_snapshot() {
@@ -423,6 +440,9 @@ void ShopEvents::update(const IsCovered& covered) {
     compare(queue_.front(), covered);
     queued_.erase(queue_.front());
   }
+  if (!unnoted_.empty() && pool_.takes_confirmed()) {
+    for (const auto& [id, expiry] : std::exchange(unnoted_, {})) note_passed(id, expiry);
+  }
   if (!missed_.empty()) report_gaps();
 
   KeyedLog& log = records_.shop_log();
@@ -436,6 +456,8 @@ void ShopEvents::update(const IsCovered& covered) {
     notes.looked_through = pool_.end();
     if (!pool_.sweeping()) notes.logged_before = pool_.gone_through() + 1;
     notes.had_ledger = ledger_.oldest_kept() ? 1 : 0;
+    notes.ledger_height = ledger_.newest_mark().height;
+    notes.ledger_mark = ledger_.newest_mark().mark;
     if (notes.had_ledger != 0 && notes.reset_through == UINT64_MAX) notes.reset_through = ledger_.height();
     notes.unscanned_through = search_.idle() ? hidden_from_scans_ : UINT32_MAX;
     log_.set_notes(notes);

@@ -36,6 +36,7 @@ class ShopEvents {
   struct Options {
     std::function<void()> wake;  // for when there is more to do
     std::function<std::int64_t()> wall_ms;
+    std::function<std::int64_t()> stamp_ms;
     std::size_t kept_bytes = 0;
     std::function<Time()> monotonic;
   };
@@ -49,6 +50,8 @@ class ShopEvents {
     return follows_any() && (some_expired || end > log_.notes().looked_through);
   }
   void pool_recovered(Position end);
+  // The ledger's newest block, as far as the log has heard.
+  BlockMark branch() const { return {log_.notes().ledger_height, log_.notes().ledger_mark}; }
   // So have the ledger and the settlements. A reset of the ledger is a gap, which is on disk on return.
   void start();
 
@@ -92,6 +95,10 @@ class ShopEvents {
   void changed(Fingerprint id);
   // The chain has dropped the blocks above this height.
   void rolled_back(std::uint64_t height);
+  // The ledger is about to begin anew at this height, and to drop blocks that it has forgotten. That is a
+  // gap, of which no start would know. So it must wait until the log `is_synced` up to the place that this
+  // returns.
+  Place announce_reset(std::uint64_t height);
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
   // had it before it expired, and so knew whom it paid, or has reported it already.
   void missed(std::uint64_t height, const TxId& id, bool awaited = false);
@@ -110,7 +117,7 @@ class ShopEvents {
 
  private:
   bool idle() const { return queue_.empty() && missed_.empty() && settlements_.idle(); }
-  void add(const Event& event) { log_.add(event, options_.wall_ms()); }
+  void add(const Event& event) { log_.add(event, options_.stamp_ms()); }
   void tell(Telling& telling, Event event);
   StreamNumber begin_stream(const std::function<StreamNumber()>& add_to_log);
   // If it is followed.
@@ -157,11 +164,10 @@ class ShopEvents {
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
   std::vector<MissedPayment> missed_;
-  std::set<std::uint64_t> undenied_;  // the heights of those that a peer may yet send
-  std::vector<std::pair<Fingerprint, Minute>>
-      unnoted_;                                      // until `start`: a crash kept these from `note_passed`
-  std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
-  std::set<std::uint64_t> long_gaps_;                // the heights that have had one in this run
+  std::set<std::uint64_t> undenied_;                     // the heights of those that a peer may yet send
+  std::vector<std::pair<Fingerprint, Minute>> unnoted_;  // for `note_passed`, after a crash or a full disk
+  std::map<Minute, std::set<Fingerprint>> fetched_;      // after a drop, by expiry
+  std::set<std::uint64_t> long_gaps_;                    // the heights that have had one in this run
   Position looked_at_ = 0;        // how many entries the start found from `looked_through` on
   bool saw_every_entry_ = false;  // that was all of them
   std::uint64_t updated_at_height_ = 0;

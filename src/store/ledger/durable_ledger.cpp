@@ -38,6 +38,11 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   // Or once they had expired, the next start would take them for delivered.
   for (const auto& [generation, ids] : lost_) files_.note_lost(generation, ids);
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
+  options_.recovered([this](const ListedVisitor& visit) {
+    files_.read_blocks([&](std::uint64_t, const BlockRecord& record) {
+      for (const Confirmation& one : record.confirmed) visit(record.height, one.id.fingerprint());
+    });
+  });
   for (const MissedPayment& missed : missed_) {
     if (unreported_.erase(missed.id.fingerprint()) > 0) pool_.note_missed(missed);
   }
@@ -45,7 +50,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   strays_.forget_beyond(options_.most_strays);
   while (sweep_strays()) continue;
   pool_.restored_all(*this);
-  if (incomplete_.newest() != 0) pool_.doubt_set_aside();
+  if (incomplete_.newest() != 0) pool_.doubt_set_aside(pool_.latest_expiry());
   std::erase_if(unnoted_, [&](const FateRecord& latecomer) { return came_late(latecomer.id); });
   if (auto notes = std::exchange(unnoted_, {}); !notes.empty() && pool_.takes_confirmed())
     write({.later = std::move(notes)}, nullptr);
@@ -66,8 +71,14 @@ Placement DurableLedger::place(const Block& block) const {
   const std::uint64_t earlier_parts = known != nullptr && parts_.is_split_anew(block, known->contents)
                                           ? known->contents - checksum_of(block)
                                           : parts_.contents_before(block);
-  const Placement placement = recent_.place(block, height_, earlier_parts);
-  if (placement.kind == Placement::Kind::kNew && parts_.lacks_some_of(block))
+  // And a snapshot that is just the last of such parts must not.
+  const std::uint64_t left_out = parts_.leaves_out_ended_parts(block) ? 1 : 0;
+  const Placement placement = recent_.place(block, height_, earlier_parts + left_out);
+  const bool corrects = known != nullptr && known->hash == block.hash && known->parent == block.parent &&
+                        known->since == block.since;
+  if (placement.kind == Placement::Kind::kNew &&
+      (parts_.lacks_some_of(block) ||
+       (corrects ? parts_.joins_ended_parts(block) : parts_.differs_from_ended_parts(block))))
     return {Placement::Kind::kMissingPart};
   const bool is_kept = placement.kind == Placement::Kind::kNew ||
                        (placement.kind == Placement::Kind::kRepeat && block.partial);
@@ -235,7 +246,9 @@ void DurableLedger::add_incomplete(std::uint64_t height) {
 void DurableLedger::keep_snapshot_for(const FateRecord& set_aside) {
   const auto raw = incomplete_.newest() != 0 ? pool_.body(pool_.find(set_aside.id).value()) : std::nullopt;
   const std::uint64_t height = raw ? incomplete_.spender_of(raw->header()) : 0;
-  if (height != 0) keep_block_for(height, set_aside.expiry);
+  if (height == 0) return;
+  keep_block_for(height, set_aside.expiry);
+  pool_.doubt_set_aside(set_aside.expiry);  // it may have come after the snapshot
 }
 
 void DurableLedger::keep_block_for(std::uint64_t height, Minute expiry) {
@@ -361,10 +374,14 @@ std::size_t DurableLedger::bytes_to_save(const Block& block, std::uint64_t after
   return std::max(bytes, undone);
 }
 
-void DurableLedger::make_room() {
+void DurableLedger::make_room(const Block& block, std::size_t bytes) {
   const LedgerHead before = head_;
   drop_old_generations();
-  if (head_ != before) enqueue([this, head = head_] { files_.commit(head, {}, nullptr); });
+  if (head_ != before) {
+    enqueue([this, head = head_] { files_.commit(head, {}, nullptr); });
+  } else if (writes_done() == writes_begun()) {
+    enqueue(parts_.make_room(block, bytes));
+  }
 }
 
 void DurableLedger::save_part(Block part) {
@@ -461,7 +478,7 @@ std::optional<Block> DurableLedger::take_piece() {
       // What the pool had set aside already gets no new fate, so `keep_snapshot_for` does not hear of it.
       keep_block_for(block.height, pool_.latest_expiry());
       pool_.doubt_all_through(pool_.expired_through());
-      pool_.doubt_set_aside();
+      pool_.doubt_set_aside(pool_.latest_expiry());
     }
     height_ = block.height;
     incoming_.reset();
@@ -471,7 +488,8 @@ std::optional<Block> DurableLedger::take_piece() {
 
 void DurableLedger::reorganise(std::uint64_t height, Block block) {
   after_rollback_ = std::move(block);
-  const std::uint64_t oldest_generation = recent_.all().front().generation;
+  const std::uint64_t oldest_generation =
+      height == 0 ? head_.first_generation : recent_.all().front().generation;
   recent_.drop_above(height);
   head_.height = height;
   head_.end_generation = 1 + (recent_.all().empty() ? oldest_generation : recent_.all().back().generation);
@@ -492,6 +510,7 @@ void DurableLedger::forget_undone_fates() {
   undone_fates_.resize(left);
   if (left > 0) return wake_();
   undone_fates_.shrink_to_fit();
+  if (height_ == 0) pool_.forget_fates_of_expired();
   save(*std::exchange(after_rollback_, std::nullopt));
 }
 

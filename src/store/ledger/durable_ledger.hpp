@@ -52,6 +52,11 @@ struct Pending {
   std::size_t replaced_taken = 0;
 };
 
+// It is given a block's height, and each id that this lists.
+using ListedVisitor = std::function<void(std::uint64_t, Fingerprint)>;
+// Reads the kept blocks, the oldest first.
+using ReadListed = std::function<void(const ListedVisitor&)>;
+
 struct LedgerOptions {
   std::size_t generation_size = std::size_t{1} << 20;  // ids and accounts: about 48 MiB
   // `kKeptMinutes` at 37,000 payments a second, if each changes two accounts.
@@ -61,12 +66,16 @@ struct LedgerOptions {
   std::function<void(const MissedPayment&)> crowded_out = [](const MissedPayment&) {};
   // The blocks from this height on are kept for `read_missed`.
   std::function<std::uint64_t()> lowest_unread = [] { return UINT64_MAX; };
+  // Is called once the blocks are back, and before anything is written.
+  std::function<void(const ReadListed&)> recovered = [](const ReadListed&) {};
   bool is_needed = false;  // as `StoreOptions::needs_ledger`
 };
 
 struct BlockMark {
   std::uint64_t height = 0;
   std::uint64_t mark = 0;  // as in `DurableLedger::mark_at`
+
+  bool operator==(const BlockMark&) const = default;
 };
 
 class DurableLedger final : public Ledger {
@@ -93,7 +102,8 @@ class DurableLedger final : public Ledger {
   void prefetch(const Sender& key) const override { accounts_.prefetch(key); }
   bool confirmed(const TxId& id) const override { return height_of(id) != 0; }
   // Of the block by which that holds, or 0.
-  std::uint64_t height_of(const TxId& id) const { return strays_.height_of(id.fingerprint()); }
+  std::uint64_t height_of(const TxId& id) const { return height_of(id.fingerprint()); }
+  std::uint64_t height_of(Fingerprint id) const { return strays_.height_of(id); }
   // Whether the node needs one and has none, as after a reset. Its accounts of zeros then prove nothing.
   // Any node needs one once it has had a block.
   bool is_lacking() const { return options_.is_needed && height_ == 0; }
@@ -139,13 +149,19 @@ class DurableLedger final : public Ledger {
   std::optional<std::uint64_t> oldest_kept() const;
   // Tells the block at this height from those of other branches. 0 if it has none there.
   std::uint64_t mark_at(std::uint64_t height) const;
+  BlockMark newest_mark() const { return {height_, mark_at(height_)}; }
+  // Whether this may be a block of its branch: it has it, or keeps only later ones.
+  bool may_have_had(BlockMark block) const {
+    return block.height < oldest_kept().value_or(UINT64_MAX) || mark_at(block.height) == block.mark;
+  }
   // The newest incomplete snapshot that it keeps. Zeros if there is none.
   BlockMark last_incomplete() const { return {incomplete_.newest(), mark_at(incomplete_.newest())}; }
 
   // A shop follows a key, so no snapshot is history any more: it may list a sale.
   void stop_being_new() { new_until_ = 0; }
-  // Deletes the old blocks, which otherwise waits for a new one. Not while it is `busy`.
-  void make_room();
+  // The disk lacks so many bytes for this block. It deletes the old blocks, which otherwise waits for a new
+  // one, or else the parts of other snapshots. Not while it is `busy`.
+  void make_room(const Block& block, std::size_t bytes);
   // Keeps a part of a snapshot that is not the last. Nothing of it shows yet. The last part of a block
   // that the ledger has already only ends the others.
   void save_part(Block part);
@@ -155,7 +171,7 @@ class DurableLedger final : public Ledger {
   // `Relay::settle`. It also takes a step in forgetting what is old.
   std::optional<Block> take_piece();
   // Drops the blocks above `height`, and then saves this one. `place` gave the height, which is below the
-  // ledger's.
+  // ledger's. A height of 0 drops all, even those that are no longer kept.
   void reorganise(std::uint64_t height, Block block);
   // Once the rollback is synced, takes its next piece and returns that, for `Relay::unsettle`. After the last
   // piece it saves the block, but only once `fates_are_right`: the relay and the pool have no work left.

@@ -59,6 +59,11 @@ void LedgerFiles::recover_blocks(const Visitor& visit) {
   });
 }
 
+void LedgerFiles::read_blocks(const Visitor& visit) {
+  for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation)
+    read_generation(generation, [&](const BlockRecord& record, std::size_t) { visit(generation, record); });
+}
+
 void LedgerFiles::recover_accounts(Accounts& accounts) {
   accounts_file_ = RecordFile::recover(folder_, kAccountsFile, [&](std::size_t, ByteView record) {
     if (record.size() % sizeof(AccountUpdate) != sizeof(LedgerHead)) {
@@ -200,9 +205,18 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
         }
       }
       for (const AccountUpdate& update : record.earlier) {
-        if (restored.insert(update.key).second) dropped.rollback.accounts.push_back(update);
+        if (head.height != 0 && restored.insert(update.key).second)
+          dropped.rollback.accounts.push_back(update);
       }
     });
+  }
+  if (head.height == 0) {
+    earlier.for_each(
+        [&](const Sender& key, const PolicyData&) { dropped.rollback.accounts.push_back({key}); });
+    accounts_file_ = RecordFile::draft(folder_, kAccountsFile);
+    commit(head, {}, nullptr);
+    cut_void_records();
+    return dropped;
   }
   commit(head, dropped.rollback.accounts, &earlier);
   cut_void_records();
@@ -218,13 +232,11 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
 // A snapshot lists again what earlier blocks confirmed, and memory knows nothing of those that have expired.
 void LedgerFiles::leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& suspects) {
   auto& repeats = dropped.repeats;
-  for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
-    read_generation(generation, [&](const BlockRecord& record, std::size_t) {
-      for (const Confirmation& one : record.confirmed) {
-        if (suspects.contains(one.id.fingerprint())) repeats.emplace(one.id.fingerprint(), record.height);
-      }
-    });
-  }
+  read_blocks([&](std::uint64_t, const BlockRecord& record) {
+    for (const Confirmation& one : record.confirmed) {
+      if (suspects.contains(one.id.fingerprint())) repeats.emplace(one.id.fingerprint(), record.height);
+    }
+  });
   std::erase_if(dropped.rollback.unconfirmed,
                 [&](const TxId& id) { return repeats.contains(id.fingerprint()); });
   std::erase_if(dropped.settled, [&](Fingerprint id) { return repeats.contains(id); });

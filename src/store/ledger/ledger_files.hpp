@@ -71,12 +71,16 @@ class LedgerFiles {
   // Visits the records that are not void, in order. Call it once, before any change.
   void recover_blocks(const Visitor& visit);
 
+  // Visits them again.
+  void read_blocks(const Visitor& visit);
+
   // This generation says that the pool has these confirmed payments, and a crash has taken them. It is
   // rewritten as if they had never come, if the disk has the room. Call it before any other change.
   void note_lost(std::uint64_t generation, std::span<const Fingerprint> ids);
 
   const LedgerHead& head() const { return head_; }
 
+  void renew_spares() { folder_.renew_spares("ledger-"); }
   // Fills in `payments`.
   void read_missed(MissedOnDisk& missed);
 
@@ -87,6 +91,7 @@ class LedgerFiles {
   // Drops the blocks above this head, none of which lies before its last generation. If a snapshot among them
   // names a payment that the pool never got, it reads every generation, to see whether a block that stays
   // names it too. The notes of payments that came late for a block that stays are written again.
+  // A height of 0 leaves no account, whichever blocks are kept.
   DroppedBlocks roll_back(const LedgerHead& head, const Accounts& earlier);
 
  private:

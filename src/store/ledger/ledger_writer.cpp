@@ -28,6 +28,7 @@ void LedgerWriter::perform_all(std::vector<Job> jobs) {
   rest_ = jobs.back().urgent() ? std::chrono::milliseconds() : kRest;
   done_ += jobs.size();
   wake_();
+  files_.renew_spares();
 }
 
 void LedgerWriter::perform(Job& job) {

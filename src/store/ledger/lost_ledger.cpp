@@ -45,6 +45,10 @@ LostLedger::LostLedger(Folder& folder, DurableLedger& ledger, std::int64_t wall_
   end_if_made_up();
 }
 
+void LostLedger::note_coming(const Block& block) {
+  seems_new_ = block.since || (block.time ? block.time > started_at_ : ledger_.oldest_kept() > 1U);
+}
+
 void LostLedger::end_if_made_up() {
   if (!lost_height_ || ledger_.busy()) return;
   if (lost_height_ == kUnknownHeight ? !seems_new_ : ledger_.height() < *lost_height_) return;

@@ -64,10 +64,9 @@ std::optional<std::uint64_t> RecentBlocks::height_of(const BlockHash& hash) cons
   return std::nullopt;
 }
 
-// Whether the block drops all that the ledger has had. That may begin with a snapshot.
+// Whether a plain block drops all that the ledger has had. That may begin with a snapshot.
 bool RecentBlocks::starts_over(const Block& block) const {
   if (blocks_.empty() || blocks_.front().header.previous_height != 0) return false;
-  if (builds_on_nothing(block)) return true;
   // Block 1 needs no known parent, since there is only one that it can have.
   const BlockHeader& first = blocks_.front().header;
   return block.height == 1 && block.hash && first.hash &&
@@ -82,13 +81,15 @@ Placement RecentBlocks::place(const Block& block, std::uint64_t height, std::uin
   if (is_known) {
     const bool mends =
         builds_on_nothing(block) && !block.partial &&
-        (rival->parent != block.parent || rival->contents != checksum_of(block) + earlier_parts);
+        (rival->parent != block.parent || rival->contents != checksum_of(block) + earlier_parts ||
+         rival->since.value_or(block.since.value_or(0)) != block.since.value_or(0));
     if (!mends) return {Kind::kRepeat};
   }
   if (builds_on_nothing(block) && height != 0) {
-    if (!starts_over(block)) return {Kind::kUnknownParent};
+    const std::uint64_t forgotten = blocks_.empty() ? height : blocks_.front().header.previous_height;
+    if (block.height <= forgotten) return {Kind::kUnknownParent};
     // A chain without hashes has one branch.
-    return {Kind::kNew, 0, block.height < height && (is_known || !block.hash)};
+    return {Kind::kNew, 0, block.height < height && (is_known || !block.hash), forgotten != 0};
   }
 
   if (const auto parent = block.parent ? height_of(*block.parent) : std::nullopt) {

@@ -8,7 +8,8 @@
 // An unknown parent may be a fork, or a block that the ledger lost with its disk. Once the chain has named
 // the newest block's parent, it can reorganise, and a snapshot that names none can't be placed either.
 // A parent of zeros says that the snapshot builds on nothing. That replaces the whole ledger, even one that
-// has this block.
+// has this block, or that can't undo its first. But below every block that is kept, it may be the repeat of a
+// forgotten one, or the last of parts that have gone.
 #pragma once
 
 #include <algorithm>
@@ -56,6 +57,7 @@ struct Placement {
   Kind kind = Kind::kNew;
   std::uint64_t after = 0;  // the height that a new block follows; any blocks above that must be dropped
   bool is_older = false;    // it starts over below the newest block of its own branch, so newer ones exist
+  bool is_reset = false;    // it also drops blocks that the ledger has forgotten
 };
 
 class RecentBlocks {

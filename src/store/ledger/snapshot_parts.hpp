@@ -9,17 +9,23 @@
 // and `parent`. Of two entries for an account, the later counts. A part that comes twice counts once.
 //
 // A last part *ends* the earlier ones with its `parent` and `since`. They then join no snapshot with others.
-// They still join one with the same, since that may be the rest of a retry.
+// They still join one with the same, since that may be the rest of a retry. If it does not add up to them,
+// it may as well be a correction, so it must have a number.
+//
+// A part is *lost* if damage has hit it, or another block needed its room. Its label stays, so its snapshot
+// lacks it until it comes again. If the label is lost too, so may any snapshot that has no number.
 //
 // Only *numbered* parts show that some were lost with the disk, or that the chain has begun again. Such a
 // part takes the place of any other with its number, `parent` and `since`, and joins only the lower ones.
 //
 //   ledger-part-N   two records: the part's `Label`, and its ids and accounts. N counts up. A last part
-//                   has a file only if it ends others, and its lists are left empty.
+//                   has a file only if it ends others, and its lists are left empty. A lost part
+//                   has only its label.
 #pragma once
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "larkspur/ledger.hpp"
 #include "store/disk/disk.hpp"
@@ -35,22 +41,32 @@ class SnapshotParts {
   using Work = std::function<void()>;
 
   explicit SnapshotParts(Folder& folder);
+  // Makes each damaged part a lost one.
+  static void give_up_damaged(Folder& folder);
 
   // Whether this part leaves its snapshot within `kMostItems`.
   bool fits(const Block& part) const;
   // How many ids and accounts it has, with its earlier parts.
   std::pair<std::size_t, std::size_t> size_with(const Block& part) const;
   bool lacks_some_of(const Block& last) const;
+  // Whether it has no number, and would be joined with parts that another last one has ended.
+  bool joins_ended_parts(const Block& last) const;
+  // The same, and it does not add up to what that one ended.
+  bool differs_from_ended_parts(const Block& last) const;
+  // Whether it has a number, and its snapshot is just the last part of one that had more, and no numbers.
+  bool leaves_out_ended_parts(const Block& last) const;
   // The checksum of the numbered parts that it would be joined with.
   std::uint64_t contents_before(const Block& last) const;
   // Whether it ends a new split, with no numbers, of the snapshot whose last part had this checksum.
   bool is_split_anew(const Block& last, std::uint64_t taken) const;
-  // These four return nothing if there is nothing to do.
+  // These five return nothing if there is nothing to do.
   Work keep(Block part);
   Work end(const Block& last);
   // Puts the earlier parts' ids and accounts in front of its own. Leave it alone until the work is done.
   Work join(Block& last) const;
   Work remove_below(std::uint64_t height);
+  // Loses the parts of all other blocks, if that frees so many bytes.
+  Work make_room(const Block& block, std::size_t bytes);
 
  private:
   struct Label {
@@ -74,11 +90,12 @@ class SnapshotParts {
   // The earlier parts that it would be joined with, were it the last.
   Labels siblings_of(const Block& part) const;
   // It then removes the `outdated` ones.
-  Work write(const Label& label, Block part, const Choice& outdated);
+  Work write(std::uint64_t number, const Label& label, Block part, const Choice& outdated);
   Work remove(const Choice& is_useless);
 
   Folder& folder_;
   Labels labels_;
+  std::set<std::uint64_t> lost_;  // by number too
   std::uint64_t next_number_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "store/migrations/old_events.hpp"
 
 #include "store/disk/numbered_name.hpp"
+#include "store/disk/own_files.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -88,6 +89,12 @@ OldEvents::OldEvents(const Migration& migration) : migration_(migration) {
       files_.insert(static_cast<std::uint32_t>(*number));
   }
   while (!files_.empty() && *files_.rbegin() - *files_.begin() >= files_.size()) files_.erase(files_.begin());
+  if (files_.empty()) return;
+  // This is a backup that was unpacked over its own upgrade. Each event would join its copy in the newer log.
+  for (const std::string& name : data_files(migration.folder, kOldEventFiles.prefix)) {
+    if (!kOldEventFiles.number_in(name) && is_record_file(migration.folder, name))
+      migration.folder.remove(name);
+  }
 }
 
 void OldEvents::read_files(const std::function<void(std::uint32_t, std::size_t, ByteView)>& visit) {

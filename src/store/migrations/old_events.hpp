@@ -50,6 +50,7 @@ class OldEvents {
  public:
   using Sales = boost::unordered_flat_map<Fingerprint, OldSale, FreshHasher>;
 
+  // It removes any events of today's format, if there are old ones. So make it before the new log.
   explicit OldEvents(const Migration& migration);
 
   // Gives the log every key and event, in their old order, and calls `added` after each event.

@@ -38,7 +38,7 @@ class PoolListener {
   virtual bool needs_bodies(Position /*end*/, bool /*some_expired*/) const { return true; }
   virtual void recovered_all(Position end) = 0;
   virtual void appended(const Transaction& transaction) = 0;
-  // It has expired for good, and no block had confirmed it.
+  // It has expired for good, and no block that stands has confirmed it.
   virtual void left_unconfirmed(Fingerprint id, Minute expiry) = 0;
   // Whether it would have had to report that.
   virtual bool follows(const Transaction& transaction) const = 0;
@@ -78,7 +78,8 @@ class DurablePool final : public Pool {
 
   // Recovers what the folder holds.
   DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
-              std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr);
+              std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr,
+              std::function<std::int64_t()> stamp_ms = {});
 
   Position begin() const override { return index_.empty() ? end() : index_.begin(); }
   Position end() const override { return log_.end(); }
@@ -162,6 +163,7 @@ class DurablePool final : public Pool {
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }
+  bool is_saving_clock() const { return log_.is_saving_clock(); }
   // Another file on the disk has grown.
   void measure_disk_soon() { log_.measure_disk_soon(); }
   void set_watched(bool watched) { log_.set_watched(watched); }
@@ -169,6 +171,8 @@ class DurablePool final : public Pool {
   Page page(const PageQuery& query) const;
   DetachedBodies detach(std::span<const Position> positions) const;
   TxHistory history(const TxId& id) const;
+  // An entry that only a clock in doubt hides. `detach` reads those too.
+  std::optional<Position> seems_expired(Fingerprint id) const;
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
@@ -176,7 +180,9 @@ class DurablePool final : public Pool {
   // Nor any that has expired so far, or does by this minute,
   void doubt_all_through(Minute expiry);
   // nor any present entry that is set aside when it expires.
-  void doubt_set_aside() { set_aside_doubted_through_ = latest_expiry(); }
+  void doubt_set_aside(Minute expiry) {
+    set_aside_doubted_through_ = std::max(set_aside_doubted_through_, expiry);
+  }
   // It is to know nothing more of these, which have expired.
   void forget_expired_ids(std::span<const Fingerprint> ids) {
     expired_.doubt(ids, ExpiredIds::kFate | ExpiredIds::kDelivered);
@@ -208,6 +214,8 @@ class DurablePool final : public Pool {
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
   // the same for those that have expired or are set aside.
   void forget_fates_of_absent(std::span<const Fingerprint> ids);
+  // The chain has dropped every block, even those of which the ledger knows no more.
+  void forget_fates_of_expired() { expired_.forget_fates(); }
   // The ledger is about to forget these confirmations. Some may have come after their entries had expired.
   void keep_confirmations(std::span<const Fingerprint> ids) { expired_.confirm(ids); }
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
@@ -265,6 +273,7 @@ class DurablePool final : public Pool {
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
+  std::function<std::int64_t()> stamp_ms_;  // for `at_ms`
   std::function<void()> wake_;
   PoolListener* listener_;
   std::size_t most_set_aside_;

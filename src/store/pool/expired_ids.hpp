@@ -74,6 +74,12 @@ class ExpiredIds {
     }
   }
 
+  void forget_fates() {
+    for (std::uint64_t& entry : ids_) {
+      if (is_settled(static_cast<Fate>(entry & kFate))) entry = (entry & ~kFate) | kDoubtful;
+    }
+  }
+
   void doubt_all() {
     for (std::uint64_t& entry : ids_) entry |= kDoubtful;
   }
@@ -107,7 +113,7 @@ class ExpiredIds {
   // Returns a function that gives the expiry of one of these, if it was delivered with such a `fate`.
   auto deliveries_of(const auto& payments, std::optional<Fate> fate = std::nullopt) const {
     boost::unordered_flat_map<std::uint64_t, std::optional<Minute>> asked;
-    for (const auto& each : payments) asked.try_emplace(key_of(each.id.fingerprint()));
+    for (const auto& each : payments) asked.try_emplace(key_of(fingerprint_of(each)));
     for (auto expiry = expiries_.begin(); const std::uint64_t entry : ids_) {
       const bool counts = (entry & kDelivered) != 0 && (!fate || static_cast<Fate>(entry & kFate) == fate);
       const auto found = counts ? asked.find(entry >> kFateBits << kFateBits) : asked.end();
@@ -121,6 +127,8 @@ class ExpiredIds {
   static constexpr unsigned kFateBits = 4;  // a fate, `kDelivered` and `kDoubtful`
   static constexpr std::uint64_t kDoubtful = 8;
 
+  static Fingerprint fingerprint_of(Fingerprint id) { return id; }
+  static Fingerprint fingerprint_of(const auto& payment) { return payment.id.fingerprint(); }
   std::uint64_t key_of(Fingerprint id) const { return salted_hash(id, salt_) << kFateBits; }
 
   std::uint64_t salt_ = 0;

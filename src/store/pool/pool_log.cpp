@@ -205,13 +205,15 @@ Minute PoolLog::latest_expiry() const {
 void PoolLog::remember(ClockMemory memory) {
   const ClockMemory before = std::exchange(manifest_.clock, memory);
   clock_changed_ = before != memory && (before.dated || memory.dated || !latest_expiry_.empty());
-  boot_changed_ |= before.boot != memory.boot;
+  clock_is_urgent_ |= before.boot != memory.boot || before.by_quorum != memory.by_quorum;
 }
 
 void PoolLog::release(Minute expired_through, Minute minute) {
   const std::size_t unused =
       std::erase_if(latest_expiry_, [&](const auto& each) { return !counts_as_rival(each.second, minute); });
-  if (latest_expiry_.empty() && !manifest_.clock.dated) manifest_.clock = {};  // a start has no use for it
+  // A start has no use for it. The doubt is not stored, and also holds for payments that the pool lacks.
+  if (latest_expiry_.empty() && !manifest_.clock.dated)
+    manifest_.clock = {.in_doubt = manifest_.clock.in_doubt};
   const bool moved = std::exchange(manifest_.expired_through, expired_through) != expired_through;
   if (!std::exchange(clock_changed_, false) && !moved && unused == 0) return;
   const auto in_use = [&](const Segment& segment) { return latest_expiry_.contains(segment.first); };
@@ -227,7 +229,10 @@ void PoolLog::release(Minute expired_through, Minute minute) {
   count_expired();
   readers_.clear();  // a deleted file keeps its space for as long as it is open
   writer_->enqueue(manifest_);
-  if (std::exchange(boot_changed_, false)) writer_->hurry();  // or a restart would doubt the time again
+  if (!std::exchange(clock_is_urgent_, false)) return;
+  ++unsaved_clocks_;
+  writer_->enqueue([this] { --unsaved_clocks_; });
+  writer_->hurry();
 }
 
 void PoolLog::count_expired() {

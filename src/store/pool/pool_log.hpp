@@ -7,6 +7,7 @@
 // The newest deliveries are also kept in memory: all that are unsynced, and then as many as fit.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 
@@ -88,6 +89,8 @@ class PoolLog {
   // The next `release` writes it.
   void remember(ClockMemory memory);
   ClockMemory clock_memory() const { return manifest_.clock; }
+  // Whether the time has begun or ceased to stand, and a restart would not know that yet.
+  bool is_saving_clock() const { return unsaved_clocks_ > 0; }
   // Records the new horizon, and after that deletes the segments that `minute` has no use for.
   void release(Minute expired_through, Minute minute);
 
@@ -131,7 +134,8 @@ class PoolLog {
   PoolManifest manifest_;
   Minute recovered_expiry_ = 0;
   bool clock_changed_ = false;
-  bool boot_changed_ = false;
+  bool clock_is_urgent_ = false;
+  std::atomic<std::size_t> unsaved_clocks_ = 0;
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;

@@ -113,8 +113,10 @@ PaymentRecord Outbox::record_for(const Header& header) {
   const Fingerprint id = header.id.fingerprint();
   const PaymentRecord record =
       records_.active(id) != nullptr ? *records_.active(id) : settlements_.new_record(header);
-  // Only a confirmed record can be on disk alone, and searching for each new payment would be dear.
-  return record.is_confirmed() ? records_.find(id, record.expiry).value_or(record) : record;
+  // Only a confirmed record can be on disk alone, and searching for each new payment would be dear. In a
+  // rollback, the ledger may no longer show that it is.
+  return record.is_confirmed() || settlements_.undoing() ? records_.find(id, record.expiry).value_or(record)
+                                                         : record;
 }
 
 void Outbox::save(const Transaction& transaction) {
@@ -319,8 +321,9 @@ void Outbox::remove_old_files(Minute now) {
     const bool has_notes = file == records_.file_of_notes();
     if (is_over(file) && !has_notes) {
       log_.remove(file);
-    } else if (!log_.files().at(file).needs_copy && !needed_twice.contains(file) &&
-               (!has_notes || (is_over(file) && holds_payments(file)))) {
+    } else if (log_.files().at(file).has_copy && !log_.files().at(file).needs_copy &&
+               !needed_twice.contains(file) && (!has_notes || (is_over(file) && holds_payments(file))) &&
+               !records_.has_erasure(file)) {
       log_.remove_copy(file);
     }
   }

@@ -31,6 +31,8 @@ struct Settlement {
   Kind kind = Kind::kNone;
   bool is_upper_bound =
       false;  // `height` is that of a snapshot, which confirmed it among several blocks' ids
+  // The low bits of that block's `DurableLedger::mark_at`. 0 for a confirmation, and from older releases.
+  std::uint32_t mark = 0;
 
   bool operator==(const Settlement&) const = default;
 };

@@ -14,7 +14,7 @@ Way way_of(const PaymentRecord::Own& own) {
 
 // The head of a record's item has its expiry and its settlement's height. These are the values.
 struct OwnValue {
-  Place body;  // zero if the body follows
+  Place body;  // zero if the body follows; otherwise the settlement's mark may
   Minute confirmed_at = 0;
   Settlement::Kind kind = Settlement::Kind::kNone;
   Way way = Way::kFirstHop;
@@ -35,7 +35,7 @@ struct SaleValue {
   Told told = Told::kOpen;
   bool unwitnessed = false;
   bool is_upper_bound = false;
-  std::array<std::uint8_t, 4> unused{};
+  std::uint32_t mark = 0;
 };
 
 // The next hops follow, and then the first hops.
@@ -48,6 +48,8 @@ struct NotesValue {
 };
 
 constexpr std::size_t kLargestOutboxNotes = 4096;
+// An expiry is a whole minute.
+constexpr Duration kOwnKept = tuning::kLongestLifetime + std::chrono::minutes(1);
 
 bool is_unsettled(const PaymentRecord& record) {
   return record.settlement.kind < Settlement::Kind::kReplaced;
@@ -120,7 +122,7 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
                          value.sender,
                          value.conflict_key,
                          item.expiry,
-                         {item.height, value.confirmed_at, value.kind, value.is_upper_bound},
+                         {item.height, value.confirmed_at, value.kind, value.is_upper_bound, value.mark},
                          std::nullopt,
                          std::move(sale)};
   }
@@ -136,6 +138,8 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
   PaymentRecord record = PaymentRecord::of(payment->header());
   record.settlement = {item.height, value.confirmed_at, value.kind, value.is_upper_bound};
+  if (value.body != Place{} && item.value.size() > sizeof value)
+    record.settlement.mark = load<std::uint32_t>(item.value, sizeof value);
   record.own = own;
   return record;
 }
@@ -210,7 +214,9 @@ void PaymentRecords::update(const PaymentRecord& record) {
   // Unless its file is about to go, a start must not take it for a record that has heard of every block.
   if (!record.own && before.own && !is_over(before.own->body.file)) put_own(before, /*pinned=*/false);
   if (!record.sale && before.sale) put_sale(before, /*pinned=*/false);
-  keep(record, record.sale && (resettled || before.sale != record.sale));
+  // A sale's item says that too, for when the outbox lacks it.
+  const bool has_new_witness = before.own && record.own && before.own->witnessed != record.own->witnessed;
+  keep(record, record.sale && (resettled || has_new_witness || before.sale != record.sale));
 }
 
 Place PaymentRecords::update(PaymentRecord record, const Transaction& body) {
@@ -226,6 +232,26 @@ void PaymentRecords::erase_given_up(const Item& version) {
   if (!record) return;
   record->settlement = {};
   put_own(*record, /*pinned=*/false);
+  note_erasure();
+}
+
+void PaymentRecords::note_erasure() {
+  const auto file = own_log_.open_file();
+  if (file && std::exchange(file_of_erasure_, file) != file)
+    own_log_.put({.id = {*file, 1}, .kind = ItemKind::kBranch, .pinned = false}, bytes_of(*file));
+}
+
+bool PaymentRecords::has_erasure(std::uint32_t file) const {
+  return own_log_.get(ItemKind::kBranch, {file, 1}).has_value();
+}
+
+std::array<std::uint64_t, 2> PaymentRecords::own_branch() const {
+  const auto item = own_log_.get(ItemKind::kBranch, {});
+  return item ? item->as<std::array<std::uint64_t, 2>>() : std::array<std::uint64_t, 2>{};
+}
+
+void PaymentRecords::set_own_branch(std::array<std::uint64_t, 2> block) {
+  put_in_own_log({.kind = ItemKind::kBranch, .pinned = false}, bytes_of(block), {});
 }
 
 Place PaymentRecords::write_again(const PaymentRecord& own) { return put_own(own, !own_part_is_done(own)); }
@@ -269,7 +295,10 @@ void PaymentRecords::put_sales() {
 Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteView more) {
   const std::uint32_t now = running_.seconds();
   if (!own_log_.open_file() || now >= own_log_.end().file + kFileSeconds) own_log_.begin_file(now);
-  return own_log_.put(head, value, more);
+  const Place place = own_log_.put(head, value, more);
+  last_put_at_.erase(last_put_at_.begin(), last_put_at_.lower_bound(own_log_.files().begin()->first));
+  last_put_at_[place.file] = now;
+  return place;
 }
 
 Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {
@@ -281,9 +310,10 @@ Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView
                        own.in_outbox,
                        own.witnessed,
                        record.settlement.is_upper_bound};
+  const bool has_mark = body.empty() && record.settlement.mark != 0;
   return put_in_own_log(
       {record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kOwn, pinned},
-      bytes_of(value), body);
+      bytes_of(value), has_mark ? bytes_of(record.settlement.mark) : body);
 }
 
 Place PaymentRecords::set_notes(Notes notes) {
@@ -328,13 +358,17 @@ void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
                         record.settlement.kind,
                         first.told,
                         record.own ? !record.own->witnessed : sale.unwitnessed,
-                        record.settlement.is_upper_bound};
+                        record.settlement.is_upper_bound,
+                        record.settlement.mark};
   shop_log_.put({record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kSale, pinned},
                 bytes_of(value), all);
 }
 
 bool PaymentRecords::has_outlasted(std::uint32_t file) const {
-  return running_.seconds() >= file + kFileSeconds + tuning::kLongestLifetime / std::chrono::seconds(1);
+  const auto known = last_put_at_.find(file);
+  const std::uint32_t last_put_at =
+      known != last_put_at_.end() ? known->second : std::min(file + kFileSeconds, started_at_);
+  return running_.seconds() >= std::max(file, last_put_at) + kOwnKept / std::chrono::seconds(1);
 }
 
 bool PaymentRecords::is_over(std::uint32_t file) const {

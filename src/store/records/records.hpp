@@ -8,7 +8,7 @@
 // confirmed, out of the outbox, and its shop has been told, only a lookup or a rollback reads it again.
 //
 // The wall clock may be ahead, and may have been so when a payment came. So an own record goes only once the
-// pool can't hold it any more, and the node has also *run* for the longest lifetime since it came.
+// pool can't hold it any more, and the node has also *run* for 71 minutes since it came.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -92,6 +92,14 @@ class PaymentRecords {
   Place update(PaymentRecord record, const Transaction& body);
   // Takes the settlement from an own record that has been given up, which a clock may yet bring back.
   void erase_given_up(const Item& version);
+  // The outbox's open file has taken a settlement back. Damage to it would bring the old one to light, so it
+  // must keep its copy.
+  void note_erasure();
+  bool has_erasure(std::uint32_t file) const;
+  // The ledger's newest block at the last settlement in the outbox's log: its height and its mark. Zeros if
+  // unknown.
+  std::array<std::uint64_t, 2> own_branch() const;
+  void set_own_branch(std::array<std::uint64_t, 2> block);
   // Without its body, and unchanged. Returns where.
   Place write_again(const PaymentRecord& own);
   // The shops' log gets each changed record once in a batch. Call this before that log is sealed.
@@ -101,7 +109,7 @@ class PaymentRecords {
 
   // Own payments that expire by this minute may go.
   void set_minute(Minute now) { now_ = now; }
-  // Whether the node has run for the longest lifetime since this file of the outbox's log took its last item.
+  // Whether the node has run for 71 minutes since this file of the outbox's log took its last item.
   bool has_outlasted(std::uint32_t file) const;
   bool is_over(const PaymentRecord& own) const {
     return own.expiry <= now_ && has_outlasted(own.own.value().body.file);
@@ -136,9 +144,12 @@ class PaymentRecords {
   KeyedLog own_log_;
   KeyedLog shop_log_;
   RunningTime running_;
+  std::uint32_t started_at_ = running_.seconds();
+  std::map<std::uint32_t, std::uint32_t> last_put_at_;  // by the files of this run
   Minute now_ = 0;
   Notes notes_;
   std::uint32_t file_of_notes_ = 0;
+  std::optional<std::uint32_t> file_of_erasure_;
   FlatTable<Fingerprint, std::unique_ptr<Active>, FreshHasher> active_;
   FreshHasher hasher_;
   Unsettled<std::uint64_t> by_sender_;

@@ -19,6 +19,56 @@ Settlements::Settlements(const Chain& chain, PaymentRecords& records, const Dura
   while (!walks_.empty()) erase_next();
 }
 
+void Settlements::check_branches(BlockMark shops_branch, const ReadListed& read_listed) {
+  const auto oldest = ledger_.oldest_kept();
+  if (!oldest) return;
+  height_ = ledger_.height();
+  const auto [height, mark] = records_.own_branch();
+  if (records_.own_log().loss() || !ledger_.may_have_had({height, mark}))
+    check_log(records_.own_log(), *oldest - 1, read_listed);
+  if (shops_branch.height != 0 && shops_branch.height + 1 < *oldest) {
+    // It lacks blocks that the ledger has forgotten too, and any of those may have forked or paid a sale.
+    check_log(records_.shop_log(), 0, read_listed);
+    for (const Fingerprint id : records_.select([](const PaymentRecord& each) {
+           return each.sale && each.settlement.kind == SettlementKind::kNone;
+         }))
+      settle(*records_.active(id), {.kind = SettlementKind::kUnjudged});
+  } else if (!ledger_.may_have_had(shops_branch)) {
+    check_log(records_.shop_log(), *oldest - 1, read_listed);
+  }
+}
+
+void Settlements::check_log(const KeyedLog& log, std::uint64_t above, const ReadListed& read_listed) {
+  boost::unordered_flat_map<Fingerprint, std::uint64_t, FreshHasher> listed_at;
+  for (LogWalk walk(log, [&](const KeyedLog::Summary& file) { return file.height > above; }); !walk.done();) {
+    if (const auto item = walk.next(); item && item->height > above) listed_at[item->id] = 0;
+  }
+  if (listed_at.empty()) return;
+  read_listed([&](std::uint64_t height, Fingerprint id) {
+    if (const auto found = listed_at.find(id); found != listed_at.end() && found->second == 0)
+      found->second = height;
+  });
+  fork_ = above;
+  is_reset_ = false;
+  for (const auto& [id, height] : listed_at) {
+    const auto record = records_.find(id);
+    if (!record) continue;
+    const Settlement& verdict = record->settlement;
+    if (record->is_confirmed() ? verdict.height == height
+                               : height == 0 && verdict.mark != 0 && verdict.mark == mark_at(verdict.height))
+      continue;
+    erase(*record);
+    if (height != 0) confirmed(id, height);
+  }
+}
+
+void Settlements::note_own_branch(std::uint64_t height) {
+  if (undoing_) return;  // at a start, there may be no ledger yet
+  height = std::max(height, height_);
+  const BlockMark newest{height, ledger_.mark_at(height)};
+  if (std::exchange(own_branch_, newest) != newest) records_.set_own_branch({newest.height, newest.mark});
+}
+
 void Settlements::start() {
   height_ = ledger_.height();
   begin_erasing(height_, /*is_reset=*/!ledger_.oldest_kept());
@@ -28,6 +78,10 @@ void Settlements::start() {
   for (const Fingerprint id :
        records_.select([](const PaymentRecord& record) { return !record.is_confirmed(); }))
     review(id);
+  // An earlier release left no note.
+  const bool has_verdicts = std::ranges::any_of(records_.own_log().files(),
+                                                [](const auto& file) { return file.second.height > 0; });
+  if (records_.own_log().has_unsealed() || (has_verdicts && records_.own_branch()[0] == 0)) note_own_branch();
   records_.put_sales();
   erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
 }
@@ -49,7 +103,8 @@ Settlement Settlements::judge(const PaymentRecord& record) {
   if (undoing_ || (so_far.kind == kConfirmed && so_far.height != 0)) return so_far;
   const auto at = [&](SettlementKind kind, std::uint64_t height) {
     height = height != 0 ? std::min(height, height_) : height_;
-    return kind == kConfirmed ? confirmation(height) : Settlement{height, 0, kind};
+    return kind == kConfirmed ? confirmation(height)
+                              : Settlement{.height = height, .kind = kind, .mark = mark_at(height)};
   };
   const Header header = record.header();
   const auto position = pool_.find(record.id.fingerprint());
@@ -88,6 +143,7 @@ void Settlements::review_soon(Fingerprint id) {
 
 void Settlements::settle(PaymentRecord record, const Settlement& settlement) {
   if (std::exchange(record.settlement, settlement) == settlement) return;
+  if (record.own) note_own_branch(settlement.height);
   records_.update(record);
   changed_(record.id.fingerprint());
 }
@@ -103,6 +159,7 @@ void Settlements::review(Fingerprint id) {
 PaymentRecord Settlements::new_record(const Header& header) {
   PaymentRecord record = PaymentRecord::unjudged(header);
   record.settlement = judge(record);
+  if (record.settlement.height != 0) note_own_branch();
   if (undoing_) review_soon(header.id.fingerprint());
   return record;
 }
@@ -203,6 +260,7 @@ void Settlements::erase(const PaymentRecord& record) {
     for (Telling& telling : erased.sale->tellings) telling.block_dropped = telling.told == Told::kConfirmed;
   }
   settle(erased, left);
+  if (erased.own) records_.note_erasure();
 }
 
 void Settlements::erase_next() {
@@ -221,6 +279,7 @@ bool Settlements::work(bool reviewing) {
   if (undoing_ && (reviewing || height_ != ledger_.height())) return false;
   if (std::exchange(undoing_, false)) {
     unjudged_ = queue_.size();
+    note_own_branch();
     records_.own_log().write(/*urgent=*/true);
     records_.put_sales();
     erased_by_ = {records_.own_log().end(), records_.shop_log().end()};

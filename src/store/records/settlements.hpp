@@ -12,6 +12,10 @@
 // waits until the outbox's log has a note of that height. A start that finds the note erases them again.
 // So the ledger keeps its blocks from that height on, until the note is gone.
 //
+// A log may lack a rollback all the same: by damage, or since it was copied before the ledger was. So each
+// notes the ledger's newest block as it grows. If a start finds that on another branch, or finds damage, it
+// holds every settlement against the kept blocks.
+//
 // A reset of the ledger is a rollback to nothing. A confirmation that is too old for the chain's next
 // snapshot to list leaves its date behind, until a clock that goes back shows that it is not so old.
 #pragma once
@@ -32,6 +36,8 @@ class Settlements {
   Settlements(const Chain& chain, PaymentRecords& records, const DurablePool& pool,
               const DurableLedger& ledger, std::function<Minute()> wall_minute,
               std::function<void(Fingerprint)> changed, std::function<void()> wake);
+  // The ledger has its blocks back. The shops' log last heard of `shops_branch`.
+  void check_branches(BlockMark shops_branch, const ReadListed& read_listed);
   // The pool and the ledger have recovered. Flush both logs before the ledger takes a block.
   void start();
   bool has_erased() const { return has_erased_; }
@@ -62,6 +68,9 @@ class Settlements {
 
  private:
   Settlement confirmation(std::uint64_t height) const;
+  std::uint32_t mark_at(std::uint64_t height) const {
+    return static_cast<std::uint32_t>(ledger_.mark_at(height));
+  }
   // Whether a block that the node lacks may have spent its nonce, though its account does not say so.
   bool may_be_spent_unseen(const PaymentRecord& record) const;
   Settlement judge(const PaymentRecord& record);
@@ -73,6 +82,10 @@ class Settlements {
   void begin_erasing(std::uint64_t above, bool is_reset = false);
   void erase(const PaymentRecord& record);
   void erase_next();
+  // Erases those above this height that no kept block lists, or has given.
+  void check_log(const KeyedLog& log, std::uint64_t above, const ReadListed& read_listed);
+  // `height` may be that of a block which `taken` has yet to tell of.
+  void note_own_branch(std::uint64_t height = 0);
 
   const Chain& chain_;
   PaymentRecords& records_;
@@ -94,6 +107,7 @@ class Settlements {
   std::set<std::pair<Fingerprint, Fingerprint>>
       rivals_;  // pool entries, each with a record that it would replace
   Minute minute_ = 0;
+  BlockMark own_branch_;
 };
 
 }  // namespace larkspur::store

@@ -65,12 +65,13 @@ DateRange Dates::for_final_answers() const {
   DateRange range = believed();
   if (!may_be_in_doubt()) return range;
   range.latest = std::min(range.latest, true_date() + 1min + kSlack);
-  // Excuse: nothing shows that a clock is slow if the chain has halted since before the boot (limits.md).
+  // Excuse: nothing shows that a clock is slow if the chain has halted since before the boot (limits, "has no
+  // second clock").
   if (!had_old_block_) range.earliest = std::max(range.earliest, true_date() - 1min - kSlack);
   return range;
 }
 
-// Excuse: a leap of the clock hides nothing for two minutes, unless blocks bear it out (operating.md).
+// Excuse: a leap of the clock hides nothing for two minutes, unless blocks bear it out (O10, O11).
 Duration Dates::surely_passed() const {
   const bool in_doubt = !has_chain_time() && true_date() < leapt_at_ + kLeapBelievedWithin;
   return std::min(believed().earliest, in_doubt ? leapt_from_ : Duration::max());

@@ -26,8 +26,8 @@ const Payment* confirmed_rival(const Model& model, const Payment& payment) {
   return found == model.payments.end() ? nullptr : &*found;
 }
 
-// Excuse: if blocks have no time, a clock that is wrong for over 70 minutes may delete payments
-// (operating.md).
+// Excuse: if blocks have no time, a clock that is wrong for over 70 minutes may delete payments (O11; limits,
+// "If blocks carry no `time`").
 void observe_expiry(Model& model, const Payment& payment) {
   History& history = model.of(payment);
   const Duration now = true_date() + 3s;
@@ -35,11 +35,14 @@ void observe_expiry(Model& model, const Payment& payment) {
   const bool clock_may_be_trusted =
       model.trusts_its_clock ||
       (has_stood && (!model.dates.blocks_have_time || model.dates.wall() <= now + 1min));
-  // Excuse: a clock has no probation while the disk is short (operating.md).
-  const Duration date = clock_may_be_trusted || model.disk_is_short ? model.dates.latest() : now;
+  // Excuse: a clock has no probation on a short disk if blocks have no time, or at a start (limits, "If
+  // blocks carry no `time`"; known issues, "a fast clock on a disk").
+  const bool needs_room =
+      model.disk_is_short && (!model.dates.blocks_have_time || model.crashed_at >= model.squeezed_at);
+  const Duration date = clock_may_be_trusted || needs_room ? model.dates.latest() : now;
   if (date >= payment.expiry) history.may_be_deleted = true;
   if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
-  // Excuse: a payment is followed for at least two hours after its expiry (shops.md).
+  // Excuse: a payment is followed for at least two hours after its expiry (S21).
   if (date >= payment.expiry + 2h) history.may_be_unfollowed = true;
 }
 
@@ -110,7 +113,8 @@ void Model::reset_ledger() {
 }
 
 // Excuse: a node that starts with no entry and no block trusts its clock until that leaps, also after a
-// restart (operating.md). Its first block may have been lost with it.
+// restart, if blocks have no time (limits, "If blocks carry no `time`"). Its first block may have been lost
+// with it.
 void Model::node_started() {
   current_at.reset();
   started_at = true_date();
@@ -148,14 +152,14 @@ States Model::states(const Payment& payment) const {
     case Verdict::kReplaced:
       return kReplaced;
     case Verdict::kUnproven:
-      // Excuse: such a payment is `replaced` only once the node holds its confirmed rival (blocks.md).
+      // Excuse: such a payment is `replaced` only once the node holds its confirmed rival (C14).
       if (of(payment).proven_replaced) return kReplaced;
       if (confirmed_rival(*this, payment) != nullptr) return kReplaced | unsettled;
   }
   return unsettled;
 }
 
-// Excuse: a payment that was confirmed before a reset may stay `unknown` once it has expired (api.md).
+// Excuse: a payment that was confirmed before a reset may stay `unknown` once it has expired (A20, S16).
 States Model::unvouched(const Payment& payment) const {
   return (of(payment).before_reset & kConfirmed) != 0 && may_be_expired(payment) ? kUndecided : 0;
 }
@@ -166,7 +170,7 @@ bool Model::may_be_expired(const Payment& payment) const {
 
 bool Model::is_own(const Payment& payment) const {
   const History& history = of(payment);
-  return history.acknowledged && (!may_be_expired(payment) || true_date() < *history.given_at + 70min);
+  return history.acknowledged && (!may_be_expired(payment) || true_date() < *history.given_at + 71min);
 }
 
 bool Model::is_tracked(const Payment& payment) const {

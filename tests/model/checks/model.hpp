@@ -1,7 +1,7 @@
 // The reference model: all that the node has been told, and so what it may say of each payment.
 //
 // It is written from the promises and the users' documents, and knows nothing of the store. Where they allow
-// several answers, so does the model. Each such excuse is marked `Excuse:`, with the document that grants it.
+// several answers, so does the model. Each such excuse is marked `Excuse:`, with what grants it.
 #pragma once
 
 #include <set>
@@ -107,6 +107,7 @@ struct Model {
   Duration started_at{};
   bool trusts_its_clock = false;
   bool disk_is_short = false;
+  Duration squeezed_at{};
   std::optional<Duration> current_at;  // when the last post came, if that was the chain's newest block
 };
 

@@ -43,7 +43,8 @@ void PoolReader::read_on(Cursor& cursor, const Answer& news, const PaymentSet& l
     if (std::exchange(cursor.after, seq) >= seq)
       model_.transcript.wrong("pool: a reader gets an entry twice");
   }
-  // Excuse: a page may step over what a wrong clock hides, if it says where to read again (api.md).
+  // Excuse: a page may step over what a wrong clock hides, if it says where to read again (O11; limits, "If
+  // blocks carry no `time`").
   for (const char* name : {"next_after", "read_again_after"}) {
     if (const auto* after = news.body.if_contains(name)) cursor.after = after->to_number<std::uint64_t>();
   }
@@ -93,13 +94,13 @@ PaymentSet PoolReader::entries_of(const Answer& page) {
   return listed;
 }
 
-// Excuse: an entry that is hidden as expired may be shown as such, whatever else became of it (api.md).
+// Excuse: an entry that is hidden as expired may be shown as such, whatever else became of it (O11).
 void PoolReader::check_entry(const boost::json::object& entry) {
   const Payment* payment = model_.find(entry.at("id"));
   if (payment == nullptr) return;
   States allowed = model_.states(*payment);
   if (model_.may_be_expired(*payment)) allowed |= kExpired;
-  // Excuse: an entry goes only when the wall clock and chain time agree that it has expired (operating.md).
+  // Excuse: an entry goes only when the wall clock and chain time agree that it has expired (R16, O11).
   if ((model_.states(*payment) & (kExpired | kUndecided)) != 0 &&
       (!model_.dates.has_chain_time() || model_.dates.wall() < payment->expiry + 3s))
     allowed |= kSeen;
@@ -119,7 +120,7 @@ void PoolReader::check_listing(const Payment& payment, bool in_all, bool in_open
   if (copy_[payment.number] != in_open)
     transcript.wrong(in_open ? "pool: a copy lacks an entry" : "pool: a copy keeps an entry", about(payment));
   if (!in_all) transcript.wrong("pool: an entry is lost", about(payment));
-  // Excuse: one that its payer can't afford is set aside (api.md).
+  // Excuse: one that its payer can't afford is set aside (R16).
   if (in_all && !in_open && !spent && model_.must_be_admitted(payment))
     transcript.wrong("pool: an affordable entry is not open", about(payment));
 }

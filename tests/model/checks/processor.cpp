@@ -113,7 +113,7 @@ Processor::Walk Processor::begin_walk(TestedNode& node, std::mt19937_64& dice) c
   for (const SignedPayment& payment : model_.payments) {
     const State state = state_of(payment);
     // Excuse: nothing more is said of a sale that is no longer followed, or was confirmed long before a reset
-    // (shops.md).
+    // (S16, S21).
     const History& history = model_.of(payment);
     if (state == kReplaced ? history.may_be_unfollowed
                            : (state & history.before_reset) != 0 && model_.may_be_expired(payment))

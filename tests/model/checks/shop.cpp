@@ -150,15 +150,16 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
   if (history.could_be_in.empty() && payment.payee == payee_)
     wrong("a gap for what no block lists", &payment);
   // Excuse: a block that comes over two hours after the expiry; or one that lists an expired payment to
-  // others, after a reset or if that expired before the key came (shops.md).
+  // others, after a reset or if that expired before the key came (S9, S21; known issues, "needless
+  // `missed-payments`").
   const bool forgotten =
       history.may_be_unfollowed ||
       (history.may_be_deleted &&
        (was_reset_ || (!history.reported && payment.expiry <= model_.key_asked_by + 1min)));
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
-  // Excuse: a node whose clock is wrong refuses good payments (operating.md). A shop that reads late
-  // may also find the gap of a dropped block, which was allowed at its time.
+  // Excuse: a node whose clock is wrong refuses good payments (known issues, "Clocks that are minutes
+  // apart"). A shop that reads late may also find the gap of a dropped block, which was allowed at its time.
   if (history.published_at && *history.published_at <= history.listed_at && model_.is_in_date(payment) &&
       model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr &&
       !history.gap_was_allowed.contains(height))
@@ -168,12 +169,13 @@ void Shop::take_missed(const Payment& payment, std::uint64_t height) {
 States Shop::allowed_states(const Payment& payment) const {
   const History& history = model_.of(payment);
   States allowed = model_.states(payment) | model_.unvouched(payment);
-  // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (shops.md).
+  // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (S21).
   if (history.may_be_unfollowed) allowed |= kExpired | kReplaced | kUndecided;
-  // Excuse: an expiry is told only once a block has borne the node's clock out (shops.md).
+  // Excuse: an expiry is told only once a block has borne the node's clock out (known issues, "A machine
+  // boots while the chain has halted").
   if ((model_.states(payment) & (kExpired | kUndecided)) != 0 && model_.dates.may_be_in_doubt())
     allowed |= kSeen;
-  // Excuse: after a reset, nothing more is said of an old `confirmed` (shops.md).
+  // Excuse: after a reset, nothing more is said of an old `confirmed` (S16).
   if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
   return allowed;
 }
@@ -203,7 +205,7 @@ void Shop::check_no_sale_is_missed() const {
     if (!followed_at_ || model_.ledger.listing(payment) == nullptr ||
         *history.first_listed_at < *followed_at_ || missed_[payment.number])
       continue;
-    // Excuse: the stream begins with what is in the pool when the shop first asks (shops.md).
+    // Excuse: the stream begins with what is in the pool when the shop first asks (S18).
     const bool was_before = !history.reported && history.given_at && *history.given_at < *followed_at_;
     if (payment.payee == payee_ && sales_.at(payment.number).state != kConfirmed &&
         history.before_reset == 0 && !was_before)
@@ -227,6 +229,10 @@ void Shop::ledger_reset() {
   Gaps& gaps = gaps_["ledger-reset"];
   ++gaps.allowed;
   gaps.due |= trusts_a_confirmation_ && model_.ledger.tip().height > 0;
+}
+
+void Shop::ledger_may_be_reset() {
+  if (has_asked_) ++gaps_["ledger-reset"].allowed;
 }
 
 void Shop::wrong(const std::string& kind, const Payment* payment) const {

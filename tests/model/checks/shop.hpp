@@ -26,6 +26,7 @@ class Shop {
   void posting(const Post& post, bool hides_payments);
   void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
   void ledger_reset();
+  void ledger_may_be_reset();
   // The node's folder has gone back in time. The next `check` also tries the cursor that the shop had later.
   void keep_cursor_of(const Shop& later) {
     if (!later.events_.empty()) abandoned_ = later.events_.back();

@@ -16,6 +16,7 @@ class ToldLedger {
 
   const Post& tip() const { return posts_.back(); }
   const Account& account_of(const Payment& payment) const { return tip().accounts[payment.payer]; }
+  bool may_have_forgotten_blocks() const { return was_deep_; }
   // The newest that is still on the chain's branch.
   const Post& last_on(const ReferenceChain& chain) const {
     return *std::find_if(posts_.rbegin(), posts_.rend(), [&](const Post& post) { return chain.has(post); });
@@ -37,6 +38,7 @@ class ToldLedger {
   void add(const Post& post) {
     posts_.push_back(post);
     listed_ |= post.listed;
+    was_deep_ = posts_.size() > kLeastDepth || (was_deep_ && post.builds_on != 0);
   }
   void drop_above(std::uint64_t height) {
     while (tip().height > height) posts_.pop_back();
@@ -45,7 +47,10 @@ class ToldLedger {
   }
 
  private:
+  static constexpr std::size_t kLeastDepth = 100;
+
   std::vector<Post> posts_{1};
+  bool was_deep_ = false;
   PaymentSet listed_;
 };
 

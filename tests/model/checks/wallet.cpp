@@ -23,7 +23,7 @@ std::uint64_t cost_up_to(const Model& model, const Payment& payment, std::uint64
   return cost;
 }
 
-// Excuse: only higher nonces take its money, and it does not fill the first gap (api.md).
+// Excuse: only higher nonces take its money, and it does not fill the first gap (R19: a cheat).
 bool may_be_crowded_out(const Model& model, const Payment& payment, bool has_rival) {
   const Account& account = model.ledger.account_of(payment);
   return (has_rival || payment.nonce > account.next_nonce) && payment.cost <= account.balance &&
@@ -93,13 +93,15 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
     is_true = short_of_funds;
   } else if (code == "ledger-behind") {
     // Excuse: it stands for `unfunded` while the ledger may be old, and for any answer that rests on a time
-    // in doubt (api.md).
+    // in doubt (C11; known issues, "no block has yet borne its clock out").
     is_true = (short_of_funds && ledger_age > kBlockTimeout - 3s) || model_.dates.may_be_in_doubt();
   } else if (code == "pool-full") {
-    // Excuse: a pool that a wrong clock has closed (operating.md).
+    // Excuse: a pool that a wrong clock has closed (known issues, "a fast clock on a disk"; limits, "If
+    // blocks carry no `time`").
     is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right();
   } else if (code == "queue-full") {
-    // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (api.md).
+    // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (C21;
+    // known issues, "A machine boots with a fast clock").
     const bool may_change = true_date() < model_.forked_at + 6s || true_date() < model_.in_doubt_at + 3min;
     is_true = (may_change && (short_of_funds || conflicts || model_.dates.may_be_in_doubt())) ||
               (short_of_funds && may_be_crowded_out(model_, payment, conflicts));
@@ -108,9 +110,8 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
 }
 
 bool Wallet::is_owed(const Payment& payment) const {
-  // Excuse: nothing is promised for what the chain has settled, or for a cheat's surplus (interfaces.md).
-  return model_.of(payment).acknowledged && model_.ledger.verdict(payment) == Verdict::kNone &&
-         model_.must_be_admitted(payment);
+  // Excuse: nothing is promised for one that has lost its nonce, or for a cheat's surplus (R2, R3).
+  return model_.of(payment).acknowledged && model_.must_be_admitted(payment);
 }
 
 void Wallet::check(TestedNode& node) {
@@ -133,15 +134,15 @@ States Wallet::allowed_states(const Payment& payment) const {
   if (!history.given_at) allowed &= kConfirmed;
   if ((allowed & kSeen) != 0 && history.submitted) {
     if (!model_.peers.shown[payment.number]) allowed = (allowed & ~kSeen) | kRelaying;
-    // Excuse: `seen` can go back to `relaying` after a crash, or if the pool has set it aside.
+    // Excuse: `seen` can go back to `relaying` after a crash, or if the pool has set it aside (A6).
     if (said.state != kSeen || said.at <= std::max(model_.crashed_at, history.aside_at)) allowed |= kRelaying;
   }
-  // Excuse: `replaced` can follow `expired`, but need not for a payment that the node no longer tracks
-  // (api.md).
+  // Excuse: `replaced` can follow `expired`, but need not for a payment that the node no longer tracks (A5,
+  // A20).
   if (allowed == kReplaced && may_be_expired && history.expired_unsettled && !history.called_replaced)
     allowed |= kExpired;
   allowed |= model_.unvouched(payment);
-  // Excuse: a node forgets an untracked payment after its expiry (api.md), and need not know one that it
+  // Excuse: a node forgets an untracked payment after its expiry (A20), and need not know one that it
   // never kept.
   if ((may_be_expired && !model_.is_tracked(payment)) || (!history.kept() && allowed != kConfirmed))
     allowed |= kUnknown;
@@ -152,9 +153,10 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
   const Duration asked_at = true_date();
   const Answer answer = node.get("/v1/transactions/" + payment.id);
   if (true_date() != asked_at) model_.observe();
-  // Excuse: a payment that is not on the node's disk yet (api.md).
+  // Excuse: a payment that is not on the node's disk yet (A21).
   if (answer.code() == "queue-full" && model_.of(payment).submitted && !model_.of(payment).kept()) return;
-  // Excuse: only a clock that is in doubt calls it expired (api.md).
+  // Excuse: only a clock that is in doubt calls it expired (known issues, "A machine boots while the chain
+  // has halted").
   if (answer.code() == "ledger-behind" && model_.dates.may_be_in_doubt() && model_.may_be_expired(payment))
     return;
   if (answer.status != 200 && answer.status != 404)
@@ -195,7 +197,7 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   const bool is_exact =
       listing != nullptr && listing->since.value_or(listing->height - 1) == listing->height - 1;
   if (height != nullptr && (!is_exact || *height != listing->height)) wrong("another block's height");
-  // Excuse: `height` is left out once the node has lost track of the block (api.md).
+  // Excuse: `height` is left out once the node has lost track of the block (known issues, "has no `height`").
   if (height == nullptr && is_exact && !model_.may_be_expired(payment)) wrong("no height");
 
   PaymentSet named;

@@ -59,9 +59,11 @@ void Disk::remove_files(std::string_view prefix) {
   folder_.sync();
 }
 
-std::string Disk::ruin_a_file() {
+std::string Disk::ruin_a_file(bool may_lack_spares) {
   std::vector<std::string> names = store::data_files(folder_, "");
-  std::erase_if(names, [](const std::string& name) { return store::spare_of(name).empty(); });
+  std::erase_if(names, [&](const std::string& name) {
+    return store::spare_of(name).empty() || (may_lack_spares && !folder_.open(store::spare_of(name)));
+  });
   if (names.empty()) return "no file";
   std::mt19937_64 random(chance(UINT64_MAX));
   const std::string& name = names[random() % names.size()];

@@ -21,7 +21,7 @@ class Disk {
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
   // One that has a spare. Returns its name.
-  std::string ruin_a_file();
+  std::string ruin_a_file(bool may_lack_spares);
   using Files = std::map<std::string, Bytes>;
   Files copy();
   void restore(const Files& files);

@@ -2,8 +2,8 @@
 //
 // Nothing paces a push. So on a line that is too thin for them, queues grow until links fall silent, and what
 // the node has sent on those links is lost with them. Such a node takes no pushes. It fetches what tallies
-// show as a backlog, which keeps its queues short. Two peers still offer everything. That shows how much the
-// network makes, and that the node's own payments are out.
+// show as a backlog, which keeps its queues short. Three peers still offer everything. That shows how much
+// the network makes, and that the node's own payments are out, which takes three nodes' word.
 //
 // The line is *too thin* once most pushers are seconds late, and less comes in than the network makes. That
 // is over when the network makes less than the line has brought meanwhile, or when the node has caught up.

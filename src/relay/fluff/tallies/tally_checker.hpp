@@ -28,6 +28,9 @@
 // minutes that are too far ahead are left to a whole round when their time has come. Nor do we name such
 // entries of our own. We hint, and the peer goes by its own clock.
 //
+// A node without room begins no round, and so would never hand on what it holds. It hints instead, once for
+// whatever it has taken since the last. So a rival leaves it, and a peer whose pool is no larger fills too.
+//
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 32 KiB for a page, and 24 bytes for each doubtful entry. Those are
 // two seconds of traffic at most, or ten with an outbound peer.
@@ -192,6 +195,7 @@ class TallyChecker {
     PositionSet lacks;             // earlier entries that they have not
     PositionSet relisted;          // reopened entries that it has listed since
     std::uint64_t reopenings = 0;  // the pool's, at its last whole round
+    Position hinted_of = 0;        // our entries before this, for want of room for a round
     std::optional<Minute> left_out_from;
     std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
@@ -204,6 +208,7 @@ class TallyChecker {
   bool may_resync(Time now, PeerId peer) const;
   bool may_begin(Time now, PeerId peer) const;
   void begin(Time now, PeerId peer);
+  void hint_instead(Time now, PeerId peer);
   // By how much longer than the grace its round waits for pushes.
   Duration awaited_lag(PeerId peer) const { return peers_[peer].whole ? Duration{} : fetcher_.push_lag(); }
   void compare(Now now, PeerId peer);

@@ -1,0 +1,145 @@
+"""A log that lacks a fork, since it is damaged or older than the ledger, keeps no verdict of the dropped branch."""
+
+import json
+import shutil
+
+import pytest
+
+from nodes import ROOT, wait_for
+from old_folders import clock_at, name_of, start_on_copy
+from payments import tx_id
+from raw_peer import plant
+from test_clock_jumps import WallClock
+from test_proven_answers import CHAIN, SHOP, events, forget_the_first_blocks, pass_minutes, told
+from test_watches import block
+
+
+@pytest.fixture
+def paid(network, wallet):
+    """A stopped node, whose block 2 has confirmed an own payment, a sale and a second sale."""
+    node = network.public(flags=CHAIN)
+    block(node, "a1", "0", accounts=[wallet.account(10**6)])
+    events(node)
+    node.own, node.sale, node.moved = wallet.pay(), wallet.pay(SHOP), wallet.pay(SHOP)
+    plant(node, [node.own, node.sale, node.moved])
+    node.accept([node.own])
+    block(node, "a2", "a1", node.own, node.sale, node.moved, accounts=[wallet.account(10**6, 3)])
+    wait_for(lambda: told(node, node.moved)[-1] == "confirmed", "the events")
+    node.stop()
+    return node
+
+
+def files_of(node, prefix):
+    return [path for path in node.data.glob(prefix + "*") if "clock" not in path.name]
+
+
+def put_back(node, prefix, backup):
+    for path in files_of(node, prefix):
+        path.unlink()
+    for path in backup.glob(prefix + "*"):
+        shutil.copy(path, node.data)
+
+
+def fork(node):
+    block(node.start(), "b2", "a1", node.moved)
+    wait_for(lambda: "unsettled" in told(node, node.sale), "the fork")
+    node.stop()
+
+
+@pytest.mark.parametrize("prefix", ["events-", "outbox-"])
+def test_a_log_that_was_copied_before_a_fork_keeps_no_confirmation_that_it_undid(paid, tmp_path, prefix):
+    backup = shutil.copytree(paid.data, tmp_path / "backup")
+    fork(paid)
+    put_back(paid, prefix, backup)
+    for _ in range(2):
+        paid.start()
+        assert [paid.state(each) for each in (paid.own, paid.sale, paid.moved)] == ["seen", "seen", "confirmed"]
+        wait_for(lambda: told(paid, paid.moved)[-2:] == ["unsettled", "confirmed"], "the new block")
+        assert told(paid, paid.sale).count("unsettled") == 1
+        paid.stop()
+
+
+def test_nor_does_an_outbox_whose_payment_was_confirmed_before_it_reached_the_pool(network, wallet, tmp_path):
+    node = network.public(flags=CHAIN)
+    block(node, "a1", "0", accounts=[wallet.account(10**6)])
+    [own] = node.accept([wallet.pay()])
+    block(node, "a2", "a1", own, accounts=[wallet.account(10**6, 1)])
+    node.stop()
+    backup = shutil.copytree(node.data, tmp_path / "backup")
+    block(node.start(), "b2", "a1")
+    node.stop()
+    put_back(node, "outbox-", backup)
+    assert node.start().state(own) == "relaying"
+
+
+def test_nor_does_an_outbox_whose_confirmations_are_all_from_before_an_upgrade(network, tmp_path):
+    """`a106f72f` wrote this folder, and was stopped in order. Its block 2 confirmed its one own payment."""
+    old = ROOT / "tests/data/stopped-folder"
+    said = json.loads((old / "answers.json").read_text())
+    node = start_on_copy(network, old / "data", clock_at(tmp_path / "clock", said["clock"]))
+    own = "/v1/transactions/" + said["own confirmed"]
+    assert node.get(own)["state"] == "confirmed"
+    node.stop()
+    backup = shutil.copytree(node.data, tmp_path / "backup")
+    node.start().take_block(2, hash=name_of("another"), parent=name_of("first"))
+    node.stop(), node.start().stop()
+    put_back(node, "outbox-", backup)
+    assert node.start().get(own)["state"] == "seen"
+
+
+def test_events_that_lack_a_fork_keep_no_replacement_that_a_snapshot_leaves_unproven(network, wallet, tmp_path):
+    node = network.public(flags=CHAIN)
+    block(node, "a1", "0", accounts=[wallet.account(10**6)])
+    events(node)
+    [sale] = plant(node, [wallet.pay(SHOP)])
+    block(node, "a2", "a1", accounts=[wallet.account(10**6, 1)])
+    wait_for(lambda: told(node, sale)[-1] == "replaced", "the events")
+    node.stop()
+    backup = shutil.copytree(node.data, tmp_path / "backup")
+    block(node.start(), "b5", "a1", accounts=[wallet.account(10**6, 1)], snapshot=True, since=4)
+    wait_for(lambda: "unsettled" in told(node, sale), "the fork")
+    node.stop(), node.start().stop()  # so that no note of the fork is left
+    put_back(node, "events-", backup)
+    assert node.start().state(sale) == "seen"
+
+
+def test_damage_to_both_copies_of_what_a_fork_undid_brings_no_confirmation_back(paid):
+    before = set(files_of(paid, "outbox-"))
+    fork(paid)
+    for path in set(files_of(paid, "outbox-")) - before:
+        path.write_bytes(bytes(path.stat().st_size))
+    assert paid.start().state(paid.own) != "confirmed"
+
+
+def test_events_that_are_older_than_every_kept_block_call_no_sale_confirmed_or_replaced(network, wallet, tmp_path):
+    clock = WallClock(tmp_path / "clock")
+    node, now = network.public(flags=CHAIN, env=clock.env), clock.true_minute * 60
+    block(node, "a1", "0", accounts=[wallet.account(10**6)], time=now)
+    events(node)
+    dropped, paid_later = plant(node, wallet.pay_many(2, payee=SHOP))
+    block(node, "a2", "a1", dropped, accounts=[wallet.account(10**6, 1)], time=now)
+    wait_for(lambda: told(node, dropped)[-1] == "confirmed", "the events")
+    node.stop()
+    backup = shutil.copytree(node.data, tmp_path / "backup")
+    block(node.start(), "b2", "a1", paid_later, accounts=[wallet.account(10**6, 2)], time=now)
+    for _ in range(2):
+        pass_minutes(node, clock, 0)
+    forget_the_first_blocks(node, clock)
+    node.stop()
+    put_back(node, "events-", backup)
+    pass_minutes(node.start(), clock, 100)
+    wait_for(lambda: [told(node, each)[-1] for each in (dropped, paid_later)] == ["unknown"] * 2, "the doubt")
+    assert node.request("GET", f"/v1/transactions/{tx_id(dropped)}").body.get("state") is None
+
+
+def test_an_own_sale_is_seen_though_the_outbox_was_lost_after_it_got_out(network, wallet):
+    home = network.home(network.public()).wait_ready()
+    events(home)
+    [sale] = home.accept([wallet.pay(SHOP)])
+    wait_for(lambda: home.state(sale) == "seen", "a witness")
+    [later] = home.accept([wallet.pay(SHOP)])
+    wait_for(lambda: told(home, later), "a later batch of the events' log")
+    home.stop()
+    for path in home.data.glob("outbox-*"):
+        path.unlink()
+    assert home.start().wait_ready().state(sale) == "seen"
