@@ -56,6 +56,31 @@ struct MissedPayment {
   bool operator==(const MissedPayment&) const = default;
 };
 
+using MakerKey = std::array<std::uint8_t, 32>;  // Ed25519
+
+// All who may make a block. The chain raises `epoch` at each change.
+struct Roster {
+  static constexpr std::size_t kMostMakers = 8;
+
+  std::uint64_t epoch = 0;
+  std::vector<MakerKey> keys;
+
+  bool operator==(const Roster&) const = default;
+};
+
+// What the chain's newest step has said, beside its blocks and accounts.
+struct ChainHead {
+  std::uint64_t height = 0;
+  BlockHash hash{};
+  std::optional<std::chrono::sys_seconds> time;  // of the newest block
+  std::uint64_t final_height = 0;                // no fork can drop the blocks up to here
+  // Of the newest block at or below `final_height`, if the node has had one.
+  std::optional<std::chrono::sys_seconds> final_time;
+  std::optional<Roster> makers;
+
+  bool operator==(const ChainHead&) const = default;
+};
+
 // As it stands, this is the ledger of a node that never hears of a block.
 class Ledger {
  public:
@@ -66,6 +91,7 @@ class Ledger {
   }
 
   virtual std::uint64_t height() const { return 0; }
+  virtual ChainHead chain_head() const { return {.height = height()}; }
   // Zeros for a key that no block has named. This and `confirmed` are asked for every transaction from
   // anybody, so they answer from memory.
   virtual PolicyData account(const Sender& /*key*/) const { return {}; }
