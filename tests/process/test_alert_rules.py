@@ -1,7 +1,6 @@
 """Prometheus runs the rules that ship, a second for each minute, on a real node in each alert's condition."""
 
 import re
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -73,7 +72,7 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
     line.far_end, dated = busy_hub.listen, [*SMALL, "--ledger", "chain"]
     clock.set(clock.true_minute + 30)
     disk = preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk"), TROUBLED_FILES="outbox-")
-    free_mb = shutil.disk_usage(tmp_path).free >> 20
+    small_disk = preloading("tests/libtroubled_disk.so", TROUBLED_FREE_MB="2048")
     due = {
         (well := network.home(hub, flags=dated)): [],
         (down := network.home(hub, flags=SMALL)): ["Down"],
@@ -89,7 +88,7 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
         network.home(hub, flags=[*SMALL, "--send-proxy", f"127.0.0.1:{claim_port()}"]): ["ProxyDown"],
         (filling := network.home(network.public(), flags=[*ONE_PEER, "--pool-mb", 0.25])): ["PoolFilling"],
         (ahead := network.home(hub, flags=dated, env=clock.env)): ["ClockWrong"],
-        network.home(hub, flags=[*ONE_PEER, "--pool-mb", free_mb]): ["DiskLow"],
+        network.home(hub, flags=[*ONE_PEER, "--pool-mb", 2048], env=small_disk): ["DiskLow"],
     }
     expected = {(node.api, f"Larkspur{name}") for node, names in due.items() for name in names}
     assert {name for _, name in expected} == {rule["alert"] for rule in ALERTS}

@@ -4,10 +4,13 @@
 // than that cue. If $TROUBLED_FILES is set, or the cue holds a word, only files whose names start with it are
 // troubled.
 //
-// Reads hang while $TROUBLED_DISK.stalls exists.
+// Reads hang while $TROUBLED_DISK.stalls exists. With $TROUBLED_FREE_MB, the disk shows that many MiB as
+// free.
 //
 // A call that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
+#include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -70,4 +73,12 @@ extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t
   syscall(SYS_pwrite64, descriptor, bytes, count / 2, offset);
   errno = ENOSPC;
   return -1;
+}
+
+extern "C" int statvfs(const char* path, struct statvfs* disk) {
+  static const auto real = reinterpret_cast<decltype(&statvfs)>(dlsym(RTLD_NEXT, "statvfs"));
+  const int result = real(path, disk);
+  if (const char* free_mb = std::getenv("TROUBLED_FREE_MB"); result == 0 && free_mb != nullptr)
+    disk->f_bavail = (std::stoull(free_mb) << 20) / disk->f_frsize;
+  return result;
 }
