@@ -30,8 +30,10 @@ TEST_TIMES = Testing/Temporary/CTestCostData.txt
 # a change. journal/build-time.md
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
+ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
-.PHONY: all demo check test test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
+endif
+.PHONY: all demo check test plain-lane other-lane racing-node test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -47,13 +49,23 @@ check: test-packages configure
 	$(CTEST) --test-dir build --exclude-regex 'Swarm|Teeth' --progress
 	$(PYTHON) -m pytest --quiet --numprocesses=$(shell expr $(JOBS) / 2) tests/tree $(QUICK_PROCESS_TESTS)
 
-# One after the other: the tests that hold real nodes to the clock must not share the machine with a compiler.
+# The tests that hold real nodes to the clock must not share the machine with a compiler.
 ifneq ($(THOROUGH),yes)
 test: test-packages test-unit test-simulated test-process lint
 	@echo "Left out the static build, the sanitizers and clang-tidy on older files: 'make test THOROUGH=yes' runs them."
 else
-test: test-packages test-unit test-simulated test-process lint test-static test-dist test-asan test-races
+test: test-packages
+	$(MAKE) --jobs=2 SIDE_BY_SIDE=yes plain-lane other-lane
+	$(MAKE) test-process test-static test-dist test-races
 endif
+
+# What is held to no clock runs in two lanes, which share no build folder. Each fills the cores that the other's last
+# few jobs leave idle.
+LANE = --jobs=1 SIDE_BY_SIDE= JOBS=$(shell expr \( 3 \* $(JOBS) + 3 \) / 4)
+plain-lane:
+	$(MAKE) $(LANE) test-unit test-simulated lint
+other-lane:
+	$(MAKE) $(LANE) static racing-node test-asan
 
 test-unit: configure
 	ninja -C build -j$(JOBS) all unit_tests benchmarks
@@ -63,7 +75,7 @@ test-simulated: test-packages all
 	$(PYTHON) -m pytest --numprocesses=$(JOBS) tests/known_issues
 
 test-process: test-packages all
-	$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) $(PYTEST_FOLDERS)
+	$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) --durations=20 $(PYTEST_FOLDERS)
 
 test-static: all static
 	LARKSPUR_MACHINE_LAB=$(CURDIR)/build-static/larkspur-lab $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) \
@@ -85,14 +97,16 @@ test-asan test-tsan: test-%: %
 # fails the test. No load is light under the sanitizer.
 RACING = build/larkspur-lab capacity --program build-tsan/larkspur --seconds 3 --accounts 5000 --block-every 1
 test-races: export TSAN_OPTIONS = halt_on_error=1 log_path=$(CURDIR)/build-tsan/race
-test-races: test-packages all
-	cmake --preset tsan --log-level=WARNING
-	ninja -C build-tsan -j$(JOBS) larkspur
+test-races: test-packages all racing-node
 	rm -f build-tsan/race.*
 	LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) tests/process/test_cores.py \
 	  -k "not starts_no_worker" && \
 	  $(RACING) relay --rate 2000 --peers 16 -- --signature-check libsodium && \
 	  $(RACING) wallets --rate 1000 --one-at-a-time --restart || { cat build-tsan/race.*; exit 1; }
+
+racing-node: packages
+	cmake --preset tsan --log-level=WARNING
+	ninja -C build-tsan -j$(JOBS) larkspur
 
 test-known-issues: test-packages all
 	$(PYTHON) -m pytest -rxX tests/known_issues/slow*.py
