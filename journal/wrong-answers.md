@@ -1,0 +1,69 @@
+# The known losses and wrong answers
+
+**Problem.** A round of patches cured 108 reproductions, but checks from outside went on finding bugs, most of them in or beside the fixes.
+Nearly all share one fault: a node or a wallet concludes something from what it has not seen, and each wrong guess gets another rule.
+
+**Decision.** Each kind gets one rule that puts a stated fact, or "unknown", in the place of the guess. This table has every case that was known at `96436352` or found just after.
+W is from the known issues and a review of them, U from trying each job as a new user, and C from a recorded cluster under faults.
+
+| | what went wrong | rule | test | state |
+| --- | --- | --- | --- | --- |
+| W1 | The only node between a shop and a rival boots with a wrong clock, and a peer lies. | Ship only on the signatures of all who may make the block. | | open |
+| W2 | Decoys queue the news of a rival on a slow link. | Ship only on the signatures of all who may make the block. | | open |
+| W3 | Only full pools lie between two rivals. | Ship only on the signatures of all who may make the block. | | open |
+| W4 | The news of a rival loses a race of 0.2 s. | Ship only on the signatures of all who may make the block. | | open |
+| W5 | The rival goes straight to a maker, or the only node between is hostile. | Ship only on the signatures of all who may make the block. | | open |
+| W6 | The customer cancels after the shop has shipped. | Ship only on the signatures of all who may make the block. | | open |
+| W7 | **Loss.** A retry with no order id pays again. | Every order has its caller's id. | | open |
+| W8 | **Loss.** A proxy's second node refuses what its first took, and a late retry pays again. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
+| W9 | **Loss.** The example wallet does so too. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
+| W10 | A bump that was refused so is confirmed, and `--was-paid` is refused. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
+| W11 | A stale ledger makes the wallet name the losing version of a bump. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
+| W12 | A confirmation outlives a fork that the wallet never saw. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
+| W13 | A node that is a block behind says a final `unfunded`. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
+| W14 | Two gateways make a payment look out, confirmed or cancelled. | A gateway's word is a report, and names who made it. | | open |
+| W15 | One gateway falsifies a balance or an income. | A gateway's word is a report, and names who made it. | | open |
+| W16 | A wrong snapshot's parts join its correction. | A snapshot is one request, taken whole or not at all. | | open |
+| W17 | A correction is acknowledged and ignored. | A snapshot is one request, taken whole or not at all. | | open |
+| W18 | So is a complete snapshot after an incomplete one. | A snapshot is one request, taken whole or not at all. | | open |
+| W19 | **Loss.** After a wipe between parts, the rest pass for the whole. | A snapshot is one request, taken whole or not at all. | | open |
+| W20 | **Loss.** A short disk drops parts that it has acknowledged. | A snapshot is one request, taken whole or not at all. | | open |
+| W21 | An upgrade keeps the `confirmed` of a missed fork. | An imported ledger is not current until a snapshot has checked it. | | open |
+| W22 | A sale from the first format never gets `replaced`. | An imported ledger is not current until a snapshot has checked it. | | open |
+| W23 | A very slow holder of a confirmed payment causes a gap. | A block brings its transactions. | | open |
+| W24 | So do expired payments on a full disk. | A block brings its transactions. | | open |
+| W25 | So do they after a reset of the ledger. | A block brings its transactions. | | open |
+| W26 | **Loss.** After a boot in a halt, a slow clock acknowledges an expired payment. | Only a block's time expires a payment. | | open |
+| W27 | **Loss.** With undated blocks, a node acknowledges what no peer takes. | Only a block's time expires a payment. | | open |
+| W28 | One peer vetoes the time. | Only a block's time expires a payment. | | open |
+| W29 | An overloaded node shows entries long after their `at_ms`. | Only a block's time expires a payment. | | open |
+| W30 | A paid payment is plainly `expired`. | A step and all its verdicts are one commit. | | open |
+| W31 | A kill just after a fork takes back a right `replaced`. | A step and all its verdicts are one commit. | | open |
+| W32 | Six seeds of the store's model failed in ways that nobody recorded. | A step and all its verdicts are one commit. | | open |
+| W33 | A lookup gives a confirmed payment another block's `height`. | A step and all its verdicts are one commit. | | open |
+| W34 | **Loss.** A short disk drops the spares without checking their files. | What can't be replaced has two copies, and damage is never silent. | | open |
+| W35 | **Loss.** Damage to both copies costs the outbox, the ledger or the events. | What can't be replaced has two copies, and damage is never silent. | | open |
+| W36 | After a failed write, an old cursor passes for one of a new pool. | A cursor names its log. | | open |
+| W37 | A wiped or restored node delivers an id again. | A cursor names its log. | | open |
+| W38 | After a vast flood, `/v1/pool` leaves out some of a cheat's spends. | A cursor names its log. | | open |
+| W39 | A spare node still reports a key that was removed from a watch. | Removing a key only saves room. | | open |
+| W40 | A replaced payment was `seen` again; `lookup` missed three payments; damage made a guest's payment the gateway's own. | Each is a lead to trace. | | open |
+| W41 | **Loss.** A book in which an order's id was edited pays again. | A book whose ids have changed, or that is lost, says so. | | open |
+| W42 | A book that the browser evicted locks the web wallet. | A book whose ids have changed, or that is lost, says so. | | open |
+| W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | | open |
+| W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | | open |
+| W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its verdicts are one commit. | | open |
+| W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | open |
+| W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | | open |
+| U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | | open |
+| U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | | open |
+| U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | | open |
+| U4 | The chain leaves out the payer's account, and `best` offers a confirmed payment. | The chain says what it means, in one step. | | open |
+| U5 | Yesterday's blocks are replayed, and a valid payment gets `bad-expiry`. | Only a block's time expires a payment. | | open |
+| U6 | The chain is stuck far behind, and a funded payer gets `unfunded`. | A ledger below its peers' is not current. | | open |
+| U7 | Two peers are on different forks, and nothing shows it. | The status has the newest block's hash. | | open |
+| C1 | **Loss.** After a snapshot, `complete_through` passes a sale that is not fetched yet, and the processor never ships it. | A block brings its transactions. | | open |
+| C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | A step and all its verdicts are one commit. | | open |
+| C3 | The documented way to forget shops' keys does nothing. | A step and all its verdicts are one commit. | | open |
+| C4 | A watch's page pairs one block's `height` with another's `hash`. | A step and all its verdicts are one commit. | | open |
+| C5 | A copy of a running node that spans a fork has wrong accounts. | A step and all its verdicts are one commit. | | open |
