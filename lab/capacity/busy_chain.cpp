@@ -9,6 +9,8 @@ constexpr std::uint64_t kFunds = 1'000'000'000'000'000;
 // Both keep a block's JSON under 100 MB.
 constexpr std::size_t kFundedInBlock = 250'000;
 constexpr std::size_t kConfirmedInBlock = 250'000;
+// Or blocks would overtake a healthy relay, and its times would be theirs.
+constexpr double kConfirmsAfterSeconds = 2;
 
 BlockHash hash_at(std::uint64_t height) {
   return std::bit_cast<BlockHash>(std::array<std::uint64_t, 4>{height});
@@ -39,7 +41,7 @@ std::optional<Block> BusyChain::fund_more() {
 Block BusyChain::make_block() {
   Block block = next_block();
   std::vector<std::uint32_t> changed;
-  const Workload::Index due = workload_.due_by(wall_seconds());
+  const Workload::Index due = workload_.due_by(wall_seconds() - kConfirmsAfterSeconds);
   for (auto index = first_open_; index < due && block.confirmed.size() < kConfirmedInBlock; ++index) {
     Workload::Entry& entry = workload_[index];
     std::uint32_t& turn = turn_[entry.payer];
@@ -52,6 +54,7 @@ Block BusyChain::make_block() {
       changed.insert(changed.end(), {entry.payer, entry.payee});
       block.confirmed.push_back(entry.id);
       entry.confirmed = true;
+      entry.confirmed_in = static_cast<std::uint32_t>(height_);
       in_last_block_.push_back(index);
     }
     if (index == first_open_ && entry.nonce < turn) ++first_open_;

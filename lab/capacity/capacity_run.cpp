@@ -87,9 +87,10 @@ class CapacityRun {
     const double made_at = wall_seconds();
     const std::string json = serialize(block_to_json(block));
     std::vector<std::future<double>> posts;
-    for (const Member& member : members_) {
+    for (Member& member : members_) {
       posts.push_back(in_background([&] {
         while (!member.node.post_block(json)) std::this_thread::sleep_for(kPollEvery);
+        member.audit.block_taken(made_at);
         return wall_seconds() - made_at;
       }));
     }
@@ -171,22 +172,31 @@ class CapacityRun {
       members_.front().audit.check_states();
     }
 
-    std::vector<double> answer_seconds;
+    std::vector<double> answer_seconds, from_first_try;
     for (Workload::Index index = 0; index < workload_.size(); ++index) {
       const Workload::Entry& entry = workload_[index];
       answer_seconds.push_back(entry.answered_at - workload_.due_at(index));
+      double everywhere = 0;
+      for (const Member& member : members_) everywhere = std::max(everywhere, member.audit.had_at(index));
+      from_first_try.push_back(everywhere - workload_.due_at(index));
       if (entry.stage != Workload::Stage::kAcknowledged) continue;
+      result_.unexcused.add(std::isfinite(everywhere) ? from_seconds(everywhere - entry.answered_at)
+                                                      : kForever);
       ++result_.acknowledged;
       result_.confirmed += entry.confirmed ? 1 : 0;
       const auto in_time = [&](const Member& member) { return member.audit.was_in_time(index); };
       result_.in_time_everywhere += std::ranges::all_of(members_, in_time) ? 1 : 0;
     }
     result_.sent = workload_.size();
+    result_.from_first_try = Percentiles::of(std::move(from_first_try));
     if (options_.shape != Shape::kRelay) result_.answer_seconds = Percentiles::of(std::move(answer_seconds));
     result_.block_seconds = Percentiles::of(block_seconds_);
     for (const Member& member : members_) {
       CapacityResult::Node& node = result_.nodes.emplace_back(member.figures);
       node.pool = member.audit.verdict();
+      result_.by_block_only.deliveries += node.pool.by_block_only;
+      result_.by_block_only.at_healthy_nodes += node.pool.by_block_only;
+      result_.by_block_only.of += result_.acknowledged - node.pool.missing;
       node.disk_mib = static_cast<double>(member.node.disk_bytes()) / (1 << 20);
       for (double* total : {&node.main_thread_us, &node.other_threads_us})
         *total /= static_cast<double>(std::max<std::size_t>(result_.acknowledged, 1));
@@ -205,7 +215,7 @@ class CapacityRun {
 }  // namespace
 
 bool CapacityResult::kept_promises() const {
-  return in_time_everywhere == acknowledged && !refused.contains(kWrongAnswer) &&
+  return in_time_everywhere == acknowledged && !by_block_only.too_many() && !refused.contains(kWrongAnswer) &&
          (!stand_ins || stand_ins->wrong == 0) &&
          std::ranges::all_of(nodes, [](const Node& node) { return node.pool.wrong == 0; });
 }

@@ -47,7 +47,10 @@ struct CapacityResult {
   std::size_t confirmed = 0;
   std::map<std::string, std::size_t> refused;
   std::optional<Percentiles> answer_seconds;  // from when a wallet's payment was due
+  std::optional<Percentiles> from_first_try;  // from then until every node had it; infinite if one never did
   std::optional<Percentiles> block_seconds;   // from a block's making to a node's answer
+  Unexcused unexcused;
+  ByBlockOnly by_block_only;
   std::optional<Listened> stand_ins;
   std::optional<double> restart_seconds;  // of the first node, after a kill, until it answers
   std::vector<Node> nodes;

@@ -41,14 +41,23 @@ void PoolAudit::read_on() {
 }
 
 bool PoolAudit::has_all_acknowledged() {
-  while (first_lacking_ < workload_.size() && (came_at_[first_lacking_] != kNotYet ||
+  while (first_lacking_ < workload_.size() && (std::isfinite(had_at(first_lacking_)) ||
                                                workload_[first_lacking_].stage == Workload::Stage::kRefused))
     ++first_lacking_;
   return first_lacking_ == workload_.size();
 }
 
+const PoolAudit::TakenBlock* PoolAudit::block_of(Workload::Index index) const {
+  return workload_[index].confirmed ? &blocks_.at(workload_[index].confirmed_in - 1) : nullptr;
+}
+
+double PoolAudit::had_at(Workload::Index index) const {
+  const TakenBlock* block = block_of(index);
+  return std::min(workload_.start() + came_at_[index], block != nullptr ? block->taken_at : kNotYet);
+}
+
 bool PoolAudit::was_in_time(Workload::Index index) const {
-  return workload_.start() + came_at_[index] <= workload_[index].answered_at + kPromisedSeconds;
+  return had_at(index) <= workload_[index].answered_at + kPromisedSeconds;
 }
 
 void PoolAudit::check_states() {
@@ -64,8 +73,10 @@ PoolAudit::Verdict PoolAudit::verdict() const {
   std::vector<double> seconds;
   for (Workload::Index index = 0; index < workload_.size(); ++index) {
     if (workload_[index].stage != Workload::Stage::kAcknowledged) continue;
-    seconds.push_back(workload_.start() + came_at_[index] - workload_[index].answered_at);
-    if (!was_in_time(index)) ++(came_at_[index] == kNotYet ? verdict.missing : verdict.late);
+    seconds.push_back(had_at(index) - workload_[index].answered_at);
+    if (!was_in_time(index)) ++(std::isfinite(had_at(index)) ? verdict.late : verdict.missing);
+    const TakenBlock* block = block_of(index);
+    if (block != nullptr && workload_.start() + came_at_[index] >= block->made_at) ++verdict.by_block_only;
   }
   if (!seconds.empty()) verdict.seconds = Percentiles::of(std::move(seconds));
   return verdict;

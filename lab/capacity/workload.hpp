@@ -40,6 +40,7 @@ class Workload {
     std::atomic<Stage> stage = Stage::kUnanswered;
     std::atomic<bool> in_first_pool = false;
     bool confirmed = false;
+    std::uint32_t confirmed_in = 0;  // the block's height
   };
 
   explicit Workload(const Options& options);

@@ -4,6 +4,8 @@
 
 #include "lab/capacity/capacity_run.hpp"
 #include "lab/cli/commands.hpp"
+#include "lab/report/result_json.hpp"
+#include "lab/report/summary.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -18,6 +20,7 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
              result.acknowledged, result.confirmed);
   for (const auto& [code, count] : result.refused) fmt::print("  refused with {}: {}\n", code, count);
   if (result.answer_seconds) fmt::print("  wallets answered in {}\n", describe_spread(result.answer_seconds));
+  fmt::print("  from the first try to every node in {}\n", describe_spread(result.from_first_try));
   fmt::print("  blocks taken in {}\n", describe_spread(result.block_seconds));
   if (const auto& peers = result.stand_ins) {
     fmt::print("  stand-ins were pushed {} of {} and {} wrong ones, were offered {}, and lost {} links\n",
@@ -35,6 +38,7 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
                fmt::format("{:.1f}", node.other_threads_us), std::lround(node.most_private_mib),
                std::lround(node.disk_mib));
   }
+  fmt::print("{}", plain_counts(result.unexcused, result.by_block_only));
   fmt::print("{}{:.0f} payments a second were in time at every node.\n",
              result.kept_promises() ? "" : "BROKEN: only ",
              static_cast<double>(result.in_time_everywhere) / options.load.seconds);
@@ -54,6 +58,7 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
                      {"late", node.pool.late},
                      {"missing", node.pool.missing},
                      {"wrong", node.pool.wrong},
+                     {"by_block_only", node.pool.by_block_only},
                      {"main_thread_us", node.main_thread_us},
                      {"other_threads_us", node.other_threads_us},
                      {"peak_mib", node.most_private_mib},
@@ -67,6 +72,10 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
                            {"answer_seconds", spread_to_json(result.answer_seconds)},
                            {"block_seconds", spread_to_json(result.block_seconds)},
                            {"nodes", std::move(nodes)}};
+  json["reach99_from_first_try"] = spread_to_json(result.from_first_try);
+  json["refused_share"] = share_of(result.sent - result.acknowledged, result.sent);
+  json["skipped_share"] = 0;  // these wallets wait for a turn, and never skip one
+  add_plain_counts(result.unexcused, result.by_block_only, json);
   if (result.restart_seconds) json["restart_seconds"] = *result.restart_seconds;
   if (const auto& peers = result.stand_ins) {
     json["stand_ins"] = {{"pushes_wanted", peers->pushes_wanted},

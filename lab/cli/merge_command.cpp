@@ -36,7 +36,7 @@ ExitStatus run(const MergeCommand& options) {
   json["cluster"] = cluster.to_json();
   HtmlReport html;
   if (result.details) html.add(plan, result, json);
-  return finish(options.run, json, result.violations.total() == 0 && cluster.whole() && as_intended, html);
+  return finish(options.run, json, result.passed() && cluster.whole() && as_intended, html);
 }
 
 }  // namespace

@@ -79,8 +79,6 @@ tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options
     return tl::unexpected(fmt::format("{}: network.send_proxy: only `sim` has a model of Tor", options.file));
   if (scenario && scenario->network.light_wallets > 0)
     return tl::unexpected(fmt::format("{}: network.light_wallets: only `sim` has those", options.file));
-  if (scenario && scenario->wallets_retry())
-    return tl::unexpected(fmt::format("{}: load.retry_for: only `sim` has wallets that retry", options.file));
   if (!scenario || scenario->size_limit() == layout::kMaxSize) return scenario;
   return tl::unexpected(fmt::format("{}: load.size: real nodes take {} bytes at most; only `sim` takes more",
                                     options.file, layout::kMaxSize));
@@ -113,7 +111,7 @@ ExitStatus finish(const RunOptions& options, const boost::json::value& json, boo
 
 ExitStatus report(const RunOptions& options, const Result& result, const HtmlReport& html) {
   print_text(options, summary(result));
-  return finish(options, to_json(result), result.violations.total() == 0, html);
+  return finish(options, to_json(result), result.passed(), html);
 }
 
 ExitStatus fail(ExitStatus status, std::string_view problem) {

@@ -92,10 +92,11 @@ ExitStatus sweep(const SimCommand& options, const std::vector<Setting>& settings
       if (result->details) html.add(plan, *result, json);
     }
     print_text(run, fmt::format("{} {}\n{}", scenario.name, assignment, summary_of_runs(results)));
-    const Result& worst = *std::ranges::max_element(
-        results, {}, [](const Result& result) { return result.violations.total(); });
+    const Result& worst = *std::ranges::max_element(results, {}, [](const Result& result) {
+      return std::pair(result.violations.total(), !result.passed());
+    });
     print_text(run, verdict(worst) + "\n");
-    promises_kept &= worst.violations.total() == 0;
+    promises_kept &= worst.passed();
   }
   return finish(options.run, runs, promises_kept, html);
 }

@@ -98,7 +98,7 @@ ExitStatus run(const TestnetCommand& options) {
   json["testnet"] = conditions.to_json();
   HtmlReport html;
   if (result.details) html.add(plan, result, json);
-  return finish(options.run, json, result.violations.total() == 0, html);
+  return finish(options.run, json, result.passed(), html);
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include "lab/judge/deadlines/full_peers.hpp"
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 #include "lab/judge/deadlines/overload.hpp"
-#include "lab/judge/promised_load.hpp"
+#include "lab/judge/deadlines/promised_load.hpp"
 #include "lab/judge/record/limits.hpp"
 #include "lab/scenario/plan/payers.hpp"
 #include "lab/scenario/plan/tor_world.hpp"
@@ -37,6 +37,7 @@ void judge_answers(const Evidence& evidence, Result& result) {
   for (TxIndex index = 0; index < evidence.plan.submissions.size(); ++index) {
     const Submission& submission = evidence.plan.submissions[index];
     const Answer& answer = evidence.record.answers[index];
+    result.skipped += answer.sent == kForever ? 1 : 0;
     if (answer.sent == kForever) continue;
     const auto report = [&](Broken promise, std::string_view what) {
       result.violations.add({promise, submission.tx, submission.node,
@@ -45,8 +46,10 @@ void judge_answers(const Evidence& evidence, Result& result) {
 
     ++result.submitted;
     result.retried += answer.earlier.empty() ? 0 : 1;
-    if (!answer.earlier.empty()) ++result.retried_after[answer.earlier.front().refusal];
-    result.ever_refused += submission.valid() && !(answer.earlier.empty() && answer.refusal.empty()) ? 1 : 0;
+    if (!answer.earlier.empty())
+      ++result.retried_after[answer.earlier.front().refused() ? answer.earlier.front().refusal : "no-answer"];
+    const bool ever_refused = answer.refused() || std::ranges::any_of(answer.earlier, &Answer::refused);
+    result.ever_refused += submission.valid() && ever_refused ? 1 : 0;
     if (answer.acknowledged()) {
       ++result.acknowledged;
       waits.push_back(to_seconds(answer.answered - answer.sent));
@@ -54,12 +57,16 @@ void judge_answers(const Evidence& evidence, Result& result) {
     } else if (answer.answered != kForever) {
       ++result.refused[answer.refusal];
     }
-    const Duration due = answer.sent + kAnswerLimit;
-    if (answer.answered > due && due <= evidence.record.end &&
-        !any_touches(evidence.cohorts.of(submission.node).stopped, answer.sent, due)) {
-      report(Broken::kUnanswered, answer.answered == kForever ? "never answered"
-                                                              : fmt::format("answered only at {:.3f} s",
-                                                                            to_seconds(answer.answered)));
+    const auto was_left_waiting = [&](const Answer& one) {
+      const Duration due = one.sent + kAnswerLimit;
+      return one.answered > due && due <= evidence.record.end &&
+             !any_touches(evidence.cohorts.of(submission.node).stopped, one.sent, due);
+    };
+    const auto earlier = std::ranges::find_if(answer.earlier, was_left_waiting);
+    if (const Answer& slow = earlier != answer.earlier.end() ? *earlier : answer; was_left_waiting(slow)) {
+      report(Broken::kUnanswered, slow.answered == kForever
+                                      ? "never answered"
+                                      : fmt::format("answered only at {:.3f} s", to_seconds(slow.answered)));
     }
   }
   if (!waits.empty()) result.ack_seconds = Percentiles::of(std::move(waits));
@@ -71,8 +78,10 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   for (const TxIndex index : evidence.catalogue.submitted_to(node)) {
     const Answer& answer = evidence.record.answers[index];
     if (!plan.submissions[index].valid()) continue;
-    for (const Answer& earlier : answer.earlier) refused.emplace_back(index, &earlier);
-    if (!answer.refusal.empty() && answer.answered != kForever) refused.emplace_back(index, &answer);
+    for (const Answer& earlier : answer.earlier) {
+      if (earlier.refused()) refused.emplace_back(index, &earlier);
+    }
+    if (answer.refused()) refused.emplace_back(index, &answer);
   }
   if (refused.empty()) return;
 

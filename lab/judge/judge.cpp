@@ -7,6 +7,7 @@
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
 #include "lab/judge/named_wallets.hpp"
+#include "lab/judge/plain_times.hpp"
 #include "lab/judge/privacy_verdict.hpp"
 #include "lab/judge/record/limits.hpp"
 #include "lab/judge/shops/caution.hpp"
@@ -33,6 +34,7 @@ struct NodeFindings {
 std::vector<NodeFindings> judge_streams(const Evidence& evidence, Result& result) {
   std::vector<NodeFindings> findings(evidence.plan.nodes.size());
   Spread spread(evidence);
+  PlainTimes plain(evidence);
   tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
   for (const Cohort& cohort : evidence.cohorts.all()) {
     spread.begin(cohort);
@@ -45,13 +47,14 @@ std::vector<NodeFindings> judge_streams(const Evidence& evidence, Result& result
         stream.read(batch[row], found.violations);
         judge_refusals(evidence, batch[row], stream, found.violations);
         spread.fill_row(row, stream);
+        plain.add(batch[row], stream);
         found.deliveries = stream.deliveries();
         found.bytes = stream.bytes();
       });
       spread.merge(batch);
     }
   }
-  spread.conclude(result);
+  plain.conclude(spread.conclude(result), result);
   return findings;
 }
 

@@ -20,7 +20,8 @@ class Spread {
   void fill_row(std::size_t row, const Stream& stream);
   // Takes in the rows from 0 on, which these nodes filled.
   void merge(std::span<const NodeIndex> nodes);
-  void conclude(Result& result);
+  // Returns when each transaction was at 99% of the nodes; kForever if never, or if no clock measured it.
+  std::vector<Duration> conclude(Result& result);
 
  private:
   static constexpr Tick kUncounted = -1;

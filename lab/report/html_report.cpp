@@ -76,9 +76,13 @@ void HtmlReport::add(const Plan& plan, const Result& result, json::object figure
 }
 
 std::string HtmlReport::page() const {
-  const json::object limits{{"reach99", to_seconds(kReach99Limit)}, {"reach100", to_seconds(kReachAllLimit)},
-                            {"answer", to_seconds(kAnswerLimit)},   {"privacy", kPrivacyLimit},
-                            {"spies", kPromisedSpyShare},           {"senders", kLeastSenders}};
+  const json::object limits{{"reach99", to_seconds(kReach99Limit)},
+                            {"reach100", to_seconds(kReachAllLimit)},
+                            {"answer", to_seconds(kAnswerLimit)},
+                            {"privacy", kPrivacyLimit},
+                            {"by_block_only", kMostByBlockOnly},
+                            {"spies", kPromisedSpyShare},
+                            {"senders", kLeastSenders}};
   const std::string data = pretty(json::object{{"limits", limits}, {"runs", runs_}});
   // With no < in it, no name in a scenario can end the element that holds it.
   return boost::replace_first_copy(std::string(kPage), "THE_DATA",

@@ -163,6 +163,12 @@ void add_version(json::object& out) {
   out["commit"] = commit();
 }
 
+void add_plain_counts(const Unexcused& unexcused, const ByBlockOnly& by_block, json::object& out) {
+  out["unexcused"] = {{"over_10s", unexcused.over_10s}, {"over_30s", unexcused.over_30s}};
+  out["by_block_only"] = by_block.deliveries;
+  out["by_block_only_share"] = by_block.share();
+}
+
 void add_excuses(const Result& result, json::object& out) {
   out["payments"] = result.payments;
   out["excused"] = result.excused;
@@ -227,12 +233,13 @@ json::object to_json(const Result& result) {
   if (result.ack_seconds) out["ack_seconds"] = to_json(*result.ack_seconds);
   if (result.reach99_seconds) out["reach99_seconds"] = to_json(*result.reach99_seconds);
   if (result.reach100_seconds) out["reach100_seconds"] = to_json(*result.reach100_seconds);
-  if (result.ever_refused > 0)
-    out["refused_share"] = static_cast<double>(result.ever_refused) / static_cast<double>(result.submitted);
+  out["reach99_from_first_try"] = to_json(result.reach99_from_first_try);
+  out["refused_share"] = result.refused_share();
+  out["skipped_share"] = result.skipped_share();
+  add_plain_counts(result.unexcused, result.by_block_only, out);
   if (result.retried > 0) out["retried"] = result.retried;
   if (result.retried > 0)
     out["retried_after"] = json::object(result.retried_after.begin(), result.retried_after.end());
-  if (result.reach99_from_first_try) out["reach99_from_first_try"] = to_json(*result.reach99_from_first_try);
   json::array by_second;
   for (std::size_t second = 0; second < result.reach99_p99_by_second.size(); ++second) {
     if (const auto p99 = result.reach99_p99_by_second[second])

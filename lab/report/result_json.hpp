@@ -23,4 +23,7 @@ std::string pretty(const boost::json::value& value);
 tl::expected<void, std::string> write_json(const boost::json::value& value,
                                            const std::filesystem::path& file);
 
+// `unexcused`, `by_block_only` and `by_block_only_share`.
+void add_plain_counts(const Unexcused& unexcused, const ByBlockOnly& by_block, boost::json::object& out);
+
 }  // namespace larkspur::lab

@@ -102,6 +102,8 @@ void gather(const Result& result, std::vector<Figure>& figures) {
     add("to 99%, p99", seconds, result.reach99_seconds->p99);
     add("to 99%, max", seconds, result.reach99_seconds->max);
   }
+  add("first try, max", seconds, result.reach99_from_first_try.max);
+  add("over 10 s", count, static_cast<double>(result.unexcused.over_10s));
   add("catch-up", seconds, result.catch_up_seconds);
   if (result.double_spends && result.double_spends->alert_seconds)
     add("alert, p99", seconds, result.double_spends->alert_seconds->p99);
@@ -185,7 +187,9 @@ std::string summary(const Result& result) {
   text += "\n" + times_line("acknowledged in", result.ack_seconds) +
           times_line("at 99% of nodes", result.reach99_seconds) +
           times_line("  from first try", result.reach99_from_first_try) +
-          times_line("at every node", result.reach100_seconds);
+          times_line("at every node", result.reach100_seconds) +
+          line("held back", fmt::format("{:.2f}% refused at least once; {:.2f}% of turns skipped",
+                                        100 * result.refused_share(), 100 * result.skipped_share()));
   if (result.catch_up_seconds) text += line("caught up in", seconds(*result.catch_up_seconds));
   if (result.excused > 0) text += line("had no deadline", excuses(result));
   if (const auto& overhead = result.overhead) {
@@ -210,11 +214,26 @@ std::string summary(const Result& result) {
   return text + verdict(result);
 }
 
+std::string plain_counts(const Unexcused& unexcused, const ByBlockOnly& by_block) {
+  std::string text =
+      fmt::format("With no excuses, {} payments took over 10 s to some running node, and {} over 30 s.\n",
+                  unexcused.over_10s, unexcused.over_30s);
+  if (by_block.deliveries > 0) {
+    text += fmt::format(
+        "Only a block made {} deliveries, and {:.2f}% of those to nodes with no fault or shortage.\n",
+        by_block.deliveries, 100 * by_block.share());
+  }
+  if (by_block.too_many())
+    text += "BROKEN: blocks stood in for the relay. If that was healthy, make the chain wait longer.\n";
+  return text;
+}
+
 std::string verdict(const Result& result) {
   constexpr std::size_t kShownOfEach = 3;
   std::string text;
   for (const std::string& note : result.privacy_notes) text += note + "\n";
-  if (result.violations.total() == 0) return text + "No promise was broken.\n";
+  text += plain_counts(result.unexcused, result.by_block_only);
+  if (result.passed()) return text + "No promise was broken.\n";
   for (std::size_t kind = 0; kind < kBrokenNames.size(); ++kind) {
     const auto promise = static_cast<Broken>(kind);
     if (result.violations.count(promise) == 0) continue;

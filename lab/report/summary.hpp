@@ -20,4 +20,7 @@ std::string verdict(const Result& result);
 // The mean, least and greatest of each figure over several runs.
 std::string summary_of_runs(std::span<const Result> results);
 
+// The lines that stand above every verdict.
+std::string plain_counts(const Unexcused& unexcused, const ByBlockOnly& by_block);
+
 }  // namespace larkspur::lab

@@ -24,8 +24,17 @@ TEST(Settlement, AQuickChainDoesNotExcuseASlowRelay) {
   run.deliver_to_all_but(tx, 2, {5});
   run.deliver(tx, 21, {5});
   run.block(3, {tx});
-  EXPECT_EQ(run.result().reach99_seconds->max, 20);
+  EXPECT_EQ(run.result().reach99_seconds->max, 3);
   EXPECT_EQ(run.result().excused, 0);
+  EXPECT_EQ(run.result().by_block_only.deliveries, 1);
+  EXPECT_FALSE(run.result().passed());
+}
+
+TEST(Settlement, APaymentIsLateIfItsBlockIsTooAndNoPoolHadIt) {
+  ChainedRun run;
+  const TxIndex tx = run.acknowledge(2, 1);
+  run.deliver_to_all_but(tx, 2, {5});
+  run.block(10.5, {tx});
   EXPECT_EQ(run.broken(), "late");
   EXPECT_EQ(run.rules(), "though_confirmed 1");
 }
@@ -54,6 +63,7 @@ TEST(Settlement, ANodeThatReturnsOwesWhatWasConfirmedMeanwhileUnlessItIsBrandNew
     const TxIndex tx = run.acknowledge(2, 1);
     run.deliver_to_all_but(tx, 2, {5});
     run.block(confirmed, {tx});
+    run.record.settlements.heard[5][0].clear();  // no block brings it
     EXPECT_EQ(run.broken(), broken) << confirmed;
   }
 }

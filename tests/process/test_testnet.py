@@ -120,6 +120,16 @@ def test_a_baseline_runs_as_real_processes_though_the_released_node_refuses_it(l
     assert refusal.returncode == 2 and "no setting that turns the stem off" in refusal.stderr
 
 
+def test_wallets_that_try_again_get_through_what_a_thin_upload_had_refused(lab):
+    rush = '[[load]]\nseconds = 1.5\nrate = 1000\namong = "home"\nsenders = 1\nretry_for = 30\n'
+    lab.start(TINY + "home_mbit = [25, 0.5]\n" + rush)
+    lab.process.communicate(timeout=120)
+    result = lab.result()
+    assert result["retried_after"]["queue-full"] > 0 < result["refused_share"]
+    assert result["acknowledged"] == result["submitted"]
+    assert result["reach99_from_first_try"]["max"] > 1
+
+
 def test_the_promises_hold_through_every_fault_at_once(lab):
     faults = "".join(fault(kind, 1 + place, 7, 0.2) for place, kind in enumerate(FAULTS))
     result = lab.run_without_violations(NETWORK + "clock_skew = 30\n" + load(14) + faults)

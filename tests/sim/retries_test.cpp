@@ -22,13 +22,14 @@ TEST(Retries, GetRefusedPaymentsThroughAndCountTheWaitFromTheFirstTry) {
   ASSERT_GT(once.refused.at("queue-full"), 100);
   EXPECT_EQ(once.ever_refused, once.refused.at("queue-full"));
   EXPECT_EQ(once.retried, 0);
-  EXPECT_FALSE(once.reach99_from_first_try);
+  EXPECT_TRUE(std::isinf(once.reach99_from_first_try.max));
 
   EXPECT_EQ(again.submitted, once.submitted);
   EXPECT_EQ(again.acknowledged, again.submitted);
   EXPECT_GE(again.retried, once.ever_refused);
   EXPECT_EQ(again.ever_refused, again.retried);
-  EXPECT_GT(again.reach99_from_first_try.value().max, again.reach99_seconds.value().max + 1);
+  EXPECT_LT(again.reach99_from_first_try.max, 25);
+  EXPECT_GT(again.reach99_from_first_try.max, again.reach99_seconds.value().max + 1);
 }
 
 TEST(Retries, ComeEachSecondAndStopAtTheLimit) {
@@ -45,11 +46,22 @@ TEST(Retries, ComeEachSecondAndStopAtTheLimit) {
   EXPECT_GT(given_up, 0);
 }
 
+TEST(Retries, FollowACrashThatCutOffTheAnswer) {
+  Overrides crash{"load.rate=3000", "load.seconds=1", "fault.kind=power-loss", "fault.among=home",
+                  "fault.share=1",  "fault.at=0.5",   "fault.seconds=2"};
+  EXPECT_TRUE(std::isinf(run_small(crash).reach99_from_first_try.max));
+  crash.emplace_back("load.retry_for=10");
+  const Result again = run_small(crash);
+  EXPECT_GT(again.retried_after.at("no-answer"), 0);
+  EXPECT_EQ(again.acknowledged, again.submitted);
+  EXPECT_LT(again.reach99_from_first_try.max, 12);
+}
+
 TEST(Retries, ChangeNothingInARunWithoutARefusal) {
   const Result once = run_small(), again = run_small({"load.retry_for=30"});
   EXPECT_EQ(again.reach100_seconds, once.reach100_seconds);
   EXPECT_EQ(again.overhead.value().network, once.overhead.value().network);
-  EXPECT_FALSE(again.reach99_from_first_try);
+  EXPECT_EQ(again.reach99_from_first_try, once.reach99_from_first_try);
 }
 
 TEST(Retries, ANeedlessRefusalIsReportedThoughTheNextTryGotThrough) {

@@ -10,9 +10,8 @@
 // A sender with a send proxy is a source only while Tor works (`tor_outages`), and its clocks start again
 // after.
 //
-// A block that confirms the transaction ends no clock. That is more than promise 2 asks, but a shop is owed
-// the payment all the same, and otherwise a quick chain would excuse a slow relay. But no ten-second
-// clock starts again, on a sender's return, for a transaction that is settled by then.
+// A block that confirms the transaction ends no clock, but a node that takes it has the transaction. No
+// ten-second clock starts again, on a sender's return, for a transaction that is settled by then.
 //
 // A reorganisation that leaves it unsettled again starts a new clock to all nodes, and so does each later
 // return. So does the moment when the last full pool has room, since holders must have kept their backlog.

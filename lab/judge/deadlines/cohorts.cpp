@@ -7,6 +7,7 @@
 
 #include "lab/judge/deadlines/occupancy.hpp"
 #include "lab/judge/deadlines/overload.hpp"
+#include "lab/judge/deadlines/promised_load.hpp"
 #include "lab/judge/record/limits.hpp"
 
 namespace larkspur::lab {
@@ -90,6 +91,37 @@ std::vector<Span> find_waits_for_ledger(const Plan& plan, const Cohort& cohort) 
   return waits;
 }
 
+// By submission: those that came on top of the rate that is never refused, while the network could refuse.
+std::vector<bool> find_refusable(const Plan& plan, const Record& record) {
+  const std::vector<Span> may_refuse = beyond_the_promise(plan);
+  std::vector<bool> refusable(plan.submissions.size());
+  Duration next_owed = Duration::min();
+  for (TxIndex tx = 0; tx < refusable.size(); ++tx) {
+    const Duration at = plan.submissions[tx].at;
+    if (!record.answers[tx].acknowledged() || !any_touches(may_refuse, at, at)) continue;
+    refusable[tx] = at < next_owed;
+    if (!refusable[tx]) next_owed = std::max(next_owed, at - kAnswerLimit) + from_seconds(1 / kPeakRate);
+  }
+  return refusable;
+}
+
+double least_download(const Plan& plan, NodeIndex node) {
+  double least = std::numeric_limits<double>::infinity();
+  for (const LineState& state : plan.line(node)) least = std::min(least, state.mbit.down_mbit);
+  return least;
+}
+
+bool has_a_usual_line(const Plan& plan, const std::vector<Cohort>& cohorts, NodeIndex node) {
+  const double own = least_download(plan, node);
+  std::size_t of_its_kind = 0, no_faster = 0;
+  for (const Cohort& other : cohorts) {
+    if (plan.nodes[other.nodes[0]].kind != plan.nodes[node].kind) continue;
+    of_its_kind += other.nodes.size();
+    no_faster += least_download(plan, other.nodes[0]) <= own ? other.nodes.size() : 0;
+  }
+  return 2 * no_faster > of_its_kind;
+}
+
 }  // namespace
 
 std::size_t Cohort::disk_at(Duration at) const { return std::ranges::upper_bound(wipes, at) - wipes.begin(); }
@@ -135,7 +167,8 @@ Cohorts::Cohorts(const Plan& plan, const Record& record)
   }
   find_absences(plan);
   for (Cohort& cohort : cohorts_) cohort.without_ledger = find_waits_for_ledger(plan, cohort);
-  tbb::parallel_for_each(cohorts_, [&](Cohort& cohort) { find_slow_spans(plan, record, cohort); });
+  const std::vector<bool> refusable = find_refusable(plan, record);
+  tbb::parallel_for_each(cohorts_, [&](Cohort& cohort) { find_slow_spans(plan, record, refusable, cohort); });
 }
 
 bool Cohorts::connected(const Cohort& cohort, const Cohort& sender, Duration first, Duration last) const {
@@ -174,7 +207,8 @@ void Cohorts::find_absences(const Plan& plan) {
   }
 }
 
-void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& cohort) const {
+void Cohorts::find_slow_spans(const Plan& plan, const Record& record, const std::vector<bool>& refusable,
+                              Cohort& cohort) const {
   const NodeIndex node = cohort.nodes[0];
   const auto reachable_from = [&](NodeIndex sender, Duration at) {
     for (Duration before = kForever; before != at && at != kForever;) {
@@ -184,12 +218,14 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
     return at;
   };
 
+  const bool is_usual = has_a_usual_line(plan, cohorts_, node);
   std::vector<Payload> fresh, unsettled, owed;
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     const Answer& answer = record.answers[tx];
     if (submission.tx != tx || !answer.acknowledged()) continue;
     Duration at = reachable_from(submission.node, answer.answered);
+    if (at == answer.answered && is_usual && refusable[tx]) continue;
     if (at == answer.answered) fresh.push_back({at, submission.size});
     // Once, and again after each wipe, for as long as it is owed.
     const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);

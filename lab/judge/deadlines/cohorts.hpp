@@ -1,5 +1,9 @@
 // Who counts as connected, and when. Honest nodes of one kind, with the same link and the same faults, share
 // every excuse, so the judge reasons about a few cohorts and not about each node.
+//
+// A line is excused when the payload alone is too much for it. But a usual line, one that is no slower than
+// most of its kind, shows what the network can carry. What overfills that should have been refused, wherever
+// promise 4 allows it, and so excuses nothing.
 #pragma once
 
 #include "lab/judge/record/record.hpp"
@@ -47,7 +51,8 @@ class Cohorts {
 
  private:
   void find_absences(const Plan& plan);
-  void find_slow_spans(const Plan& plan, const Record& record, Cohort& cohort) const;
+  void find_slow_spans(const Plan& plan, const Record& record, const std::vector<bool>& refusable,
+                       Cohort& cohort) const;
 
   FaultSchedule faults_;
   std::vector<Fault> partitions_;

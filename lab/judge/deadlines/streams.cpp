@@ -112,6 +112,23 @@ void Stream::read(NodeIndex node, Violations& violations) {
     bytes += catalogue[delivery.tx].size;
   }
   bytes_ = bytes;
+  if (!evidence_.record.settlements.made.empty()) add_what_blocks_brought();
+}
+
+// What a dropped block brought counts only by the pool, since the node must keep it and relay it.
+void Stream::add_what_blocks_brought() {
+  const Settlements& settlements = evidence_.record.settlements;
+  had_ = arrivals_;
+  by_block_only_ = 0;
+  for (std::size_t disk = 0; disk < had_.size(); ++disk) {
+    for (TxIndex tx = 0; tx < std::min(had_[disk].size(), settlements.confirmed.size()); ++tx) {
+      if (!settlements.confirmed[tx]) continue;
+      const Span heard = settlements.heard_of(node_, disk, settlements.settled_in[tx]);
+      if (heard.end == kForever || had_[disk][tx] < to_tick(heard.begin)) continue;
+      had_[disk][tx] = std::min(had_[disk][tx], to_tick(heard.end));
+      ++by_block_only_;
+    }
+  }
 }
 
 Occupancy Stream::occupancy() const {

@@ -70,6 +70,10 @@ class Stream {
 
   // By transaction; kNeverTick for those that this disk never got.
   std::span<const Tick> arrivals(std::size_t disk) const { return arrivals_[disk]; }
+  // The same, or when it took the block that confirms the transaction, if that was sooner.
+  std::span<const Tick> had(std::size_t disk) const { return had_.empty() ? arrivals_[disk] : had_[disk]; }
+  // How many of those the relay had not brought when their block was sent.
+  std::size_t by_block_only() const { return by_block_only_; }
   std::size_t deliveries() const { return deliveries_.size(); }
   std::uint64_t bytes() const { return bytes_; }
   // The bytes in its pool. Its own payments count from their acknowledgement, and all until it has taken the
@@ -80,10 +84,14 @@ class Stream {
   std::vector<Span> overflows(const std::vector<Span>& backlogs) const;
 
  private:
+  void add_what_blocks_brought();
+
   const Evidence& evidence_;
   NodeIndex node_ = 0;
   std::vector<Delivery> deliveries_;
   std::vector<std::vector<Tick>> arrivals_;
+  std::vector<std::vector<Tick>> had_;  // empty without a chain
+  std::size_t by_block_only_ = 0;
   std::uint64_t bytes_ = 0;
 };
 

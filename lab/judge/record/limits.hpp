@@ -14,6 +14,8 @@ inline constexpr double kPeakRate = 3000;
 // Without attacks, and where every line and processor can carry `kSpare` times the load.
 inline constexpr double kNationalRate = 10'000;
 inline constexpr double kSpare = 1.5;
+// Of the deliveries to nodes that have no planned fault or shortage.
+inline constexpr double kMostByBlockOnly = 0.01;
 
 inline constexpr Duration kShopsWait = std::chrono::seconds(10);
 inline constexpr Duration kShopsClockError = std::chrono::minutes(1);

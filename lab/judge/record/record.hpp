@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "lab/blocks/settlements.hpp"
 #include "lab/estimators/privacy.hpp"
@@ -21,11 +22,18 @@ struct Answer {
   Duration sent = kForever;      // left so if the wallet skipped its turn
   Duration answered = kForever;  // left so if no answer came
   std::string refusal;           // the problem's `code`; empty for an acknowledgement
-  // If the wallet tried again, the rest is of its last try, and these are the refusals before that.
+  // If the wallet tried again, the rest is of its last try, and these are the tries before that.
   std::vector<Answer> earlier;
 
   Duration first_sent() const { return earlier.empty() ? sent : earlier.front().sent; }
   bool acknowledged() const { return answered != kForever && refusal.empty(); }
+  bool refused() const { return answered != kForever && !refusal.empty(); }
+  // Begins the first try, or the next.
+  void send(Duration at) {
+    if (sent != kForever) earlier.push_back({sent, answered, std::exchange(refusal, {})});
+    sent = at;
+    answered = kForever;
+  }
   // From one of several gateways. The first acknowledgement stands, even if it is a lie.
   void hear(Duration at, std::string_view code = "") {
     if (acknowledged()) return;

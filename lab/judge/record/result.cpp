@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lab/judge/record/limits.hpp"
+
 namespace larkspur::lab {
 
 Percentiles Percentiles::of(std::vector<double> seconds) {
@@ -14,6 +16,13 @@ Percentiles Percentiles::of(std::vector<double> seconds) {
   }
   return {ladder[kRungs / 2], ladder[kRungs * 99 / 100], seconds.back(), ladder};
 }
+
+void Unexcused::add(Duration slowest) {
+  over_10s += slowest > kReach99Limit ? 1 : 0;
+  over_30s += slowest > kReachAllLimit ? 1 : 0;
+}
+
+bool ByBlockOnly::too_many() const { return share() > kMostByBlockOnly; }
 
 void Violations::add(Violation violation) {
   if (!violation.rule.empty()) ++by_rule_[violation.rule];

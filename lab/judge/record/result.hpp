@@ -23,6 +23,10 @@ struct Percentiles {
   bool operator==(const Percentiles&) const = default;
 };
 
+inline double share_of(std::size_t part, std::size_t whole) {
+  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
+
 enum class Broken : std::uint8_t {
   kLost,
   kLate,
@@ -158,12 +162,32 @@ struct LightWalletFigures {
   double hit_rate = 0;  // those, and the ones that spies work out from wallets' checks
 };
 
+// Acknowledged payments that took so long to some running honest node, whatever the judge excuses.
+struct Unexcused {
+  std::size_t over_10s = 0;
+  std::size_t over_30s = 0;
+
+  void add(Duration slowest);
+};
+
+// Deliveries that a block made before the relay could.
+struct ByBlockOnly {
+  std::size_t deliveries = 0;
+  std::size_t at_healthy_nodes = 0;  // those with no planned fault or shortage
+  std::size_t of = 0;                // all the deliveries there
+
+  double share() const { return share_of(at_healthy_nodes, of); }
+  // Then the run's times are the chain's, and not the relay's.
+  bool too_many() const;
+};
+
 struct Result {
   std::string scenario;
   std::uint64_t seed = 0;
   std::size_t nodes = 0;  // without the supernode and the censor
 
   std::size_t submitted = 0;
+  std::size_t skipped = 0;  // turns that running nodes' wallets did not take
   std::size_t acknowledged = 0;
   std::map<std::string, std::size_t> refused;  // by the last answer
   std::size_t retried = 0;
@@ -172,8 +196,10 @@ struct Result {
   std::optional<Percentiles> ack_seconds;
 
   std::optional<Percentiles> reach99_seconds;
-  std::optional<Percentiles> reach100_seconds;        // to the last of the same nodes
-  std::optional<Percentiles> reach99_from_first_try;  // if any wallet tried again
+  std::optional<Percentiles> reach100_seconds;  // to the last of the same nodes
+  Percentiles reach99_from_first_try;  // of every valid payment that was sent; infinite if never served
+  Unexcused unexcused;
+  ByBlockOnly by_block_only;
   // The p99 of reach99 for each second of acknowledgement, which shows drift. Nothing for an idle second.
   std::vector<std::optional<double>> reach99_p99_by_second;
   std::optional<double> catch_up_seconds;
@@ -196,6 +222,11 @@ struct Result {
   Cost cost;
   std::optional<Details> details;  // only if the shell was asked for them
   std::string replay;              // the command that runs it again; the command line fills this in
+
+  double refused_share() const { return share_of(ever_refused, submitted); }
+  double skipped_share() const { return share_of(skipped, submitted + skipped); }
+  // As a timed run. The swarm's chains race the relay on purpose, so it looks only at `violations`.
+  bool passed() const { return violations.total() == 0 && !by_block_only.too_many(); }
 };
 
 }  // namespace larkspur::lab

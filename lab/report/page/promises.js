@@ -93,10 +93,21 @@ function breachesCard({ figures }) {
     !figures.testnet && el("p.small.muted", "To replay one of them below, run again with --trace and its number."));
 }
 
+// No excuse of the judge's applies to these.
+function plainCard(run) {
+  const stoodIn = run.figures.by_block_only_share > LIMITS.by_block_only;
+  return el(`p.card.small.${stoodIn ? "bad" : "muted"}`,
+    "With no excuses, ", figure(run, "unexcused.over_10s", count), " payments took over 10 s to some running node, and ",
+    figure(run, "unexcused.over_30s", count), " over 30 s. Wallets had ", figure(run, "refused_share", percent),
+    " refused, and skipped ", figure(run, "skipped_share", percent), " of their turns. Only a block made ",
+    figure(run, "by_block_only", count), " deliveries.", stoodIn && " Blocks stood in for the relay, so the run has failed.");
+}
+
 function promisesSection(run) {
   return [
     RUNS.length > 1 && el("h2", `The run on show: ${nameOf(run)}`),
     el("div.grid", PROMISES.map((promise) => promiseCard(promise, run))),
+    plainCard(run),
     run.figures.testnet?.overloaded &&
       el("p.card.warn", "The machine was overloaded, so these times are worse than the nodes' own."),
     breaches(run) > 0 && breachesCard(run),

@@ -55,6 +55,7 @@ function speedSection(run) {
       row("to acknowledge", "ack_seconds"),
       row("then to 99% of nodes", "reach99_seconds"),
       row("or to every node", "reach100_seconds"),
+      row("from the first try to 99%", "reach99_from_first_try"),
     ])),
   ];
 }

@@ -9,26 +9,14 @@ bool is_503(const Refusal& refusal) {
   return std::holds_alternative<Busy>(refusal) && refusal != Refusal(Busy::kConflict);
 }
 
-const Scenario::Load& phase_at(const Scenario& scenario, Duration at) {
-  for (const Scenario::Load& phase : scenario.load) {
-    if ((at -= from_seconds(phase.seconds)) < Duration{}) return phase;
-  }
-  return scenario.load.back();
-}
-
 }  // namespace
 
 void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) {
   const Submission& planned = stage_.plan.submission(submission);
   Answer& answer = stage_.record.answer(submission);
   const bool again = answer.sent != kForever;
-  if (again) {
-    if (to_retry_.erase(submission) == 0) return;
-    std::vector<Answer> earlier = std::exchange(answer.earlier, {});
-    earlier.push_back(std::move(answer));
-    answer = {.earlier = std::move(earlier)};
-  }
-  answer.sent = again ? clock_.time() : planned.at;
+  if (again && to_retry_.erase(submission) == 0) return;
+  answer.send(again ? clock_.time() : planned.at);
   const auto verdict = std::visit(
       [&](auto* side) {
         side->pool_synced(pool_.synced_by(clock_.time()));
@@ -47,15 +35,20 @@ void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) 
   if (verdict) return;
   const Refusal told = ledger_age_.as_told(clock_.now().time, verdict.error());
   answer.refusal = code(told);
-  if (!is_503(told) || submission >= stage_.plan.submissions.size()) return;
-  to_retry_.insert(submission);
-  if (!again) plan_retries(submission);
+  if (is_503(told)) try_again(submission);
 }
 
-void SimWallet::plan_retries(TxIndex submission) {
+void SimWallet::try_again(TxIndex submission) {
+  if (submission >= stage_.plan.submissions.size()) return;
+  to_retry_.insert(submission);
+  if (!stage_.record.answer(submission).earlier.empty()) return;
   const Duration first = stage_.plan.submission(submission).at;
-  for (std::uint32_t seconds = 1; seconds <= phase_at(stage_.plan.scenario, first).retry_for; ++seconds)
+  for (std::uint32_t seconds = 1; seconds <= stage_.plan.scenario.retry_for(first); ++seconds)
     chores_.schedule(first + std::chrono::seconds(seconds), {Chore::Kind::kSubmit, submission});
+}
+
+void SimWallet::process_stopped() {
+  for (const auto& [tx, submission] : std::exchange(unanswered_, {})) try_again(submission);
 }
 
 void SimWallet::save(const action::Save& save, std::uint32_t process) {

@@ -1,6 +1,7 @@
 // A wallet beside a simulated node, and the outbox on the node's disk that keeps its payments. It submits the
-// plan's payments, and records the answers. If its phase says so, it tries again each second after a 503.
-// It does the same for the light wallets that use the node as their gateway, but they retry by themselves.
+// plan's payments, and records the answers. If its phase says so, it tries again each second after a 503
+// or a crash. It does the same for the light wallets that use the node as their gateway, but they retry by
+// themselves.
 #pragma once
 
 #include <map>
@@ -37,13 +38,13 @@ class SimWallet {
 
   // What a process that starts finds in the outbox.
   void recover(Recovered& recovered) const;
-  void process_stopped() { unanswered_.clear(); }
+  void process_stopped();
   void lose_unsynced(Duration at);
   void wipe() { outbox_.clear(); }
 
  private:
   // Schedules all of a submission's retries at once, so that they go on if its node is down for some.
-  void plan_retries(TxIndex submission);
+  void try_again(TxIndex submission);
 
   Stage& stage_;
   const HostClock& clock_;
@@ -54,7 +55,7 @@ class SimWallet {
   std::map<std::pair<TxIndex, bool>, Duration> outbox_;
   Duration commit_starts_ = Duration::min();
   std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction
-  std::set<TxIndex> to_retry_;                  // submissions whose last answer was a 503
+  std::set<TxIndex> to_retry_;                  // submissions whose last try got a 503, or was cut off
 };
 
 }  // namespace larkspur::lab

@@ -112,8 +112,8 @@ void Wallets::submit(std::size_t index, std::uint16_t port) {
   sent_.add(raw.id(), submission.tx);
 
   Answer& answer = answers_[index];
-  answer.sent = stopwatch_.now();
-  lateness_.add(answer.sent - submission.at);
+  answer.send(stopwatch_.now());
+  if (answer.earlier.empty()) lateness_.add(answer.sent - submission.at);
   if (share_.on_answer) share_.on_answer(index, answer);
   wallets_[submission.node].client.post(
       port, "/v1/transactions", {raw.bytes().begin(), raw.bytes().end()},
@@ -123,8 +123,22 @@ void Wallets::submit(std::size_t index, std::uint16_t port) {
           answer.refusal = refusal_in(*reply, id);
           if (share_.on_answer) share_.on_answer(index, answer);
         }
-        --outstanding_;
+        !reply || reply->status == 503 ? try_again(index) : void(--outstanding_);
       });
+}
+
+void Wallets::try_again(std::size_t index) {
+  const Submission& submission = plan_.submissions[index];
+  const auto waited = std::chrono::floor<std::chrono::seconds>(stopwatch_.now() - submission.at) + 1s;
+  if (waited.count() > plan_.scenario.retry_for(submission.at)) return void(--outstanding_);
+  Wallet& wallet = wallets_[submission.node];
+  auto timer =
+      std::make_unique<asio::steady_timer>(wallet.client.loop(), stopwatch_.when(submission.at + waited));
+  asio::steady_timer& next_second = *timer;
+  next_second.async_wait([this, index, &wallet, timer = std::move(timer)](ErrorCode /*never cancelled*/) {
+    const std::uint16_t port = wallet.port;
+    port == 0 ? try_again(index) : submit(index, port);
+  });
 }
 
 }  // namespace larkspur::lab

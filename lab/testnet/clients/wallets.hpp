@@ -1,4 +1,5 @@
 // Sends a plan's submissions through the nodes' HTTP APIs, each at its time, whatever became of the others.
+// If its phase says so, one that gets a 503 or no answer is sent again each second, while its node is up.
 #pragma once
 
 #include <utility>
@@ -62,6 +63,7 @@ class Wallets {
   Minute minute_of(TxIndex tx, Duration unix_time_at_start) const;
   RawTx sign(TxIndex tx) const;
   void submit(std::size_t index, std::uint16_t port);
+  void try_again(std::size_t index);
 
   const Plan& plan_;
   const Stopwatch& stopwatch_;

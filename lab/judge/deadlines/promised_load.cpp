@@ -1,4 +1,4 @@
-#include "lab/judge/promised_load.hpp"
+#include "lab/judge/deadlines/promised_load.hpp"
 
 #include "lab/judge/record/limits.hpp"
 #include "lab/scenario/plan/processor.hpp"
@@ -35,7 +35,7 @@ Bandwidth least_during(const LineSchedule& line, Span phase) {
 }
 
 // A home node takes each payment once and a public node twice, evenly from the peers that it dialled.
-bool has_enough_to_spare(const Plan& plan, const Scenario::Load& load, Span phase) {
+std::vector<NodeIndex> short_during(const Plan& plan, const Scenario::Load& load, Span phase) {
   const double rate = kSpare * rate_of(plan, load);
   const double mbit = rate * (load.min_size + load.max_size) / 2 * 8e-6;
   std::vector<Bandwidth> needs(plan.nodes.size());
@@ -47,13 +47,14 @@ bool has_enough_to_spare(const Plan& plan, const Scenario::Load& load, Span phas
   for (const Submission& own : plan.submissions) {
     if (phase.contains(own.at)) needs[own.node].up_mbit += kSpare * own.size * 8e-6 / load.seconds;
   }
+  std::vector<NodeIndex> short_ones;
   for (NodeIndex index = 0; index < plan.network_size(); ++index) {
     const Bandwidth line = least_during(plan.line(index), phase);
     const bool is_short = line.down_mbit < needs[index].down_mbit || line.up_mbit < needs[index].up_mbit ||
                           plan.nodes[index].cpu < rate * to_seconds(kPaymentTime);
-    if (is_short && plan.nodes[index].honest()) return false;
+    if (is_short && plan.nodes[index].honest()) short_ones.push_back(index);
   }
-  return true;
+  return short_ones;
 }
 
 }  // namespace
@@ -65,10 +66,20 @@ std::vector<Span> beyond_the_promise(const Plan& plan) {
     phase = {phase.end, phase.end + from_seconds(load.seconds)};
     const double rate = rate_of(plan, load);
     if (rate <= kPeakRate) continue;
-    if (rate > kNationalRate || is_under_attack(plan.scenario) || !has_enough_to_spare(plan, load, phase))
+    if (rate > kNationalRate || is_under_attack(plan.scenario) || !short_during(plan, load, phase).empty())
       spans.push_back(phase);
   }
   return spans;
+}
+
+std::vector<bool> short_of_the_load(const Plan& plan) {
+  std::vector<bool> is_short(plan.nodes.size());
+  Span phase;
+  for (const Scenario::Load& load : plan.scenario.load) {
+    phase = {phase.end, phase.end + from_seconds(load.seconds)};
+    for (const NodeIndex node : short_during(plan, load, phase)) is_short[node] = true;
+  }
+  return is_short;
 }
 
 }  // namespace larkspur::lab

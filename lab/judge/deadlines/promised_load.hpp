@@ -11,5 +11,7 @@ namespace larkspur::lab {
 
 // The load phases in which such a refusal is allowed.
 std::vector<Span> beyond_the_promise(const Plan& plan);
+// By node: whether its line or its processor lacks that margin, in any phase.
+std::vector<bool> short_of_the_load(const Plan& plan);
 
 }  // namespace larkspur::lab
