@@ -135,6 +135,7 @@ TEST(Settlement, NoTenSecondClockStartsAgainForWhatIsConfirmedByThen) {
   for (const auto& [confirmed, broken] : {std::pair(19.9, ""), {20.1, "late"}}) {
     ChainedRun run;
     run.block(confirmed, {slow_after_a_return(run)});
+    run.record.settlements.heard[5][0].clear();  // no block brings it
     EXPECT_EQ(run.broken(), broken) << confirmed;
     run.streams[5][0].at = 50'100ms;
     EXPECT_EQ(run.result().violations.count(Broken::kLost), 1) << confirmed;

@@ -9,6 +9,7 @@ namespace {
 Result after_a_rush_on(const std::vector<NodeIndex>& thin, double mbit, double rate = 12'000) {
   MadeUpRun run;
   run.plan.scenario.load = {{.seconds = 8, .rate = rate}};
+  for (NodePlan& node : run.plan.nodes) node.mbit.down_mbit = 1000;
   for (const NodeIndex node : thin) run.plan.nodes[node].mbit.down_mbit = mbit;
   for (int count = 0; count < 32'000; ++count) {
     const TxIndex tx = run.acknowledge(0, count / 4000.0, 1000);

@@ -43,7 +43,7 @@ void SimWallet::try_again(TxIndex submission) {
   to_retry_.insert(submission);
   if (!stage_.record.answer(submission).earlier.empty()) return;
   const Duration first = stage_.plan.submission(submission).at;
-  for (std::uint32_t seconds = 1; seconds <= stage_.plan.scenario.retry_for(first); ++seconds)
+  for (std::uint32_t seconds = 1; seconds <= stage_.plan.scenario.retry_for(to_seconds(first)); ++seconds)
     chores_.schedule(first + std::chrono::seconds(seconds), {Chore::Kind::kSubmit, submission});
 }
 

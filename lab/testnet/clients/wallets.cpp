@@ -130,7 +130,7 @@ void Wallets::submit(std::size_t index, std::uint16_t port) {
 void Wallets::try_again(std::size_t index) {
   const Submission& submission = plan_.submissions[index];
   const auto waited = std::chrono::floor<std::chrono::seconds>(stopwatch_.now() - submission.at) + 1s;
-  if (waited.count() > plan_.scenario.retry_for(submission.at)) return void(--outstanding_);
+  if (waited.count() > plan_.scenario.retry_for(to_seconds(submission.at))) return void(--outstanding_);
   Wallet& wallet = wallets_[submission.node];
   auto timer =
       std::make_unique<asio::steady_timer>(wallet.client.loop(), stopwatch_.when(submission.at + waited));
