@@ -39,6 +39,7 @@ class BuggyChain final : public Chain {
     return Header{.id = TxId::of(bytes), .expiry = read_clocks().minute + 20, .size = 2};
   }
   bool verify(const RawTx& raw) const override {
+    ++checks;
     if (raw.bytes()[0] == kInVerify) throw std::length_error("a bug");
     return true;
   }
@@ -47,6 +48,7 @@ class BuggyChain final : public Chain {
   }
 
   std::string_view refusal = "no";  // of every wallet, unless it is empty
+  mutable std::atomic<int> checks = 0;
 };
 
 class LaterAnswers : public testing::Test {
@@ -93,7 +95,7 @@ class LaterAnswers : public testing::Test {
 
 TEST_F(LaterAnswers, UnansweredBatchesHaveOneLimitTogetherAndGiveTheirRoomBack) {
   const std::vector<std::string> full(Batches::kMostTransactions, "x");
-  const std::size_t most = Batches::kMostUnanswered / full.size();
+  const std::size_t most = BatchLimit::kMost / full.size();
   for (std::size_t count = 0; count < most; ++count) submit_batch(full);
   ASSERT_TRUE(answers.empty());
   submit_batch({"x"});
@@ -111,6 +113,15 @@ TEST_F(LaterAnswers, OfSixtyFullBatchesAtOnceMostAreRefusedWhole) {
   for (int count = 0; count < 60; ++count) submit_batch(full);
   EXPECT_GT(std::ranges::count(answers, 503U, &HttpResponse::status), 30);
   EXPECT_TRUE(run_until_answers(60));
+}
+
+TEST_F(LaterAnswers, APaymentTooNearItsDeadlineToBeSavedIsRefusedUnchecked) {
+  const RawTx raw(chain, {0, 0});
+  CheckQueue<Submissions::Arrivals> queue(workers, WorkerPool::Party::kWallets, 1000, [] {});
+  EXPECT_FALSE(submissions.check({{raw, monotonic_time() - 750ms, note()}}, queue));
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_THAT(answers[0].body, HasSubstr("queue-full"));
+  EXPECT_EQ(chain.checks, 0);
 }
 
 TEST_F(LaterAnswers, AreNotRefusalsBecauseTheNodeWasFrozenBeforeItCouldJudge) {

@@ -15,8 +15,6 @@ constexpr Duration kBatchTurn = std::chrono::milliseconds(5);
 // Each transaction that waits has held up the reading of a later batch, and will hold up its answer. That
 // batch gives up sooner by this much.
 constexpr Duration kDelayPerTransaction = std::chrono::microseconds(15);
-// Enough to keep the workers busy while the event loop does other things.
-constexpr std::size_t kMostBytesBeingChecked = 512 << 10;
 
 // If it could not be read, what the chain threw, or nothing if it is not hex.
 using Listed = tl::expected<RawTx, std::optional<std::runtime_error>>;
@@ -60,6 +58,7 @@ HttpResponse batch_results(const std::vector<std::string>& results) {
 struct Batches::Batch {
   Transactions transactions;
   SubmissionQuery query;
+  std::size_t ahead = 0;  // unanswered transactions when it came
   HttpReply reply;
   Time arrived;
   std::vector<std::string> results = std::vector<std::string>(transactions.size());  // as JSON
@@ -77,10 +76,10 @@ Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& s
     : io_(io),
       chain_(chain),
       submissions_(submissions),
-      parts_(workers, WorkerPool::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
+      parts_(workers, WorkerPool::Party::kWallets, Submissions::kMostBytesBeingChecked, [this] { wake(); }) {}
 
 PreparedRequest Batches::prepare(const HttpRequest& request) {
-  if (unanswered_ >= kMostUnanswered)
+  if (!limit_.admits(unanswered_))
     return tl::unexpected(
         HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
   const auto query = SubmissionQuery::parse(request);
@@ -89,16 +88,16 @@ PreparedRequest Batches::prepare(const HttpRequest& request) {
   if (!transactions) return tl::unexpected(std::move(transactions.error()));
   if (transactions->empty()) return tl::unexpected(batch_results({}));
   const std::size_t ahead = unanswered_.fetch_add(transactions->size());
-  return [this, ahead, batch = std::make_shared<Batch>(Batch{std::move(*transactions), *query})](
-             const HttpRequest&, HttpReply reply) { enqueue(batch, ahead, std::move(reply)); };
+  return [this, batch = std::make_shared<Batch>(Batch{std::move(*transactions), *query, ahead})](
+             const HttpRequest&, HttpReply reply) { enqueue(batch, std::move(reply)); };
 }
 
-void Batches::enqueue(std::shared_ptr<Batch> batch, std::size_t ahead, HttpReply reply) {
+void Batches::enqueue(std::shared_ptr<Batch> batch, HttpReply reply) {
   batch->reply = [this, count = batch->results.size(), reply = std::move(reply)](HttpResponse response) {
     unanswered_ -= count;
     reply(std::move(response));
   };
-  batch->arrived = submissions_.arrive() - kDelayPerTransaction * static_cast<std::int64_t>(ahead);
+  batch->arrived = submissions_.arrive() - kDelayPerTransaction * static_cast<std::int64_t>(batch->ahead);
   queue_.push_back(std::move(batch));
   wake();
 }
@@ -130,7 +129,8 @@ void Batches::check_next_part() {
                              std::bind_front(&Batch::answer, batch, index), batch->query})
            : batch->answer(index, unreadable(index, listed.error()));
   }
-  submissions_.check(std::move(part), parts_);
+  const std::size_t size = part.size();
+  submissions_.check(std::move(part), parts_) ? limit_.served(size) : limit_.too_long(batch->ahead);
 }
 
 }  // namespace larkspur

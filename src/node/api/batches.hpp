@@ -3,11 +3,12 @@
 //
 // A thousand transactions would hold up the event loop. So batches queue in the order in which they came, and
 // get 5 ms of each turn of the loop. They go a part at a time to `WorkerPool`, and then to the relay. A
-// transaction whose second runs out on that way is told `queue-full`.
+// transaction that queues too long on that way is told `queue-full`.
 #pragma once
 
 #include <deque>
 
+#include "node/api/batch_limit.hpp"
 #include "node/api/submissions.hpp"
 
 namespace larkspur {
@@ -15,9 +16,7 @@ namespace larkspur {
 class Batches {
  public:
   static constexpr std::size_t kMostTransactions = 1000;
-  // Of all unanswered batches, which is what two cores get through in their second. A small body can
-  // list many, and each has an answer to hold. A batch beyond either limit is told `queue-full` as a whole.
-  static constexpr std::size_t kMostUnanswered = 24 * kMostTransactions;
+  // A batch beyond this, or beyond its `BatchLimit`, is told `queue-full` as a whole.
   static constexpr std::size_t kAllBodies = std::size_t{128} << 20;
   // In hex, with room for the layout that a JSON printer adds.
   static std::size_t largest_body(const Chain& chain) {
@@ -33,7 +32,7 @@ class Batches {
   struct Batch;
   using Part = Submissions::Arrivals;
 
-  void enqueue(std::shared_ptr<Batch> batch, std::size_t ahead, HttpReply reply);
+  void enqueue(std::shared_ptr<Batch> batch, HttpReply reply);
   void wake();
   void take_turn();
   void check_next_part();
@@ -44,6 +43,7 @@ class Batches {
   std::deque<std::shared_ptr<Batch>> queue_;  // at most one for each connection
   CheckQueue<Part> parts_;
   std::atomic<std::size_t> unanswered_ = 0;  // transactions in batches that have yet to be answered
+  BatchLimit limit_;
   bool turn_posted_ = false;
 };
 
