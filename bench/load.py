@@ -152,7 +152,7 @@ class Load:
 def pages(node, after=0):
     with node.connection() as connection:
         while True:
-            connection.request("GET", f"/v1/pool?after={after}&limit=10000&hex=false&terms=false")
+            connection.request("GET", f"/v1/pool?{node.after(after)}&limit=10000&hex=false&terms=false")
             page = connection.getresponse().read().decode()
             if '"id"' not in page:
                 return

@@ -60,7 +60,7 @@ def run_member(options):
         with node.connection() as connection:
             after = 0
             while True:
-                connection.request("GET", f"/v1/pool?after={after}&limit=10000&hex=false")
+                connection.request("GET", f"/v1/pool?{node.after(after)}&limit=10000&hex=false")
                 if not (entries := json.load(connection.getresponse())["entries"]):
                     break
                 after = entries[-1]["seq"]

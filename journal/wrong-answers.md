@@ -43,9 +43,9 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W33 | A lookup gives a confirmed payment another block's `height`. | A step and all its verdicts are one commit. | | open |
 | W34 | **Loss.** A short disk drops the spares without checking their files. | What can't be replaced has two copies, and damage is never silent. | | open |
 | W35 | **Loss.** Damage to both copies costs the outbox, the ledger or the events. | What can't be replaced has two copies, and damage is never silent. | | open |
-| W36 | After a failed write, an old cursor passes for one of a new pool. | A cursor names its log. | | open |
-| W37 | A wiped or restored node delivers an id again. | A cursor names its log. | | open |
-| W38 | After a vast flood, `/v1/pool` leaves out some of a cheat's spends. | A cursor names its log. | | open |
+| W36 | After a failed write, an old cursor passes for one of a new pool. | A cursor names its log. A node that can neither replace nor remove its list of names does not start. | `test_a_node_that_can_neither_replace_nor_remove…`, `test_a_reader_that_goes_on_must_name_its_log` | cured |
+| W37 | A wiped or restored node delivers an id again. | A cursor names its log. | `test_a_reader_notices_a_wiped_or_restored_pool…` | explicit: every reader is told |
+| W38 | After a vast flood, `/v1/pool` leaves out some of a cheat's spends. | A cursor names its log. A flood begins a new one, at most once a minute. | `test_after_a_vast_flood_a_new_log…` | explicit: the new log has them |
 | W39 | A spare node still reports a key that was removed from a watch. | Removing a key only saves room. | | open |
 | W40 | A replaced payment was `seen` again; `lookup` missed three payments; damage made a guest's payment the gateway's own. | Each is a lead to trace. | | open |
 | W41 | **Loss.** A book in which an order's id was edited pays again. | A book whose ids have changed, or that is lost, says so. | | open |

@@ -18,8 +18,9 @@ std::uint64_t PoolAudit::read_from(
     std::uint64_t after, std::size_t least_page,
     const std::function<void(Workload::Index, const boost::json::object&)>& take) {
   for (;;) {
-    const auto page = node_.get(
-        fmt::format("/v1/pool?after={}&limit={}&hex=false&terms=false&settled=true", after, kPageSize));
+    const auto page = node_.get(fmt::format(
+        "/v1/pool?after={}&epoch={}&limit={}&hex=false&terms=false&settled=true", after, epoch_, kPageSize));
+    epoch_ = page.at("epoch").as_string();
     const boost::json::array& entries = page.at("entries").as_array();
     for (const boost::json::value& entry : entries) {
       const auto index = workload_.find(TxId::parse(entry.at("id").as_string()).value_or(TxId{}));

@@ -50,6 +50,7 @@ class PoolAudit {
   std::uint64_t read_through_ = 0;
   std::vector<float> came_at_;      // seconds after the start; infinite until then
   std::vector<TakenBlock> blocks_;  // by height, less 1
+  std::string epoch_;
   Workload::Index first_lacking_ = 0;
   std::size_t wrong_ = 0;
 };

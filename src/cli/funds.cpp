@@ -30,7 +30,7 @@ tl::expected<std::uint64_t, ApiError> incoming_money(const ApiClient& node, cons
   };
   std::map<std::pair<PublicKey, std::uint64_t>, Rivals> by_nonce;
   constexpr std::size_t kPage = 10'000;
-  for (std::string after = "0"; !after.empty();) {
+  for (std::string after = "0&epoch="; !after.empty();) {
     const auto page =
         node.get(fmt::format("/v1/pool?payee={}&terms=false&limit={}&after={}", to_hex(key), kPage, after));
     if (!page) return tl::unexpected(page.error());
@@ -44,7 +44,7 @@ tl::expected<std::uint64_t, ApiError> incoming_money(const ApiClient& node, cons
           by_nonce.try_emplace({payment.header().sender, payment.header().conflict_key}, all).first->second;
       rivals = {rivals.missing - 1, std::min(rivals.least, amount_of(payment))};
     }
-    after = entries.size() < kPage ? "" : text(page->at("next_after"));
+    after = entries.size() < kPage ? "" : text(page->at("next_after")) + "&epoch=" + text(page->at("epoch"));
   }
   std::uint64_t sum = 0;
   for (const auto& [spend, rivals] : by_nonce)

@@ -145,7 +145,8 @@ class Node {
         advertiser_.emplace(io_, discovery_, config_.advertise.value_or(*bound), bound->literal().value());
     }
     if (Outcome opened = open_gateway(); !opened) return opened;
-    api_.feed.epochs().begin(config_.data, store_.pool().end());
+    if (!api_.feed.name_log(config_.data))
+      return tl::unexpected(fmt::format("can neither replace nor remove {}/epochs", config_.data.string()));
     auto api = server_.listen(config_.api.value_or(kUsualApi));
     if (!api && !config_.api) api = server_.listen({kUsualApi.host, 0});
     if (!api) return tl::unexpected(api.error());

@@ -292,6 +292,7 @@ store::DetachedBodies Store::detach(std::span<const Position> positions) const {
   return parts_->pool.detach(positions);
 }
 
+bool Store::has_forgotten_drops() const { return parts_->pool.has_forgotten_drops(); }
 std::uint64_t Store::seq_base() const { return parts_->pool.seq_base(); }
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 

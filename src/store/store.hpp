@@ -177,6 +177,8 @@ class Store {
   Page page(const PageQuery& query) const;
   // To be added to each `seq` that a reader is shown. One that gives a lower `seq` must start again.
   std::uint64_t seq_base() const;
+  // A flood has outgrown its memory of dropped ids, so an entry that is marked `again` may be new.
+  bool has_forgotten_drops() const;
   // Of those that are present, each under its index here. It must not outlive the store.
   store::DetachedBodies detach(std::span<const Position> positions) const;
   // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever

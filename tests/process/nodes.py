@@ -187,11 +187,15 @@ class Node:
         return {peer["address"] for peer in self.get("/v1/peers")["peers"]}
 
     def pool(self):
-        entries, after = [], 0
-        while page := self.get(f"/v1/pool?after={after}&limit=10000")["entries"]:
-            entries += page
-            after = page[-1]["seq"]
+        entries, after = [], "after=0"
+        while (page := self.get(f"/v1/pool?{after}&limit=10000"))["entries"]:
+            entries += page["entries"]
+            after = f"after={entries[-1]['seq']}&epoch={page['epoch']}"
         return entries
+
+    def after(self, seq):
+        """A query for that place in the present log of its pool."""
+        return f"after={seq}&epoch={self.get('/v1/pool?limit=1&epoch=')['epoch']}"
 
     def pool_ids(self):
         listed = [entry["id"] for entry in self.pool()]

@@ -1,6 +1,7 @@
 """Blocks that carry their `time` give a node a second opinion on its clock."""
 
 import time
+from unittest.mock import ANY
 
 import pytest
 
@@ -71,7 +72,7 @@ def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network
     before = node.pool()
     chain.grow(boot_at(node, clock, 30), blocks)
     middle = before[1] if blocks else {**before[1], "state": "expired"}
-    assert node.get("/v1/pool") == {"entries": [before[0], middle, before[2]], "next_after": 3}
+    assert node.get("/v1/pool") == {"entries": [before[0], middle, before[2]], "next_after": 3, "epoch": ANY}
     chain.grow(node)
     assert {node.state(payment) for payment in payments} == {"seen"}
 

@@ -3,6 +3,7 @@
 import json
 import time
 from contextlib import suppress
+from unittest.mock import ANY
 from urllib.request import Request, urlopen
 
 import pytest
@@ -38,6 +39,11 @@ def clock(tmp_path):
 
 def expiry(payment):
     return int.from_bytes(payment[93:97], "little")
+
+
+def entries_in(stream):
+    entries = (json.loads(line[6:]) for line in stream if line.startswith(b"data: "))
+    return (entry for entry in entries if entry.pop("epoch"))
 
 
 def offer_again(node, payments, marker):
@@ -110,14 +116,14 @@ def test_a_reader_is_told_where_it_stepped_over_entries_that_a_wrong_clock_hid(n
     node.stop()
     clock.set(clock.true_minute + 30)
     page = node.start().get("/v1/pool")
-    assert page == {"entries": [before[0], before[2]], "next_after": 3, "read_again_after": 1}
-    request = Request(f"http://{node.api}/v1/pool?after=1", headers={"Accept": "text/event-stream"})
+    assert page == {"entries": [before[0], before[2]], "next_after": 3, "read_again_after": 1, "epoch": ANY}
+    request = Request(f"http://{node.api}/v1/pool?{node.after(1)}", headers={"Accept": "text/event-stream"})
     with urlopen(request, timeout=10) as stream:
-        shown = (json.loads(line[6:]) for line in stream if line.startswith(b"data: "))
+        shown = entries_in(stream)
         assert [next(shown), next(shown)] == [{**before[1], "state": "expired"}, before[2]]
 
     clock.set(clock.true_minute)
-    wait_for(lambda: node.get("/v1/pool?after=1") == {"entries": before[1:], "next_after": 3}, "the entry's return")
+    wait_for(lambda: node.get(f"/v1/pool?{node.after(1)}") == {"entries": before[1:], "next_after": 3, "epoch": ANY}, "the entry's return")
 
 
 def test_a_stream_that_has_shown_nothing_since_it_stepped_over_an_entry_shows_it_on_its_return(network, wallet, clock):
@@ -127,13 +133,13 @@ def test_a_stream_that_has_shown_nothing_since_it_stepped_over_an_entry_shows_it
     hidden = node.pool()[1]
     node.stop()
     clock.set(clock.true_minute + 30)
-    request = Request(f"http://{node.start().api}/v1/pool?after=1", headers={"Accept": "text/event-stream"})
+    request = Request(f"http://{node.start().api}/v1/pool?{node.after(1)}", headers={"Accept": "text/event-stream"})
     with urlopen(request, timeout=30) as stream:
         assert stream.readline() == b": waiting\n"
         clock.set(clock.true_minute)
         wait_for(lambda: hidden in node.pool(), "the entry's return")
         plant(node, [wallet.pay()])
-        shown = (json.loads(line[6:]) for line in stream if line.startswith(b"data: "))
+        shown = entries_in(stream)
         assert next(shown) == hidden
         assert next(shown) == node.pool()[2]
 

@@ -234,7 +234,7 @@ def test_a_pool_without_either_manifest_is_refilled_and_keeps_the_outbox(pair, w
     for node in hub.start(), home.start():
         node.wait_holds(payments)
     hub.wait_holds(home.wait_ready().accept([wallet.pay()]))
-    assert home.request("GET", "/v1/pool?after=50").body["code"] == "unknown-cursor"
+    assert home.request("GET", f"/v1/pool?{home.after(50)}").body["code"] == "unknown-cursor"
 
 
 @pytest.mark.parametrize("name", [FIRST_OUTBOX, FIRST_SEGMENT])

@@ -10,7 +10,7 @@ from threading import Event, Thread
 
 import pytest
 
-from nodes import wait_for
+from nodes import larkspur, wait_for
 from payments import Wallet, ids, tx_id
 from raw_peer import plant
 from test_clock_jumps import WallClock, expiry, offer_again
@@ -163,7 +163,7 @@ def test_a_reader_notices_a_wiped_or_restored_pool_but_not_a_restart(lone, walle
     late = resume(early).body
     assert [entry["seq"] for entry in late["entries"]] == [3, 4]
     with stream(lone, "?epoch=") as entries:
-        assert next(entries)["epoch"] == late["epoch"]
+        assert next(entries)["seq"] == 1
     lone.kill()
     lone.start()
     assert resume(late).body["entries"] == []
@@ -193,3 +193,11 @@ def test_a_reader_notices_a_new_pool_though_its_first_start_could_not_save_its_e
     lone.stop()
     (lone.data / "epochs.new").rmdir()
     assert lone.start().request("GET", f"/v1/pool?after={page['next_after']}&epoch={page['epoch']}").status == 409
+
+
+def test_a_node_that_can_neither_replace_nor_remove_its_old_epochs_serves_no_reader(lone):
+    lone.stop()
+    (lone.data / "epochs").unlink()
+    (lone.data / "epochs").mkdir()
+    result = larkspur("node", "--network", "test", "--data", lone.data, "--api", "127.0.0.1:0")
+    assert result.returncode == 1 and "neither replace nor remove" in result.stderr

@@ -4,6 +4,7 @@ import itertools
 import json
 import time
 from contextlib import contextmanager
+from unittest.mock import ANY
 
 import pytest
 
@@ -20,7 +21,7 @@ def stream(node, query="", headers=None):
         for line in response:
             if line.startswith(b"id: "):
                 entry = json.loads(response.readline().removeprefix(b"data: "))
-                assert line[4:].decode().strip() == "-".join(str(entry[it]) for it in ("epoch", "seq") if it in entry)
+                assert line[4:].decode().strip() == f"{entry.pop('epoch')}-{entry['seq']}"
                 yield entry
 
     with node.connection() as connection:
@@ -42,11 +43,11 @@ def test_pages_list_deliveries_in_order_from_one(lone, wallet):
     assert [(entry["seq"], entry["id"], entry["hex"]) for entry in entries] == expected
     assert all(started - 1 <= entry["at_ms"] <= time.time() * 1000 for entry in entries)
 
-    assert lone.get("/v1/pool?after=10&limit=130") == {"entries": entries[10:140], "next_after": 140}
+    assert lone.get(f"/v1/pool?{lone.after(10)}&limit=130") == {"entries": entries[10:140], "next_after": 140, "epoch": ANY}
     assert lone.get("/v1/pool?limit=1&hex=false")["entries"][0].keys() == entries[0].keys() - {"hex"}
     assert lone.get("/v1/pool?limit=1&hex=false&terms=false")["entries"][0].keys() == {"seq", "id", "at_ms"}
     for after in 200, 2**64 - 1:
-        assert lone.get(f"/v1/pool?after={after}")["entries"] == []
+        assert lone.get(f"/v1/pool?{lone.after(after)}")["entries"] == []
 
 
 def test_a_page_has_whatever_was_delivered_a_tenth_of_a_second_before_it(lone, wallet):
@@ -62,7 +63,7 @@ def test_the_payee_filter_fills_a_page_however_far_apart_the_matches_are(lone, w
     payments = [wallet.pay(payee=SHOP if index % 300 == 299 else bytes(32)) for index in range(1000)]
     plant(lone, payments)
     assert [entry["seq"] for entry in lone.get(f"/v1/pool?payee={SHOP.hex()}&limit=2")["entries"]] == [300, 600]
-    with stream(lone, f"?payee={SHOP.hex()}&after=300") as events:
+    with stream(lone, f"?payee={SHOP.hex()}&{lone.after(300)}") as events:
         assert [entry["seq"] for entry in take(events, 2)] == [600, 900]
 
 
@@ -78,7 +79,7 @@ def test_the_stream_is_live_and_resumes_from_the_last_event_id(pair, wallet):
         home.accept(wallet.pay_many(5))
         live = take(events, 5)
     assert live == hub.pool()
-    with stream(hub, "?after=1", {"Last-Event-ID": "3"}) as events:
+    with stream(hub, f"?{hub.after(1)}", {"Last-Event-ID": "3"}) as events:
         assert take(events, 2) == live[3:]
 
 
@@ -105,3 +106,10 @@ def test_stuck_readers_cost_little_and_hold_up_nobody_and_a_page_has_ten_thousan
     lone.accept([wallet.pay()])
     if not lone.is_sanitized():
         assert lone.private_mib() - before < 10
+
+
+@pytest.mark.parametrize("query, headers", [
+    ("after=1", {}), ("after=1&epoch=", {}), ("", {"Accept": "text/event-stream", "Last-Event-ID": "1"})])
+def test_a_reader_that_goes_on_must_name_its_log(lone, query, headers):
+    answer = lone.request("GET", f"/v1/pool?{query}", headers=headers)
+    assert (answer.status, answer.body["code"], answer.body["field"]) == (400, "bad-request", "epoch")

@@ -277,7 +277,7 @@ def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_a
     segments = [FIRST_SEGMENT, FIRST_SEGMENT.replace("pool-", "pool-spare-")]
     for lost in segments, ["pool-manifest", "pool-spare-manifest"]:
         epoch = home.get("/v1/pool?epoch=")["epoch"]
-        stale += [f"after={entry['seq']}{more}" for entry in home.pool() for more in ("", f"&epoch={epoch}")]
+        stale += [f"after={entry['seq']}&epoch={epoch}" for entry in home.pool()]
         home.stop()
         for name in lost:
             cut_short(home.data / name)

@@ -6,7 +6,7 @@ import pytest
 
 from nodes import wait_for
 from payments import Wallet, ids, tx_id
-from raw_peer import plant
+from raw_peer import RawPeer, plant
 from test_clock_jumps import WallClock, outlast_probation
 from test_send_proxy import acknowledge_unsent
 
@@ -151,6 +151,36 @@ def test_a_dropped_payment_spreads_again_with_its_payers_funds_and_is_not_delive
     for _ in range(2):
         assert hub.status()["pool"]["transactions"] == 1
         assert [change["id"] for change in hub.get("/v1/pool/changes")["changes"]] == [tx_id(payment)]
-        assert hub.get(f"/v1/pool?after={delivered}").items() >= {"entries": [], "left_out": 1}.items()
+        assert hub.get(f"/v1/pool?{hub.after(delivered)}").items() >= {"entries": [], "left_out": 1}.items()
         hub.kill()
         hub.start()
+
+
+def test_after_a_vast_flood_a_new_log_has_what_the_old_one_must_leave_out(network, wallet):
+    """The disk notes 65,536 dropped ids. After a restart, any other spend between a payer's dropped ones may be one."""
+    node, heights = network.public(flags=["--ledger", "chain", "--pool-mb", 0.5]), itertools.count(1)
+
+    def set_aside(payer, payments):
+        node.take_block(next(heights), accounts=[payer.account(10**9)])
+        plant(node, payments)
+        node.take_block(next(heights), accounts=[payer.account(0)])
+
+    for _ in range(45):
+        set_aside(stranger := Wallet(), stranger.pay_many(1500, size=163))
+    first, between, last = wallet.pay_many(3)
+    set_aside(wallet, [first, last])
+    for _ in range(3):
+        flood(node, heights)
+        set_aside(stranger := Wallet(), stranger.pay_many(300, size=1024))
+    wait_for(lambda: node.state(last) is None, "them to be dropped")
+    before = node.after(1)
+    node.stop()
+    assert node.start().request("GET", f"/v1/pool?{before}").body["code"] == "unknown-cursor"
+
+    node.take_block(next(heights), accounts=[wallet.account(10**9)])
+    with (peer := RawPeer(node)).socket:
+        peer.fluff([between])
+        page = wait_for(lambda: "left_out" in (read := node.get("/v1/pool")) and read, "it to be left out")
+    answer = node.request("GET", f"/v1/pool?after={page['next_after']}&epoch={page['epoch']}")
+    assert (page["entries"], answer.body["code"]) == ([], "unknown-cursor")
+    assert node.pool_ids() == ids([between])

@@ -232,4 +232,4 @@ def test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing
     later.accept(dropped[1:10])
     wait_for(lambda: len(later.pool()) >= 10, "the repeats to be fluffed")
     shop.wait_holds(later.accept([marker]))
-    assert [entry["id"] for entry in shop.get(f"/v1/pool?after={delivered}")["entries"]] == [tx_id(sale), tx_id(marker)]
+    assert [entry["id"] for entry in shop.get(f"/v1/pool?{shop.after(delivered)}")["entries"]] == [tx_id(sale), tx_id(marker)]

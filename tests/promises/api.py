@@ -39,7 +39,7 @@ async def _read_chunks(reader):
 class Api:
     def __init__(self, address):
         self.port = int(address.rsplit(":", 1)[1])
-        self._idle = []
+        self._idle, self._epoch = [], None
 
     def close(self):
         while self._idle:
@@ -89,8 +89,13 @@ class Api:
     async def transaction(self, tx):
         return await self.get(f"/v1/transactions/{tx}")
 
+    async def pool(self, query=""):
+        """The path for that query in this run's log. A reader here judges for itself whether that is the same."""
+        self._epoch = self._epoch or (await self.get("/v1/pool?limit=1&epoch=")).json["epoch"]
+        return f"/v1/pool?epoch={self._epoch}&{query}"
+
     async def page(self, query=""):
-        return (await self.get(f"/v1/pool?{query}")).json["entries"]
+        return (await self.get(await self.pool(query))).json["entries"]
 
     async def ids(self):
         return [entry["id"] for entry in await self.page("limit=10000&hex=false")]
@@ -104,9 +109,9 @@ class Api:
 
     async def stream(self, query="", last_event=None):
         """Yields each entry of the pool, after its event's id."""
-        async with contextlib.aclosing(self.follow(f"/v1/pool?{query}", last_event)) as events:
+        async with contextlib.aclosing(self.follow(await self.pool(query), last_event)) as events:
             async for event, entry in events:
-                yield int(event), entry
+                yield int(event.removeprefix(f"{entry.pop('epoch')}-")), entry
 
     async def follow(self, path, last_event=None):
         """Yields the id and the data of each server-sent event."""

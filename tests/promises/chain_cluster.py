@@ -173,7 +173,7 @@ class ChainCluster(Cluster):
 
     async def _ask_page(self, name, api, what):
         after = max(0, self.latest_seq[name] - int(200 * 50 ** self.random.random()))
-        path = f"/v1/pool?hex=false&limit=200&after={after}"
+        path = await api.pool(f"hex=false&limit=200&after={after}")
         if what == "open":
             await self._look(name, api, what, path, lambda page: [entry["id"] for entry in page["entries"]])
         else:
@@ -297,7 +297,7 @@ class ChainCluster(Cluster):
     @staticmethod
     async def _all_pages(api, query):
         entries, after = [], 0
-        while (page := (await api.get(f"/v1/pool?hex=false&after={after}&{query}")).json)["next_after"] != after:
+        while (page := (await api.get(await api.pool(f"hex=false&after={after}&{query}"))).json)["next_after"] != after:
             entries, after = entries + page["entries"], page["next_after"]
         return entries
 

@@ -207,7 +207,8 @@ async def test_the_pool_pages_filters_and_resumes(bench, wallet):
     entries = await hub.api.page("limit=10000")
     assert [entry["seq"] for entry in entries] == list(range(1, 31))
     assert {entry["id"]: entry["hex"] for entry in entries} == {id_of(raw): raw.hex() for raw in payments}
-    assert (await hub.api.get("/v1/pool?after=5&limit=7")).json == {"entries": entries[5:12], "next_after": 12}
+    page = (await hub.api.get(await hub.api.pool("after=5&limit=7"))).json
+    assert page.pop("epoch") and page == {"entries": entries[5:12], "next_after": 12}
     assert await hub.api.page("after=30") == []
     assert await hub.api.page("limit=999999") == entries
     assert set((await hub.api.page("hex=false"))[0]) == {"seq", "id", "at_ms", *TERMS}

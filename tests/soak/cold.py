@@ -199,7 +199,7 @@ class Run:
                     await self.ask(node, self.txs[self.draw.choice(node.listed)], "listed")
 
     async def read_pool(self, node):
-        page = await node.get(f"/v1/pool?after={node.after}&limit=10000&settled=true&hex=false&terms=false")
+        page = await node.get(f"{await node.path_after(node.after)}&limit=10000&settled=true&hex=false&terms=false")
         for entry in page.get("entries", ()):
             self.expect(entry["id"] not in node.seqs, "listed once", node, entry)
             node.seqs[entry["id"]] = entry["seq"]

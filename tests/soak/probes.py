@@ -112,7 +112,7 @@ async def damage(draw):
         known = [(await node.call(f"/v1/transactions/{tx.id}"))[0] == 200 for tx in own]
         await node.submit(*txs, *own)
         after, seqs = await stream(node), {id: seq for seq, id in before.items()}
-        told = {(await node.call(f"/v1/pool?after={seq}"))[0] for seq in (min(before), max(before))} == {409}
+        told = {(await node.call(await node.path_after(seq)))[0] for seq in (min(before), max(before))} == {409}
         if any(before.get(seq, id) != id or (seqs.get(id, seq) != seq and not told) for seq, id in after.items()):
             flag("O4", f"a seq changed its meaning: {case}")
         if any(events.get(e["cursor"], said := (e["type"], e.get("id"))) != said for e in await node.events(shop)):

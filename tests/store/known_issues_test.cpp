@@ -48,16 +48,6 @@ TEST(KnownIssue, AStartReadsNoOwnPaymentThatHasExpired) {
                           "bytes_read");
 }
 
-TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
-  DroppedIds dropped(/*most_set_aside=*/0);
-  DroppedIdNotes notes;
-  for (std::uint64_t serial = 1; serial <= DroppedIds::kLeastLimit + 1000; ++serial)
-    dropped.add(make({serial}).header(), notes);
-  DroppedIds after_restart(0);
-  after_restart.recover(notes, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
-}
-
 // The snapshot is of another branch, on which nothing has spent the payment's nonce.
 TEST(KnownIssue, AnUpgradeTakesBackWhatAMissedForkHadConfirmed) {
   FragileFolder folder;

@@ -72,7 +72,8 @@ void LocalChain::read_stream(Duration now) {
   if (reading_ || port == 0 || now < read_at_) return;
   reading_ = true;
   read_at_ = now + kReadPoolsEvery;
-  client_.get(port, fmt::format("/v1/pool?after={}&limit={}&hex=false", cursor_, kPoolPageSize),
+  client_.get(port,
+              fmt::format("/v1/pool?after={}&epoch={}&limit={}&hex=false", cursor_, epoch_, kPoolPageSize),
               [this, followed](std::optional<ApiClient::Reply> reply) {
                 if (followed != followed_) return;
                 reading_ = false;
@@ -81,7 +82,12 @@ void LocalChain::read_stream(Duration now) {
 }
 
 void LocalChain::take_page(const ApiClient::Reply& reply) try {
+  if (reply.status == 409) {  // the node has begun a new log
+    cursor_ = 0;
+    return;
+  }
   const boost::json::value page = boost::json::parse(reply.body);
+  epoch_ = page.at("epoch").as_string();
   const boost::json::array& entries = page.at("entries").as_array();
   for (const boost::json::value& entry : entries) {
     const TxId id = TxId::parse(entry.at("id").as_string()).value();

@@ -51,6 +51,7 @@ class LocalChain {
 
   std::pair<NodeIndex, Duration> followed_{kNoNode, kForever};  // and since when it has been in touch
   std::uint64_t cursor_ = 0;
+  std::string epoch_;
   Duration read_at_{};
   bool reading_ = false;
   std::map<std::size_t, std::size_t> steps_read_;  // by machine

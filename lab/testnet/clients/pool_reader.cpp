@@ -48,6 +48,7 @@ void PoolReader::killed(bool wiped) {
   port_ = 0;
   stopped_at_ = shared_.stopwatch.now();
   ++life_;
+  epoch_.clear();
   wiped ? history_.wiped() : history_.restarted();
 }
 
@@ -55,7 +56,7 @@ void PoolReader::hurry() {
   asio::post(client_.loop(), [this] {
     const std::lock_guard lock(mutex_);
     if (port_ != 0 && !reading_) read_page();
-    if (port_ != 0 && live_ && !following_) follow();
+    if (port_ != 0 && live_ && !following_ && !epoch_.empty()) follow();
   });
 }
 
@@ -102,13 +103,22 @@ std::pair<PoolHistory::Entry, TxId> PoolReader::parse(const json::value& entry) 
 void PoolReader::read_page() {
   reading_ = true;
   client_.get(port_,
-              fmt::format("/v1/pool?after={}&limit={}&hex=false&terms=false&settled=true", history_.cursor(),
-                          kPageSize),
+              epoch_.empty()
+                  ? "/v1/pool?limit=1&epoch="
+                  : fmt::format("/v1/pool?after={}&epoch={}&limit={}&hex=false&terms=false&settled=true",
+                                history_.cursor(), epoch_, kPageSize),
               [this, life = life_, asked = shared_.stopwatch.now()](std::optional<ApiClient::Reply> reply) {
                 const std::lock_guard lock(mutex_);
                 reading_ = false;
-                if (reply && life == life_) take_page(*reply, asked);
+                if (reply && life == life_) epoch_.empty() ? take_epoch(*reply) : take_page(*reply, asked);
               });
+}
+
+void PoolReader::take_epoch(const ApiClient::Reply& reply) try {
+  epoch_ = json::parse(reply.body).at("epoch").as_string();
+  hurry();
+} catch (const std::exception&) {
+  complaint_ = fmt::format("answered GET /v1/pool with {} {:.200}", reply.status, reply.body);
 }
 
 void PoolReader::take_page(const ApiClient::Reply& reply, Duration asked) {
@@ -139,7 +149,9 @@ void PoolReader::take_page(const ApiClient::Reply& reply, Duration asked) {
 void PoolReader::follow() {
   following_ = true;
   client_.follow(
-      port_, fmt::format("/v1/pool?after={}&hex=false&terms=false&settled=true", history_.last_seq()),
+      port_,
+      fmt::format("/v1/pool?after={}&epoch={}&hex=false&terms=false&settled=true", history_.last_seq(),
+                  epoch_),
       [this, life = life_](std::string_view data) {
         const std::lock_guard lock(mutex_);
         if (life == life_) take_event(data);

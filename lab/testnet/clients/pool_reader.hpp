@@ -53,6 +53,7 @@ class PoolReader {
  private:
   void take_turn();
   void read_page();
+  void take_epoch(const ApiClient::Reply& reply);
   void take_page(const ApiClient::Reply& reply, Duration asked);
   void follow();
   void take_event(std::string_view data);
@@ -73,6 +74,8 @@ class PoolReader {
   std::uint32_t life_ = 0;                 // answers from a node that has since been killed are dropped
   Duration stopped_at_ = Duration::min();  // when it was last paused or killed
   std::map<std::pair<std::uint64_t, Duration>, Duration> first_seen_;  // by `seq` and claim
+  // It is asked for anew after each start, since `history_` itself judges whether the log is the same.
+  std::string epoch_;
   bool reading_ = false, following_ = false;
 };
 

@@ -5,19 +5,30 @@
 
 namespace larkspur {
 
-void PoolEpochs::begin(const std::filesystem::path& folder, Position end) {
-  const std::filesystem::path path = folder / "epochs";
-  Bytes bytes = CacheFile::read(path, kMost * sizeof(Epoch)).value_or(Bytes());
-  epochs_.resize(bytes.size() / sizeof(Epoch));
+bool PoolEpochs::begin(const std::filesystem::path& folder, Position end, bool is_new_log) {
+  path_ = folder / "epochs";
+  const Bytes bytes = CacheFile::read(path_, kMost * sizeof(Epoch)).value_or(Bytes());
+  epochs_.resize(is_new_log ? 0 : bytes.size() / sizeof(Epoch));
   for (std::size_t index = 0; index < epochs_.size(); ++index)
     epochs_[index] =
         std::bit_cast<Epoch>(load<std::array<std::uint8_t, sizeof(Epoch)>>(bytes, index * sizeof(Epoch)));
+  return add_epoch(end);
+}
+
+void PoolEpochs::begin_log(Position end) {
+  epochs_.clear();
+  add_epoch(end);
+}
+
+bool PoolEpochs::add_epoch(Position end) {
+  const Position inherited = epochs_.empty() ? end : std::min(end, epochs_.front().first);
   if (epochs_.size() == kMost) epochs_.erase(epochs_.begin());
   epochs_.push_back({load<decltype(Epoch::name)>(fresh_seed(), 0), end});
+  epochs_.front().first = inherited;
 
-  bytes.resize(epochs_.size() * sizeof(Epoch));
+  Bytes bytes(epochs_.size() * sizeof(Epoch));
   std::memcpy(bytes.data(), epochs_.data(), bytes.size());
-  if (!CacheFile::replace_or_remove(path, bytes)) epochs_ = {epochs_.back()};
+  return path_.empty() || CacheFile::replace_or_remove(path_, bytes);
 }
 
 std::string PoolEpochs::current() const { return to_hex(epochs_.back().name); }

@@ -6,6 +6,10 @@
 // An entry that only one clock calls expired may come back, and a reader that had passed it would never know.
 // So a stream shows it, as `expired`. So does a page if the chain gives its time, which soon ends the doubt.
 // Without that, the doubt lasts 70 minutes after any long stop, so a page leaves it out and says so.
+//
+// An entry that was dropped and has come again is left out. After a vast flood the pool can't tell which
+// those are, and leaves out too many. A new log then begins, which has them all. That happens at most once a
+// minute, so a cheat can't keep readers from reaching the end.
 #pragma once
 
 #include "node/api/feed.hpp"
@@ -21,16 +25,21 @@ class PoolFeed {
  public:
   PoolFeed(Store& store, const Relay& relay) : store_(store), relay_(relay) {}
 
-  PoolEpochs& epochs() { return epochs_; }
+  // Call it once, before any reader comes. If it fails, the node must not serve readers.
+  [[nodiscard]] bool name_log(const std::filesystem::path& folder);
   // The response must outlive neither this nor `readers`.
   HttpResponse answer(const HttpRequest& request, FeedReaders& readers);
 
  private:
   class Reader;
 
+  void renew_log_if_due();
+
   Store& store_;
   const Relay& relay_;
   PoolEpochs epochs_;
+  bool hides_new_entries_ = false;  // perhaps: some were left out while the pool could not tell
+  Time renews_at_ = kLongAgo;
   std::size_t streams_ = 0;
 };
 

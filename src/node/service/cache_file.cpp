@@ -50,7 +50,7 @@ bool CacheFile::replace_or_remove(const std::filesystem::path& path, const Bytes
   const int error = replace_file(path, bytes);
   if (error == 0) return true;
   warn_unsaved(path, error);
-  return ::unlink(path.c_str()) == 0 && sync_folder_of(path) == 0;
+  return ::unlink(path.c_str()) == 0 ? sync_folder_of(path) == 0 : errno == ENOENT;
 }
 
 CacheFile::~CacheFile() {

@@ -66,6 +66,8 @@ class DroppedIds {
       count_ -= by_expiry_.begin()->second.size();
   }
 
+  // Through this expiry it can only say "maybe".
+  Minute unknown_through() const { return unknown_through_; }
   bool may_have(const Header& header) const {
     const auto found = by_expiry_.find(header.expiry);
     return header.expiry <= unknown_through_ ||

@@ -120,6 +120,7 @@ class DurablePool final : public Pool {
   bool may_have_dropped(const Header& header) const override {
     return Pool::may_have_dropped(header) && dropped_ids_.may_have(header);
   }
+  bool has_forgotten_drops() const { return dropped_ids_.unknown_through() > log_.expired_through(); }
   std::uint64_t seq_base() const { return log_.seq_base(); }
 
   void confirmed_after_drop(const Transaction& transaction) override {

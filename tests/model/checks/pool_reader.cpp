@@ -15,8 +15,10 @@ void PoolReader::check(TestedNode& node) {
   const Duration asked_at = true_date();
   const Answer all = node.get("/v1/pool", kEverything);
   const Answer open = node.get("/v1/pool");
-  const Answer page = node.get("/v1/pool", fmt::format("{}&after={}", kEverything, pages_.after));
-  const Answer stream = node.stream("/v1/pool", fmt::format("{}&after={}", kEverything, stream_.after));
+  // The model's disk is not that of the epochs' file, so it judges the cursors itself.
+  const std::string named = fmt::format("{}&epoch={}", kEverything, std::string(16, '0'));
+  const Answer page = node.get("/v1/pool", fmt::format("{}&after={}", named, pages_.after));
+  const Answer stream = node.stream("/v1/pool", fmt::format("{}&after={}", named, stream_.after));
   if (all.status != 200 || open.status != 200 || page.status != 200 || stream.status != 200)
     return model_.transcript.wrong("pool: a reader is refused");
 

@@ -60,14 +60,13 @@ class Readers:
         self.cursors[key] = page["next_after"]
 
     async def read_pool(self):
-        epoch = "" if self.node.old else f"&epoch={self.epoch}"
-        page = await self.get(f"/v1/pool?after={self.after}&limit=10000&settled=true&{BRIEF}{epoch}")
+        page = await self.get(f"/v1/pool?after={self.after}&limit=10000&settled=true&{BRIEF}&epoch={self.epoch}")
         self.r.entries += [(now(), entry["seq"], entry["id"], entry["at_ms"] / 1000) for entry in page["entries"]]
-        self.after, self.epoch = page["next_after"], page.get("epoch", "")
+        self.after, self.epoch = page["next_after"], page["epoch"]
 
     async def list_pool(self):
         asked, ids, after = now(), set(), 0
-        while (page := await self.get(f"/v1/pool?after={after}&limit=10000&{BRIEF}"))["entries"]:
+        while (page := await self.get(f"{await self.node.path_after(after)}&limit=10000&{BRIEF}"))["entries"]:
             ids |= {entry["id"] for entry in page["entries"] if entry.get("state") != "expired"}
             after = page["next_after"]
         self.r.lists.append((asked, now(), ids))
