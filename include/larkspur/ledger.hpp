@@ -34,6 +34,9 @@ struct Block {
   // It lists every id that was confirmed since the block that it builds on. The ledger sets this.
   bool complete = true;
   std::uint64_t part = 0;  // its number among its snapshot's parts, from 1, if the chain gives one
+  // The bodies of `confirmed`. The pool takes those that it lacks, already settled.
+  std::vector<RawTx> transactions{};
+  std::vector<RawTx> failed{};  // they used their conflict keys and paid nobody, so they are replaced
 };
 
 // What a reorganisation undoes: the chain has dropped every block above `height`.

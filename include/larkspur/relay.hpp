@@ -121,6 +121,8 @@ class Relay final : public Endpoint {
   bool witnessed(const TxId& id) const;
   // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
   bool lapsed(const TxId& id) const;
+  // Whether the ledger is below the height that most outbound peers had 10 s ago, and still have.
+  bool ledger_trails_peers() const;
   // As `Ledger::confirmed` says.
   bool confirmed(const TxId& id) const;
   // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has

@@ -94,7 +94,7 @@ class Node {
               relay_.hear_time(read_clocks(), time, fresh, newest);
               relay_changed();
             },
-            config.settings.dated_blocks),
+            config.settings.dated_blocks, config.settings.chain_ledger),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
         undone_(io, config.data, store),
         api_{program,

@@ -8,6 +8,7 @@
 #include "store/ledger/durable_ledger.hpp"
 #include "store/ledger/lost_ledger.hpp"
 #include "store/ledger/missed_queue.hpp"
+#include "store/ledger/old_steps.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/records/outbox.hpp"
 #include "store/repairs.hpp"
@@ -128,6 +129,14 @@ struct Store::Parts final : store::PoolListener {
   store::UnsavedGaps gaps;
   store::DurableLedger ledger;
   store::LostLedger lost_ledger{*folder, ledger, wall_ms()};
+  store::OldSteps steps{*folder,
+                        ledger,
+                        {[this](std::uint64_t after, Block block) {
+                           if (events.follows_any()) ledger.stop_being_new();
+                           after == ledger.height() ? ledger.save(std::move(block))
+                                                    : ledger.reorganise(after, std::move(block));
+                         },
+                         [this](std::uint64_t height) { events.announce_reset(height); }, wake}};
   // Until the relay has reviewed the next block. What is set aside meanwhile may be funded on both branches.
   std::optional<std::uint64_t> rolled_back_to;
   Position reported_synced = pool.synced();
@@ -214,7 +223,8 @@ std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
 
 void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_routes(std::move(routes)); }
 
-bool Store::ledger_busy() const { return parts_->ledger.busy(); }
+StepTaker& Store::steps() { return parts_->steps; }
+bool Store::ledger_busy() const { return parts_->ledger.busy() || parts_->steps.busy(); }
 store::Placement Store::place_block(const Block& block) {
   using enum store::Placement::Kind;
   if (parts_->lost_ledger.may_build_on_it(block)) return {kUnknownParent};
@@ -255,6 +265,7 @@ StoreNews Store::poll(bool reviewing) {
   if (!reviewing && !parts.settlements.undoing() && parts.ledger.height() > parts.rolled_back_to)
     parts.rolled_back_to.reset();
   if (!parts.rolled_back_to) parts.pool.limit_set_aside();
+  if (!reviewing) parts.steps.advance();
   StoreNews news{.undone = parts.ledger.take_undone(!reviewing && !sweeping && !parts.settlements.undoing()),
                  .taken = parts.ledger.take_piece()};
   if (news.undone) parts.missed.forget_above(news.undone->height);
@@ -283,7 +294,7 @@ StoreNews Store::poll(bool reviewing) {
 store::ShopEvents& Store::events() { return parts_->events; }
 
 void Store::update_events(const std::function<bool(const TxId&)>& covered) {
-  if (parts_->ledger.busy()) return;
+  if (ledger_busy()) return;
   parts_->events.update(covered);
   parts_->gaps.logged_in(parts_->events.log());
 }
@@ -298,6 +309,13 @@ Page Store::page(const PageQuery& query) const { return parts_->pool.page(query)
 
 std::optional<Position> Store::seems_expired(const TxId& id) const {
   return parts_->pool.seems_expired(id.fingerprint());
+}
+
+bool Store::is_final(const TxId& id, const TxHistory& history) const {
+  const auto record = parts_->records.find(id.fingerprint());
+  std::uint64_t settled_by = history.height != 0 ? history.height : record ? record->settlement.height : 0;
+  if (settled_by == 0) settled_by = parts_->ledger.height();
+  return is_settled(history.fate) && settled_by <= parts_->ledger.chain_head().final_height;
 }
 
 TxHistory Store::history(const TxId& id) const {

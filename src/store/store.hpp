@@ -16,6 +16,7 @@
 #include "larkspur/chain.hpp"
 #include "larkspur/relay.hpp"
 #include "store/ledger/recent_blocks.hpp"
+#include "store/ledger/step.hpp"
 #include "store/pool/pool_log.hpp"
 #include "store/pool/pool_page.hpp"
 
@@ -139,6 +140,7 @@ class Store {
   // Peers have shown that they hold this own payment: `Relay::witnessed`.
   void witness(const TxId& id);
 
+  StepTaker& steps();
   // Whether the ledger has yet to take the whole of a block. If so, don't call the next five.
   bool ledger_busy() const;
   // If the disk has no room for it, the ledger deletes what it can for the next try.
@@ -184,6 +186,8 @@ class Store {
   // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever
   // a stem.
   TxHistory history(const TxId& id) const;
+  // Whether a final block has settled it. `history` is what the call above gave.
+  bool is_final(const TxId& id, const TxHistory& history) const;
   // An entry of the pool that only a clock in doubt hides. `detach` reads those too.
   std::optional<Position> seems_expired(const TxId& id) const;
 

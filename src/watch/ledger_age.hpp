@@ -19,12 +19,14 @@ class LedgerAge {
   void block_taken(Time came_at) { came_at_ = came_at; }
   // The chain has blocks that the ledger lacks.
   void behind() { came_at_.reset(); }
+  // As `Relay::ledger_trails_peers`.
+  void set_trails_peers(bool trails) { trails_peers_ = trails; }
 
   // Whether a block has come since the start, and nothing has shown newer ones.
-  bool has_newest() const { return came_at_.has_value(); }
+  bool has_newest() const { return came_at_ && !trails_peers_; }
   // Whether the newest block is within the timeout, and came no earlier than `since`.
   bool is_recent(Time now, Time since = kLongAgo) const {
-    return came_at_ && *came_at_ >= since && now - *came_at_ < timeout_;
+    return came_at_ && !trails_peers_ && *came_at_ >= since && now - *came_at_ < timeout_;
   }
   // What a wallet is told.
   Refusal as_told(Time now, const Refusal& why) const {
@@ -35,6 +37,7 @@ class LedgerAge {
  private:
   Duration timeout_;
   std::optional<Time> came_at_;
+  bool trails_peers_ = false;
 };
 
 }  // namespace larkspur

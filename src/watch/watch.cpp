@@ -16,6 +16,7 @@ bool Watch::ledger_is_current(Time now) const {
 void Watch::block_ended() { just_ended_ = std::min(just_ended_, std::exchange(half_applied_since_, kNever)); }
 
 void Watch::update(Now now) {
+  ledger_age_.set_trails_peers(relay_.ledger_trails_peers());
   if (const Time began = std::exchange(just_ended_, kNever); began < now.time) {
     applying_.erase(applying_.begin(), applying_.lower_bound(began - tuning::kLongestLifetime));
     applying_[began] = now.time;

@@ -181,7 +181,8 @@ def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_if_repl
 
 def test_with_the_chains_ledger_a_payer_must_be_funded_and_pay_for_each_byte(network, wallet):
     node = network.public(flags=CHAIN)
-    assert (node.status()["min_fee"], node.status()["chain"]) == (1, {"ledger": "chain", "height": 0, "current": False})
+    assert (node.status()["min_fee"], node.status()["chain"]) == (
+        1, {"ledger": "chain", "height": 0, "hash": "0" * 64, "final": 0, "current": False})
     assert refusal(node.submit(wallet.pay(nonce=5))) == (503, "ledger-behind")
     node.take_block(1, accounts=[wallet.account(1000, 5)])
     cheap = node.submit(wallet.pay(nonce=5, fee=299))

@@ -32,7 +32,7 @@ def test_status_and_peers_describe_the_links(network, wallet):
         "peers": {"outbound": 0, "inbound": 0},
         "pool": {"transactions": 0, "bytes": 0},
         "min_fee": 0,
-        "chain": {"ledger": "open", "height": 0},
+        "chain": {"ledger": "open", "height": 0, "hash": "0" * 64, "final": 0},
         "traffic": {"sent": 0, "received": 0},
     }
     home = network.home(hub).wait_ready()

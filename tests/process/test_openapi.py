@@ -10,10 +10,13 @@ from jsonschema import Draft202012Validator
 from nodes import OCTETS, ROOT, connect, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
+from test_steps import block as make_block
+from test_steps import head, lines
 
 DOCUMENT = json.loads((ROOT / "src/node/api/openapi.json").read_text())
 OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
 PAY, BATCH, BLOCKS = "/v1/transactions", "/v1/transactions/batch", "/v1/chain/blocks"
+STEPS, SNAPSHOT = "/v1/chain", "/v1/chain/snapshot"
 WATCH = "/v1/watches/{name}"
 LOOKUP = "/v1/transactions/lookup"
 ANY = "0" * 64
@@ -115,6 +118,20 @@ def pay_and_settle(witness, network):
         witness.ask(node, "GET", path)
 
 
+def take_steps(witness, network):
+    node, payer = network.public(flags=["--ledger", "chain"]), Wallet()
+    token = node.chain_header()
+    step = head(node, blocks=[make_block(1, payer.pay())], accounts=[payer.account(1, 1)], makers={"epoch": 1, "keys": [ANY]})
+    validate(step, resolved(DOCUMENT["components"]["schemas"]["Step"]))
+    for posted in step, step, {}:
+        witness.ask(node, "POST", STEPS, json.dumps(posted), token)
+    witness.ask(node, "POST", STEPS, b"", token | {"Content-Length": str(257 << 20)})
+    snapshot = lines(node, make_block(2), accounts=[payer.account(2, 1)])
+    for body in snapshot, snapshot, [], [b"[" * (1 << 20)] * 257:
+        witness.ask(node, "PUT", SNAPSHOT, iter(body), token)
+    witness.ask(node, "GET", STEPS, None, token)
+
+
 def watch(witness, network):
     node = network.public()
     node.take_block(1, plant(node, [Wallet().pay()]))
@@ -151,6 +168,8 @@ def exhaust(witness, network):
     witness.ask(node, "POST", PAY, unsaved := payer.pay())
     witness.ask(node, "GET", "/v1/transactions/{id}", name=tx_id(unsaved))
     witness.post_block(node, {"height": 2})
+    for method, path in ("GET", STEPS), ("POST", STEPS), ("PUT", SNAPSHOT):
+        witness.ask(node, method, path, None, node.chain_header())
     witness.ask(node, "POST", f"{WATCH}/keys", "{}")
     witness.ask(node, "DELETE", WATCH)
     for path in "/readyz", "/livez":
@@ -177,7 +196,7 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, watch, exhaust, lose_the_proxy, intrude:
+    for provoke in pay_and_settle, take_steps, watch, exhaust, lose_the_proxy, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 

@@ -12,16 +12,31 @@ constexpr std::string_view kSubmission = "/v1/transactions";
 constexpr std::string_view kBatch = "/v1/transactions/batch";
 constexpr std::string_view kLookup = "/v1/transactions/lookup";
 constexpr std::string_view kBlocks = "/v1/chain/blocks";
+constexpr std::string_view kSteps = "/v1/chain";
+constexpr std::string_view kSnapshot = "/v1/chain/snapshot";
+
+// It is for the chain's software, which has a token of its own.
+bool is_the_chains(const HttpRequest& request) { return request.path.starts_with(kSteps); }
+
+bool gives_step(const HttpRequest& request) {
+  return request.method == "PUT"
+             ? request.path == kSnapshot
+             : request.method == "POST" && (request.path == kSteps || request.path == kBlocks);
+}
 
 struct Route {
   std::string_view path;  // a star stands for a name
   std::vector<std::string_view> parameters;
-  // One of these three. `post` is a part of `Api::prepare`.
+  // `post` is a part of `Api::prepare`, and may go with one of the other two.
   HttpResponse (*get)(Api&, const HttpRequest&) = nullptr;
   PreparedRequest (*post)(Api&, const HttpRequest&) = nullptr;
   void (*get_later)(Api&, const HttpRequest&, HttpReply) = nullptr;
   std::string_view posted_by = "POST";
 
+  bool is_read() const { return get != nullptr || get_later != nullptr; }
+  std::string methods() const {
+    return post == nullptr ? "GET, HEAD" : fmt::format("{}{}", posted_by, is_read() ? ", GET, HEAD" : "");
+  }
   bool matches(std::string_view asked) const {
     const std::size_t star = path.find('*');
     if (star == std::string_view::npos || !asked.starts_with(path.substr(0, star))) return path == asked;
@@ -93,6 +108,12 @@ const std::vector<Route>& routes() {
        .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
       {.path = kLookup, .post = [](Api& api, Request request) { return api.lists.prepare_lookup(request); }},
       {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},
+      {.path = kSteps,
+       .post = [](Api& api, Request request) { return api.blocks.steps().prepare_step(request); },
+       .get_later = [](Api& api, Request, HttpReply reply) { api.blocks.steps().read(std::move(reply)); }},
+      {.path = kSnapshot,
+       .post = [](Api& api, Request request) { return api.blocks.steps().prepare_snapshot(request); },
+       .posted_by = "PUT"},
       {.path = "/v1/transactions/*", .get = one_transaction},
       {.path = "/v1/accounts/*", .parameters = {"payment"}, .get_later = account_state},
       {.path = "/v1/pool",
@@ -138,8 +159,8 @@ PreparedRequest route(Api& api, const HttpRequest& request) {
     return tl::unexpected(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
   if (found == nullptr) return tl::unexpected(nothing_here());
   const bool reads = request.method == "GET" || request.method == "HEAD";
-  if (found->post ? request.method != found->posted_by : !reads)
-    return tl::unexpected(list_methods(request, found->post ? found->posted_by : "GET, HEAD"));
+  if (reads ? !found->is_read() : found->post == nullptr || request.method != found->posted_by)
+    return tl::unexpected(list_methods(request, found->methods()));
   if (const auto problem = unusable_parameter(request, found->parameters))
     return tl::unexpected(problem->response());
   if (const std::string& run = api.submissions.run(); request.parameter("run").value_or(run) != run)
@@ -148,7 +169,7 @@ PreparedRequest route(Api& api, const HttpRequest& request) {
         {{"field", "run"}, {"run", run}}));
   if (reads && !request.body.empty())
     return tl::unexpected(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
-  if (found->post) return found->post(api, request);
+  if (!reads) return found->post(api, request);
   return [&api, &chosen = *found](const HttpRequest& same, HttpReply reply) {
     chosen.get ? reply(chosen.get(api, same)) : chosen.get_later(api, same, std::move(reply));
   };
@@ -168,7 +189,7 @@ void warn_of_proxy(const Token& token) {
 }  // namespace
 
 std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
-  if (request.path == kBlocks) return check_access(request, chain_token);
+  if (is_the_chains(request)) return check_access(request, chain_token);
   auto refused = check_access(request, token, health.config.allowed_origins);
   if (refused && refused->status == 401 && is_probe(request)) refused.reset();
   return refused;
@@ -176,30 +197,31 @@ std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
 
 BodyAllowance Api::allow_body(const HttpRequest& head) const {
   const bool is_watch = head.path.starts_with(Watches::kPath);
-  if (head.path != kBlocks && head.path != kBatch && head.path != kLookup && !is_watch) return BodyLimits{};
+  if (!gives_step(head) && head.path != kBatch && head.path != kLookup && !is_watch) return BodyLimits{};
   if (auto refused = refusal(head)) return tl::unexpected(std::move(*refused));
   if (is_watch) return Watches::kBodies;
-  if (head.path == kBlocks) return BodyLimits{BlockIntake::kLargestBody, BlockIntake::kAllBodies};
+  if (head.path == kSnapshot) return BodyLimits{.streams = true};
+  if (gives_step(head)) return BodyLimits{ChainIntake::kLargestStep, ChainIntake::kAllBodies};
   if (head.path == kLookup) return BodyLists::kLookupBodies;
   return BodyLimits{Batches::largest_body(store.chain()), Batches::kAllBodies};
 }
 
 std::string Api::headers_for(const HttpRequest& head) const {
-  return head.path != kBlocks && is_from(head, health.config.allowed_origins) ? readable_by(head.origin) : "";
+  return !is_the_chains(head) && is_from(head, health.config.allowed_origins) ? readable_by(head.origin) : "";
 }
 
 PreparedRequest Api::prepare(const HttpRequest& request) {
   if (request.method == "OPTIONS" && !headers_for(request).empty()) return tl::unexpected(preflight_answer());
   if (auto refused = refusal(request)) return tl::unexpected(std::move(*refused));
   // Only on a test network. A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
-  if (request.is_http_1_0 && token && request.path != kBlocks && !is_probe(request) &&
+  if (request.is_http_1_0 && token && !is_the_chains(request) && !is_probe(request) &&
       !bears(request, *token) && !std::exchange(suspects_proxy, true))
     warn_of_proxy(*token);
   return route(*this, request);
 }
 
 std::function<void()> Api::after_unhandled(const HttpRequest& head) const {
-  if (head.path != kBlocks || head.method != "POST" || refusal(head)) return {};
+  if (!gives_step(head) || refusal(head)) return {};
   return [&intake = blocks] { intake.post_missed(); };
 }
 

@@ -77,7 +77,7 @@ PreparedRequest BlockIntake::prepare(const HttpRequest& request) {
 }
 
 void BlockIntake::post_missed() {
-  watch_.ledger_behind();
+  steps_.step_missed();
   for (Post& earlier : posts_) earlier.is_outdated = true;
 }
 
@@ -164,6 +164,10 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
 }
 
 void BlockIntake::store_changed() {
+  steps_.store_changed();
+  if (!watch_.half_applied()) {
+    for (const auto& read : std::exchange(readers_, {})) read();
+  }
   if (!saving_ || store_.ledger_busy()) return;
   if (reset_) {
     if (store_.events().log().is_synced(reset_->gap_ends))
@@ -197,6 +201,7 @@ void BlockIntake::finish(HttpResponse response) {
 }
 
 void BlockIntake::stop() {
+  steps_.stop();
   for (Post& post : posts_) {
     std::exchange(post.reply, [](const HttpResponse&) {})(
         HttpResponse::problem(503, "queue-full", "The node is stopping. Send the block again."));
@@ -205,6 +210,7 @@ void BlockIntake::stop() {
 
 void BlockIntake::disk_failed() {
   disk_failed_ = true;
+  steps_.disk_failed();
   watch_.ledger_behind();
   saving_.reset();
   for (const auto& read : std::exchange(readers_, {})) read();

@@ -27,6 +27,7 @@
 #include <thread>
 
 #include "node/api/block_json.hpp"
+#include "node/api/chain_intake.hpp"
 #include "node/http/http.hpp"
 #include "store/disk/log_writer.hpp"
 #include "store/store.hpp"
@@ -51,13 +52,16 @@ class BlockIntake {
 
   BlockIntake(
       boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch,
-      HearTime hear_time = [](auto, bool, bool) {}, bool needs_time = false)
+      HearTime hear_time = [](auto, bool, bool) {}, bool needs_time = false, bool checks_accounts = false)
       : io_(io),
         program_(program),
         store_(store),
         watch_(watch),
         hear_time_(std::move(hear_time)),
-        needs_time_(needs_time) {}
+        needs_time_(needs_time),
+        steps_(io, StepJson(program, store.chain(), checks_accounts), store, watch, hear_time_) {}
+
+  ChainIntake& steps() { return steps_; }
 
   // For `Api::prepare`. The caller has borne the chain's token.
   PreparedRequest prepare(const HttpRequest& request);
@@ -106,6 +110,7 @@ class BlockIntake {
   Watch& watch_;
   HearTime hear_time_;
   bool needs_time_;
+  ChainIntake steps_;
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;
   Time last_came_at_ = kLongAgo;

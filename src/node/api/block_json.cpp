@@ -15,7 +15,7 @@ namespace json = boost::json;
 constexpr std::uint64_t kLatestBlockTime = std::uint64_t{60} << 32;
 
 // A fraction or an exponent makes it a double, which would round a large number.
-std::optional<std::uint64_t> whole_number(const json::value* value) {
+std::optional<std::uint64_t> whole_member(const json::value* value) {
   if (value == nullptr) return std::nullopt;
   if (value->is_uint64()) return value->get_uint64();
   if (value->is_int64() && value->get_int64() >= 0) return static_cast<std::uint64_t>(value->get_int64());
@@ -43,8 +43,8 @@ tl::expected<AccountUpdate, BadField> read_account(const std::vector<std::string
   if (const json::object* members = value.if_object()) {
     if (const auto unknown = unknown_member(*members, names, ".")) return tl::unexpected(*unknown);
     const auto key = read_id(members->if_contains("key"));
-    const auto first = whole_number(members->if_contains(names[1]));
-    const auto second = whole_number(members->if_contains(names[2]));
+    const auto first = whole_member(members->if_contains(names[1]));
+    const auto second = whole_member(members->if_contains(names[2]));
     if (key && first && second) return AccountUpdate{key->bytes, {*first, *second}};
   }
   return wrong_field(
@@ -86,7 +86,7 @@ std::optional<BadField> read_accounts(const NodeProgram& program, const json::ob
 // All but the lists.
 std::optional<BadField> read_head(const json::object& members, PostedBlock& posted) {
   Block& block = posted.block;
-  block.height = whole_number(members.if_contains("height")).value_or(0);
+  block.height = whole_member(members.if_contains("height")).value_or(0);
   if (block.height == 0 || block.height > kMaxHeight)
     return BadField{"height", "must be a whole number above 0 and below 2^62"};
   bool snapshot = false;
@@ -105,7 +105,7 @@ std::optional<BadField> read_head(const json::object& members, PostedBlock& post
     *hash = read->bytes;
   }
   if (const json::value* time = optional_member(members, "time")) {
-    const auto seconds = whole_number(time);
+    const auto seconds = whole_member(time);
     if (!seconds || *seconds >= kLatestBlockTime)
       return BadField{"time", "must be a whole number of seconds since the epoch"};
     block.time = std::chrono::sys_seconds(std::chrono::seconds(*seconds));
@@ -113,14 +113,14 @@ std::optional<BadField> read_head(const json::object& members, PostedBlock& post
   const json::value* since = optional_member(members, "since");
   if (!snapshot && (since != nullptr || block.partial))
     return BadField{since != nullptr ? "since" : "more", "is only for a snapshot"};
-  block.since = whole_number(since);
+  block.since = whole_member(since);
   if (snapshot && (!block.since || *block.since > block.height)) {
     return BadField{"since",
                     "must be a whole number up to `height`. The snapshot lists every id that was confirmed "
                     "above it"};
   }
   const json::value* part = optional_member(members, "part");
-  block.part = whole_number(part).value_or(0);
+  block.part = whole_member(part).value_or(0);
   if (part != nullptr && (!snapshot || block.part == 0))
     return BadField{"part", "is only for a snapshot, and counts from 1"};
   return std::nullopt;

@@ -97,7 +97,11 @@ HttpResponse Health::status() const {
        {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
-  document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
+  const ChainHead head = ledger.chain_head();
+  document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"},
+                       {"height", head.height},
+                       {"hash", to_hex(head.hash)},
+                       {"final", head.final_height}};
   if (const auto current = is_ledger_current()) document["chain"].as_object()["current"] = *current;
   const ClockStatus clock = relay.clock(read_clocks());
   const char* own_source = clock.instead ? "chain" : "wall";

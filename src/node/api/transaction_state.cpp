@@ -10,7 +10,7 @@ namespace {
 using State = TxHistory::State;
 
 // `watch` is null on an open ledger.
-HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, Watch* watch,
+HttpResponse describe(const Store& store, const TxId& id, const TxHistory& history, Watch* watch,
                       bool is_current) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
@@ -18,6 +18,7 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   if (history.is_undecided) body += R"(,"outcome":"unknown")";
   if (is_settled(history.fate) && !is_current) body += R"(,"current":false)";
+  if (is_settled(history.fate)) body += fmt::format(R"(,"final":{})", store.is_final(id, history));
   if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);
   if (watch != nullptr) {
@@ -25,7 +26,7 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
                         watch->covered_for(read_clocks(), id) / 1ms);
   }
   if (history.raw) {
-    append_terms(chain, *history.raw, body);
+    append_terms(store.chain(), *history.raw, body);
     body += fmt::format(R"(,"hex":"{}")", to_hex(history.raw->bytes()));
   }
   return {.content_type = "application/json", .body = body + "}\n"};
@@ -69,7 +70,7 @@ class OnceSynced final : public BodySource {
     history_ = store_.history(id_);
     if (why_no_state(history_)) return Next::kRefused;
     if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_.chain(), id_, history_, watch_, is_current_).body;
+    out += describe(store_, id_, history_, watch_, is_current_).body;
     return Next::kDone;
   }
   HttpResponse refusal() const override { return why_no_state(history_).value_or(BodySource::refusal()); }
@@ -100,7 +101,7 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
     return {.content_type = "application/json",
             .source = std::make_unique<OnceSynced>(*id, store, watch, is_current)};
   }
-  return describe(store.chain(), *id, history, watch, is_current);
+  return describe(store, *id, history, watch, is_current);
 }
 
 }  // namespace larkspur

@@ -15,6 +15,8 @@
 
 namespace larkspur {
 
+class BodyStream;
+
 // Good until the handler returns, since the views are into the connection's buffers. A missing header is
 // empty.
 struct HttpRequest {
@@ -42,7 +44,8 @@ struct HttpRequest {
   // Whether the client has closed its side. It may have given up, or it may still wait for the answer. Only
   // the thread that has the socket may ask.
   std::function<bool()> client_has_closed = [] { return false; };
-  std::string* movable_body = nullptr;  // what `body` is a view of, if that may be taken
+  std::string* movable_body = nullptr;   // what `body` is a view of, if that may be taken
+  std::shared_ptr<BodyStream> stream{};  // in place of `body`, if that is large and `BodyLimits::streams`
 
   // `body` is no good afterwards.
   std::string take_body() const {
@@ -110,6 +113,7 @@ inline void answer_prepared(PreparedRequest prepared, const HttpRequest& request
 struct BodyLimits {
   std::size_t each = 0;      // 0 for the usual limit
   std::size_t together = 0;  // of all unanswered requests to the same path; well above `each`
+  bool streams = false;      // it has no limit, and the handler is called before it has come
 };
 
 // Asked about a request, before its body is read, if that may be larger than usual. The answer is how large

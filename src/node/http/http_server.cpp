@@ -4,11 +4,13 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "node/http/body_stream.hpp"
 #include "node/http/callers.hpp"
 #include "node/http/message_heads.hpp"
 #include "peers/network_group.hpp"
@@ -34,6 +36,7 @@ constexpr std::size_t kLargeReadSize = 64 << 10;
 constexpr std::size_t kLargeReadsPerTurn = 32;
 // The buffer that a large body passes through.
 constexpr std::size_t kLargeInput = 2 * kLargeReadSize;
+constexpr std::uint64_t kMostReserved = std::uint64_t{256} << 20;
 // What the kernel is asked to hold unsent. It would take megabytes for each reader that has stalled.
 constexpr int kUnsentInKernel = 128 << 10;
 constexpr Duration kIdleTimeout = 120s;
@@ -52,9 +55,19 @@ constexpr Duration kUnreadAtStop = 1s;
 // With fewer requests being worked on, a new one would wait for company that is not coming.
 constexpr std::size_t kBusyFrom = 16;
 
+// Beast would reserve memory for all of a body that streams.
+struct RequestText : http::string_body {
+  struct reader : http::string_body::reader {  // NOLINT(readability-identifier-naming): Beast's name
+    using http::string_body::reader::reader;
+    void init(const boost::optional<std::uint64_t>& length, error_code& error) {
+      http::string_body::reader::init(length <= kMostReserved ? length : boost::none, error);
+    }
+  };
+};
+
 // With the message that its request's views are into.
 struct ReceivedExchange : HttpExchange {
-  http::request<http::string_body> message;
+  http::request<RequestText> message;
 };
 
 HttpResponse problem_for(error_code error) {
@@ -96,6 +109,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.close(ignored);
     response_ = {};
+    if (stream_) std::exchange(stream_, nullptr)->break_off();
     note_unhandled();
     abandon_exchange();
     count_against(std::nullopt);
@@ -206,7 +220,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     parser_.emplace();
     parser_->header_limit(kMaxHeaders);
     parser_->body_limit(UINT64_MAX);  // until the head has been seen
-    head_sent_ = head_only_ = keep_alive_ = continued_ = false;
+    head_sent_ = head_only_ = keep_alive_ = continued_ = streams_ = false;
     head_size_ = 0;
     beat_ = {};
     headers_.clear();
@@ -285,7 +299,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void parse() {
     if (input_.size() > 0 && !large_) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
     if (may_send_proxy_line_ && !take_proxy_line()) return read(&Connection::parse);
-    for (std::size_t reads = 0; !parser_->is_done();) {
+    for (std::size_t reads = 0; !parser_->is_done() && !streams_;) {
       if (input_.size() == 0 && large_ && ++reads < kLargeReadsPerTurn) read_what_has_come();
       if (input_.size() == 0) break;
       const bool in_head = !parser_->is_header_done();
@@ -295,13 +309,58 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       if (!in_head || !parser_->is_header_done()) continue;
       if (auto refusal = take_head()) return respond(std::move(*refusal));
     }
-    if (parser_->is_done()) return dispatch();
+    if (parser_->is_done()) {
+      const auto exchange = std::make_shared<ReceivedExchange>();
+      exchange->message = parser_->release();
+      return dispatch(exchange);
+    }
     if (parser_->is_header_done() && chunks_allowed_ && !std::exchange(continued_, true) &&
         boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
       output_ = "HTTP/1.1 100 Continue\r\n\r\n";
       return write(&Connection::parse);
     }
-    read(&Connection::parse);
+    streams_ ? begin_stream() : read(&Connection::parse);
+  }
+
+  void begin_stream() {
+    const auto exchange = std::make_shared<ReceivedExchange>();
+    exchange->message.base() = parser_->get().base();
+    request_ = *read_head(exchange->message);
+    request_.stream = stream_ = std::make_shared<BodyStream>();
+    dispatch(exchange);
+    pump();
+  }
+
+  // One such step is always awaited, until the body has ended or the stream is full.
+  void pump() {
+    if (drops_input_) {
+      deadline_ = monotonic_time() + kLargeRequestTimeout;
+      input_.clear();
+      return read(&Connection::pump);
+    }
+    while (input_.size() > 0 && !parser_->is_done()) {
+      const error_code error = parse_some();
+      if (error == http::error::need_more) break;
+      if (!error) continue;
+      abandon_exchange();
+      respond(problem_for(error));
+      return pump();
+    }
+    stream_is_full_ =
+        !stream_->push(parser_->get().body(), [&io = server_.sockets_, weak = weak_from_this()] {
+          asio::post(io, [weak] {
+            if (const auto self = weak.lock()) self->guarded(&Connection::resume_stream);
+          });
+        });
+    parser_->get().body().clear();
+    deadline_ = stream_is_full_ || parser_->is_done() ? kNever : monotonic_time() + kLargeRequestTimeout;
+    if (!parser_->is_done()) return stream_is_full_ ? void() : read(&Connection::pump);
+    stream_is_full_ = false;
+    std::exchange(stream_, nullptr)->finish();
+  }
+
+  void resume_stream() {
+    if (std::exchange(stream_is_full_, false)) pump();
   }
 
   std::optional<HttpResponse> take_head() {
@@ -328,6 +387,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (server_.hooks_.gate && (announced > kMaxBody || parser_->chunked()))
       allowed = server_.hooks_.gate(head);
     if (!allowed) return std::move(allowed.error());
+    if (allowed->streams) return streams_ = large_ = true, std::nullopt;
     const std::size_t limit = std::max(kMaxBody, allowed->each);
     if (announced > limit) return problem_for(http::error::body_limit);
     parser_->body_limit(limit);
@@ -342,9 +402,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     return std::nullopt;
   }
 
-  void dispatch() {
-    const auto exchange = std::make_shared<ReceivedExchange>();
-    auto& message = exchange->message = parser_->release();
+  void dispatch(const std::shared_ptr<ReceivedExchange>& exchange) {
+    auto& message = exchange->message;
     keep_alive_ = message.keep_alive();
     preflight_ = message.method() == http::verb::options;
     if (budget_) charge(*budget_, kLargeInput + message.body().size());  // no more than it had
@@ -403,7 +462,14 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (std::exchange(order_matters_, false)) server_.look_at_listener();
     request_ = {};
     parser_.reset();
-    if (std::exchange(large_, false)) input_.shrink_to_fit();
+    if (stream_) {
+      std::exchange(stream_, nullptr)->break_off();
+      drops_input_ = true;
+      keep_alive_ = false;
+      resume_stream();
+    } else if (std::exchange(large_, false)) {
+      input_.shrink_to_fit();
+    }
     // A caller who may not use the API gets one answer for each connection, so it can't pile them up.
     const bool greedy = response.status == 429 || one_too_many_;
     const bool let_pass = response.status != 401 && response.status != 403 && !greedy;
@@ -458,8 +524,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.shutdown(Tcp::socket::shutdown_send, ignored);
     wait_for_client();
-    deadline_ = monotonic_time() + kLinger;
-    discard_input();
+    deadline_ = monotonic_time() + (drops_input_ ? kLargeRequestTimeout : kLinger);
+    if (!drops_input_) discard_input();
   }
 
   void discard_input() {
@@ -475,7 +541,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   Time written_at_;
   Time deadline_ = kNever;
   boost::beast::flat_buffer input_;
-  std::optional<http::request_parser<http::string_body>> parser_;
+  std::optional<http::request_parser<RequestText>> parser_;
   HttpRequest request_;  // its head, until the body has come
   std::string headers_;
   std::function<void()> if_unhandled_;
@@ -498,6 +564,10 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool head_sent_ = false;
   bool continued_ = false;
   bool large_ = false;  // the gate has allowed this request a large body
+  bool streams_ = false;
+  std::shared_ptr<BodyStream> stream_;  // until all of the body is in it
+  bool stream_is_full_ = false;
+  bool drops_input_ = false;  // it was answered before its stream had ended
 
   // The rest is for a server that is open to anybody.
   NetAddress far_end_;  // or whom that has named in a PROXY line

@@ -8,6 +8,9 @@
 // last. The `Gate` may allow it a larger body, which may take a minute. A connection may idle for 2 minutes,
 // and a reader may leave a piece of an answer untaken for 1.
 //
+// The gate may instead let a body stream. It may then pause for a minute at a time. If it is answered before
+// its end, the rest is read and dropped, since many clients read no answer until they have sent everything.
+//
 // Three things are limited for all connections together: their number, the large bodies of each path from
 // their head to their answer, and the answers that clients have yet to take. At each limit, a newcomer pushes
 // out whichever has kept us waiting longest, for its request or to take its answer. So clients that stall

@@ -403,7 +403,7 @@ void DurableLedger::save(Block block) {
   enqueue(parts_.end(block));
   BlockHeader header = BlockHeader::of(block, height_);
   header.contents += parts_.contents_before(block);
-  record_ = {.header = header};
+  record_ = {.header = block.height == height_ ? std::nullopt : std::optional(header)};
   block.history = record_->history = height_ == 0 && block.height > 1 && pool_.minute() < new_until_;
   block.complete = !record_->is_incomplete();
   end_at_last_block_ = pool_.end();
@@ -457,6 +457,8 @@ std::optional<Block> DurableLedger::take_piece() {
               .history = block.history,
               .complete = block.complete};
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
+  if (std::size_t first = incoming_->ids_taken - piece.confirmed.size(); !block.transactions.empty())
+    piece.transactions = take(block.transactions, first, piece.confirmed.size());
   for (const AccountUpdate& update : piece.accounts) prefetch(update.key);
   for (const TxId& id : piece.confirmed) {
     prefetch_after(id, piece.confirmed, pool_);
@@ -481,6 +483,7 @@ std::optional<Block> DurableLedger::take_piece() {
       pool_.doubt_set_aside(pool_.latest_expiry());
     }
     height_ = block.height;
+    piece.failed = block.failed;
     incoming_.reset();
   }
   return piece;

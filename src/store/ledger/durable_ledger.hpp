@@ -98,6 +98,14 @@ class DurableLedger final : public Ledger {
 
   // That after the last block or rollback that has been taken whole.
   std::uint64_t height() const override { return height_; }
+  ChainHead chain_head() const override {
+    ChainHead head = chain_head_;
+    head.height = height_;
+    head.hash = hash_at(height_).value_or(BlockHash{});
+    return head;
+  }
+  void set_chain_head(ChainHead head) { chain_head_ = std::move(head); }
+  const Accounts& accounts() const { return accounts_; }
   PolicyData account(const Sender& key) const override { return accounts_.get(key); }
   void prefetch(const Sender& key) const override { accounts_.prefetch(key); }
   bool confirmed(const TxId& id) const override { return height_of(id) != 0; }
@@ -165,7 +173,8 @@ class DurableLedger final : public Ledger {
   // Keeps a part of a snapshot that is not the last. Nothing of it shows yet. The last part of a block
   // that the ledger has already only ends the others.
   void save_part(Block part);
-  // Its height is above the ledger's. A snapshot is joined with its earlier parts.
+  // Its height is above the ledger's, unless it only corrects accounts. A snapshot is joined with its earlier
+  // parts.
   void save(Block block);
   // Takes a step towards writing the block. Once it is synced, takes its next piece and returns that, for
   // `Relay::settle`. It also takes a step in forgetting what is old.
@@ -224,6 +233,7 @@ class DurableLedger final : public Ledger {
   std::function<void()> wake_;
   LedgerOptions options_;
   Accounts accounts_;
+  ChainHead chain_head_;
   std::deque<Generation> generations_;
   Strays strays_;
   std::uint64_t strays_forgotten_through_ = 0;  // for their age; a height

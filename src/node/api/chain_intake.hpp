@@ -1,0 +1,99 @@
+// The chain's requests, from the request to its answer: GET and POST /v1/chain, and PUT /v1/chain/snapshot.
+//
+// Requests take turns at the store, in the order in which they came. A step is parsed on a thread of its own.
+// Its 200 follows once the store has it and the relay has reviewed the pool by it. A read takes a turn too,
+// so that it shows what became of a step whose answer the chain has lost.
+//
+// A snapshot takes one turn when its first line has come, and one after its last. In between it streams into
+// the store. A later snapshot takes the place of one that is still streaming, whose sender may have hung.
+//
+// Each request also tells the `Watch` whether the ledger is level with the chain. A step that is not taken,
+// for whatever reason, shows that it may not be.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <list>
+#include <thread>
+
+#include "node/api/snapshot_reader.hpp"
+#include "store/store.hpp"
+#include "watch/watch.hpp"
+
+namespace larkspur {
+
+class ChainIntake {
+ public:
+  static constexpr std::size_t kLargestStep = SnapshotReader::kLongestLine;
+  static constexpr std::size_t kMostWaitingBytes = kLargestStep;
+  static constexpr std::size_t kMostWaiting = 256;
+  // With the one that has its turn, and one that is still arriving.
+  static constexpr std::size_t kAllBodies = kMostWaitingBytes + 2 * kLargestStep;
+
+  // As `Relay::hear_time`.
+  using HearTime = std::function<void(std::optional<std::chrono::sys_seconds>, bool fresh, bool newest)>;
+
+  ChainIntake(boost::asio::io_context& io, StepJson json, Store& store, Watch& watch, HearTime hear_time);
+  ~ChainIntake();
+
+  // The caller has borne the chain's token. The last two are for `Api::prepare`.
+  void read(HttpReply reply) { admit({Request::Kind::kRead, std::move(reply)}); }
+  PreparedRequest prepare_step(const HttpRequest& request);
+  PreparedRequest prepare_snapshot(const HttpRequest& request);
+  // The chain's software began a step, which was refused, broke off or stalled before its turn.
+  void step_missed();
+  // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
+  void store_changed();
+  void disk_failed();
+  // Answers the requests that wait, since a large one takes seconds.
+  void stop();
+
+ private:
+  struct Request {
+    enum class Kind : std::uint8_t { kRead, kStep, kSnapshot };
+
+    Kind kind = Kind::kRead;
+    HttpReply reply;  // none once it is answered
+    std::string body{};
+    Time came_at = kLongAgo;   // of a snapshot too, it is the first byte that counts
+    bool is_outdated = false;  // a later step was missed
+    bool newest = false;
+    bool has_blocks = false;
+    std::pair<std::uint64_t, std::uint64_t> drops{};  // the blocks above the first height, up to the second
+    std::optional<BadField> unlisted_sender{};
+    std::shared_ptr<BodyStream> stream{};
+    std::optional<SnapshotReader> reader{};
+    std::optional<Step> head{};
+    std::unique_ptr<SnapshotSink> sink{};
+    std::jthread worker{};  // while it runs, `body`, `reader` and what `sink` points to are its alone
+  };
+  using Requests = std::list<Request>;
+  using Place = Requests::iterator;
+
+  void admit(Request request);
+  // Runs `work` on the request's thread. It returns what the event loop does next.
+  void off_the_loop(Place request, std::function<std::function<void()>()> work);
+  void await_turn(Place request);
+  void begin_turn();
+  void end_turn();
+  void take_step(Place request, StepJson::Read<StepJson::Posted> posted);
+  void begin_snapshot(Place request);
+  void taken(const StepOutcome& outcome);
+  void answer(Request& request, HttpResponse response);
+  // Answers it, ends any turn that it has, and forgets it.
+  void finish(Place request, HttpResponse response);
+  void refuse_all(const std::function<HttpResponse()>& refusal);
+
+  boost::asio::io_context& io_;
+  StepJson json_;
+  Store& store_;
+  Watch& watch_;
+  HearTime hear_time_;
+  std::function<HttpResponse()> closed_;  // the answer to everything, once it is set
+  std::deque<Place> turns_;               // the first is having its turn
+  bool is_taken_ = false;                 // that one, by the store
+  bool has_told_time_ = false;
+  std::size_t waiting_bytes_ = 0;
+  Requests requests_;
+};
+
+}  // namespace larkspur
