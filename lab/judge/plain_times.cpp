@@ -50,7 +50,8 @@ void PlainTimes::add(NodeIndex node, const Stream& stream) {
   }
   by_block_ += stream.by_block_only();
   if (is_short_[node] || !evidence_.plan.nodes[node].troubles.empty() || !cohort.away.empty() ||
-      !evidence_.cohorts.faults().of(node).empty())
+      !evidence_.cohorts.faults().of(node).empty() ||
+      !stream.overflows({{Duration::min(), kForever}}).empty())
     return;
   healthy_deliveries_ += delivered;
   healthy_by_block_ += stream.by_block_only();

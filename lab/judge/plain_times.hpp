@@ -4,7 +4,7 @@
 // partition, slow line, full pool or lost sender stops it.
 //
 // Blocks must not stand in for the relay. So this also counts what they brought first, in all and at the
-// nodes that the plan gives no fault, no trouble on the line and no shortage.
+// nodes that the plan gives no fault, no trouble on the line and no shortage of line, processor or pool.
 #pragma once
 
 #include <atomic>

@@ -120,14 +120,15 @@ def test_a_baseline_runs_as_real_processes_though_the_released_node_refuses_it(l
     assert refusal.returncode == 2 and "no setting that turns the stem off" in refusal.stderr
 
 
-def test_wallets_that_try_again_get_through_what_a_thin_upload_had_refused(lab):
-    rush = '[[load]]\nseconds = 1.5\nrate = 1000\namong = "home"\nsenders = 1\nretry_for = 30\n'
-    lab.start(TINY + "home_mbit = [25, 0.5]\n" + rush)
+def test_wallets_that_try_again_get_through_what_full_pools_had_refused(lab):
+    chain = "[chain]\ninterval = 1\nconfirms_after = 2\nfresh_funds = 0\nkeys = 1000\n"
+    rush = "[[load]]\nseconds = 1.5\nrate = 400\nretry_for = 60\n"
+    lab.start(TINY + "pool_mb = 0.1\n" + chain + rush)
     lab.process.communicate(timeout=120)
     result = lab.result()
-    assert result["retried_after"]["queue-full"] > 0 < result["refused_share"]
-    assert result["acknowledged"] == result["submitted"]
-    assert result["reach99_from_first_try"]["max"] > 1
+    assert result["retried"] > 0 < result["refused_share"]
+    assert set(result["refused"]) <= {"fee-too-low"}, "only what is no 503 is given up"
+    assert result["acknowledged"] > result["submitted"] - result["retried"]
 
 
 def test_the_promises_hold_through_every_fault_at_once(lab):
