@@ -6,10 +6,15 @@ namespace larkspur::lab {
 namespace {
 
 constexpr Span kFirstCheck{1500ms, 3s};
-constexpr std::array<Duration, 4> kChecksAfterFirst{0s, 1s, 3s, 5s};
-constexpr std::size_t kPatientChecks = 3;  // after which all the remaining carriers get it at once
-// Places in a wallet's list. The others only check.
-constexpr std::array<std::size_t, 4> kCarriers{0, 2, 4, 5};
+constexpr std::size_t kPatientChecks = 3;  // after which two more carriers get it at once
+
+// The second opinion comes a second after the first check, and then there is one every two.
+Duration after_first_check(std::size_t check) {
+  return check == 0 ? 0s : std::chrono::seconds(2 * check - 1);
+}
+
+// The second and the fourth of a wallet's gateways only check.
+std::size_t place_of_carrier(std::size_t carrier) { return carrier + std::min<std::size_t>(carrier, 2); }
 
 }  // namespace
 
@@ -36,15 +41,15 @@ void LightWallets::post(Duration now, Errand errand, Mailbag& mailbag) {
   const NodeIndex wallet = stage_.plan.submissions[errand.tx].node;
   const std::vector<NodeIndex>& gateways = stage_.plan.nodes[wallet].gateways;
   bool is_given = false;
-  while (errand.posts < kCarriers.size() && kCarriers.at(errand.posts) < gateways.size()) {
-    const NodeIndex gateway = gateways[kCarriers.at(errand.posts++)];
+  while (place_of_carrier(errand.posts) < gateways.size()) {
+    const NodeIndex gateway = gateways[place_of_carrier(errand.posts++)];
     const bool is_asked_first = errand.checks > 0 && !is_given;
     // After TCP's handshake, and any question or earlier post.
     const Duration arrives = now + (is_given ? 9 : is_asked_first ? 5 : 3) * stage_.latency(wallet, gateway);
     if (!reaches(wallet, gateway, arrives)) continue;
     if (is_asked_first && errand.listed_by.test(errand.posts - 1)) return;
     Answer& answer = stage_.record.answer(errand.tx);
-    if (!answer.acknowledged()) answer = {.sent = now};
+    if (!answer.acknowledged()) answer.send(now);
     stage_.record.gateway_calls.push_back(
         {.tx = errand.tx,
          .gateway = gateway,
@@ -61,17 +66,15 @@ void LightWallets::post(Duration now, Errand errand, Mailbag& mailbag) {
                     .kind = Packet::Kind::kGuest,
                     .message = wire::Stem{{stage_.catalogue.raw(errand.tx)}}});
     }
-    is_given = true;
-    if (errand.checks < kPatientChecks) break;
+    if (std::exchange(is_given, true) || errand.checks < kPatientChecks) break;
   }
   if (is_given) plan_check(errand);
 }
 
 void LightWallets::plan_check(Errand errand) {
-  if (errand.checks == kChecksAfterFirst.size()) return;
   errand.step = Errand::Step::kLook;
   const Duration delay = from_seconds(to_seconds(publishing::kPeriod) * dice_.uniform(1, 2));
-  errands_.set(Time(errand.first_check + kChecksAfterFirst.at(errand.checks) - delay), errand);
+  errands_.set(Time(errand.first_check + after_first_check(errand.checks) - delay), errand);
 }
 
 NodeIndex LightWallets::checker(const Errand& errand) const {
@@ -91,7 +94,7 @@ unsigned LightWallets::prefix_bits(Duration at) const {
 void LightWallets::look(Errand errand) {
   const Submission& payment = stage_.plan.submissions[errand.tx];
   const NodeIndex gateway = checker(errand);
-  const Duration asked_at = errand.first_check + kChecksAfterFirst.at(errand.checks++);
+  const Duration asked_at = errand.first_check + after_first_check(errand.checks++);
   const bool answers = reaches(payment.node, gateway, asked_at);
   if (answers) {
     stage_.record.gateway_calls.push_back(
@@ -107,9 +110,8 @@ void LightWallets::look(Errand errand) {
   if (answers && lists_it(gateway)) return;
   if (errand.checks == 1) return plan_check(errand);  // for a second opinion
   const std::vector<NodeIndex>& gateways = stage_.plan.nodes[payment.node].gateways;
-  for (std::size_t next = errand.posts; next < kCarriers.size() && kCarriers.at(next) < gateways.size();
-       ++next)
-    errand.listed_by.set(next, lists_it(gateways[kCarriers.at(next)]));
+  for (std::size_t next = errand.posts; place_of_carrier(next) < gateways.size(); ++next)
+    errand.listed_by.set(next, lists_it(gateways[place_of_carrier(next)]));
   errand.step = Errand::Step::kPost;
   errands_.set(Time(asked_at + 4 * stage_.latency(payment.node, gateway)), errand);
 }

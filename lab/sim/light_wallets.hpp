@@ -26,7 +26,7 @@ class LightWallets {
     Step step = Step::kPost;
     std::size_t checks = 0;
     std::size_t posts = 0;
-    std::bitset<8> listed_by{};  // those that it may yet be posted to, at the last look
+    std::bitset<16> listed_by{};  // those that it may yet be posted to, at the last look
   };
 
   void post(Duration now, Errand errand, Mailbag& mailbag);

@@ -53,6 +53,14 @@ TEST(LightWallets, PaymentsOutliveGatewaysThatLosePower) {
   EXPECT_EQ(result.violations.total(), 0);
 }
 
+TEST(LightWallets, GoOnToFurtherGatewaysWhileManyOfThemAreDown) {
+  const Result result = run_among_spies({"drain=32", "fault.0.kind=power-loss", "fault.0.among=public",
+                                         "fault.0.share=0.4", "fault.0.at=1", "fault.0.seconds=40"});
+  EXPECT_EQ(result.acknowledged, result.submitted + result.skipped);
+  EXPECT_EQ(result.violations.count(Broken::kLost), 0);
+  EXPECT_LT(result.reach99_from_first_try.max, 15);
+}
+
 // Only the wallet's own key fits all of its checks.
 TEST(KnownIssue, ChecksTellSpiesLittleOfAKeyThatPaysOften) {
   const double share = named_by_checks(run_among_spies({"load.keys=one", "load.senders=150"}));
