@@ -5,8 +5,14 @@
 
 namespace larkspur::lab {
 
-// To take a payment, as measured on a node's deciding thread. Other threads check its signature.
-inline constexpr Duration kPaymentTime = std::chrono::microseconds(15);
+// To take a payment, as measured on a node's deciding thread. Its parts have the shares that they have of all
+// threads' time, so a processor that is slowed down falls behind as a real one does.
+inline constexpr Duration kCopyTime = std::chrono::microseconds(2);   // each body that comes, wanted or not
+inline constexpr Duration kCheckTime = std::chrono::microseconds(9);  // its signature
+inline constexpr Duration kStoreTime = std::chrono::microseconds(4);  // a new entry of the pool
+inline constexpr Duration kPaymentTime = kCopyTime + kCheckTime + kStoreTime;
+// Ids that are offered or listed cost as much as one copy, in this number.
+inline constexpr std::size_t kIdsPerCopy = 32;
 // For one signature on that thread, as evidence needs.
 inline constexpr Duration kSignatureTime = std::chrono::microseconds(52);
 // System calls and encryption, for a frame in or out.

@@ -17,7 +17,7 @@ class ChargingChain final : public LarkspurChain {
         line_(line) {}
 
   bool verify(const RawTx& raw) const override {
-    clock_.spend(kPaymentTime);
+    clock_.spend(kCheckTime);
     ++line_.traffic().signature_checks;
     const TxIndex tx = catalogue_.find(raw.id());
     return tx == kUnknownTx ? larkspur_chain().verify(raw) : catalogue_.well_signed(tx);
