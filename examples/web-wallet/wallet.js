@@ -1,7 +1,7 @@
 // A wallet in a web page, with no node. docs/shops-and-wallets/light-wallets.md says how to run it.
 // It keeps its key in the browser's storage, unencrypted, so use it only on a test network.
-import { Gateways, InDoubt, Key, NotPaid, Wallet } from "larkspur-client";
-import { durableSettings, keepFirst, quickSettings } from "./settings.js";
+import { BookLost, Gateways, InDoubt, Key, LarkspurError, Wallet } from "larkspur-client";
+import { durableSettings, keepFirst, notedOrders, noteOrder, quickSettings } from "./settings.js";
 
 const network = "test";
 const find = (selector) => document.querySelector(selector);
@@ -25,74 +25,94 @@ function show(settings) {
   find("#key").textContent = key.public;
   [find("#setup").hidden, find("main").hidden] = [true, false];
   say("");
-  for (const task of [showBalance(), watch(), finishEarlierPayments()]) task.catch((error) => say(error.message));
+  for (const task of [showBalance(), watch(), finishEarlierPayments()]) task.catch(explain);
 }
 
 async function showBalance() {
-  find("#balance").textContent = (await gateways.account(key.public)).balance.toLocaleString("en");
+  const { balance, reported_by } = await gateways.account(key.public);
+  [find("#balance").textContent, find("#reporter").textContent] = [balance.toLocaleString("en"), `as reported by ${reported_by.join(" and ")}`];
 }
 
 async function watch() {
   for await (const event of gateways.incoming(key.public)) {
     if (event.type === "gap") say("Some payments may be missing from the list. They count in the balance.");
-    else follow(event.payment);
+    else follow({ ...event.payment, reported_by: event.reported_by });
   }
 }
 
 // One at a time, since gateways limit how much each address may ask.
-function stateOf(id) {
-  return (lastQuestion = lastQuestion.then(() => gateways.state(id)).catch(() => "unknown"));
+function reportOn(id) {
+  return (lastQuestion = lastQuestion.then(() => gateways.report(id)).catch(() => ({ state: "unknown" })));
 }
 
-// Lists a payment, and asks less and less often until two gateways agree on how it ended.
-async function follow({ id, payer, payee, amount, memo, expiry }) {
+// Lists a payment, and asks less and less often until two gateways agree on how it ended. Nothing proves that, so it names them.
+async function follow({ id, payer, payee, amount, memo, expiry, reported_by }) {
   if (document.getElementById(id)) return;
-  const [row, what, state] = ["li", "span", "small"].map((tag) => document.createElement(tag));
+  const [row, what, source, state] = ["li", "span", "i", "small"].map((tag) => document.createElement(tag));
   const terms = payer === key.public ? `−${amount} to ${payee.slice(0, 8)}` : `+${amount} from ${payer.slice(0, 8)}`;
   [row.id, what.textContent, state.textContent] = [id, `${terms} ${new TextDecoder().decode(memo)}`, "not confirmed"];
+  source.textContent = `reported by ${reported_by.join(" and ")}`;
+  what.append(source);
   row.append(what, state);
   find("#payments").prepend(row);
   for (let pauseMs = 1000; Date.now() < expiry * 60_000; pauseMs = Math.min(1.5 * pauseMs, 60_000)) {
-    const end = await stateOf(id);
-    if (end === "confirmed" || end === "replaced") {
-      state.textContent = end;
+    const end = await reportOn(id);
+    if (end.state === "confirmed" || end.state === "replaced") {
+      [state.textContent, source.textContent] = [end.state, `reported by ${end.reported_by.join(" and ")}`];
       return showBalance().catch((error) => say(error.message));
     }
     await new Promise((wake) => setTimeout(wake, pauseMs));
   }
 }
 
-// Whoever enters an order again that has had no good answer means the same order.
-async function idFor(entered) {
-  const left = (await wallet.unfinished()).find((payment) => termsOf(payment) === termsOf(entered));
-  return unanswered.get(termsOf(entered)) ?? left?.order ?? crypto.randomUUID();
+// The wallet also lists those of older pages, which noted none.
+async function leftOrders() {
+  return [...new Map([...(await wallet.unfinished()), ...(await notedOrders())].map((left) => [left.order, left])).values()];
 }
 
-async function pay(terms) {
+// Whoever enters an order again that has had no good answer means the same order, and is told so.
+async function earlierIdOf(entered) {
+  return unanswered.get(termsOf(entered)) ?? (await leftOrders()).find((left) => termsOf(left) === termsOf(entered))?.order;
+}
+
+async function pay({ payee, amount, memo, order: known }) {
   find("#pay button").disabled = true;
   say("Sending…");
+  const terms = { payee, amount, memo };
   try {
-    const order = terms.order ?? (await idFor(terms));
-    const isRetry = !terms.order && unanswered.has(termsOf(terms));
-    unanswered.set(termsOf(terms), order);
-    follow(await wallet.pay({ ...terms, order }));
-    unanswered.delete(termsOf(terms));
+    const earlier = known ? undefined : await earlierIdOf(terms);
+    unanswered.set(termsOf(terms), (terms.order = known ?? earlier ?? crypto.randomUUID()));
+    await noteOrder(terms, true);
+    follow(await wallet.pay(terms));
     find("#pay").reset();
-    say(isRetry ? "Sent, once: this was taken for your earlier try. To pay a second time, enter it again." : "Sent. It is out on the network.");
+    say(earlier ? "Sent, once: this was taken for your earlier try. To pay a second time, enter it again." : "Sent. Gateways report it out on the network.");
+    await forget(terms);
   } catch (error) {
-    say(error.mayTravel ? `${error.message}. It may still be paid, so don't pay in any other way. Reload to finish it.` : error.message);
-    if (error instanceof NotPaid) unanswered.delete(termsOf(terms));
-    if (error instanceof InDoubt) await askWhatThePayeeSays(error);
+    await explain(error);
+    if (error instanceof LarkspurError && !error.mayTravel) await forget(terms);
+    if (error instanceof InDoubt) await askWhatThePayeeSays(error, terms);
   }
   find("#pay button").disabled = false;
 }
 
-async function askWhatThePayeeSays({ id, message }) {
+async function forget(terms) {
+  unanswered.delete(termsOf(terms));
+  await noteOrder(terms, false);
+}
+
+async function explain(error) {
+  if (!(error instanceof BookLost)) return say(error.mayTravel ? `${error.message}. It may still be paid, so don't pay in any other way. Reload to finish it.` : error.message);
+  // The new book would pay these again.
+  unanswered.clear();
+  for (const left of await notedOrders()) await forget(left);
+  const advice = "A new one has begun, and nothing was paid just now. Ask your payees before you enter an earlier payment again.";
+  await wallet.replaceLostBook().then(() => say(`${error.message}. ${advice}`), ({ message }) => say(message));
+}
+
+async function askWhatThePayeeSays({ id, message }, left) {
   say(message);
-  const left = (await wallet.unfinished()).find((payment) => payment.id === id);
-  if (!left) return;
   try {
-    if (confirm(`${message}. Give it up?`)) return await wallet.giveUp(id);
+    if (confirm(`${message}. Give it up?`)) return await wallet.giveUp(id).then(() => forget(left));
     if (!confirm("Has the payee got it?")) return;
     await wallet.markPaid(id);
     await pay(left);
@@ -102,7 +122,7 @@ async function askWhatThePayeeSays({ id, message }) {
 }
 
 async function finishEarlierPayments() {
-  for (const payment of await wallet.unfinished()) await pay(payment);
+  for (const left of await leftOrders()) await pay(left);
 }
 
 function onSubmit(selector, take) {

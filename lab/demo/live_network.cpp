@@ -152,7 +152,7 @@ std::optional<NodeIndex> LiveNetwork::wallet_node() const {
 std::string LiveNetwork::pay_command() const {
   const auto node = wallet_node();
   if (!node) return "";
-  return fmt::format("{} wallet pay {} 25 --again --wallet {} --api 127.0.0.1:{} --wait",
+  return fmt::format("{} wallet pay {} 25 --order $(date +%s%N) --wallet {} --api 127.0.0.1:{} --wait",
                      shell_word(programs_ / "larkspur"), to_hex(wallet_key_),
                      shell_word(with_stem_.nodes.folder() / kWallet), fault_panel().api_port(*node));
 }

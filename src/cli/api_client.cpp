@@ -200,8 +200,6 @@ class ApiClient::Exchange {
       refusal.message += " Give --data, or --token-file with a copy of it.";
     if (!client_.is_gateway_ && fields->contains("height"))
       refusal.height = fields->at("height").to_number<std::uint64_t>();
-    if (!client_.is_gateway_ && fields->contains("field")) refusal.field = fields->at("field").as_string();
-    if (!client_.is_gateway_ && fields->contains("run")) refusal.run = fields->at("run").as_string();
     if (status == 402 && !client_.is_gateway_)
       refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
     return tl::unexpected(std::move(refusal));
@@ -309,9 +307,8 @@ ApiClient::Answer ApiClient::get(const std::string& target, std::chrono::seconds
   return when_free([&] { return Exchange(*this, http::verb::get, target, wait).answer(); });
 }
 
-ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace, const std::string& run) const {
-  std::string target = replace ? "/v1/transactions?replace=true" : "/v1/transactions";
-  if (!run.empty()) target += (replace ? "&run=" : "?run=") + run;
+ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) const {
+  const std::string target = replace ? "/v1/transactions?replace=true" : "/v1/transactions";
   Answer answer = when_free([&] {
     Exchange exchange(*this, http::verb::post, target);
     exchange.request().set(http::field::content_type, "application/octet-stream");

@@ -24,8 +24,6 @@ struct ApiError {
   std::string code;                      // empty unless the node itself answered, and not a proxy before it
   std::chrono::seconds retry_after{};
   std::optional<std::uint64_t> height{};  // of the ledger, if the refusal rests on that
-  std::string field{};                    // that is wrong, if one is
-  std::string run{};                      // of the node that refused a payment, if it says
 
   // Whether the node surely did not take what this request carried. Only three 503s say so.
   bool is_final() const {
@@ -61,8 +59,7 @@ class ApiClient {
 
   // `wait` is how much longer than usual the answer may take.
   Answer get(const std::string& target, std::chrono::seconds wait = {}) const;
-  // With a `run`, no other node takes it.
-  Answer submit(const RawTx& transaction, bool replace = false, const std::string& run = "") const;
+  Answer submit(const RawTx& transaction, bool replace = false) const;
   // Hands over each server-sent event's data, until `take` returns false or the stream breaks.
   tl::expected<void, ApiError> follow(const std::string& target,
                                       const std::function<bool(const boost::json::value&)>& take) const;

@@ -166,8 +166,9 @@ class CommandLine {
           constexpr std::size_t kLongest = layout::kMaxSize - layout::kMinSize;
           return memo.size() <= kLongest ? "" : fmt::format("is longer than {} bytes", kLongest);
         });
-    command.add_option("--order", pay_.order, "Your id for this order, which is then paid only once")
+    command.add_option("--order", pay_.order, "Your id for this order, which is paid only once")
         ->type_name("ID")
+        ->required()
         ->check([](const std::string& id) {
           constexpr std::size_t kLongest = 200;
           return !id.empty() && id.size() <= kLongest ? "" : fmt::format("must have 1 to {} bytes", kLongest);
@@ -182,7 +183,6 @@ class CommandLine {
         ->type_name("ID")
         ->check(kHexKey)
         ->excludes("--give-up");
-    command.add_flag("--again", pay_.again, "Without --order: pay an equal order a second time");
     command.add_flag("--wait", pay_.wait, "Then wait until it has reached a peer");
   }
 

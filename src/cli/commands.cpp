@@ -1,6 +1,7 @@
 #include "cli/commands.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/json/serialize.hpp>
 #include <set>
@@ -24,6 +25,8 @@ Outcome show_payment(const CommandContext& context, const ApiClient& node, const
   if (!answer) return tl::unexpected(answer.error().message);
   const std::string state = text(answer->at("state"));
   std::string lines = fmt::format("{}{}", state, meaning(state));
+  if (const json::value* is_final = answer->as_object().if_contains("final"))
+    lines += *is_final == true ? "\nThat is final." : "\nThat is not final yet.";
   if (answer->as_object().contains("outcome"))
     lines +=
         "\nWARNING: it may have been made, in a block that the node lacks. Don't pay again on this answer.";
@@ -83,6 +86,12 @@ std::string_view meaning(std::string_view state) {
     return ": the chain has spent its nonce otherwise, so only a reorganisation could pay it. If it was "
            "bumped, ask about its rival";
   return "";
+}
+
+std::string as_reported(const Report& report) {
+  return report.reported_by.empty()
+             ? ""
+             : fmt::format(", as reported by {}", fmt::join(report.reported_by, " and "));
 }
 
 std::string text(const json::value& value) {

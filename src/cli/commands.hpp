@@ -28,9 +28,6 @@ struct PayRequest {
   // have been paid. Use it once the payee says that it was not. journal/bugs/spent-nonce-called-paid.md
   std::string give_up;   // the id of an unfinished payment whose end the node can't tell
   std::string was_paid;  // likewise, if the payee says that it was
-  // Lets an order without an id be repeated at once. Off, since that is mostly an attempt to hurry the first
-  // payment. Turn it on when two payments are meant. journal/bugs/edited-wallet-paid-twice.md
-  bool again = false;
   // Tells you that the payment has left this node. That gain was not measured. Off, since the node goes on
   // relaying anyway, and other commands on the wallet wait too. Use it if you are about to switch the node
   // off. journal/bugs/wallet-pays-twice.md has that cost.
@@ -50,6 +47,8 @@ struct WatchRequest {
 std::string text(const boost::json::value& value);
 // What follows a payment's state, for people.
 std::string_view meaning(std::string_view state);
+// Names the gateways whose word it is, if any, after a comma.
+std::string as_reported(const Report& report);
 // In lower case. Empty for everyone's.
 tl::expected<std::string, std::string> watched_key(const CommandContext& context,
                                                    const WatchRequest& request);

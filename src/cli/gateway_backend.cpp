@@ -45,6 +45,14 @@ std::string prefix_of(TxId id, unsigned bits) {
   return id.hex().substr(0, (bits + 3) / 4);
 }
 
+Report joint(Report report, const Report& second) {
+  report.is_final = report.is_final && second.is_final;
+  for (const std::string& name : second.reported_by) {
+    if (std::ranges::count(report.reported_by, name) == 0) report.reported_by.push_back(name);
+  }
+  return report;
+}
+
 }  // namespace
 
 GatewayBackend::GatewayBackend(std::vector<ApiClient> gateways, Network network)
@@ -111,7 +119,10 @@ tl::expected<GatewayBackend::Listing, ApiError> GatewayBackend::first_listing(co
     for (const boost::json::value& entry : list.at("ids").as_array()) {
       if (entry.at("id").as_string() != hex) continue;
       const std::string state(entry.at("state").as_string());
-      return Listing{.state = state == "confirmed" || state == "replaced" ? state : "seen"};
+      const bool is_final =
+          state == "confirmed" && entry.as_object().contains("final") && entry.at("final") == true;
+      return Listing{.report = {.state = state == "confirmed" || state == "replaced" ? state : "seen",
+                                .is_final = is_final}};
     }
     return Listing{.cut = list.at("more").as_bool()};
   };
@@ -120,7 +131,9 @@ tl::expected<GatewayBackend::Listing, ApiError> GatewayBackend::first_listing(co
     // Whoever can tell that two prefixes came from one wallet can look for the key that they have in common.
     const ApiClient gateway = bits == kWholeIdBits ? gateways_[*place] : gateways_[*place].on_fresh_circuit();
     listing = read_answer(gateway, gateway.get(target), find);
-    if (listing) listing->from = *place;
+    if (!listing) continue;
+    listing->from = *place;
+    listing->report.reported_by = {gateway.address().text()};
   }
   return listing;
 }
@@ -193,7 +206,8 @@ tl::expected<PaymentTerms, std::string> GatewayBackend::terms(const PublicKey& p
                                            {"suggested", std::min(own.suggested, other.suggested)}});
   const std::int64_t nearer =
       std::abs(own.minutes_ahead) < std::abs(other.minutes_ahead) ? own.minutes_ahead : other.minutes_ahead;
-  terms.minutes_ahead = std::abs(nearer) > 1 ? nearer : 0;  // the minute may have turned on the way
+  terms.set_minutes_ahead(nearer);
+  terms.account.as_object()["reported_by"] = boost::json::array{accountant().text()};
   return terms;
 }
 
@@ -222,10 +236,13 @@ std::optional<bool> GatewayBackend::is_listed(Delivery& delivery, const Places& 
   const auto listing = first_listing(places, id, bits);
   delivery.was_cut = listing && listing->cut;
   if (!listing) return std::nullopt;
-  if (listing->state == "replaced" && delivery.call_it_replaced.insert(listing->from).second) {
+  const std::string& state = listing->report.state;
+  if (state == "replaced" && delivery.call_it_replaced.insert(listing->from).second) {
     for (const std::size_t taker : delivery.given) is_listed(delivery, {taker}, id, kWholeIdBits);
   }
-  return listing->state == "seen" || listing->state == "confirmed";
+  if (state != "seen" && state != "confirmed") return false;
+  delivery.out = joint(delivery.out, listing->report);
+  return true;
 }
 
 bool GatewayBackend::takers_outvote_the_rest(Delivery& delivery, const TxId& id) const {
@@ -235,8 +252,8 @@ bool GatewayBackend::takers_outvote_the_rest(Delivery& delivery, const TxId& id)
   return votes >= quorum() && votes > delivery.refusals + (delivery.denied ? 1 : 0);
 }
 
-std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission kind) {
-  if (const auto own = own_gateway(); !own) return Unsent{own.error(), true};
+tl::expected<Report, ApiError> GatewayBackend::submit(const RawTx& payment, Submission kind) {
+  if (const auto own = own_gateway(); !own) return tl::unexpected(own.error());
   Quote own = own_.value();
   Delivery delivery{.waiting = carriers_from(own.from)};
   int checks = 0;
@@ -268,42 +285,38 @@ std::optional<Unsent> GatewayBackend::submit(const RawTx& payment, Submission ki
     const bool is_shown = is_out || next_carrier_agrees() ||
                           (is_last_carrier && takers_outvote_the_rest(delivery, payment.id()));
     if (delivery.call_it_replaced.size() > 1)
-      return Unsent{{409, "two gateways say that the chain has spent the payment's nonce otherwise"}, true};
-    if (is_shown) {
-      known_out_[payment.id()] = "seen";
-      return std::nullopt;
-    }
+      return tl::unexpected(
+          ApiError{409, "two gateways say that the chain has spent the payment's nonce otherwise"});
+    if (is_shown) return known_out_[payment.id()] = delivery.out;
   }
-  return Unsent{
-      delivery.trouble.value_or(ApiError{0, "gateways have taken the payment, but it has not come out"}),
-      true};
+  return tl::unexpected(
+      delivery.trouble.value_or(ApiError{0, "gateways have taken the payment, but it has not come out"}));
 }
 
-std::optional<std::string> GatewayBackend::narrowed_state(std::size_t place, const TxId& id,
-                                                          unsigned bits) const {
+std::optional<Report> GatewayBackend::narrowed_report(std::size_t place, const TxId& id,
+                                                      unsigned bits) const {
   for (; bits <= kLongestPrefixBits; ++bits) {
     const auto listing = first_listing({place}, id, bits);
     if (!listing) break;
-    if (!listing->cut) return listing->state;
+    if (!listing->cut) return listing->report;
   }
   return std::nullopt;
 }
 
 // Each gives one word at most. A checker is shown a longer prefix only when nobody else is left.
-void GatewayBackend::ask_others(const TxId& id,
-                                const std::function<bool(const std::string&)>& is_enough) const {
+void GatewayBackend::ask_others(const TxId& id, const std::function<bool(const Report&)>& is_enough) const {
   const Quote own = own_.value();
   Places rest = carriers_from(own.from + 1);
   unsigned bits = own.prefix_bits;
   for (const std::size_t checker : checkers()) {
     const auto listing = first_listing({checker}, id, own.prefix_bits);
-    if (listing && !listing->cut && is_enough(listing->state)) return;
+    if (listing && !listing->cut && is_enough(listing->report)) return;
     if (!listing || !listing->cut) continue;
     rest.push_back(checker);
     bits = own.prefix_bits + 1;
   }
   for (const std::size_t place : rest) {
-    if (const auto state = narrowed_state(place, id, bits); state && is_enough(*state)) return;
+    if (const auto report = narrowed_report(place, id, bits); report && is_enough(*report)) return;
   }
 }
 
@@ -313,49 +326,52 @@ std::optional<Minute> GatewayBackend::minute() const {
 }
 
 bool GatewayBackend::is_no_news(const TxId& id) const {
-  if (!known_out_.contains(id) || known_out_.at(id) != "seen") return false;
+  if (!known_out_.contains(id) || known_out_.at(id).state != "seen") return false;
   const auto account = gateways_[own_.value().from].get("/v1/accounts/" + to_hex(PublicKey()));
   return account && (!account->as_object().contains("watching") || account->at("watching") == true);
 }
 
-bool GatewayBackend::is_seconded(const TxId& id, std::string_view state) const {
-  if (quorum() == 1) return true;
+std::optional<Report> GatewayBackend::seconded(const TxId& id, const Report& report) const {
+  if (quorum() == 1) return report;
   const Quote own = own_.value();
   const auto listing =
       first_listing(checkers().empty() ? carriers_from(own.from + 1) : checkers(), id, own.prefix_bits);
-  return listing && listing->state == state;
+  if (!listing || listing->report.state != report.state) return std::nullopt;
+  return joint(report, listing->report);
 }
 
-bool GatewayBackend::is_plainly_confirmed(const RawTx& payment) {
-  if (!own_ || payment.header().expiry <= read_clocks().minute) return false;
-  const auto own = first_listing({own_->from}, payment.id(), kWholeIdBits);
-  return own && own->state == "confirmed" && is_seconded(payment.id(), own->state);
+Report GatewayBackend::glance(const RawTx& payment) {
+  if (!own_ || payment.header().expiry <= read_clocks().minute) return {};
+  const Report own = first_listing({own_->from}, payment.id(), kWholeIdBits).value_or(Listing()).report;
+  return own.is_final ? seconded(payment.id(), own).value_or(joint(own, {})) : own;
 }
 
-tl::expected<std::string, ApiError> GatewayBackend::state_of(const TxId& id) {
+tl::expected<Report, ApiError> GatewayBackend::look_up(const TxId& id) {
   const auto own = own_gateway().and_then(
       [&](const Address&) { return first_listing({own_.value().from}, id, kWholeIdBits); });
   if (!own) {
     own_.reset();
     return tl::unexpected(own.error());
   }
-  if (own->state == "seen" && is_no_news(id)) return own->state;
-  std::multiset<std::string> said;
-  std::string agreed;
-  const auto is_enough = [&](const std::string& state) {
-    said.insert(state);
-    if (std::cmp_equal(said.count(state), quorum())) agreed = state;
-    return !agreed.empty();
+  if (own->report.state == "seen" && is_no_news(id)) return own->report;
+  std::map<std::string, Report> said;  // by state
+  std::ptrdiff_t words = 0;
+  std::optional<Report> agreed;
+  const auto is_enough = [&](const Report& word) {
+    ++words;
+    const auto [alike, is_first] = said.try_emplace(word.state, word);
+    if (!is_first || quorum() == 1) agreed = joint(alike->second, word);
+    return agreed.has_value();
   };
-  if (own->cut || !is_enough(own->state)) ask_others(id, is_enough);
-  if (agreed.empty() && (std::ssize(said) < quorum() || said.contains("replaced")))
+  if (own->cut || !is_enough(own->report)) ask_others(id, is_enough);
+  if (!agreed && (words < quorum() || said.contains("replaced")))
     return tl::unexpected(ApiError{0, "too few gateways answer, or agree, about payment " + id.hex()});
-  if (agreed.empty())
-    agreed =
-        (said.contains("seen") && said.contains("confirmed")) || known_out_.contains(id) ? "seen" : "unknown";
+  const bool is_out = (said.contains("seen") && said.contains("confirmed")) || known_out_.contains(id);
+  const Report out = joint(joint(joint({.state = "seen"}, known_out_[id]), said["seen"]), said["confirmed"]);
+  Report report = agreed.value_or(is_out ? out : said["unknown"]);
   known_out_.erase(id);
-  if (agreed == "seen" || agreed == "confirmed") known_out_[id] = agreed;
-  return agreed;
+  if (report.state == "seen" || report.state == "confirmed") known_out_[id] = report;
+  return report;
 }
 
 }  // namespace larkspur

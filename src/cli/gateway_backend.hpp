@@ -13,6 +13,7 @@
 // - A fee above the chain's least, and a payment's state, take the word of two gateways. So does "out", when
 //   no checker says it: a carrier may have been given the bytes, by this command or an earlier one.
 // - An arrival is called settled only if a checker says the same. It is `seen` on the own gateway's word.
+// - Nothing proves any of it. So each report names the gateways that made it.
 // - No answer, a 429 and a list that is cut are no word. The next gateway is asked, or a longer prefix.
 //
 // A hostile gateway can cost one `ApiClient`'s timeout and one bounded answer for each request.
@@ -35,12 +36,12 @@ class GatewayBackend final : public WalletBackend {
   bool is_trusted() const override { return false; }
   tl::expected<PaymentTerms, std::string> terms(const PublicKey& payer) override;
   // Returns once it is out.
-  std::optional<Unsent> submit(const RawTx& payment, Submission kind) override;
-  // What two gateways agree on. It fails if too few answer.
-  tl::expected<std::string, ApiError> state_of(const TxId& id) override;
-  bool is_plainly_confirmed(const RawTx& payment) override;
-  // Whether a checker, under the usual prefix, gives it the state that the own gateway just has.
-  bool is_seconded(const TxId& id, std::string_view state) const;
+  tl::expected<Report, ApiError> submit(const RawTx& payment, Submission kind) override;
+  // What two gateways agree on. It is final only if both say so. It fails if too few answer.
+  tl::expected<Report, ApiError> look_up(const TxId& id) override;
+  Report glance(const RawTx& payment) override;
+  // Adds a checker's word to the own gateway's, if it gives the same state under the usual prefix.
+  std::optional<Report> seconded(const TxId& id, const Report& report) const;
 
   // The later of two gateways' times. Older ones name none.
   std::optional<Minute> minute() const;
@@ -50,7 +51,10 @@ class GatewayBackend final : public WalletBackend {
   tl::expected<Address, ApiError> own_gateway();
   // Whose word the last `terms` took for the account.
   const Address& accountant() const { return gateways_[accountant_].address(); }
-  ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait) override;
+  // It may take `wait` longer than usual.
+  ApiClient::Answer ask_own(const std::string& target, std::chrono::seconds wait);
+  // Who has just answered that.
+  const Address& last_asked() const { return gateways_[own_.value().from].address(); }
 
  private:
   using Places = std::vector<std::size_t>;  // in `gateways_`
@@ -65,14 +69,15 @@ class GatewayBackend final : public WalletBackend {
   };
   struct Listing {
     std::size_t from = 0;
-    std::string state = "unknown";
+    Report report;
     bool cut = false;  // it is not listed, but older ids were left out
   };
   struct Delivery {
     Places waiting;  // the carriers that have yet to be given it
     Places given;
     bool is_taken = false;
-    bool was_cut = false;  // the last list
+    Report out{.state = "seen"};  // by those that have listed it
+    bool was_cut = false;         // the last list
     std::set<std::size_t> call_it_replaced;
     int refusals = 0;
     bool denied = false;  // the last check was answered, and did not list it
@@ -90,9 +95,9 @@ class GatewayBackend final : public WalletBackend {
   // Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block.
   bool is_no_news(const TxId& id) const;
   tl::expected<boost::json::object, ApiError> account_of(const PublicKey& payer);
-  std::optional<std::string> narrowed_state(std::size_t place, const TxId& id, unsigned bits) const;
-  // Stops once `is_enough` has said so of a state.
-  void ask_others(const TxId& id, const std::function<bool(const std::string&)>& is_enough) const;
+  std::optional<Report> narrowed_report(std::size_t place, const TxId& id, unsigned bits) const;
+  // Stops once `is_enough` has said so of a report.
+  void ask_others(const TxId& id, const std::function<bool(const Report&)>& is_enough) const;
   // Whether the first of these that answers lists it as out. None if nobody answers.
   std::optional<bool> is_listed(Delivery& delivery, const Places& places, const TxId& id,
                                 unsigned bits) const;
@@ -104,7 +109,7 @@ class GatewayBackend final : public WalletBackend {
   std::optional<Quote> own_;
   std::chrono::steady_clock::time_point chosen_at_;
   std::size_t accountant_ = 0;
-  std::map<TxId, std::string> known_out_;  // with their last states
+  std::map<TxId, Report> known_out_;
 };
 
 }  // namespace larkspur

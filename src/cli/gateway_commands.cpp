@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/value_from.hpp>
 #include <thread>
 
 #include "cli/funds.hpp"
@@ -56,6 +57,7 @@ class IncomingPayments {
   // Returns whether to go on at once.
   bool take_page(const boost::json::object& page) {
     const Minute now = read_clocks().minute;
+    source_ = gateways_.last_asked().text();
     // A payment may come out just before it expires, so a lost cursor is a gap however soon it is noticed.
     const bool is_start = std::exchange(is_first_, false) && now <= heard_at_ + 1;
     if (page.contains("gap") || (cursor_.empty() && !is_start)) say_gap();
@@ -96,11 +98,16 @@ class IncomingPayments {
     ++shown_count_;
     const std::string said = text(entry.at("state"));
     const bool is_settled = said == "confirmed" || said == "replaced";
-    is_in_step_ = is_in_step_ && (!is_settled || gateways_.is_seconded(payment.id(), said));
-    const std::string state = is_settled && is_in_step_ ? said : "seen";
+    Report report{.state = "seen", .reported_by = {source_}};
+    if (is_settled && is_in_step_) {
+      const auto both = gateways_.seconded(payment.id(), {.state = said, .reported_by = {source_}});
+      is_in_step_ = both.has_value();
+      report = both.value_or(report);
+    }
     show(context_,
          {{"id", payment.id().hex()},
-          {"state", state},
+          {"state", report.state},
+          {"reported_by", boost::json::value_from(report.reported_by)},
           {"hex", to_hex(payment.bytes())},
           {"payer", to_hex(header.sender)},
           {"payee", to_hex(payee_of(payment))},
@@ -108,8 +115,8 @@ class IncomingPayments {
           {"fee", fee_of(payment)},
           {"nonce", header.conflict_key},
           {"expiry", header.expiry}},
-         fmt::format("{} from {:.16} to {:.16}  id {}  {}, says the gateway", amount_of(payment),
-                     to_hex(header.sender), to_hex(payee_of(payment)), payment.id().hex(), state));
+         fmt::format("{} from {:.16} to {:.16}  id {}  {}{}", amount_of(payment), to_hex(header.sender),
+                     to_hex(payee_of(payment)), payment.id().hex(), report.state, as_reported(report)));
   }
 
   const CommandContext& context_;
@@ -117,6 +124,7 @@ class IncomingPayments {
   std::string payee_;  // empty for anyone
   std::optional<std::uint64_t> count_;
   std::string cursor_;
+  std::string source_;  // the gateway that gave this page
   bool is_first_ = true;
   bool is_in_step_ = true;    // the checker, on this page. One that is down would hold up each entry.
   bool trusts_clock_ = true;  // on this page
@@ -130,14 +138,19 @@ class IncomingPayments {
 
 Outcome show_status(const CommandContext& context, GatewayBackend& gateways, const std::string& id) {
   if (const auto payment = TxId::parse(id)) {
-    const auto state = gateways.state_of(*payment);
-    if (!state) return tl::unexpected(state.error().message);
-    if (*state == "unknown") {
+    const auto report = gateways.look_up(*payment);
+    if (!report) return tl::unexpected(report.error().message);
+    if (report->state == "unknown") {
       return tl::make_unexpected(
           "the gateways don't list it.\nIt may be paid all the same: one may be holding it back, and they "
           "forget a payment soon after its expiry.");
     }
-    show(context, {{"id", payment->hex()}, {"state", *state}}, fmt::format("{}{}", *state, meaning(*state)));
+    show(context,
+         {{"id", payment->hex()},
+          {"state", report->state},
+          {"final", report->is_final},
+          {"reported_by", boost::json::value_from(report->reported_by)}},
+         fmt::format("{}{}{}", report->state, meaning(report->state), as_reported(*report)));
     return {};
   }
   const auto key = read_wallet(context.wallet);
@@ -148,6 +161,7 @@ Outcome show_status(const CommandContext& context, GatewayBackend& gateways, con
   show(context,
        {{"key", account.at("key")},
         {"gateway", gateway},
+        {"reported_by", account.at("reported_by")},
         {"network", name(gateways.network())},
         {"account", account},
         {"fees", terms->fees}},

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
+#include <boost/json/value_from.hpp>
 #include <thread>
 
 #include "link/clock.hpp"
@@ -12,12 +12,51 @@ namespace {
 
 constexpr std::chrono::seconds kBlockLag{5};  // that a block may take to reach a node which is `watching`
 constexpr const char* kLedgerBehind =
-    "ledger-behind: the ledger may be old. Nothing was paid. Try again once it has caught up.";
+    "ledger-behind: the ledger may be old. Try again once it has caught up.";
 
 }  // namespace
 
-bool LedgerView::Sent::is_on_its_way() const {
-  return (state == "relaying" || state == "seen") && payment.header().expiry > read_clocks().minute;
+bool Sent::is_on_its_way() const {
+  return (report.state == "relaying" || report.state == "seen") &&
+         payment.header().expiry > read_clocks().minute;
+}
+
+boost::json::object receipt(const WalletOrder& order, const Sent& sent) {
+  const RawTx& payment = sent.payment;
+  std::vector<std::string> versions{payment.id().hex()};
+  for (const NonceUse& use : order.attempts) {
+    for (const RawTx& rival : use.given_up || sent.report.is_final ? std::vector<RawTx>() : use.spends()) {
+      if (have_same_terms(rival, order.payment()) && std::ranges::count(versions, rival.id().hex()) == 0)
+        versions.push_back(rival.id().hex());
+    }
+  }
+  boost::json::object document{{"id", payment.id().hex()},
+                               {"order", order.id},
+                               {"state", sent.report.state},
+                               {"amount", amount_of(payment)},
+                               {"fee", fee_of(payment)},
+                               {"nonce", payment.header().conflict_key},
+                               {"versions", boost::json::value_from(versions)},
+                               {"final", sent.report.is_final}};
+  if (!sent.report.reported_by.empty())
+    document["reported_by"] = boost::json::value_from(sent.report.reported_by);
+  return document;
+}
+
+Outcome with_ledger(const CommandContext& context, WalletBackend& backend,
+                    const std::function<Outcome(const SigningKey&, LedgerView&)>& work) {
+  const auto key = read_wallet(context.wallet);
+  if (!key) return tl::unexpected(key.error());
+  auto wallet = LockedWallet::open(context.wallet);
+  if (!wallet) return tl::unexpected(wallet.error());
+  for (const std::size_t number : wallet->cut_short()) {
+    fmt::print(stderr, "Passing over line {} of {}, which was cut short, as by a crash. You may delete it.\n",
+               number, context.wallet);
+  }
+  return backend.terms(key->public_key()).and_then([&](const PaymentTerms& terms) {
+    LedgerView ledger(backend, *wallet, key->public_key(), terms);
+    return work(*key, ledger);
+  });
 }
 
 LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const PublicKey& payer,
@@ -28,9 +67,18 @@ LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const Publi
       terms_(std::move(terms)),
       book_(OrderBook::read(wallet.lines(), terms_.nonces.network)) {}
 
+Outcome LedgerView::refresh() {
+  return backend_.terms(payer_).map([&](const PaymentTerms& terms) { funds_ = terms_ = terms; });
+}
+
+Outcome LedgerView::add(const std::string& lines) {
+  if (lines.empty()) return {};
+  return wallet_.add(lines).map([&] { book_ = OrderBook::read(wallet_.lines(), terms_.nonces.network); });
+}
+
 bool LedgerView::is_holder(const NonceUse& use) const {
-  const NonceUse& holder = book_.holders.at(use.nonce);
-  return use.payment && holder.payment && holder.payment->id() == use.payment->id();
+  const auto holder = book_.holders.find(use.nonce);
+  return use.payment && holder != book_.holders.end() && holder->second.has(use.payment->id().hex());
 }
 
 bool LedgerView::may_give_up(const NonceUse& use) const {
@@ -38,118 +86,14 @@ bool LedgerView::may_give_up(const NonceUse& use) const {
   return backend_.is_trusted() ? is_spent(use) || use.expiry <= terms_.minute : is_over(use);
 }
 
-bool LedgerView::is_beaten(const WalletOrder& order, std::uint64_t nonce) const {
-  return std::ranges::any_of(book_.orders, [&](const WalletOrder& other) {
-    const auto has_it = [&](const NonceUse& use) { return use.nonce == nonce && other.has_won(use); };
-    return other.id != order.id && other.outcome == WalletLine::Kind::kConfirmed &&
-           std::ranges::any_of(other.attempts, has_it);
-  });
-}
-
-bool LedgerView::may_be_forgotten(const WalletOrder& order) const {
-  const NonceUse& use = order.newest();
-  return may_give_up(use) && !is_beaten(order, use.nonce) && !is_dead(use) &&
-         order.outcome != WalletLine::Kind::kReplaced;
-}
-
-// Nodes nearly always know a live payment. So not that, if later nonces show another copy of the key.
-bool LedgerView::may_hold_nonce(const NonceUse& refused) const {
-  if (is_spent(refused) && refused.expiry <= terms_.minute) return true;
-  for (std::uint64_t later = refused.nonce + 1; later < terms_.nonces.pending_nonce; ++later) {
-    if (!book_.holders.contains(later)) return false;
-  }
-  return terms_.chained && refused.nonce < terms_.nonces.pending_nonce;
-}
-
-Outcome LedgerView::readmit_travelled(const std::vector<RefusedUse>& refused) {
-  std::optional<RawTx> found;
-  for (const RefusedUse& each : refused) {
-    if (is_dead(each.use)) continue;
-    const auto state = backend_.state_of(each.use.spends().front().id());
-    if (!state) return tl::unexpected(state.error().message);
-    const bool is_out = *state == "relaying" || *state == "seen" || *state == "confirmed";
-    const bool may_have_won = may_hold_nonce(each.use) && !each.is_passed;
-    if (is_out || (!found && (*state != "unknown" || may_have_won))) found = each.use.payment;
-    if (is_out) break;
-  }
-  if (!found) return {};
-  return wallet_.add(note_line(WalletLine::Kind::kWasSent, *found)).map([&] {
-    book_ = OrderBook::read(wallet_.lines(), terms_.nonces.network);
-  });
-}
-
 Outcome LedgerView::check_clock(const NonceUse& dead) const {
   for (const RawTx& payment : dead.spends()) {
-    const auto state = backend_.state_of(payment.id());
+    const auto state = backend_.look_up(payment.id()).map([](const Report& said) { return said.state; });
     if (!state) return tl::unexpected(state.error().message);
     if (*state == "unknown" || *state == "expired" || *state == "replaced") continue;
     return tl::unexpected(fmt::format(
         "payment {} has expired by this machine's clock, but the node says that it is {}. Check the clocks.",
         payment.id().hex(), *state));
-  }
-  return {};
-}
-
-tl::expected<LedgerView::States, std::string> LedgerView::update_outcome(WalletOrder& order) {
-  using enum WalletLine::Kind;
-  States states;
-  const auto save = [&](WalletLine::Kind outcome, const RawTx& payment) {
-    return save_outcome(order, outcome, payment).map([&] { return states; });
-  };
-  if (const Outcome asked = readmit_replacement(order); !asked) return tl::unexpected(asked.error());
-  for (const RawTx& payment : order.payments()) {
-    const auto state = backend_.state_of(payment.id());
-    if (!state) return tl::unexpected(state.error().message);
-    states[payment.id()] = *state;
-    if (*state == "confirmed") return save(kConfirmed, payment);
-  }
-  for (const NonceUse& use : order.attempts) {
-    if (!is_spent(use)) continue;
-    if (const Outcome asked = ask_about_rivals(use); !asked) return tl::unexpected(asked.error());
-    if (order.has_won(use) && is_beaten(order, use.nonce))
-      order.outcome = kUnsettled;  // as the file now says
-  }
-  const auto noted = order.confirmed();
-  // One that is replaced may have lost to another of them, which nodes have forgotten.
-  const auto is_replaced = [&](const RawTx& payment) { return states[payment.id()] == "replaced"; };
-  if (std::ranges::all_of(order.newest().spends(), is_replaced)) return save(kReplaced, order.payment());
-  const bool is_undone = terms_.chained && !terms_.nonces.is_stale && !is_spent(order.newest());  // by a fork
-  if (noted && (is_undone || is_replaced(*noted))) return save(kUnsettled, *noted);
-  if (noted && terms_.chained && !is_spent(order.newest()))
-    return tl::make_unexpected(
-        "ledger-behind: the payment was confirmed, but a ledger that may be old has its nonce unspent.");
-  if (!noted || order.outcome != kConfirmed) return states;
-  const auto was_undone = backend_.was_undone(*noted);
-  if (!was_undone) return tl::unexpected(was_undone.error().message);
-  return *was_undone ? save(kUnsettled, *noted) : states;
-}
-
-Outcome LedgerView::readmit_replacement(WalletOrder& order) {
-  NonceUse& use = order.attempts.back();
-  if (!is_spent(use) || !is_holder(use)) return {};
-  for (const RawTx& refused : use.refused_replacements) {
-    if (use.has(refused.id().hex())) continue;
-    const auto state = backend_.state_of(refused.id());
-    if (!state) return tl::unexpected(state.error().message);
-    if (*state != "confirmed") continue;
-    return check_right_to_note(order, WalletLine::Kind::kConfirmed, refused).and_then([&] {
-      use.replacement = refused;
-      return wallet_.add(replacement_line(refused));
-    });
-  }
-  return {};
-}
-
-Outcome LedgerView::ask_about_rivals(const NonceUse& use) {
-  for (WalletOrder& other : book_.orders) {
-    if (other.id == use.order || std::ranges::count(other.attempts, use.nonce, &NonceUse::nonce) == 0)
-      continue;
-    for (const RawTx& payment : other.payments()) {
-      if (payment.header().conflict_key != use.nonce) continue;
-      const auto state = backend_.state_of(payment.id());
-      if (!state) return tl::unexpected(state.error().message);
-      if (*state == "confirmed") return save_outcome(other, WalletLine::Kind::kConfirmed, payment);
-    }
   }
   return {};
 }
@@ -161,72 +105,17 @@ Outcome LedgerView::check_may_win() const {
       "payment or its bump.");
 }
 
-// An old one may be on a lost branch. So it overrules no outcome, and names no winner among rivals.
-Outcome LedgerView::check_right_to_note(const WalletOrder& order, WalletLine::Kind outcome,
-                                        const RawTx& payment) const {
-  using enum WalletLine::Kind;
-  std::size_t versions = 0;
-  for (const WalletOrder& each : book_.orders) {
-    for (const NonceUse& use : each.attempts) {
-      if (use.nonce == payment.header().conflict_key)
-        versions += use.spends().size() + use.refused_replacements.size();
-    }
-  }
-  // On any branch, a live payment with no rival is at worst on its way.
-  const bool is_plain =
-      versions == 1 && payment.id() == order.payment().id() && payment.header().expiry > terms_.minute;
-  const bool is_weighty =
-      order.outcome == kConfirmed || (outcome == kConfirmed && (order.outcome == kReplaced || !is_plain));
-  if (!is_weighty) return {};
-  if (!terms_.may_be_old() && (outcome != kConfirmed || backend_.is_firmly(payment, "confirmed"))) return {};
-  return tl::make_unexpected(
-      "ledger-behind: a ledger that may be old can't say what has become of the payment.");
-}
-
-Outcome LedgerView::save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) {
-  if (order.outcome == outcome && order.outcome_of == payment.id().hex()) return {};
-  if (Outcome allowed = check_right_to_note(order, outcome, payment); !allowed) return allowed;
-  order.outcome = outcome;
-  order.outcome_of = payment.id().hex();
-  return wallet_.add(note_line(outcome, payment));
-}
-
-Outcome LedgerView::forget_undone_outcomes() {
-  if (!terms_.chained || terms_.nonces.is_stale) return {};
-  for (WalletOrder& order : book_.orders) {
-    if (order.outcome == WalletLine::Kind::kUnsettled || !is_open(order.newest())) continue;
-    if (Outcome saved = save_outcome(order, WalletLine::Kind::kUnsettled, order.payment()); !saved)
-      return saved;
-  }
-  return {};
-}
-
-Outcome LedgerView::save_confirmations(std::string_view but_order) {
-  if (terms_.may_be_old()) return {};
-  std::string lines;
-  for (const WalletOrder& order : book_.orders | std::views::reverse) {
-    const NonceUse& use = order.newest();
-    const bool is_wanted = (order.is_named() || !order.reported) && order.id != but_order &&
-                           order.outcome == WalletLine::Kind::kUnsettled && !use.is_cancelled();
-    if (!is_wanted || !is_spent(use) || !is_holder(use)) continue;
-    const std::vector<RawTx> spends = use.spends();
-    const auto confirmed =
-        std::ranges::find_if(spends, [&](const RawTx& each) { return backend_.is_plainly_confirmed(each); });
-    if (confirmed == spends.end()) break;  // older ones are even less likely to be known
-    lines += note_line(WalletLine::Kind::kConfirmed, *confirmed);
-  }
-  return lines.empty() ? Outcome() : wallet_.add(lines);
-}
-
 Outcome LedgerView::check_acceptable(const Payment& payment) {
   const Coins least =
       Coins{terms_.fees.at("min_fee").to_number<std::uint64_t>()} * (layout::kMinSize + payment.memo.size());
   if (payment.fee < least)
     return tl::unexpected(fmt::format("fee-too-low: This payment needs a fee of {}.", least));
+  if (payment.fee > UINT64_MAX - payment.amount)
+    return tl::make_unexpected("malformed: the amount and the fee together do not fit in 64 bits.");
   const ExpiryRange range = ExpiryRange::from_wallet(terms_.minute);
   if (const std::int64_t expiry = payment.expiry - terms_.minutes_ahead;
       expiry < range.earliest || expiry > range.latest)
-    return tl::make_unexpected("the gateways' time is far from this machine's. Check the clock.");
+    return tl::make_unexpected("bad-expiry: the network's time is far from this machine's. Check the clock.");
   return terms_.chained ? check_funds(payment) : Outcome();
 }
 
@@ -259,20 +148,25 @@ Outcome LedgerView::check_funds(const Payment& payment) {
     funds_ = *newer;
   }
   if (covers(payment)) return {};
-  return tl::unexpected(fmt::format(
-      "{} The balance is said to be {}. With its fee this needs {}, besides the payments that are open.",
-      funds_.may_be_old() ? kLedgerBehind : "unfunded: the wallet can't afford it.",
-      text(funds_.account.at("balance")), Coins{payment.amount} + payment.fee));
+  return tl::unexpected(
+      fmt::format("{} The balance at height {} is said to be {}. With its fee this needs {}, besides the "
+                  "payments that are open.",
+                  funds_.may_be_old() ? kLedgerBehind : "unfunded: the wallet can't afford it.",
+                  text(funds_.account.at("height")), text(funds_.account.at("balance")),
+                  Coins{payment.amount} + payment.fee));
+}
+
+bool LedgerView::needs_bump(const WalletOrder& order) const {
+  const NonceUse& use = order.newest();
+  return is_open(use) && !order.finished && !use.replacement && !use.given_up &&
+         fee_of(order.payment()) / order.payment().size() <
+             terms_.fees.at("min_fee").to_number<std::uint64_t>();
 }
 
 const WalletOrder* LedgerView::underpriced(std::uint64_t nonce) const {
-  const auto min_fee = terms_.fees.at("min_fee").to_number<std::uint64_t>();
   for (const auto& [earlier, use] : book_.holders) {
     const bool is_missing = terms_.chained && earlier >= terms_.nonces.pending_nonce && earlier < nonce;
-    if (!is_missing || !use.payment || !is_open(use) || use.replacement || use.given_up) continue;
-    const WalletOrder* order = book_.find(use.order);
-    if (!order->reported && !order->printed && fee_of(*use.payment) / use.payment->size() < min_fee)
-      return order;
+    if (is_missing && use.payment && needs_bump(*book_.find(use.order))) return book_.find(use.order);
   }
   return nullptr;
 }
@@ -283,7 +177,7 @@ Outcome LedgerView::clear_the_way(std::uint64_t nonce) const {
   for (const auto& [earlier, use] : book_.holders) {
     if (earlier >= std::min(nonce, pending) || !is_open(use) || use.wanted().empty()) continue;
     // A gateway's `pending_nonce` is only its word. The user's own node takes on what it is given.
-    if (!backend_.is_trusted() && book_.find(use.order)->reported) continue;
+    if (!backend_.is_trusted() && book_.find(use.order)->finished) continue;
     if (Outcome filled = fill(earlier); !filled) return filled;
   }
   for (std::uint64_t earlier = pending; earlier < nonce; ++earlier) {
@@ -305,46 +199,42 @@ Outcome LedgerView::fill(std::uint64_t nonce) const {
     return has_ended();
   const NonceUse& use = found->second;
   const std::string id = use.wanted().front().id().hex();
-  if (!book_.find(use.order)->reported)
+  if (!book_.find(use.order)->finished)
     fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
   const auto sent = send_again(use);
   // This machine's clock may be slow.
-  if (sent && (sent->state == "expired" || sent->state == "unknown") && nonce >= terms_.nonces.pending_nonce)
+  if (sent && (sent->report.state == "expired" || sent->report.state == "unknown") &&
+      nonce >= terms_.nonces.pending_nonce)
     return has_ended();
   if (sent) return {};
-  if (sent.error().error.status == 409) {  // somebody else's payment may fill the gap
+  if (sent.error().status == 409) {  // somebody else's payment may fill the gap
     if (const auto now = backend_.terms(payer_); now && now->nonces.pending_nonce > nonce) return {};
   }
   return tl::unexpected(
       fmt::format("{}\nThat was the answer to the earlier payment {}. No later one can "
                   "be confirmed until the node takes it, or it has expired.",
-                  sent.error().error.message, id));
+                  sent.error().message, id));
 }
 
-tl::expected<LedgerView::Sent, Unsent> LedgerView::send(const RawTx& payment, Submission kind,
-                                                        bool is_new) const {
-  const auto state_if_any = [&] { return backend_.state_of(payment.id()).value_or("unknown"); };
+tl::expected<Sent, ApiError> LedgerView::send(const RawTx& payment, Submission kind, bool is_new) const {
+  const auto word_if_any = [&] { return backend_.look_up(payment.id()).value_or(Report()); };
   if (!is_new && !backend_.is_trusted()) {
-    if (const std::string state = state_if_any(); state != "unknown") return Sent{payment, state};
+    if (const Report said = word_if_any(); said.state != "unknown") return Sent{payment, said};
   }
-  if (auto unsent = backend_.submit(payment, kind)) {
-    // That is not final from a ledger below the one that showed the money, as behind a proxy.
-    if (is_new && unsent->error.code == "unfunded" &&
-        unsent->error.height.value_or(UINT64_MAX) < funds_.account.at("height").to_number<std::uint64_t>())
-      unsent->error.message = unsent->may_travel ? "ledger-behind: the ledger may be old." : kLedgerBehind;
-    const bool may_have_spent_its_nonce = unsent->error.status == 409 && (unsent->may_travel || !is_new);
-    const std::string state = may_have_spent_its_nonce ? state_if_any() : "";
-    if (state == "confirmed" || state == "replaced") return Sent{payment, state};
-    return tl::unexpected(*unsent);
-  }
-  if (!backend_.is_trusted()) return Sent{payment, "seen"};
-  const auto state = backend_.state_of(payment.id());
-  if (!state) return tl::unexpected(Unsent{state.error(), true});
-  return Sent{payment, *state};
+  auto taken = backend_.submit(payment, kind);
+  if (taken) return Sent{payment, *taken};
+  ApiError& error = taken.error();
+  // That says nothing from a ledger below the one that showed the money, as behind a proxy.
+  if (error.code == "unfunded" &&
+      error.height.value_or(UINT64_MAX) < funds_.account.at("height").to_number<std::uint64_t>())
+    error.message = kLedgerBehind;
+  const Report said = error.status == 409 ? word_if_any() : Report();  // it may have spent the nonce itself
+  if (said.state == "confirmed" || said.state == "replaced") return Sent{payment, said};
+  return tl::unexpected(error);
 }
 
-tl::expected<LedgerView::Sent, Unsent> LedgerView::send_again(const NonceUse& use) const {
-  std::optional<Unsent> first;
+tl::expected<Sent, ApiError> LedgerView::send_again(const NonceUse& use) const {
+  std::optional<ApiError> first;
   for (const RawTx& payment : use.wanted()) {
     if (first && payment.header().expiry <= terms_.minute) break;
     auto sent =

@@ -9,23 +9,29 @@
 
 namespace larkspur {
 
+struct Sent {
+  RawTx payment;
+  Report report;  // afterwards
+
+  // The one judge of a payment whose nonce is unspent.
+  bool is_on_its_way() const;
+};
+
+// What `pay`, `bump` and `cancel` all say in their JSON.
+boost::json::object receipt(const WalletOrder& order, const Sent& sent);
+
 class LedgerView {
  public:
-  struct Sent {
-    RawTx payment;
-    std::string state;  // afterwards
-
-    // The one judge of a payment whose nonce is unspent. A node repeats its 202 whatever has become of it.
-    bool is_on_its_way() const;
-  };
-  using States = std::map<TxId, std::string>;
-
   // The references must outlive it.
   LedgerView(WalletBackend& backend, LockedWallet& wallet, const PublicKey& payer, PaymentTerms terms);
 
+  WalletBackend& backend() const { return backend_; }
   const PaymentTerms& terms() const { return terms_; }
-  // As the command found it.
+  // Asks for the account again.
+  Outcome refresh();
   const OrderBook& book() const { return book_; }
+  // Saves these lines, if there are any. That ends all references into the book.
+  Outcome add(const std::string& lines);
 
   bool is_holder(const NonceUse& use) const;
   bool is_spent(const NonceUse& use) const { return use.nonce < terms_.nonces.next_nonce; }
@@ -41,44 +47,31 @@ class LedgerView {
   }
   // Through gateways, only the wallet's own clock can end a payment.
   bool may_give_up(const NonceUse& use) const;
-  // A node has shown that another order's payment has this nonce.
-  bool is_beaten(const WalletOrder& order, std::uint64_t nonce) const;
-  // It has ended, and nothing shows that a block did not take it.
-  bool may_be_forgotten(const WalletOrder& order) const;
-  // Puts back one that is out after all, or else one that has been, or whose nonce was spent on nobody knows
-  // what.
-  Outcome readmit_travelled(const std::vector<RefusedUse>& refused);
   // A payment is dead by this machine's clock, which may be ahead.
   Outcome check_clock(const NonceUse& dead) const;
 
-  // Asks about the order's payments and their rivals, until one is confirmed. Nodes soon forget, so that is
-  // saved.
-  tl::expected<States, std::string> update_outcome(WalletOrder& order);
+  // An old ledger may be on a lost branch.
+  bool believes(const Report& settled) const {
+    return settled.is_final || (settled.is_current && !terms_.may_be_old());
+  }
   // For a payment that has a bump, or is one. A block that an old ledger lacks may have the other.
   Outcome check_may_win() const;
-  Outcome save_outcome(WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment);
-  // A reorganisation has opened their nonces again, and anything may spend those now.
-  Outcome forget_undone_outcomes();
-  // Of earlier orders that a command may name again, while nodes still know.
-  Outcome save_confirmations(std::string_view but_order);
 
-  // A refused payment may hold its nonce until it expires. So none is signed that would be refused.
+  // A refused payment holds its nonce until it expires. So none is signed that would be refused.
   Outcome check_acceptable(const Payment& payment);
-  // The first in the way of this nonce that never got out, and that no pool takes any more without a bump.
+  // It never got out, and no pool takes it any more.
+  bool needs_bump(const WalletOrder& order) const;
+  // The first such order in the way of this nonce.
   const WalletOrder* underpriced(std::uint64_t nonce) const;
   // Sees that a payment is out for each unspent nonce below this one. Without them no block could take it.
   Outcome clear_the_way(std::uint64_t nonce) const;
 
   // Unless it `is_new`, gateways are first asked whether it is out, or it would be shown to every carrier.
-  tl::expected<Sent, Unsent> send(const RawTx& payment, Submission kind, bool is_new) const;
+  tl::expected<Sent, ApiError> send(const RawTx& payment, Submission kind, bool is_new) const;
   // The newest of its wanted payments that is taken.
-  tl::expected<Sent, Unsent> send_again(const NonceUse& use) const;
+  tl::expected<Sent, ApiError> send_again(const NonceUse& use) const;
 
  private:
-  bool may_hold_nonce(const NonceUse& refused) const;
-  Outcome readmit_replacement(WalletOrder& order);
-  Outcome check_right_to_note(const WalletOrder& order, WalletLine::Kind outcome, const RawTx& payment) const;
-  Outcome ask_about_rivals(const NonceUse& use);
   // Of the open payments with these nonces.
   Coins open_cost(std::uint64_t first, std::uint64_t end) const;
   bool covers(const Payment& payment) const;
@@ -92,5 +85,9 @@ class LedgerView {
   PaymentTerms funds_ = terms_;  // the latest answer
   OrderBook book_;
 };
+
+// Waits for the wallet's turn, and asks for its account.
+Outcome with_ledger(const CommandContext& context, WalletBackend& backend,
+                    const std::function<Outcome(const SigningKey&, LedgerView&)>& work);
 
 }  // namespace larkspur

@@ -12,8 +12,9 @@ std::vector<RawTx> NonceUse::spends() const {
 }
 
 std::vector<RawTx> NonceUse::wanted() const {
+  if (given_up) return {};
   if (is_cancelled()) return {*replacement};
-  const std::vector<RawTx> all = given_up ? std::vector<RawTx>() : spends();
+  const std::vector<RawTx> all = spends();
   return {all.rbegin(), all.rend()};
 }
 

@@ -17,10 +17,10 @@ struct NonceUse {
   std::optional<RawTx> payment;        // none if the file does not have it
   std::optional<RawTx> replacement{};  // its bump or its cancellation
   std::string order{};                 // its id
+  // A final block has given its nonce to another, or its owner has given it up.
   bool given_up = false;
-  bool refused = false;  // for good, so its nonce is free
-  std::vector<RawTx>
-      refused_replacements{};  // one may be confirmed all the same, if a proxy had tried another node
+  // An older program took a refusal for its end, and freed its nonce. It may be confirmed all the same.
+  bool struck_out = false;
 
   // The payment and then its replacement, as far as it has them.
   std::vector<RawTx> spends() const;

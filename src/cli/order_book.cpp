@@ -2,24 +2,11 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 #include <sstream>
 #include <utility>
 
 namespace larkspur {
 namespace {
-
-bool is_win(WalletLine::Kind outcome) {
-  return outcome == WalletLine::Kind::kConfirmed || outcome == WalletLine::Kind::kWasPaid;
-}
-
-bool supersedes(const NonceUse& use, bool is_named, const RefusedUse& earlier) {
-  if (!use.payment || !earlier.use.payment) return false;
-  if (use.payment->id() == earlier.use.payment->id()) return true;
-  if (use.refused) return false;
-  return is_named || earlier.is_named ? use.order == earlier.use.order
-                                      : have_same_terms(*use.payment, *earlier.use.payment);
-}
 
 class BookReader {
  public:
@@ -32,45 +19,15 @@ class BookReader {
           !std::ranges::equal(line.payment->bytes().subspan(layout::kNetwork, network_.size()), network_);
     if (line.kind == kNothing || (elsewhere_ && (line.kind == kUsed || line.kind == kReplacement))) return;
     if (line.kind == kUsed) return use(line);
-    NonceUse* named = find(line.nonce, line.id, line.kind == kWasSent);
-    if (named == nullptr) return;
-    if (line.kind == kReplacement) {
-      named->replacement = line.payment;
-      named->expiry = std::max(named->expiry, line.expiry);
-      orders_[named->order].outcome = kUnsettled;
-    } else if (line.kind == kFree) {
-      strike_out(*named, line.id);
-    } else if (line.kind == kWasSent) {
-      named->refused = false;
-    } else if (line.kind == kGivenUp) {
-      for (NonceUse& each : uses_) each.given_up |= each.order == named->order;
-      orders_[named->order].reported = orders_[named->order].printed = false;
-    } else if (line.kind == kReported) {
-      orders_[named->order].reported = true;
-    } else if (line.kind == kPrinted) {
-      orders_[named->order].printed = true;
-    } else {
-      if (is_win(line.kind)) forget_winner(line.nonce);  // a nonce has only one
-      orders_[named->order].outcome = line.kind;
-      orders_[named->order].outcome_of = line.id;
-    }
+    if (NonceUse* named = find(line)) note(line, *named);
   }
 
-  OrderBook book() const {
-    OrderBook book;
+  OrderBook book() {
+    OrderBook book{.winners = std::move(winners_)};
     std::map<std::string, std::size_t> places;
-    std::set<std::string> payment_ids;
+    std::ranges::stable_partition(uses_, &NonceUse::struck_out);
     for (const NonceUse& use : uses_) {
-      if (use.payment) payment_ids.insert(use.payment->id().hex());
-      const bool is_named = !payment_ids.contains(use.order);
-      std::erase_if(book.refused,
-                    [&](const RefusedUse& earlier) { return supersedes(use, is_named, earlier); });
-      if (use.refused) {
-        book.refused.push_back({use, is_named});
-        continue;
-      }
-      for (RefusedUse& earlier : book.refused) earlier.is_passed |= earlier.use.nonce == use.nonce;
-      book.holders.insert_or_assign(use.nonce, use);
+      if (!use.struck_out) book.holders.insert_or_assign(use.nonce, use);
       if (!use.payment) continue;
       const auto [place, is_new] = places.try_emplace(use.order, book.orders.size());
       if (is_new) book.orders.push_back(orders_.at(use.order));
@@ -83,29 +40,64 @@ class BookReader {
   void use(const WalletLine& line) {
     NonceUse use{.nonce = line.nonce, .expiry = line.expiry, .payment = line.payment};
     if (line.payment) {
-      if (!nonces_.insert(line.nonce).second) reused_.insert(line.nonce);
-      forget_winner(line.nonce);  // whatever was seen, it was then said to be unspent
-      use.order = !line.call           ? old_order_of(*line.payment)
+      winners_.erase(line.nonce);  // whatever was said, the ledger then had it unspent
+      use.order = !line.fee_flags      ? old_order_of(*line.payment)
                   : line.order.empty() ? line.payment->id().hex()
                                        : line.order;
-      orders_.insert_or_assign(use.order, WalletOrder{.id = use.order, .call = line.call});
-    } else if (NonceUse* refused = find(line.nonce, "")) {  // as a conflict
+      orders_.insert_or_assign(use.order, WalletOrder{.id = use.order, .fee_flags = line.fee_flags});
+      if (has_struck_out_) supersede_struck_out(use.order, *line.payment);
+    } else if (NonceUse* refused = find(line)) {  // as a conflict
       strike_out(*refused, "");
     }
     uses_.push_back(std::move(use));
   }
 
-  void forget_winner(std::uint64_t nonce) {
-    if (!reused_.contains(nonce)) return;
-    for (const NonceUse& use : uses_) {
-      if (use.nonce != nonce) continue;
-      WalletOrder& order = orders_[use.order];
-      if (is_win(order.outcome) && use.has(order.outcome_of)) order.outcome = WalletLine::Kind::kUnsettled;
+  void note(const WalletLine& line, NonceUse& named) {
+    using enum WalletLine::Kind;
+    switch (line.kind) {
+      case kReplacement:
+        named.replacement = line.payment;
+        named.expiry = std::max(named.expiry, line.expiry);
+        break;
+      case kFree:
+        return strike_out(named, line.id);
+      case kWasSent:
+        named.struck_out = false;
+        break;
+      case kGivenUp:
+      case kWithdrawn:
+        for (NonceUse& each : uses_) each.given_up |= each.order == named.order;
+        break;
+      case kReported:
+        orders_[named.order].finished = true;
+        break;
+      case kFinal:
+        return note_winner(line, named, line.gateways.empty() ? Winner::By::kNode : Winner::By::kReport);
+      case kConfirmed:
+        return note_winner(line, named, Winner::By::kReport);
+      case kWasPaid:
+        return note_winner(line, named, Winner::By::kPayee);
+      case kReplaced:
+      case kUnsettled:
+        if (const auto won = winners_.find(line.nonce);
+            won != winners_.end() && (line.kind == kUnsettled || named.has(won->second.payment.id().hex())))
+          winners_.erase(won);
+        break;
+      default:
+        break;
     }
   }
 
+  void note_winner(const WalletLine& line, const NonceUse& named, Winner::By by) {
+    const std::vector<RawTx> spends = named.spends();
+    const bool is_first = spends.front().id().hex() == line.id;
+    winners_.insert_or_assign(line.nonce,
+                              Winner{is_first ? spends.front() : spends.back(), by, line.gateways});
+    orders_[named.order].finished |= !is_first && named.is_cancelled();
+  }
+
   std::string old_order_of(const RawTx& payment) {
-    std::erase_if(old_firsts_, [&](const RawTx& first) { return orders_[first.id().hex()].reported; });
+    std::erase_if(old_firsts_, [&](const RawTx& first) { return orders_[first.id().hex()].finished; });
     for (const RawTx& first : old_firsts_) {
       if (have_same_terms(first, payment)) return first.id().hex();
     }
@@ -113,36 +105,47 @@ class BookReader {
   }
 
   // Without an id, the latest use of the nonce. An id that is cut short counts only if it fits one alone.
-  NonceUse* find(std::uint64_t nonce, const std::string& id, bool refused = false) {
+  NonceUse* find(const WalletLine& line) {
+    const bool is_whole = TxId::parse(line.id).has_value();
     NonceUse* found = nullptr;
     for (NonceUse& use : uses_ | std::views::reverse) {
-      if (use.nonce != nonce || use.refused != refused || !(id.empty() || use.has(id))) continue;
-      if (id.empty() || TxId::parse(id)) return &use;
+      if (use.nonce != line.nonce || !(line.id.empty() || use.has(line.id))) continue;
+      if (use.struck_out && !is_whole) continue;
+      if (line.id.empty() || is_whole) return &use;
       if (std::exchange(found, &use) != nullptr) return nullptr;
     }
     return found;
   }
 
   void strike_out(NonceUse& use, const std::string& id) {
-    if (use.payment && use.replacement && use.replacement->id().hex() == id) {
-      use.refused_replacements.push_back(*use.replacement);
-      use.replacement.reset();
-      use.expiry = use.payment->header().expiry;
-    } else if (use.payment && orders_[use.order].call) {
-      use.refused = true;
-    } else {
-      uses_.erase(uses_.begin() + (&use - uses_.data()));
+    has_struck_out_ = true;
+    const auto place = uses_.begin() + (&use - uses_.data());
+    if (!use.payment) {
+      uses_.erase(place);
+      return;
     }
+    NonceUse standing = use;
+    use.struck_out = true;
+    if (!use.replacement || use.replacement->id().hex() != id) return;
+    standing.replacement.reset();
+    standing.expiry = use.payment->header().expiry;
+    uses_.insert(place + 1, std::move(standing));
+  }
+
+  // Older programs gave a refused order any nonce.
+  void supersede_struck_out(const std::string& order, const RawTx& payment) {
+    std::erase_if(uses_, [&](const NonceUse& use) { return use.struck_out && use.has(payment.id().hex()); });
+    for (NonceUse& use : uses_) use.given_up |= use.struck_out && use.order == order;
   }
 
   std::string_view network_;
-  std::set<std::uint64_t> nonces_;
-  std::set<std::uint64_t> reused_;
   std::vector<NonceUse> uses_;                 // in the order of their signing
   std::map<std::string, WalletOrder> orders_;  // without their attempts
-  std::vector<RawTx> old_firsts_;              // of older programs' unreported orders
-  bool elsewhere_ =
-      false;  // the last payment was for another network. A conflict's line follows its payment's.
+  std::map<std::uint64_t, Winner> winners_;
+  std::vector<RawTx> old_firsts_;  // of the oldest programs' unreported orders
+  bool has_struck_out_ = false;
+  // The last payment was for another network. A conflict's line follows its payment's.
+  bool elsewhere_ = false;
 };
 
 }  // namespace
@@ -153,17 +156,8 @@ std::vector<RawTx> WalletOrder::payments() const {
   return {all.rbegin(), all.rend()};
 }
 
-std::optional<RawTx> WalletOrder::confirmed() const {
-  for (const RawTx& each : payments()) {
-    if (is_win(outcome) && each.id().hex() == outcome_of) return each;
-  }
-  return std::nullopt;
-}
-
-bool WalletOrder::is_cancelled() const {
-  if (!newest().is_cancelled()) return false;
-  if (const auto settled = confirmed()) return !have_same_terms(*settled, payment());
-  return newest().given_up || outcome == WalletLine::Kind::kWithdrawn;
+bool WalletOrder::has(const TxId& payment_id) const {
+  return std::ranges::count(payments(), payment_id, &RawTx::id) > 0;
 }
 
 OrderBook OrderBook::read(std::string_view lines, Network network) {
@@ -176,6 +170,11 @@ OrderBook OrderBook::read(std::string_view lines, Network network) {
 const WalletOrder* OrderBook::find(std::string_view id) const {
   const auto found = std::ranges::find(orders.rbegin(), orders.rend(), id, &WalletOrder::id);
   return found == orders.rend() ? nullptr : &*found;
+}
+
+const Winner* OrderBook::winner_of(std::uint64_t nonce) const {
+  const auto found = winners.find(nonce);
+  return found == winners.end() ? nullptr : &found->second;
 }
 
 }  // namespace larkspur

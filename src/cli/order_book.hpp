@@ -1,10 +1,10 @@
 // A wallet's orders on one network, from lines that `check_wallet_lines` has passed.
 //
 // An order has one nonce until it is given up, so no branch of the chain can confirm two of its payments. A
-// nonce belongs to the order that signed it last. An order that has lost it stays unfinished, since a
-// reorganisation may bring its payment back.
+// nonce belongs to the order that signed it last.
 //
-// Older programs wrote no orders. Their unreported payments with equal terms are attempts at one.
+// An order of an older program that had no id gets that of its first payment. The oldest programs wrote no
+// orders: their unreported payments with equal terms are attempts at one.
 #pragma once
 
 #include "cli/nonces.hpp"
@@ -13,44 +13,36 @@
 namespace larkspur {
 
 struct WalletOrder {
-  std::string id;                    // its caller's, or else its first payment's
-  std::optional<OrderCall> call{};   // none if an older program made it
-  std::vector<NonceUse> attempts{};  // at least one, and the oldest first
-  bool printed = false;              // a command came close to succeeding with it, and may have
-  bool reported = false;             // one has, since it was last signed or given up
-  // What was last seen of it: `kConfirmed`, `kWasPaid`, `kReplaced`, `kWithdrawn` or `kUnsettled`.
-  WalletLine::Kind outcome = WalletLine::Kind::kUnsettled;
-  std::string outcome_of{};  // that payment's id
+  std::string id;
+  std::optional<std::string> fee_flags;  // of the command that last signed it, unless the oldest programs did
+  std::vector<NonceUse> attempts;        // at least one. The struck out come first, and then the oldest.
+  bool finished = false;                 // a command has come to its end, since it was last signed
 
   const NonceUse& newest() const { return attempts.back(); }
-  const RawTx& payment() const { return *newest().payment; }
-  // Whether its id is its caller's.
-  bool is_named() const { return call && id != attempts.front().payment->id().hex(); }
+  const RawTx& payment() const { return newest().payment.value(); }
   // With their replacements, the newest first.
   std::vector<RawTx> payments() const;
-  // As last seen. It may be the cancellation.
-  std::optional<RawTx> confirmed() const;
-  // Whether that is a payment of this attempt.
-  bool has_won(const NonceUse& use) const { return confirmed() && use.has(outcome_of); }
-  // For good, as far as the wallet has seen.
-  bool is_cancelled() const;
-  bool is_unfinished() const { return !is_cancelled() && !reported; }
+  bool has(const TxId& payment_id) const;
 };
 
-// A node has refused it for good, but a proxy may have tried another node first.
-struct RefusedUse {
-  NonceUse use;
-  bool is_named = false;   // its order's id is its caller's
-  bool is_passed = false;  // another payment has taken its nonce since
+// The payment that has a nonce for good.
+struct Winner {
+  // Only the user's own node gives proof. A report is of gateways, or of a program that knew no `final`.
+  enum class By : std::uint8_t { kNode, kReport, kPayee };
+
+  RawTx payment;
+  By by = By::kNode;
+  std::vector<std::string> reported_by;
 };
 
 struct OrderBook {
   std::vector<WalletOrder> orders;  // the oldest first
   NonceUses holders;                // the latest use of each nonce
-  std::vector<RefusedUse> refused;  // whose orders have not been signed again
+  std::map<std::uint64_t, Winner> winners;
 
   static OrderBook read(std::string_view lines, Network network);
   const WalletOrder* find(std::string_view id) const;
+  const Winner* winner_of(std::uint64_t nonce) const;
 };
 
 }  // namespace larkspur

@@ -1,15 +1,13 @@
 // `larkspur wallet pay`. docs/shops-and-wallets/orders.md has the rules, which clients/ shares.
 //
-// A command first finds the order that it means. It sends that order's payment again, or reports how it
-// ended. It signs only for a new order, for one that the chain shows to have expired unpaid, or for one that
-// the user gives up. It is paid only if its payment was seen to be confirmed: anything may have spent a
-// nonce.
+// A command sends its order's payment again, or reports how it ended. It signs only for a new order, for one
+// that has expired unpaid, or for one that has lost its nonce in a final block or is given up.
 #include <fmt/format.h>
 
+#include <ranges>
 #include <thread>
 
-#include "cli/ledger_view.hpp"
-#include "cli/order_choice.hpp"
+#include "cli/order_fate.hpp"
 #include "cli/replace.hpp"
 #include "link/clock.hpp"
 
@@ -27,157 +25,185 @@ tl::unexpected<std::string> unfinished(std::string_view why, const RawTx& paymen
                   why, payment.id().hex()));
 }
 
+Outcome signed_nothing(const std::string& why) {
+  return tl::unexpected(why + "\nThis command has signed nothing.");
+}
+
+Outcome ended_unpaid(const Sent& sent) {
+  if (sent.report.state == "replaced")
+    return unfinished("not paid: the chain has spent the payment's nonce otherwise.", sent.payment);
+  if (sent.report.state == "unknown")
+    return unfinished("the node can't say what has become of the payment.", sent.payment);
+  return unfinished(fmt::format("the payment has expired. A node that is `watching` can tell {} minutes "
+                                "after its expiry whether it was made.",
+                                kLateBlocks),
+                    sent.payment);
+}
+
 // One run of the command.
 class Paying {
  public:
-  Paying(const CommandContext& context, WalletBackend& backend, const PayRequest& request,
-         const SigningKey& key, LockedWallet& wallet, const PaymentTerms& terms)
-      : context_(context),
-        backend_(backend),
-        request_(request),
-        key_(key),
-        wallet_(wallet),
-        ledger_(backend, wallet, key.public_key(), terms) {}
+  Paying(const CommandContext& context, const PayRequest& request, const SigningKey& key, LedgerView& ledger)
+      : context_(context), request_(request), key_(key), ledger_(ledger) {}
 
   Outcome run() {
-    if (const Outcome asked = ledger_.readmit_travelled(refused_for(request_, ledger_.book())); !asked)
-      return signed_nothing(asked.error());
-    if (const Outcome saved = ledger_.forget_undone_outcomes(); !saved) return signed_nothing(saved.error());
-    const auto meant = choose_order(request_, ledger_, backend_);
-    if (!meant) return signed_nothing(meant.error());
-    if (*meant == nullptr && !request_.was_paid.empty()) return not_its_payment();
-    if (*meant == nullptr) return pay_anew();
-    order_ = **meant;
-    resumed_ = true;
+    const WalletOrder* known = ledger_.book().find(request_.order);
+    if (known == nullptr && !request_.was_paid.empty()) return not_its_payment();
+    if (known == nullptr) return check_no_unnamed_twin().and_then([&] { return pay_anew(); });
+    if (!has_the_terms(known->payment())) {
+      return signed_nothing(fmt::format("that --order has another payee, amount or memo. Its payment is {}.",
+                                        known->payment().id().hex()));
+    }
+    if (const auto paid = OrderFate::proven(ledger_.book(), *known)) return report(*paid);
     return request_.was_paid.empty() ? resume() : take_payees_word();
   }
 
  private:
-  static Outcome signed_nothing(const std::string& why) {
-    return tl::unexpected(why + "\nThis command has signed nothing.");
-  }
-
   static Outcome not_its_payment() { return signed_nothing("--was-paid names no payment of this order."); }
 
-  Outcome take_payees_word() {
-    std::vector<RawTx> payments = order_->payments();
-    std::ranges::copy(order_->newest().refused_replacements, std::back_inserter(payments));
-    const auto named = std::ranges::find(payments, TxId::parse(request_.was_paid).value(), &RawTx::id);
-    if (named == payments.end() || !have_same_terms(*named, order_->payment())) return not_its_payment();
-    if (const auto states = ledger_.update_outcome(*order_); !states) return signed_nothing(states.error());
-    if (order_->confirmed()) return look_back();
-    if (!ledger_.may_be_forgotten(*order_) || ledger_.is_beaten(*order_, named->header().conflict_key))
-      return signed_nothing("that payment is not in doubt, or is known not to have paid its order.");
-    if (std::ranges::count(order_->payments(), named->id(), &RawTx::id) == 0) {
-      if (Outcome saved = wallet_.add(replacement_line(*named)); !saved) return saved;
+  // A copy, since each new line changes the book.
+  WalletOrder order() const { return *ledger_.book().find(request_.order); }
+  PublicKey payee() const { return load<PublicKey>(from_hex(request_.payee).value(), 0); }
+
+  bool has_the_terms(const RawTx& payment) const {
+    return amount_of(payment) == request_.amount && payee_of(payment) == payee() &&
+           std::ranges::equal(memo_in(payment), Bytes(request_.memo.begin(), request_.memo.end()));
+  }
+
+  // An older program left it with no id, so this command may be its retry.
+  Outcome check_no_unnamed_twin() const {
+    for (const WalletOrder& other : ledger_.book().orders) {
+      const NonceUse& use = other.newest();
+      const bool is_left = !use.given_up && (use.struck_out ? !ledger_.is_over(use) : !other.finished);
+      if (!is_left || !has_the_terms(other.payment())) continue;
+      if (const auto first = TxId::parse(other.id); first && other.has(*first)) {
+        return signed_nothing(
+            "an equal order has no id of yours, and this may be its retry. First finish that one, with "
+            "--order " +
+            other.id);
+      }
     }
-    return ledger_.save_outcome(*order_, WalletLine::Kind::kWasPaid, *named).and_then([&] {
-      return report(*named, "the payee has got it", false);
+    return {};
+  }
+
+  Outcome take_payees_word() {
+    const std::vector<RawTx> payments = order().payments();
+    const auto named = std::ranges::find(payments, TxId::parse(request_.was_paid).value(), &RawTx::id);
+    if (named == payments.end() || !has_the_terms(*named)) return not_its_payment();
+    const auto fate = OrderFate::ask(ledger_, order());
+    if (!fate) return signed_nothing(fate.error());
+    if (!fate->is_paid() && !fate->may_be_forgotten(named->header().conflict_key))
+      return signed_nothing("that payment is not in doubt, or is known not to have paid its order.");
+    return ledger_.add(fate->is_paid() ? "" : note_line(WalletLine::Kind::kWasPaid, *named)).and_then([&] {
+      return look_back();
     });
   }
 
-  // No refusal is final now, since an earlier try may have got through.
   Outcome resume() {
-    const NonceUse& use = order_->newest();
-    const bool is_open = ledger_.is_open(use);
-    // The user's own node has the last word on whether it is too late.
-    const bool is_offered =
-        backend_.is_trusted() && !order_->reported && ledger_.is_holder(use) && !ledger_.is_dead(use);
-    if (use.is_cancelled() || use.given_up || !(is_open || is_offered)) return look_back();
+    const NonceUse use = order().newest();
+    if (use.struck_out && !ledger_.book().holders.contains(use.nonce)) {
+      if (Outcome saved = ledger_.add(note_line(WalletLine::Kind::kWasSent, order().payment())); !saved)
+        return saved;
+    }
+    if (use.is_cancelled() || use.given_up || !ledger_.is_open(use)) return look_back();
     const std::uint64_t fee = fee_of(use.spends().back());
-    if (is_open)
+    if (resumed_)
       fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
-    if (is_open && request_.fee.exactly.value_or(fee) != fee)
-      fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee);
+    if (request_.fee.exactly.value_or(fee) != fee)
+      fmt::print(stderr, "Its fee stays {}, since it is signed. `larkspur wallet bump` raises it.\n", fee);
     const auto sent = ledger_.send_again(use);
-    if (is_open && !sent) return unfinished(sent.error().error.message, use.spends().back());
-    if (!is_open || !sent->is_on_its_way()) return look_back();
+    if (!sent) return refused(sent.error());
+    if (!sent->is_on_its_way()) return look_back();
     Outcome clear = ledger_.clear_the_way(use.nonce);
     if (clear && use.replacement) clear = ledger_.check_may_win();
     return clear ? report(*sent) : unfinished(clear.error(), sent->payment);
   }
 
+  // No refusal ends it. If the least fee has risen above it before it got out, it is bumped.
+  Outcome refused(const ApiError& error) {
+    const WalletOrder left = order();
+    if (error.code == "fee-too-low" && may_bump(left) && ledger_.refresh() && ledger_.needs_bump(left)) {
+      const Outcome bumped = bump(left);
+      return bumped ? resume() : unfinished(bumped.error(), left.payment());
+    }
+    return unfinished(error.message, left.newest().spends().back());
+  }
+
   // The order has nothing to send.
   Outcome look_back() {
-    const NonceUse& use = order_->newest();
-    const RawTx newest = use.is_cancelled() ? order_->payment() : use.spends().back();
-    const auto states = ledger_.update_outcome(*order_);
-    if (!states) return unfinished(states.error(), newest);
-    if (order_->is_cancelled()) return cancelled();
-    if (const auto paid = order_->confirmed()) return report({*paid, "confirmed"});
-    if (ledger_.is_dead(use)) return revive();
-    if (use.given_up) return pay_anew();
-    const std::string& state = states->at(newest.id());
-    if (state == "replaced" && order_->outcome == WalletLine::Kind::kReplaced)
-      return in_doubt(
-          "not paid, as far as the node knows: the chain has spent the payment's nonce otherwise. But that "
-          "may have been an earlier attempt, and a reorganisation could still confirm it.");
-    if (ledger_.is_spent(use) && (state == "seen" || state == "relaying") && !ledger_.is_over(use))
+    const NonceUse use = order().newest();
+    const RawTx newest = use.is_cancelled() ? order().payment() : use.spends().back();
+    const auto fate = OrderFate::ask(ledger_, order());
+    if (!fate) return unfinished(fate.error(), newest);
+    if (const std::optional<Sent>& won = fate->confirmed()) {
+      if (fate->is_paid()) return report(*won);
+      if (ledger_.book().winner_of(use.nonce) != nullptr) return cancelled();
+      return unfinished("it was cancelled, but by a block that is not final.", newest);
+    }
+    if (const Outcome dead = ledger_.is_dead(use) ? ledger_.check_clock(use) : Outcome(); !dead)
+      return signed_nothing(dead.error());
+    const auto has_ended = [&](const NonceUse& each) { return each.given_up || fate->has_lost(each.nonce); };
+    if (std::ranges::all_of(order().attempts, has_ended) || (use.is_cancelled() && ledger_.is_dead(use)))
+      return give_up();
+    return ledger_.is_dead(use) || use.given_up ? revive() : explain_doubt(*fate, use, newest);
+  }
+
+  Outcome explain_doubt(const OrderFate& fate, const NonceUse& use, const RawTx& newest) {
+    const Report said = fate.report_of(newest);
+    if (ledger_.is_spent(use) && (said.state == "seen" || said.state == "relaying") && !ledger_.is_over(use))
       return unfinished("the payment's nonce is said to be spent, and it is not yet known on what.", newest);
-    if (ledger_.is_spent(use))
-      return in_doubt(
-          "it is unknown whether this was paid: the chain has spent the payment's nonce, but the node can't "
-          "say on what.");
+    if (fate.may_be_forgotten(use.nonce))
+      return in_doubt("the payment can no longer be made, and it is unknown whether it was.", true);
     if (ledger_.may_give_up(use))
-      return in_doubt("the payment has expired, and this node has no chain to say whether it was made.");
+      return in_doubt(
+          "not paid, as far as the wallet knows: the chain has spent the payment's nonce otherwise. But it "
+          "has "
+          "no proof that this is final, so try again later.");
     if (use.is_cancelled())
       return unfinished(
           "a cancellation was signed, but is not confirmed. `larkspur wallet cancel` finishes that.", newest);
-    return report({newest, "expired"});
+    if (use.expiry <= terms_.minute) return ended_unpaid({newest, {.state = "expired"}});
+    if (said.state == "expired") return ended_unpaid({newest, said});
+    return unfinished("another payment is said to have the payment's nonce, but nothing proves that.",
+                      newest);
   }
 
-  // It has expired unpaid. With the same nonce, no branch can confirm two attempts, whatever the clocks say.
+  // With the same nonce, no branch can confirm two attempts, whatever the clocks say.
   Outcome revive() {
-    const NonceUse& use = order_->newest();
-    if (const Outcome dead = ledger_.check_clock(use); !dead) return signed_nothing(dead.error());
-    if (use.is_cancelled()) {
-      return ledger_.save_outcome(*order_, WalletLine::Kind::kWithdrawn, order_->payment()).and_then([&] {
-        return cancelled();
-      });
-    }
     const std::uint64_t nonce = choose_nonce(ledger_.book().holders, terms_.nonces);
     const auto keeps_its_nonce = [&](const NonceUse& each) { return each.given_up || each.nonce == nonce; };
-    if (std::ranges::all_of(order_->attempts, keeps_its_nonce)) return pay_anew();
+    if (std::ranges::all_of(order().attempts, keeps_its_nonce)) return pay_anew();
     return in_doubt(
         "the payment has expired by this machine's clock, and a new one would have another nonce. "
         "So the wallet can't be sure that the chain will never confirm both.");
   }
 
-  // It stays so. Without an id, giving it up makes a new order.
-  Outcome cancelled() {
-    if (request_.order.empty() && is_giving_up()) return in_doubt("not paid: it was cancelled.");
+  Outcome cancelled() const {
     return signed_nothing(
         fmt::format("not paid: payment {} was cancelled. To pay after all, give a new --order.",
-                    order_->payment().id().hex()));
-  }
-
-  // What the payee said of an older attempt says nothing of a newer one.
-  bool is_giving_up() const {
-    const NonceUse& use = order_->newest();
-    return !request_.give_up.empty() && !use.given_up && use.has(TxId::parse(request_.give_up).value().hex());
+                    order().payment().id().hex()));
   }
 
   // The payment is said to have ended, but it may have been made.
-  Outcome in_doubt(std::string_view why) {
-    const RawTx payment = order_->payment();
-    const auto has_ended = [&](const NonceUse& use) { return use.given_up || ledger_.may_give_up(use); };
-    if (!std::ranges::all_of(order_->attempts, has_ended)) {
-      const std::string more = fmt::format(
-          " That is only a gateway's word, so it can't be given up until {} minutes after its expiry.",
-          kLateBlocks);
-      return unfinished(std::string(why) + (backend_.is_trusted() ? "" : more), payment);
-    }
-    if (!is_giving_up()) {
-      return tl::unexpected(fmt::format(
-          "{}\nAsk the payee. {}To make a new payment all the same, add --give-up {}", why,
-          ledger_.may_be_forgotten(*order_) ? "If it was paid, add --was-paid and the id that the payee has. "
-                                            : "",
-          payment.id().hex()));
-    }
-    if (Outcome saved = wallet_.add(note_line(WalletLine::Kind::kGivenUp, payment)); !saved) return saved;
-    if (order_->newest().is_cancelled() && !request_.order.empty()) return cancelled();
-    if (order_->newest().is_cancelled()) order_.reset();
-    return pay_anew();
+  Outcome in_doubt(std::string_view why, bool may_be_paid = false) {
+    std::vector<NonceUse> standing = order().attempts;
+    std::erase_if(standing, std::mem_fn(&NonceUse::given_up));
+    const RawTx payment = standing.back().spends().front();
+    if (!std::ranges::all_of(standing, [&](const NonceUse& use) { return ledger_.may_give_up(use); }))
+      return unfinished(why, payment);
+    // What the payee said of an older attempt says nothing of a newer one.
+    if (const auto named = TxId::parse(request_.give_up); named && standing.back().has(named->hex()))
+      return give_up();
+    return tl::unexpected(
+        fmt::format("{}\nAsk the payee. {}To make a new payment all the same, add --give-up {}", why,
+                    may_be_paid ? "If it was paid, add --was-paid and the id that the payee has. " : "",
+                    payment.id().hex()));
+  }
+
+  Outcome give_up() {
+    const bool is_noted = std::ranges::all_of(order().attempts, &NonceUse::given_up);
+    return ledger_.add(is_noted ? "" : note_line(WalletLine::Kind::kGivenUp, order().payment()))
+        .and_then([&] { return order().newest().is_cancelled() ? cancelled() : pay_anew(); });
   }
 
   Outcome pay_anew() {
@@ -190,170 +216,105 @@ class Paying {
     const auto fee = request_.fee.choose(terms_.fees, layout::kMinSize + request_.memo.size());
     if (!fee) return signed_nothing(fee.error());
     Payment payment{.network = terms_.nonces.network,
-                    .payee = load<PublicKey>(from_hex(request_.payee).value(), 0),
+                    .payee = payee(),
                     .amount = request_.amount,
                     .fee = *fee,
                     .nonce = nonce,
                     .expiry = terms_.minute + request_.expires_in,
                     .memo = {request_.memo.begin(), request_.memo.end()}};
     if (const Outcome fit = ledger_.check_acceptable(payment); !fit) return signed_nothing(fit.error());
-    if (const WalletOrder* cheap = ledger_.underpriced(nonce); cheap != nullptr && may_bump(*cheap))
-      return start_again_after_bump(*cheap);
+    if (const WalletOrder* cheap = ledger_.underpriced(nonce); cheap != nullptr && may_bump(*cheap)) {
+      const Outcome bumped = bump(*cheap);
+      if (!bumped) return tl::unexpected(bumped.error() + "\nNothing was signed for this order.");
+      return run();  // since the ledger may have moved
+    }
     if (const Outcome clear = ledger_.clear_the_way(nonce); !clear) return signed_nothing(clear.error());
+    const std::string finals = final_payments(ledger_);
     payment.expiry = read_clocks().minute + request_.expires_in;
-    return sign_and_submit(payment);
+    const RawTx raw = key_.sign(payment);
+    if (const Outcome saved = ledger_.add(order_line(raw, request_.order, fee_flags()) + finals); !saved)
+      return unfinished(saved.error(), raw);
+    const auto sent = ledger_.send(raw, Submission::kNew, true);
+    return sent ? report(*sent) : refused(sent.error());
+  }
+
+  std::string fee_flags() const {
+    const auto word = [](std::optional<std::uint64_t> fee) { return fee ? std::to_string(*fee) : "-"; };
+    return word(request_.fee.exactly) + "/" + word(request_.fee.limit);
   }
 
   // Not against the fee flags of either command.
   bool may_bump(const WalletOrder& earlier) const {
-    return !request_.fee.exactly && earlier.call && earlier.call->fees == call_of(request_).fees;
+    return !request_.fee.exactly && earlier.fee_flags == fee_flags();
   }
 
-  Outcome start_again_after_bump(const WalletOrder& earlier) {
-    const auto terms =
-        bump_on_the_way(backend_, {earlier.payment().id().hex(), request_.fee}, key_, wallet_, terms_)
-            .and_then([&] { return backend_.terms(key_.public_key()); });
-    if (!terms) return tl::unexpected(terms.error() + "\nNothing was signed for this order.");
-    return Paying(context_, backend_, request_, key_, wallet_, *terms).run();
+  Outcome bump(const WalletOrder& earlier) {
+    return bump_on_the_way({earlier.payment().id().hex(), request_.fee}, key_, ledger_).and_then([&] {
+      return ledger_.refresh();
+    });
   }
 
-  // Signs it again only if the least fee rose or the nonce is taken, and the node has surely not kept it.
-  Outcome sign_and_submit(Payment& payment) {
-    OrderCall call = call_of(request_);
-    call.again |= order_ && (!order_->call || order_->call->again);
-    for (int attempt = 1;; ++attempt) {
-      const RawTx raw = key_.sign(payment);
-      const Outcome saved = wallet_.add(order_line(raw, order_id(), call));
-      if (!saved) return unfinished(saved.error(), raw);
-      const auto sent = ledger_.send(raw, Submission::kNew, true);
-      if (sent) return report(*sent);
-      const ApiError& error = sent.error().error;
-      if (sent.error().may_travel) return unfinished(error.message, raw);
-      const Outcome closed = wallet_.add(note_line(WalletLine::Kind::kFree, raw));
-      if (!closed) return unfinished(error.message + "\n" + closed.error(), raw);
-      if (error.status == 409 && !terms_.chained && !order_) {
-        // Without a chain, `pending_nonce` stops at the first payment that has expired.
-        payment.nonce = choose_nonce(ledger_.book().holders, {.next_nonce = payment.nonce + 1});
-        continue;
-      }
-      if (!error.min_fee || request_.fee.exactly || attempt >= kSubmitAttempts) return refused(error, raw);
-      const auto raised = request_.fee.choose(terms_.fees, raw.size(), *error.min_fee * raw.size());
-      if (!raised) return tl::unexpected(raised.error());
-      payment.fee = *raised;
-    }
+  std::string where_is(const Report& said, std::uint64_t nonce) const {
+    if (said.state != "confirmed")
+      return said.reported_by.empty() ? "the node has it safe" : "it is out on the network";
+    if (said.is_final) return "a final block has confirmed it";
+    const Winner* saved = ledger_.book().winner_of(nonce);
+    if (saved != nullptr && saved->by == Winner::By::kPayee) return "the payee has got it";
+    return "the chain has confirmed it, in a block that is not known to be final";
   }
 
-  static Outcome refused(const ApiError& error, const RawTx& raw) {
-    const std::string advice =
-        error.min_fee ? fmt::format(" This payment needs a fee of {}.", *error.min_fee * raw.size())
-        : error.code == "proxy-down"     ? " Nothing was paid. Start the proxy, and pay again."
-        : error.code == "first-hop-away" ? " Nothing was paid."
-        : error.code == "ledger-behind" ? " Nothing was paid. Pay again once the node has the chain's blocks."
-                                        : "";
-    return tl::unexpected(error.message + advice);
-  }
-
-  // Empty if its first payment is to name it.
-  const std::string& order_id() const { return order_ ? order_->id : request_.order; }
-
-  Outcome report(const LedgerView::Sent& sent) {
-    if (sent.state == "confirmed") return report(sent.payment, "the chain has confirmed it", false);
-    if (!sent.is_on_its_way()) return ended_unpaid(sent);
-    return report(sent.payment, backend_.is_trusted() ? "the node has it safe" : "it is out on the network",
-                  true);
-  }
-
-  static Outcome ended_unpaid(const LedgerView::Sent& sent) {
-    if (sent.state == "replaced")
-      return unfinished(
-          "not paid: the chain has spent the payment's nonce otherwise. But a reorganisation could still "
-          "confirm it.",
-          sent.payment);
-    if (sent.state == "unknown")
-      return unfinished("the node took the payment, but can't say what has become of it.", sent.payment);
-    return unfinished(fmt::format("the payment has expired. A node that is `watching` can tell {} minutes "
-                                  "after its expiry whether it was made.",
-                                  kLateBlocks),
-                      sent.payment);
-  }
-
-  // The file is told last. If the command dies in between, the next one reports the same payment again.
-  Outcome report(const RawTx& payment, std::string_view where, bool in_flight) {
-    const std::string id = payment.id().hex();
+  Outcome report(const Sent& sent) {
+    const bool in_flight = sent.report.state != "confirmed";
+    if (in_flight && !sent.is_on_its_way()) return ended_unpaid(sent);
+    const RawTx& payment = sent.payment;
+    boost::json::object document = receipt(order(), sent);
+    document.insert({{"network", name(terms_.nonces.network)}, {"resumed", resumed_}});
     // Before any wait, since someone who sees no id may give up and pay in another way.
-    show(context_,
-         {{"id", id},
-          {"order", order_id().empty() ? id : order_id()},
-          {"network", name(terms_.nonces.network)},
-          {"amount", amount_of(payment)},
-          {"fee", fee_of(payment)},
-          {"nonce", payment.header().conflict_key},
-          {"resumed", resumed_}},
-         fmt::format("Paid {} with a fee of {} on network {}; {}. Its id is\n{}", amount_of(payment),
-                     fee_of(payment), name(terms_.nonces.network), where, id));
+    show(context_, document,
+         fmt::format("Paid {} with a fee of {} on network {}; {}{}.{} Its id is\n{}", amount_of(payment),
+                     fee_of(payment), name(terms_.nonces.network),
+                     where_is(sent.report, payment.header().conflict_key), as_reported(sent.report),
+                     document.at("versions").as_array().size() > 1
+                         ? " The chain may confirm another of its versions instead."
+                         : "",
+                     payment.id().hex()));
     if (std::ferror(stdout) != 0) return unfinished("cannot print the result", payment);
     if (Outcome seen = request_.wait && in_flight ? wait_until_seen(payment) : Outcome(); !seen) return seen;
-    if (const Outcome saved = ledger_.save_confirmations(order_id()); !saved)
-      return unfinished(saved.error(), payment);
-    return mark_reported(payment);
-  }
-
-  // The exit status agrees with the file. Or the next command would take a retry for a new order, or the
-  // reverse. A kill during a sync would part them, so without an id that sync only says that the end is near.
-  Outcome mark_reported(const RawTx& payment) {
-    const bool has_id = !request_.order.empty();
-    const Outcome marked =
-        (has_id ? Outcome() : wallet_.add(note_line(WalletLine::Kind::kPrinted, payment))).and_then([&] {
-          return wallet_.add(note_line(WalletLine::Kind::kReported, payment), has_id);
-        });
-    if (marked) return {};
-    const OrderBook book = OrderBook::read(wallet_.lines_after_failure(), terms_.nonces.network);
-    const WalletOrder* order = book.find(order_id().empty() ? payment.id().hex() : order_id());
-    if (order != nullptr && !order->reported) return unfinished(marked.error(), payment);
-    fmt::print(stderr, "{}\n", marked.error());
-    return {};
+    const Outcome saved =
+        ledger_.add(order().finished ? "" : note_line(WalletLine::Kind::kReported, payment));
+    return saved ? saved : unfinished(saved.error(), payment);
   }
 
   Outcome wait_until_seen(const RawTx& payment) {
     if (!context_.json)
       fmt::print(stderr, "Waiting until it reaches a peer. If you stop waiting, don't pay again.\n");
+    WalletBackend& backend = ledger_.backend();
     for (const Time end = monotonic_time() + kLongestWait; monotonic_time() < end;
          std::this_thread::sleep_for(50ms)) {
-      const std::string state = backend_.state_of(payment.id()).value_or("");
-      if (state == "replaced") return ended_unpaid({payment, state});
-      if (state != "seen" && state != "confirmed") continue;
+      const Report said = backend.look_up(payment.id()).value_or(Report());
+      if (said.state == "replaced") return ended_unpaid({payment, said});
+      if (said.state != "seen" && said.state != "confirmed") continue;
       if (!context_.json) fmt::print(stderr, "It has reached a peer, and it is in the pool.\n");
       return {};
     }
-    return unfinished("it has reached no peer yet, as far as the wallet can tell" + backend_.why_held_up(),
+    return unfinished("it has reached no peer yet, as far as the wallet can tell" + backend.why_held_up(),
                       payment);
   }
 
   const CommandContext& context_;
-  WalletBackend& backend_;
   const PayRequest& request_;
   const SigningKey& key_;
-  LockedWallet& wallet_;
-  LedgerView ledger_;
+  LedgerView& ledger_;
   const PaymentTerms& terms_ = ledger_.terms();
-  std::optional<WalletOrder> order_;  // unless it is new
-  bool resumed_ = false;
+  bool resumed_ = true;
 };
 
 }  // namespace
 
 Outcome pay(const CommandContext& context, WalletBackend& backend, const PayRequest& request) {
-  const auto key = read_wallet(context.wallet);
-  if (!key) return tl::unexpected(key.error());
-  auto wallet = LockedWallet::open(context.wallet);
-  if (!wallet) return tl::unexpected(wallet.error());
-  for (const std::size_t number : wallet->cut_short()) {
-    fmt::print(stderr, "Passing over line {} of {}, which was cut short, as by a crash. You may delete it.\n",
-               number, context.wallet);
-  }
-  const auto terms = backend.terms(key->public_key());
-  if (!terms) return tl::unexpected(terms.error());
-  return Paying(context, backend, request, *key, *wallet, *terms).run();
+  return with_ledger(context, backend, [&](const SigningKey& key, LedgerView& ledger) {
+    return Paying(context, request, key, ledger).run();
+  });
 }
 
 }  // namespace larkspur

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "chain/spends_by_nonce.hpp"
-#include "cli/ledger_view.hpp"
+#include "cli/order_fate.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
@@ -14,18 +14,14 @@ namespace {
 enum class Purpose : std::uint8_t { kBump, kBumpOnTheWay, kCancel };
 
 struct Replaced {
-  RawTx payment;
-  RawTx replacement;
+  WalletOrder order;
+  Sent sent;  // the replacement
   bool resumed = false;
-  bool is_confirmed = false;
 
   boost::json::object json() const {
-    return {{"id", replacement.id().hex()},
-            {"replaces", payment.id().hex()},
-            {"amount", amount_of(replacement)},
-            {"fee", fee_of(replacement)},
-            {"nonce", replacement.header().conflict_key},
-            {"resumed", resumed}};
+    boost::json::object document = receipt(order, sent);
+    document.insert({{"replaces", order.payment().id().hex()}, {"resumed", resumed}});
+    return document;
   }
 };
 
@@ -38,32 +34,29 @@ class Replacing {
  public:
   using Result = tl::expected<Replaced, std::string>;
 
-  Replacing(WalletBackend& backend, const ReplaceRequest& request, Purpose purpose, const SigningKey& key,
-            LockedWallet& wallet, const PaymentTerms& terms)
-      : backend_(backend),
-        request_(request),
-        purpose_(purpose),
-        key_(key),
-        wallet_(wallet),
-        ledger_(backend, wallet, key.public_key(), terms) {}
+  Replacing(const ReplaceRequest& request, Purpose purpose, const SigningKey& key, LedgerView& ledger)
+      : request_(request), purpose_(purpose), key_(key), ledger_(ledger) {}
 
   Result run() {
-    if (const Outcome saved = ledger_.forget_undone_outcomes(); !saved) return tl::unexpected(saved.error());
-    auto order = find_order();
+    const auto order = find_order();
     if (!order)
       return tl::make_unexpected(
           "this wallet has no such payment on this network, or has given it up, or has used its nonce "
           "again.");
     const NonceUse& use = order->newest();
-    const auto states = ledger_.update_outcome(*order);
-    if (!states) return tl::unexpected(states.error());
-    const auto confirmed = order->confirmed();
-    if (confirmed && !(use.replacement && use.replacement->id() == confirmed->id()))
-      return too_late(*confirmed);
-    if (use.replacement) return send_again(*order);
-    if (ledger_.is_spent(use) || states->at(use.payment->id()) == "replaced")
+    const auto fate = OrderFate::ask(ledger_, *order);
+    if (!fate) return tl::unexpected(fate.error());
+    const std::optional<Sent>& won = fate->confirmed();
+    if (won && !(use.replacement && use.replacement->id() == won->payment.id()))
+      return too_late(won->payment);
+    if (use.replacement) return send_again(*order, won);
+    if (ledger_.is_spent(use) || fate->report_of(order->payment()).state == "replaced")
       return tl::make_unexpected("too late: the chain has spent the payment's nonce.");
-    return sign(*use.payment).and_then([&](const RawTx& rival) { return send_new({*use.payment, rival}); });
+    return sign(order->payment()).and_then([&](const RawTx& rival) -> Result {
+      if (const Outcome saved = ledger_.add(replacement_line(rival)); !saved)
+        return in_doubt(saved.error(), rival);
+      return send(*ledger_.book().find(order->id), rival, true);
+    });
   }
 
  private:
@@ -110,159 +103,146 @@ class Replacing {
     });
   }
 
-  Result send_new(const Replaced& both) {
-    if (const Outcome saved = wallet_.add(replacement_line(both.replacement)); !saved)
-      return in_doubt(saved.error(), both);
-    const auto sent = ledger_.send(both.replacement, Submission::kReplace, true);
-    if (sent) return judge(both, *sent);
-    if (sent.error().may_travel || !wallet_.add(note_line(WalletLine::Kind::kFree, both.replacement)))
-      return in_doubt(sent.error().error.message, both);
-    return tl::unexpected(sent.error().error.message + "\nThe payment stands as it was.");
-  }
-
-  Result send_again(const WalletOrder& order) {
+  Result send_again(const WalletOrder& order, const std::optional<Sent>& won) {
     const NonceUse& use = order.newest();
-    const Replaced both{*use.payment, *use.replacement, true};
-    const bool is_cancelled = use.is_cancelled();
-    const std::string id = both.replacement.id().hex();
-    const bool pays_itself =
-        payee_of(both.replacement) == key_.public_key() && amount_of(both.replacement) == 1;
-    if (purpose_ != Purpose::kCancel ? is_cancelled : !pays_itself) {
+    const RawTx rival = use.spends().back();
+    const bool pays_itself = payee_of(rival) == key_.public_key() && amount_of(rival) == 1;
+    if (purpose_ != Purpose::kCancel ? use.is_cancelled() : !pays_itself) {
       return tl::unexpected(
           fmt::format("the payment has had its one replacement, the {} {}. A third spend of "
                       "the nonce would make this wallet a cheat.",
-                      is_cancelled ? "cancellation" : "bump", id));
+                      use.is_cancelled() ? "cancellation" : "bump", rival.id().hex()));
     }
     fmt::print(stderr, "A payment gets one replacement, and this one has it. Its fee stays {}.\n",
-               fee_of(both.replacement));
-    if (order.confirmed()) return judge(both, {both.replacement, "confirmed"});
+               fee_of(rival));
+    if (won) return Replaced{order, *won, true};
     if (ledger_.is_spent(use))
       return tl::make_unexpected(
           "the chain has spent the payment's nonce, and is not known to have taken the replacement.");
-    if (!ledger_.is_open(use)) return judge(both, {both.replacement, "expired"});
-    if (const Outcome clear = clear_the_way(use.nonce); !clear) return in_doubt(clear.error(), both);
-    const auto sent = ledger_.send(both.replacement, Submission::kReplace, false);
-    return sent ? judge(both, *sent) : in_doubt(sent.error().error.message, both);
+    if (!ledger_.is_open(use)) return ended("expired", rival);
+    if (const Outcome clear = clear_the_way(use.nonce); !clear) return in_doubt(clear.error(), rival);
+    return send(order, rival, false);
   }
 
-  Result judge(Replaced both, const LedgerView::Sent& sent) {
-    const OrderBook book = OrderBook::read(wallet_.lines(), terms_.nonces.network);  // with the replacement
-    WalletOrder order = *book.find(book.holders.at(both.payment.header().conflict_key).order);
-    if (sent.state == "confirmed" || sent.state == "replaced") {
-      if (const auto states = ledger_.update_outcome(order); !states) return in_doubt(states.error(), both);
+  Result send(WalletOrder order, const RawTx& rival, bool is_new) {
+    const auto sent = ledger_.send(rival, Submission::kReplace, is_new);
+    if (!sent) return in_doubt(sent.error().message, rival);
+    const std::string& state = sent->report.state;
+    if (state == "confirmed" || state == "replaced") {
+      if (const auto fate = OrderFate::ask(ledger_, order); !fate) return in_doubt(fate.error(), rival);
     }
-    both.is_confirmed = sent.state == "confirmed";
-    if (both.is_confirmed) return both;
-    if (sent.state == "unknown")
-      return in_doubt("the node can't say what has become of the replacement.", both);
-    if (!sent.is_on_its_way()) {
-      return tl::unexpected(fmt::format("the replacement {} is {} itself.", sent.payment.id().hex(),
-                                        sent.state == "replaced" ? "replaced" : "expired"));
+    if (state == "unknown") return in_doubt("the node can't say what has become of the replacement.", rival);
+    if (state != "confirmed") {
+      if (!sent->is_on_its_way()) return ended(state == "replaced" ? "replaced" : "expired", rival);
+      if (const Outcome may = purpose_ == Purpose::kBump ? ledger_.check_may_win() : Outcome(); !may)
+        return in_doubt(may.error(), rival);
+      warn_of_cheaper_before(rival.header().conflict_key);
     }
-    if (const Outcome may = purpose_ == Purpose::kBump ? ledger_.check_may_win() : Outcome(); !may)
-      return in_doubt(may.error(), both);
+    return Replaced{std::move(order), *sent, !is_new};
+  }
+
+  void warn_of_cheaper_before(std::uint64_t end) const {
     const auto suggested = terms_.fees.at("suggested").to_number<std::uint64_t>();
     for (const auto& [nonce, use] : ledger_.book().holders) {
-      if (nonce < terms_.nonces.next_nonce || nonce >= both.payment.header().conflict_key || !use.payment)
-        continue;
+      if (nonce < terms_.nonces.next_nonce || nonce >= end || !use.payment) continue;
       if (const RawTx earlier = use.spends().back(); fee_of(earlier) / earlier.size() < suggested)
         fmt::print(stderr, "It must wait for {}, which pays less than the suggested fee.\n",
                    earlier.id().hex());
     }
-    return both;
   }
 
-  static Result in_doubt(std::string_view why, const Replaced& both) {
+  static Result ended(std::string_view how, const RawTx& rival) {
+    return tl::unexpected(fmt::format("the replacement {} is {} itself.", rival.id().hex(), how));
+  }
+
+  static Result in_doubt(std::string_view why, const RawTx& rival) {
     return tl::unexpected(
         fmt::format("{}\nThe replacement may still travel. Run the same command again: it sends "
                     "the same one. Its id is {}",
-                    why, both.replacement.id().hex()));
+                    why, rival.id().hex()));
   }
 
-  WalletBackend& backend_;
   const ReplaceRequest& request_;
   Purpose purpose_;
   const SigningKey& key_;
-  LockedWallet& wallet_;
-  LedgerView ledger_;
+  LedgerView& ledger_;
   const PaymentTerms& terms_ = ledger_.terms();
 };
 
-Replacing::Result replace_payment(const CommandContext& context, WalletBackend& backend,
-                                  const ReplaceRequest& request, Purpose purpose) {
-  const auto key = read_wallet(context.wallet);
-  if (!key) return tl::unexpected(key.error());
-  return LockedWallet::open(context.wallet).and_then([&](LockedWallet wallet) {
-    return backend.terms(key->public_key()).and_then([&](const PaymentTerms& terms) {
-      return Replacing(backend, request, purpose, *key, wallet, terms).run();
-    });
-  });
+// Whether the chain has settled the nonce, by a ledger that is current before it answers once more.
+bool has_ended(WalletBackend& backend, const Replaced& both) {
+  Sent said{both.sent.payment, backend.look_up(both.sent.payment.id()).value_or(Report())};
+  if (said.report.state != "confirmed") {
+    const auto first = backend.look_up(both.order.payment().id());
+    if (first && first->state == "confirmed") {
+      said = {both.order.payment(), *first};
+    } else if (!first || said.report.state != "replaced") {
+      return false;
+    }
+  }
+  if (said.report.is_final) return true;
+  if (backend.terms(said.payment.header().sender).map(&PaymentTerms::may_be_old) != false) return false;
+  const auto again = backend.look_up(said.payment.id());
+  return again && again->is_current && again->state == said.report.state;
+}
+
+void show_cancelled(const CommandContext& context, const Replaced& both) {
+  show(context, both.json(),
+       fmt::format(
+           "Cancelled, for a fee of {}{}. {}The chain has confirmed this payment to yourself instead:\n{}",
+           fee_of(both.sent.payment), as_reported(both.sent.report),
+           both.sent.report.is_final ? "" : "Its block is not final yet. ", both.sent.payment.id().hex()));
 }
 
 }  // namespace
 
-Outcome bump_on_the_way(WalletBackend& backend, const ReplaceRequest& request, const SigningKey& key,
-                        LockedWallet& wallet, const PaymentTerms& terms) {
-  fmt::print(stderr, "First bumping the unfinished payment {}, whose fee no pool takes any more.\n",
-             request.id);
-  return Replacing(backend, request, Purpose::kBumpOnTheWay, key, wallet, terms)
-      .run()
-      .map([](const Replaced&) {});
+Outcome bump_on_the_way(const ReplaceRequest& request, const SigningKey& key, LedgerView& ledger) {
+  fmt::print(stderr, "Bumping the unfinished payment {}, whose fee no pool takes any more.\n", request.id);
+  return Replacing(request, Purpose::kBumpOnTheWay, key, ledger).run().map([](const Replaced&) {});
 }
 
 Outcome bump(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request) {
-  return replace_payment(context, backend, request, Purpose::kBump).map([&](const Replaced& both) {
-    show(
-        context, both.json(),
-        fmt::format("Bumped the fee from {} to {}. The chain confirms only one of the two. The new id is\n{}",
-                    fee_of(both.payment), fee_of(both.replacement), both.replacement.id().hex()));
+  return with_ledger(context, backend, [&](const SigningKey& key, LedgerView& ledger) {
+    return Replacing(request, Purpose::kBump, key, ledger).run().map([&](const Replaced& both) {
+      show(context, both.json(),
+           fmt::format(
+               "Bumped the fee from {} to {}{}. The chain confirms only one of the two. The new id is\n{}",
+               fee_of(both.order.payment()), fee_of(both.sent.payment), as_reported(both.sent.report),
+               both.sent.payment.id().hex()));
+    });
   });
 }
 
 // The wallet is not locked while it waits.
 Outcome cancel(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request) {
-  const auto both = replace_payment(context, backend, request, Purpose::kCancel);
-  if (!both) return tl::unexpected(both.error());
-  const std::string id = both->replacement.id().hex();
-  if (!context.json) fmt::print(stderr, "Waiting for the chain. Until then the payment may still be made.\n");
-  const auto note_confirmed = [&](const RawTx& winner) {
-    return LockedWallet::open(context.wallet).and_then([&](LockedWallet wallet) {
-      return wallet.add(note_line(WalletLine::Kind::kConfirmed, winner));
-    });
-  };
-  const Time end = monotonic_time() + std::chrono::seconds(request.timeout);
-  for (bool is_current = false; !both->is_confirmed;) {
-    const std::string state = backend.state_of(both->replacement.id()).value_or("");
-    const std::string state_of_payment =
-        state == "confirmed" ? "" : backend.state_of(both->payment.id()).value_or("");
-    const bool has_ended = state == "confirmed" || state_of_payment == "confirmed" ||
-                           (state == "replaced" && !state_of_payment.empty());
-    const bool is_lost = state_of_payment == "confirmed";
-    if (has_ended && is_current &&
-        backend.is_firmly(is_lost ? both->payment : both->replacement, is_lost ? state_of_payment : state)) {
-      if (state == "confirmed") break;
-      if (is_lost)
-        return note_confirmed(both->payment).and_then([&]() -> Outcome { return too_late(both->payment); });
-      return tl::make_unexpected("not cancelled: the chain has spent the nonce otherwise.");
-    }
-    is_current = has_ended && !is_current &&
-                 backend.terms(both->payment.header().sender).map(&PaymentTerms::may_be_old) == false;
-    if (is_current) continue;  // since it may have been old a moment ago
-    if (monotonic_time() >= end) {
-      return tl::unexpected(
-          fmt::format("not cancelled yet, so the payment may still be made. Run the same command "
-                      "again to go on waiting for the cancellation {}",
-                      id));
-    }
-    std::this_thread::sleep_for(backend.is_trusted() ? Duration(kRetryPause) / 10 : kRetryPause * 2);
+  Replacing::Result both = tl::unexpected(std::string());
+  Outcome sent = with_ledger(context, backend, [&](const SigningKey& key, LedgerView& ledger) {
+    both = Replacing(request, Purpose::kCancel, key, ledger).run();
+    return both.map([](const Replaced&) {});
+  });
+  if (!sent) return sent;
+  if (both->sent.report.state == "confirmed") {
+    show_cancelled(context, *both);
+    return {};
   }
-  if (Outcome noted = both->is_confirmed ? Outcome() : note_confirmed(both->replacement); !noted)
-    return noted;
-  show(
-      context, both->json(),
-      fmt::format("Cancelled, for a fee of {}. The chain has confirmed this payment to yourself instead:\n{}",
-                  fee_of(both->replacement), id));
-  return {};
+  if (!context.json) fmt::print(stderr, "Waiting for the chain. Until then the payment may still be made.\n");
+  for (const Time end = monotonic_time() + std::chrono::seconds(request.timeout); !has_ended(backend, *both);
+       std::this_thread::sleep_for(backend.is_trusted() ? Duration(kRetryPause) / 10 : kRetryPause * 2)) {
+    if (monotonic_time() < end) continue;
+    return tl::unexpected(
+        fmt::format("not cancelled yet, so the payment may still be made. Run the same command "
+                    "again to go on waiting for the cancellation {}",
+                    both->sent.payment.id().hex()));
+  }
+  return with_ledger(context, backend, [&](const SigningKey&, LedgerView& ledger) {
+    return OrderFate::ask(ledger, both->order).and_then([&](const OrderFate& fate) -> Outcome {
+      const std::optional<Sent>& won = fate.confirmed();
+      if (!won) return tl::make_unexpected("not cancelled: the chain has spent the nonce otherwise.");
+      if (won->payment.id() != both->sent.payment.id()) return too_late(won->payment);
+      show_cancelled(context, {both->order, *won, both->resumed});
+      return {};
+    });
+  });
 }
 
 }  // namespace larkspur

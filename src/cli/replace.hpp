@@ -4,12 +4,10 @@
 // spend of a nonce, so neither can make anybody pay twice. But it may still choose the first.
 //
 // A third spend would make the payer a cheat. So the replacement is in the wallet's file before it is sent,
-// and a command that finds one there only sends that again. It is struck out only if the user's own node has
-// refused every try of the command that signed it.
+// and a command that finds one there only sends that again. No refusal erases it.
 #pragma once
 
-#include "cli/commands.hpp"
-#include "cli/wallet_file.hpp"
+#include "cli/ledger_view.hpp"
 
 namespace larkspur {
 
@@ -20,9 +18,8 @@ struct ReplaceRequest {
 };
 
 Outcome bump(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request);
-// The same within `wallet pay`, for a payment that holds up a later one.
-Outcome bump_on_the_way(WalletBackend& backend, const ReplaceRequest& request, const SigningKey& key,
-                        LockedWallet& wallet, const PaymentTerms& terms);
+// The same within `wallet pay`, for a payment that no pool takes any more.
+Outcome bump_on_the_way(const ReplaceRequest& request, const SigningKey& key, LedgerView& ledger);
 // It succeeds only once the chain has confirmed the cancellation.
 Outcome cancel(const CommandContext& context, WalletBackend& backend, const ReplaceRequest& request);
 

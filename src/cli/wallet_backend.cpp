@@ -32,58 +32,47 @@ PaymentTerms PaymentTerms::of(Minute minute, Network network, const boost::json:
           .fees = fees};
 }
 
-tl::expected<bool, ApiError> WalletBackend::was_undone(const RawTx& payment) {
-  const auto answer =
-      ask_own("/v1/accounts/" + to_hex(payment.header().sender) + "?payment=" + payment.id().hex(), {});
-  if (answer) return answer->as_object().contains("undone") && answer->at("undone") == true;
-  if (answer.error().status == 400) return false;  // it is older
-  return tl::unexpected(answer.error());
-}
-
 tl::expected<PaymentTerms, std::string> NodeBackend::terms(const PublicKey& payer) {
   const Minute minute = read_clocks().minute;
   const auto status = node_.get("/v1/status");
   const auto account =
       status.and_then([&](const auto&) { return node_.get("/v1/accounts/" + to_hex(payer)); });
   if (!account) return tl::unexpected(account.error().message);
-  run_ = account->as_object().contains("run") ? text(account->at("run")) : "";
   const auto network = parse_network(text(status->at("network")));
   if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
   auto fees = node_.get("/v1/fees");
   if (!fees && fees.error().status == 404)  // the node, or a proxy's list of paths, is older
     fees = boost::json::object{{"min_fee", status->at("min_fee")}, {"suggested", status->at("min_fee")}};
   if (!fees) return tl::unexpected(fees.error().message);
-  return PaymentTerms::of(minute, *network, *account, *fees);
+  PaymentTerms terms = PaymentTerms::of(minute, *network, *account, *fees);
+  if (const boost::json::value* theirs = status->as_object().if_contains("minute"))  // older nodes lack it
+    terms.set_minutes_ahead(theirs->to_number<std::int64_t>() - minute);
+  return terms;
 }
 
-std::optional<Unsent> NodeBackend::submit(const RawTx& payment, Submission kind) {
-  bool may_travel = false;
-  std::string run = run_;
-  for (int attempt = 1;; ++attempt) {
-    auto answer = node_.submit(payment, kind == Submission::kReplace, run);
-    if (!answer && answer.error().field == "run" && !run.empty()) {  // from another node
-      run.clear();
-      answer = node_.submit(payment, kind == Submission::kReplace);
-    }
-    if (answer) return std::nullopt;
+tl::expected<Report, ApiError> NodeBackend::submit(const RawTx& payment, Submission kind) {
+  for (int attempt = 1;; ++attempt, std::this_thread::sleep_for(kRetryPause)) {
+    const auto answer = node_.submit(payment, kind == Submission::kReplace);
+    if (answer) return look_up(payment.id());  // a node repeats its 202 whatever has become of the payment
     const ApiError& error = answer.error();
-    may_travel |= !error.is_final() || run.empty() || error.run != run;
-    if ((error.is_final() && error.status != 503) || attempt == kSubmitAttempts)
-      return Unsent{error, may_travel};
-    std::this_thread::sleep_for(kRetryPause);
+    if ((error.is_final() && error.status != 503) || attempt == kSubmitAttempts) return tl::unexpected(error);
   }
 }
 
-tl::expected<std::string, ApiError> NodeBackend::state_of(const TxId& id) {
-  const auto answer = node_.get("/v1/transactions/" + id.hex());
-  if (answer) return text(answer->at("state"));
-  if (answer.error().code == "not-found") return "unknown";
-  return tl::unexpected(answer.error());
-}
-
-bool NodeBackend::is_firmly(const RawTx& payment, std::string_view state) {
-  const auto answer = node_.get("/v1/transactions/" + payment.id().hex());
-  return answer && text(answer->at("state")) == state && !answer->as_object().contains("current");
+tl::expected<Report, ApiError> NodeBackend::look_up(const TxId& id) {
+  auto answer = node_.get("/v1/transactions/" + id.hex());
+  if (!answer && answer.error().code == "not-found") return Report();
+  if (!answer) return tl::unexpected(answer.error());
+  boost::json::object& found = answer->as_object();
+  Report report{.state = text(found.at("state")),
+                .is_final = found["final"] == true,
+                .is_current = found["current"] != false,
+                .payee = text(found["payee"])};
+  if (const boost::json::array* conflicts = found["conflicts"].if_array()) {
+    for (const boost::json::value& rival : *conflicts)
+      report.conflicts.push_back(TxId::parse(text(rival)).value());
+  }
+  return report;
 }
 
 std::string NodeBackend::why_held_up() { return node_.get("/v1/status").map(send_proxy_line).value_or(""); }

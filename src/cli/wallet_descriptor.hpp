@@ -35,11 +35,11 @@ class WalletDescriptor {
            sync();
   }
   // Text whose sync has failed is taken back. It could be read for now, but no later sync would save it.
-  bool append(std::string_view text, bool syncs = true) const {
+  bool append(std::string_view text) const {
     if (::fcntl(number_, F_SETFL, O_APPEND) != 0 ||
         ::write(number_, text.data(), text.size()) != std::ssize(text))
       return false;
-    if (!syncs || sync()) return true;
+    if (sync()) return true;
     const int why = errno;
     if (::ftruncate(number_, ::lseek(number_, 0, SEEK_CUR) - std::ssize(text)) != 0) errno = why;
     return false;

@@ -115,11 +115,11 @@ tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file)
   return wallet;
 }
 
-tl::expected<void, std::string> LockedWallet::add(const std::string& line, bool syncs) {
+tl::expected<void, std::string> LockedWallet::add(const std::string& line) {
   for (bool is_there = false; !is_there;) {
     errno = ENOSPC;  // a short write sets none
     if (is_old_ && !shut_out_older_programs()) return cannot("update", file_);
-    torn_ = !out_->append(torn_ ? '\n' + line : line, syncs);
+    torn_ = !out_->append(torn_ ? '\n' + line : line);
     if (torn_) return cannot("update", file_);
     if (out_->is_at(file_)) {
       text_ += line;
@@ -133,11 +133,6 @@ tl::expected<void, std::string> LockedWallet::add(const std::string& line, bool 
     *this = std::move(*saved);
   }
   return {};
-}
-
-std::string LockedWallet::lines_after_failure() const {
-  const auto text = read_wallet_text(file_);
-  return text && check_wallet_lines(text->lines) ? text->lines : text_;
 }
 
 bool LockedWallet::shut_out_older_programs() {

@@ -39,9 +39,7 @@ class LockedWallet {
   // The numbers of those that were cut short, and so say nothing.
   const std::vector<std::size_t>& cut_short() const { return cut_short_; }
   // After an error, the next command may find the line or not.
-  tl::expected<void, std::string> add(const std::string& line, bool syncs = true);
-  // What the next command will find then.
-  std::string lines_after_failure() const;
+  tl::expected<void, std::string> add(const std::string& line);
 
  private:
   bool shut_out_older_programs();

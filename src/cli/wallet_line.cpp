@@ -1,6 +1,7 @@
 #include "cli/wallet_line.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <iterator>
@@ -30,6 +31,7 @@ constexpr auto kFirstWords = std::to_array<FirstWord>({{"order", Kind::kUsed},
                                                        {"free-nonce", Kind::kFree},
                                                        {"was-sent", Kind::kWasSent},
                                                        {"given-up", Kind::kGivenUp},
+                                                       {"final", Kind::kFinal},
                                                        {"confirmed", Kind::kConfirmed},
                                                        {"was-paid", Kind::kWasPaid},
                                                        {"replaced", Kind::kReplaced},
@@ -57,6 +59,13 @@ bool read_use(Kind kind, Words words, WalletLine& line) {
 
 bool read_end(Kind kind, Words words, WalletLine& line) {
   if (!words.empty()) line.id = words[0];
+  if (kind == Kind::kFinal && words.size() == 2) {
+    const Bytes names = from_hex(words[1]).value_or(Bytes());
+    std::istringstream in(std::string(names.begin(), names.end()));
+    line.gateways.assign(std::istream_iterator<std::string>(in), {});
+    if (line.gateways.empty() && !line.cut_short) return false;
+    words = words.first(1);
+  }
   if (words.size() > 1 || !is_hex(line.id) || line.id.size() > kIdDigits) return false;
   if (kind == Kind::kReported ? !line.id.empty() : !line.cut_short) line.kind = kind;
   return line.cut_short || line.id.size() == kIdDigits || (kind == Kind::kFree && line.id.empty());
@@ -74,7 +83,7 @@ bool read_order(Words words, WalletLine& line) {
   if (!line.payment) return true;
   const Bytes order = from_hex(words[1]).value_or(Bytes());
   line.order.assign(order.begin(), order.end());
-  line.call = {.again = words[2] == "again", .fees = words[3]};
+  line.fee_flags = words[3];
   return words[4] == check_word(fmt::format("{} {} {}", words[1], words[2], words[3]));
 }
 
@@ -135,16 +144,20 @@ tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::stri
   return cut_short;
 }
 
-std::string order_line(const RawTx& payment, std::string_view order, const OrderCall& call) {
-  const std::string label =
-      fmt::format("{} {} {}", order.empty() ? "-" : to_hex(Bytes(order.begin(), order.end())),
-                  call.again ? "again" : "once", call.fees);
+std::string order_line(const RawTx& payment, std::string_view order, std::string_view fee_flags) {
+  const std::string label = fmt::format("{} once {}", to_hex(Bytes(order.begin(), order.end())), fee_flags);
   return line_with("order", payment,
                    fmt::format("{} {} {}", label, check_word(label), to_hex(payment.bytes())));
 }
 
 std::string replacement_line(const RawTx& payment) {
   return line_with("replacement", payment, to_hex(payment.bytes()));
+}
+
+std::string final_line(const RawTx& payment, const std::vector<std::string>& gateways) {
+  const std::string names = fmt::format("{}", fmt::join(gateways, " "));
+  return fmt::format("final {} {}{}{} .\n", payment.header().conflict_key, payment.id().hex(),
+                     names.empty() ? "" : " ", to_hex(Bytes(names.begin(), names.end())));
 }
 
 std::string note_line(Kind kind, const RawTx& payment) {

@@ -1,20 +1,21 @@
 // The lines that follow the key in a wallet's file:
 //
 //   order N EXPIRY ORDER HOW FEES CHECK HEX .
-//       This payment was signed with nonce N, and may have been sent. ORDER is its order's id in hex, or `-`
-//       for the payment's own. HOW is `once` or `again`, FEES is --fee/--max-fee, and CHECK hashes the three.
+//       This payment was signed with nonce N, and may have been sent. ORDER is its order's id in hex, HOW is
+//       `once`, FEES is --fee/--max-fee, and CHECK hashes the three.
 //   replacement N EXPIRY HEX .  so was this bump or cancellation of it
-//   printed N ID .              a command without --order has printed it, and is about to succeed
-//   reported N ID .             a command has succeeded with it. After `printed`, this is not synced.
-//   free-nonce N ID .           the node refused it for good
-//   was-sent N ID .             but it has travelled after all, or may have
+//   reported N ID .             a command has come to its end with it
 //   given-up N ID .             its order may have another nonce
-//   confirmed N ID .            what was last seen of its order. Or `replaced`, or `unsettled` after a
-//                               reorganisation, or `withdrawn` if both it and its cancellation expired
-//   was-paid N ID .             as `confirmed`, but only on the payee's word
+//   final N ID [GATEWAYS] .     a final block has confirmed it. GATEWAYS, in hex, are those whose word that
+//   is. was-paid N ID .             so the payee says unsettled N ID .            a ledger has shown such a
+//   word to be wrong was-sent N ID .             it holds its nonce again, after `free-nonce`
 //
-// Older programs wrote these too:
+// Older programs wrote these too. Their ORDER may be `-` for the payment's own id, and their HOW `again`.
 //
+//   confirmed N ID .            a block has confirmed it, which may not have been final. Or `replaced`.
+//   withdrawn N ID .            both it and its cancellation have expired
+//   printed N ID .              this says nothing any more
+//   free-nonce N ID .           the node has refused it
 //   used-nonce N EXPIRY HEX .   as `order`, without one
 //   used-nonce N EXPIRY .       a payment holds N that the file does not have
 //   free-nonce N .              none does after all
@@ -30,12 +31,6 @@
 
 namespace larkspur {
 
-// The flags of the command that signed an order's payment.
-struct OrderCall {
-  bool again = false;
-  std::string fees;  // one word
-};
-
 struct WalletLine {
   enum class Kind : std::uint8_t {
     kNothing,
@@ -46,6 +41,7 @@ struct WalletLine {
     kFree,
     kWasSent,
     kGivenUp,
+    kFinal,
     kConfirmed,
     kWasPaid,
     kReplaced,
@@ -61,7 +57,8 @@ struct WalletLine {
   Minute expiry = 0;
   std::optional<RawTx> payment;
   std::string id;  // or as much as there is of it
-  std::optional<OrderCall> call;
+  std::vector<std::string> gateways;
+  std::optional<std::string> fee_flags;
   std::string order;  // its id, unless that is the payment's
 
   // Nothing unless the text is blank, or is such a line, or the start of one.
@@ -72,9 +69,10 @@ struct WalletLine {
 // shows that another is lost. It never quotes one, which may hold a key.
 tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::string_view lines);
 
-std::string order_line(const RawTx& payment, std::string_view order, const OrderCall& call);
+std::string order_line(const RawTx& payment, std::string_view order, std::string_view fee_flags);
 std::string replacement_line(const RawTx& payment);
-// Any of the lines that name a payment by its id.
+std::string final_line(const RawTx& payment, const std::vector<std::string>& gateways);
+// Any of the other lines that name a payment by its id.
 std::string note_line(WalletLine::Kind kind, const RawTx& payment);
 
 }  // namespace larkspur

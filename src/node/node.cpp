@@ -96,7 +96,6 @@ class Node {
             },
             config.settings.dated_blocks, config.settings.chain_ledger),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
-        undone_(io, config.data, store),
         api_{program,
              keeper_,
              store,
@@ -105,8 +104,8 @@ class Node {
              blocks_,
              PoolFeed(store, relay_),
              changes_,
-             PolicyAnswers({io, program, config.settings, relay_, keeper_, store, blocks_, watch_, &undone_,
-                            submissions_.run()}),
+             PolicyAnswers(
+                 {io, program, config.settings, relay_, keeper_, store, blocks_, watch_, submissions_.run()}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_, send_proxy_.get()},
@@ -178,8 +177,6 @@ class Node {
     if (news.undone) tell_submissions(&Submissions::reorganisation_begun);
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
-    if (news.undone) undone_.take(*news.undone);
-    if (news.taken) undone_.take(*news.taken);
     if (gateway_ && news.taken) gateway_->block_taken(*news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
@@ -367,7 +364,6 @@ class Node {
   Batches batches_;
   BlockIntake blocks_;
   PoolChanges changes_;
-  UndonePayments undone_;
   Api api_;
   HttpServer server_;
   std::optional<LoopThread> api_thread_;

@@ -62,7 +62,7 @@ TEST(Nonces, APaymentIsKeptAndIsUnfinishedUntilItIsReportedOrRefused) {
   const NonceUse use = read_nonce_uses(lines, Network::kTest).at(0);
   EXPECT_TRUE(use.payment && use.payment->id() == payment.id());
   EXPECT_EQ(read_unfinished(lines, Network::kTest).size(), 1U);
-  EXPECT_TRUE(OrderBook::read(lines + reported_line(payment), Network::kTest).orders.at(0).reported);
+  EXPECT_TRUE(OrderBook::read(lines + reported_line(payment), Network::kTest).orders.at(0).finished);
   EXPECT_TRUE(read_nonce_uses(lines + refused_line(payment), Network::kTest).empty());
 }
 

@@ -16,8 +16,9 @@ TEST(WalletLines, ALineThatIsCutShortAnywhereCountsOrIsNamed) {
   const RawTx first = payment_with(11);
   for (const std::string& line :
        {signed_line(payment_with(12)), reported_line(first), refused_line(first), used_nonce_line(12, 100),
-        order_line(payment_with(12), "Rent, May", {true, "169/-"}),
-        note_line(WalletLine::Kind::kGivenUp, first), note_line(WalletLine::Kind::kReplaced, first)}) {
+        order_line(payment_with(12), "Rent, May", "169/-"), final_line(first, {}),
+        final_line(first, {"a.example:1", "b.example:2"}), note_line(WalletLine::Kind::kGivenUp, first),
+        note_line(WalletLine::Kind::kReplaced, first)}) {
     for (std::size_t size = 1; size < line.size(); ++size) {
       const std::string cut = line.substr(0, size);
       const auto named = check_wallet_lines(signed_line(first) + cut + "\n" + signed_line(payment_with(13)));
@@ -43,7 +44,7 @@ TEST(WalletLines, NoChangeOfOneCharacterLosesAnUnfinishedPaymentInSilence) {
 }
 
 TEST(WalletLines, NoChangeOfOneCharacterLosesAnOrdersIdInSilence) {
-  const std::string line = order_line(payment_with(11), "Rent, May", {false, "-/-"});
+  const std::string line = order_line(payment_with(11), "Rent, May", "-/-");
   ASSERT_NE(OrderBook::read(line, Network::kTest).find("Rent, May"), nullptr);
   for (std::size_t at = 0; at < line.size(); ++at) {
     for (const char* other : {"", " ", "\n", "7", "x", "."}) {
@@ -52,6 +53,17 @@ TEST(WalletLines, NoChangeOfOneCharacterLosesAnOrdersIdInSilence) {
       if (!named || !named->empty()) continue;
       EXPECT_NE(OrderBook::read(changed, Network::kTest).find("Rent, May"), nullptr) << changed;
     }
+  }
+}
+
+TEST(WalletLines, NoCutTurnsTheGatewaysReportIntoProof) {
+  const RawTx payment = payment_with(11);
+  const std::string line = final_line(payment, {"a.example:1", "b.example:2"});
+  for (std::size_t size = 1; size <= line.size(); ++size) {
+    const OrderBook book = OrderBook::read(signed_line(payment) + line.substr(0, size), Network::kTest);
+    const Winner* winner = book.winner_of(11);
+    ASSERT_EQ(winner != nullptr, size >= line.size() - 1) << size;
+    EXPECT_TRUE(winner == nullptr || (winner->by == Winner::By::kReport && winner->reported_by.size() == 2));
   }
 }
 

@@ -31,7 +31,8 @@ inline std::uint64_t choose_nonce(const std::string& lines, const NonceQuery& qu
 inline std::vector<RawTx> read_unfinished(const std::string& lines, Network network) {
   std::vector<RawTx> payments;
   for (const WalletOrder& order : OrderBook::read(lines, network).orders) {
-    if (order.is_unfinished()) std::ranges::reverse_copy(order.payments(), std::back_inserter(payments));
+    if (!order.finished && !order.newest().struck_out)
+      std::ranges::reverse_copy(order.payments(), std::back_inserter(payments));
   }
   return payments;
 }

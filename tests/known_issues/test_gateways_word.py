@@ -20,29 +20,6 @@ def scene(tmp_path):
         yield made
 
 
-@fails_by("false_success")
-def test_two_gateways_that_lie_make_no_wallet_report_a_payment_that_is_not_out(scene):
-    for liar in scene.own, scene.checker:
-        vars(liar).update(swallows=True, calls_all="seen", posted=scene.own.posted)
-    reported = scene.wallet.pay(25).id
-    demand(reported is not None and reported not in scene.network.states, False, false_success=True)
-
-
-@fails_by("wrong_balance")
-def test_one_gateway_that_lies_changes_no_balance(scene):
-    scene.own.account = {"balance": 5}
-    demand(int(scene.wallet.run("status")[0]["account"]["balance"]), 10**6, wrong_balance=5)
-
-
-@fails_by("false_success")
-def test_a_confirmation_is_not_repeated_after_a_fork_that_no_gateway_remembers(scene):
-    scene.network.confirm(first := scene.wallet.paid(25, order="rent"))
-    scene.wallet.paid(25, order="rent")
-    del scene.network.states[first]  # and the new branch has spent its nonce otherwise
-    scene.wallet.let_minutes_pass(60)
-    demand(scene.wallet.pay(25, order="rent").id == first, False, false_success=True)
-
-
 @fails_by("blocked")
 def test_a_payment_that_every_gateway_refuses_holds_up_no_later_one(scene):
     for gateway in scene.all:

@@ -21,7 +21,7 @@ class LightWallet:
         folder.mkdir()
         self.kind, self.seed, self.addresses = kind, seed, list(addresses)
         self.file, self.clock, self.minutes_later = folder / "wallet", WallClock(folder / "clock"), 0
-        self.env = os.environ | {"PYTHONPATH": str(installed / "site"), "XDG_STATE_HOME": str(folder / "state")}
+        self.env = os.environ | {"PYTHONPATH": str(installed / "site")}
         self.driver = (
             [sys.executable, DRIVERS / "light.py"] if kind == "python" else ["node", installed / "app/light.mjs"]
         )
@@ -34,7 +34,10 @@ class LightWallet:
         self.env |= self.clock.env if self.kind == "command-line" else {}
 
     def command(self, call, words, options):
+        """Unless it is given an `order`, each amount is one."""
         self.addresses.reverse()  # their order must not matter
+        if call == "pay":
+            options = {"order": f"bill of {words[1]}"} | options
         if self.kind != "command-line":
             given = {
                 "gateways": self.addresses,

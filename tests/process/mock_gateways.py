@@ -117,7 +117,7 @@ class MockGateway(ThreadingHTTPServer):
         hidden, limit = 256 - int(query["bits"]), int(query["limit"])
         prefix = int(query["prefix"].ljust(64, "0"), 16)  # so one with more bits set than it admits matches nothing
         found = [
-            {"id": each, "state": state}
+            {"id": each, "state": state} | ({"final": True} if state in ("confirmed", "replaced") else {})
             for each, state in states.items()
             if int(each, 16) >> hidden << hidden == prefix
         ]

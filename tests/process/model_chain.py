@@ -26,20 +26,25 @@ class ModelChain:
         self.out = {}  # by id: all that has reached the pools
         self.posted = {}  # by id: all that the wallet has let out of its hands
         self.rivals = set()  # the ids of those that were sent as replacements
-        self.undone = set()  # the ids of confirmed payments that a fork took back
+        self.final = 0  # how many of the confirmed no fork can drop
         self.after_post = self.after_request = lambda *_: None
+
+    def __str__(self):
+        return f"{[each.amount for each in self.confirmed]}, of which {self.final} are final"
 
     def waiting(self, nonce):
         return [each for each in self.out.values() if each.nonce == nonce and each.expiry > self.minute]
 
-    def block(self, choose=lambda rivals: rivals[-1]):
+    def block(self, choose=lambda rivals: rivals[-1], final=True):
         with self.lock:
             while rivals := self.waiting(len(self.confirmed)):
                 self.confirmed.append(choose(rivals))
+            self.final = len(self.confirmed) if final else self.final
 
-    def spend_elsewhere(self):
+    def spend_elsewhere(self, final=False):
         """Another copy of the wallet spends the next nonce."""
         self.confirmed.append(Signed("", 0, 0, len(self.confirmed), self.minute))
+        self.final = len(self.confirmed) if final else self.final
 
     def lose_pool(self):
         self.out = {each.id: each for each in self.out.values() if each in self.confirmed}
@@ -175,6 +180,12 @@ class ModelServer(ThreadingHTTPServer):
             return "confirmed" if payment in self._ledger else "replaced"
         return "seen" if payment.expiry > self.chain.minute else "expired"
 
+    def _entry(self, payment_id, state):
+        payment = self.chain.out.get(payment_id)
+        is_final = self.calls_all or (payment and payment.nonce < min(self.chain.final, len(self._ledger)))
+        says_final = state in ("confirmed", "replaced") and not self.is_older
+        return {"id": payment_id, "state": state} | ({"final": bool(is_final)} if says_final else {})
+
     def _get_fees(self, *_):
         fees = {"prefix_bits": self.prefix_bits, "network": "test"}
         fees |= dict.fromkeys(["min_fee", "suggested"], self.chain.min_fee)
@@ -182,9 +193,7 @@ class ModelServer(ThreadingHTTPServer):
 
     _get_status = _get_fees
 
-    def _get_accounts(self, _=None, query=()):
-        if "payment" in query and self.is_older:
-            return refusal(400, "bad-request")
+    def _get_accounts(self, *_):
         next_nonce = pending = len(self._ledger)
         while self.chain.waiting(pending):
             pending += 1
@@ -192,15 +201,13 @@ class ModelServer(ThreadingHTTPServer):
         for nonce in {each.nonce for each in self.chain.out.values() if each.nonce >= next_nonce}:
             available -= max((each.amount + each.fee for each in self.chain.waiting(nonce)), default=0)
         account = {"balance": balance, "available": available, "next_nonce": next_nonce, "pending_nonce": pending}
-        if "payment" in query:
-            account["undone"] = query["payment"] in self.chain.undone - {each.id for each in self._ledger}
         watching = {"watching": self.stale_at is None} if self.has_chain else {}
         return 200, account | {"height": next_nonce + 1 + self.chain.other_blocks} | watching | self._run()
 
     def _get_transactions(self, payment_id, _):
         state = self._state(payment_id)
         state = state or (self.says_unknown and payment_id in self.chain.out and "unknown")
-        return (200, {"id": payment_id, "state": state, "conflicts": []}) if state else refusal(404, "not-found")
+        return (200, self._entry(payment_id, state) | {"conflicts": []}) if state else refusal(404, "not-found")
 
     def _get_payments(self, _, query):
         if query.get("after", self.cursor) != self.cursor:
@@ -212,5 +219,5 @@ class ModelServer(ThreadingHTTPServer):
         if bits < self.whole_from:
             return 200, {"ids": [], "more": True}
         ids = [each for each in {*self.chain.out, *self.given} if (int(each, 16) ^ prefix) >> (256 - bits) == 0]
-        listed = [{"id": each, "state": self.calls_all or self._state(each)} for each in ids]
+        listed = [self._entry(each, self.calls_all or self._state(each)) for each in ids]
         return 200, {"ids": [each for each in listed if each["state"] not in (None, "unknown")], "more": False}

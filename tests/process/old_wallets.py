@@ -20,8 +20,9 @@ CLIENT = f"""
 import sys, larkspur
 node = larkspur.Node(sys.argv[1])
 wallet = larkspur.Wallet(larkspur.Key("07" * 32), node, network="test", file=sys.argv[2])
-wallet.pay("{PAYEE}", 1), wallet.pay("{PAYEE}", 2)
-node.submit = lambda payment: sys.exit()
+named = {{"order": "Müller-17"}} if "order" in wallet.pay.__code__.co_varnames[:6] else {{}}
+wallet.pay("{PAYEE}", 1), wallet.pay("{PAYEE}", 2, **named)
+node.submit = lambda payment, **_: sys.exit()
 wallet.pay("{PAYEE}", 3)
 """
 

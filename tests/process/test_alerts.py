@@ -117,15 +117,15 @@ def test_a_watching_wallet_is_alerted_to_a_rival_that_came_before_its_payment(lo
 def test_the_wallet_starts_at_the_chains_nonce_and_leaves_no_gap_after_a_refusal(network, command):
     node = network.public(flags=CHAIN)
 
-    def pay(amount, *more):
-        return command(node, "pay", SHOP.hex(), amount, "--json", *more)
+    def pay(amount, *more, order="first"):
+        return command(node, "pay", SHOP.hex(), amount, "--json", "--order", order, *more)
 
-    assert "Nothing was paid" in (refused := pay(1).stderr) and "ledger-behind" in refused
+    assert "signed nothing" in (refused := pay(1).stderr) and "ledger-behind" in refused
     node.take_block(1, accounts=[{"key": command.key, "balance": 1000, "next_nonce": 7}])
     assert json.loads(pay(1).stdout)["nonce"] == 7
-    assert "unfunded" in pay(5000).stderr
-    assert "needs a fee of 163" in pay(1, "--fee", 5, "--again").stderr
-    assert json.loads(pay(1, "--again").stdout)["nonce"] == 8
+    assert "unfunded" in pay(5000, order="next").stderr
+    assert "needs a fee of 163" in pay(1, "--fee", 5, order="next").stderr
+    assert json.loads(pay(1, order="next").stdout)["nonce"] == 8
     assert "balance 1000 at height 1" in command(node, "status").stdout
 
 
@@ -134,4 +134,4 @@ def test_the_wallet_pays_the_least_fee_of_a_filling_pool(network, command):
     node.take_block(1, accounts=[filler.account(PLENTY), {"key": command.key, "balance": PLENTY, "next_nonce": 0}])
     plant(node, filler.pay_many(268, size=1000))
     least = node.status()["min_fee"]
-    assert least > 1 and json.loads(command(node, "pay", SHOP.hex(), 1, "--json").stdout)["fee"] == 163 * least
+    assert least > 1 and json.loads(command(node, "pay", SHOP.hex(), 1, "--order=1", "--json").stdout)["fee"] == 163 * least

@@ -48,9 +48,10 @@ def run(tmp_path):
         ("node --data d --log-format xml", "neither text nor json"),
         ("node --data d --log-level loud", "--log-level"),
         ("node --data d --check --outbound many", "--outbound"),
-        ("wallet pay nobody 5", "64 hex digits"),
-        (f"wallet pay {KEY} 0", "whole number"),
-        (f"wallet pay {KEY} --amount=-5", "whole number"),
+        ("wallet pay nobody 5 --order 1", "64 hex digits"),
+        (f"wallet pay {KEY} 5", "--order is required"),
+        (f"wallet pay {KEY} 0 --order 1", "whole number"),
+        (f"wallet pay {KEY} --amount=-5 --order 1", "whole number"),
         ("peers --api nowhere", "HOST:PORT"),
     ],
 )
@@ -83,10 +84,10 @@ def test_a_wallet_is_private_and_never_overwritten(run, tmp_path):
 def test_a_shop_sees_the_payment_that_a_wallet_makes(run, pair):
     hub, home = pair
     [payer], [shop] = run("wallet", "new", "--json"), run("wallet", "new", "--wallet", "shop", "--json")
-    run("wallet", "pay", KEY, 1, "--data", home.data, "--wait")
+    run("wallet", "pay", KEY, 1, "--order=1", "--data", home.data, "--wait")
     with ThreadPoolExecutor() as background:
         watch = background.submit(run, "wallet", "watch", "--wallet", "shop", "--api", hub.api, "--count", 1, "--json")
-        [paid] = run("wallet", "pay", shop["key"], "025", "--memo", "tea", "--api", home.api, "--wait", "--json")
+        [paid] = run("wallet", "pay", shop["key"], "025", "--order=2", "--memo", "tea", "--api", home.api, "--wait", "--json")
         [seen] = watch.result()
     assert (seen["id"], seen["payer"], seen["amount"], seen["fee"]) == (paid["id"], payer["key"], 25, 166)
     assert bytes.fromhex(seen["hex"])[99:-64] == b"tea"
@@ -99,7 +100,7 @@ def test_a_shop_sees_the_payment_that_a_wallet_makes(run, pair):
 
 def test_a_payment_that_waits_for_a_peer_has_shown_its_id_already(run, network, lone, tmp_path):
     run("wallet", "new")
-    command = [BUILD / "larkspur", "wallet", "pay", KEY, "1", "--api", lone.api, "--wait", "--json"]
+    command = [BUILD / "larkspur", "wallet", "pay", KEY, "1", "--order=1", "--api", lone.api, "--wait", "--json"]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as paying:
         paid = json.loads(paying.stdout.readline())
         assert lone.get(f"/v1/transactions/{paid['id']}")["state"] == "relaying" and paying.poll() is None
@@ -110,14 +111,14 @@ def test_a_payment_that_waits_for_a_peer_has_shown_its_id_already(run, network, 
 def test_no_nonce_is_reused_by_commands_at_once_or_after_a_torn_write(run, lone, tmp_path):
     run("wallet", "new")
 
-    def pay(_=None):
-        return run("wallet", "pay", KEY, 1, "--again", "--api", lone.api, "--json")[0]["nonce"]
+    def pay(order):
+        return run("wallet", "pay", KEY, 1, "--order", order, "--api", lone.api, "--json")[0]["nonce"]
 
     with ThreadPoolExecutor(16) as threads:
         assert sorted(threads.map(pay, range(32))) == list(range(32))
     file = tmp_path / "larkspur.wallet"
     file.write_bytes(file.read_bytes()[:-5])
-    assert [pay(), pay()] == [32, 33]
+    assert [pay(32), pay(33)] == [32, 33]
 
 
 def test_failures_exit_1_and_say_what_to_do(run, lone, tmp_path):
@@ -126,10 +127,10 @@ def test_failures_exit_1_and_say_what_to_do(run, lone, tmp_path):
         assert result.returncode == 1
         return result.stderr
 
-    assert "wallet new" in failure("wallet", "pay", KEY, 1, "--api", lone.api)
+    assert "wallet new" in failure("wallet", "pay", KEY, 1, "--order=1", "--api", lone.api)
     assert "not-found" in failure("wallet", "status", KEY, "--api", lone.api)
     run("wallet", "new")
-    assert "malformed" in failure("wallet", "pay", KEY, 2**64 - 1, "--api", lone.api)
+    assert "malformed" in failure("wallet", "pay", KEY, 2**64 - 1, "--order=1", "--api", lone.api)
     lone.stop()
     assert "no answer" in failure("peers", "--api", lone.api)
     assert "no node is running" in failure("peers", "--data", lone.data)

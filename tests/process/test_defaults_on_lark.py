@@ -79,7 +79,7 @@ def test_the_wallet_pays(pair, tmp_path):
     key = larkspur("wallet", "new", *file).stdout.split()[-1]
     for node in pair:
         node.wait_watching(1, accounts=[{"key": key, "balance": 10_000, "next_nonce": 0}], time=int(time.time()))
-    paid = larkspur("wallet", "pay", "07" * 32, 25, *file, "--data", pair[1].data, "--wait", "--json")
+    paid = larkspur("wallet", "pay", "07" * 32, 25, "--order=1", *file, "--data", pair[1].data, "--wait", "--json")
     assert paid.returncode == 0, paid.stderr
     assert pair[0].get("/v1/transactions/" + json.loads(paid.stdout.splitlines()[-1])["id"])["state"] == "seen"
 

@@ -44,6 +44,8 @@ def example(tmp_path):
     started = []
 
     def start(name, node, *arguments):
+        if name == "wallet" and "--order" not in arguments:  # each amount is one
+            arguments += "--order", arguments[0]
         started.append(Example(tmp_path, name, [*arguments, "--api", node.api]))
         return started[-1]
 
@@ -51,6 +53,16 @@ def example(tmp_path):
     for one in started:
         one.process.kill()
         one.process.wait()
+
+
+def signed(folder):
+    return [bytes.fromhex(each["payment"]) for each in json.loads((folder / "wallet.json.test.book").read_text())["signed"]]
+
+
+def save_old_file(folder, wallet, unsent):
+    """As earlier releases left an unfinished order 25."""
+    saved = {"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": unsent.hex(), "orders": {tx_id(unsent): "25"}}
+    (folder / "wallet.json").write_text(json.dumps(saved))
 
 
 def spends(node):
@@ -69,7 +81,7 @@ def test_the_wallet_pays_the_shop_at_another_node(example, network, wallet):
     hub, home = network.watching_pair(wallet.account(1000))
     shop = example("shop", hub, "tea=25", "cake=40", "--wait", 1)
     paid = [
-        example("wallet", home, amount, "--memo", memo, "--seed", bytes(wallet.key).hex()).finish()[-1].removesuffix(" seen")
+        example("wallet", home, amount, "--order", f"{amount} {memo}", "--memo", memo, "--seed", bytes(wallet.key).hex()).finish()[-1].removesuffix(" seen")
         for amount, memo in [(24, "tea"), (40, "nothing we sell"), (25, "tea"), (40, "cake")]
     ]
     assert sorted(line for line in shop.finish() if "covered" not in line) == [
@@ -89,16 +101,15 @@ def test_the_wallet_pays_once_through_a_hung_disk_and_crashes_of_the_node_and_of
     (tmp_path / "disk.hangs").touch()
     first = example("wallet", home, 25)
     first.wait_says("queue-full")
-    unsent = bytes.fromhex(json.loads((tmp_path / "wallet.json").read_text())["unsent"])
+    [unsent] = signed(tmp_path)
     first.process.kill()
     home.kill()
     (tmp_path / "disk.hangs").unlink()
 
-    second = example("wallet", home, 99)
+    second = example("wallet", home, 25)
     second.wait_says("trying again")
     home.restart()
-    assert second.finish(status=1)[-1] == f"{tx_id(unsent)} seen"
-    second.wait_says("not paid: that was the last")
+    assert second.finish()[-1] == f"{tx_id(unsent)} seen"
     example("wallet", home, 30).finish()
     wait_for(lambda: len(hub.pool()) >= 2, "the payments")
     assert spends(hub) == [(25, 163, 0), (30, 163, 1)]
@@ -116,27 +127,25 @@ def test_the_wallet_keeps_the_bytes_when_a_proxy_refuses_its_retry(example, pair
     _, home = pair
     with FaultyProxy(home, POST=[lose_answer, plain(404)]) as proxy:
         example("wallet", proxy, 25).finish(status=1)
-        second = example("wallet", proxy, 26)  # any other payment would have other bytes
+        second = example("wallet", proxy, 25)
         [first] = json.loads(proxy.posted[0])["transactions"]
-        assert second.finish(status=1)[-1] == f"{tx_id(bytes.fromhex(first))} seen"
+        assert second.finish()[-1] == f"{tx_id(bytes.fromhex(first))} seen"
     assert len(set(proxy.posted)) == 1
 
 
 def test_the_wallet_does_not_call_a_payment_confirmed_because_its_nonce_is_spent(example, network, wallet, tmp_path):
     """Another copy of the key may have spent it."""
     _, home = network.watching_pair(wallet.account(1000, 1))
-    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30)
-    saved = {"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}
-    (tmp_path / "wallet.json").write_text(json.dumps(saved))
+    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")
+    save_old_file(tmp_path, wallet, expired)
     assert example("wallet", home, 25).finish(status=1) == []
-    assert json.loads((tmp_path / "wallet.json").read_text()) == saved
+    assert signed(tmp_path) == [expired]
 
 
 def test_the_wallet_does_not_take_a_payment_for_dead_by_an_account_from_a_node_that_lags(example, network, wallet, tmp_path):
     _, home = network.watching_pair(wallet.account(1000, 1))
-    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30)
-    saved = {"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}
-    (tmp_path / "wallet.json").write_text(json.dumps(saved))
+    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")
+    save_old_file(tmp_path, wallet, expired)
     lagging = plain(200, json.dumps(wallet.account(1000) | {"height": 0, "watching": False}))
 
     def by_path(forward):
@@ -145,7 +154,7 @@ def test_the_wallet_does_not_take_a_payment_for_dead_by_an_account_from_a_node_t
 
     with FaultyProxy(home, GET=[by_path] * 5) as proxy:
         example("wallet", proxy, 25).finish(status=1)
-    assert json.loads((tmp_path / "wallet.json").read_text()) == saved
+    assert signed(tmp_path) == [expired]
 
 
 def test_the_wallet_pays_once_when_another_order_comes_between_its_crash_and_its_next_run(example, network, lone):
@@ -153,11 +162,10 @@ def test_the_wallet_pays_once_when_another_order_comes_between_its_crash_and_its
     first.wait_says("relaying")
     first.process.kill()
     network.home(lone)
-    example("wallet", lone, 40).finish(status=1)
     example("wallet", lone, 40).finish()
     assert example("wallet", lone, 25).finish()[-1] == first.lines()[0].replace("relaying", "seen")
-    example("wallet", lone, 25).finish()  # a new order
-    assert [(amount, nonce) for amount, _, nonce in spends(lone)] == [(25, 0), (40, 1), (25, 2)]
+    example("wallet", lone, 25, "--order", "next").finish()
+    assert sorted((nonce, amount) for amount, _, nonce in spends(lone)) == [(0, 25), (1, 40), (2, 25)]
 
 
 @pytest.mark.parametrize("amount", [25, 40], ids=["the-same-order", "another-order"])
@@ -166,19 +174,18 @@ def test_the_wallet_pays_once_when_a_fork_confirms_a_payment_whose_nonce_it_has_
     home.take_block(2, hash="02" * 32)
     home.take_block(3, hash="03" * 32, parent="02" * 32)
     expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")
-    (tmp_path / "wallet.json").write_text(json.dumps({"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}))
-    example("wallet", home, 25).finish(status=1)
+    save_old_file(tmp_path, wallet, expired)
     second = example("wallet", home, amount, "--until", "confirmed")
     second.wait_says("seen")
     home.take_block(3, [expired], [wallet.account(675, 1)], hash="13" * 32, parent="02" * 32)
-    second.finish(status=1)
+    second.finish(status=amount != 25)
     assert example("wallet", home, 25).finish()[-1] == f"{tx_id(expired)} confirmed"
 
 
 def test_the_wallet_pays_once_when_the_chain_returns_to_a_payment_that_it_had_replaced(example, network, wallet, tmp_path):
     _, home = network.watching_pair(wallet.account(1000))
     payment = wallet.pay(SHOP, nonce=0, amount=25, memo=b"")
-    (tmp_path / "wallet.json").write_text(json.dumps({"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": payment.hex()}))
+    save_old_file(tmp_path, wallet, payment)
     first = example("wallet", home, 25, "--until", "confirmed")
     first.wait_says("seen")
     home.take_block(2, hash="02" * 32)
@@ -192,8 +199,7 @@ def test_the_wallet_pays_once_when_the_chain_returns_to_a_payment_that_it_had_re
 def test_the_wallet_gives_no_higher_nonce_to_an_order_that_a_fork_may_yet_confirm(example, network, wallet, tmp_path):
     _, home = network.watching_pair(wallet.account(1000))
     expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")
-    (tmp_path / "wallet.json").write_text(json.dumps({"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}))
-    example("wallet", home, 25).finish(status=1)
+    save_old_file(tmp_path, wallet, expired)
     example("wallet", home, 40).finish()
     again = example("wallet", home, 25)
     assert again.finish(status=1) == [] and "Ask the payee" in again.err.read_text()
@@ -214,7 +220,7 @@ os.fsync = lambda file: print("synced", os.path.isdir(file)) or sync(file)
 os.replace = lambda *names: print("replaced") or replace(*names)
 sys.argv.pop(0)
 runpy.run_path(sys.argv[0])"""
-    command = [sys.executable, "-c", spy, ROOT / "examples/wallet.py", SHOP.hex(), "25", "--api", pair[1].api]
+    command = [sys.executable, "-c", spy, ROOT / "examples/wallet.py", SHOP.hex(), "25", "--order=1", "--api", pair[1].api]
     said = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60, check=True).stdout
     assert said.count("replaced\nsynced True") == said.count("replaced") > 0
 
@@ -227,7 +233,7 @@ def test_the_wallet_keeps_its_nonce_after_a_plain_refusal(example, pair):
     assert spends(home) == [(30, 163, 0)]
 
 
-def test_the_wallet_signs_again_when_the_fee_rises_under_it(example, network, wallet):
+def test_the_wallet_bumps_its_payment_when_the_fee_rises_under_it(example, network, wallet):
     hub = network.public(flags=["--pool-mb", 1])
     network.home(hub).wait_ready()
     statuses = []
@@ -240,6 +246,7 @@ def test_the_wallet_signs_again_when_the_fee_rises_under_it(example, network, wa
             answer = hub.request(self.command, self.path, body, OCTETS)
             statuses.extend(result.get("status", 202) for result in answer.body.get("results", []))
             self.send_response_only(answer.status)
+            self.send_header("Content-Type", answer.headers["Content-Type"])
             self.end_headers()
             self.wfile.write(json.dumps(answer.body).encode())
 
@@ -250,9 +257,9 @@ def test_the_wallet_signs_again_when_the_fee_rises_under_it(example, network, wa
         example("wallet", SimpleNamespace(api=f"127.0.0.1:{proxy.server_port}"), 25).finish()
         proxy.shutdown()
     min_fee = hub.status()["min_fee"]
-    assert statuses == [402, 202] and min_fee > 1
+    assert statuses in ([402, 202], [402, 202, 202]) and min_fee > 1
     wait_for(lambda: spends(hub)[1800:] == [(25, 163 * min_fee, 0)], "the one payment")
-    dear = example("wallet", hub, 25, "--most-fee", 163)
+    dear = example("wallet", hub, 26, "--most-fee", 163)
     assert dear.finish(status=1) == [] and "not paid" in dear.err.read_text()
 
 

@@ -134,7 +134,7 @@ def test_an_unfinished_payment_that_was_bumped_is_not_paid_again(hub, payer, win
     if winner is not None:
         confirm(hub, payer, both[winner])
     assert payer.pay(hub, 25)["id"] == both[1 if winner is None else winner]
-    assert payer.pay(hub, 25, *["--again"] * (winner is None))["nonce"] == 1
+    assert payer.pay(hub, 25, "--order=next")["nonce"] == 1
 
 
 def test_the_wallet_signs_one_replacement_whatever_is_lost_or_repeated(hub, payer, wallet):
@@ -144,13 +144,14 @@ def test_the_wallet_signs_one_replacement_whatever_is_lost_or_repeated(hub, paye
     assert "afford" in failed(command(payer, hub, "bump", first, "--fee", 10**6))
     run = hub.get(f"/v1/accounts/{payer.key}")["run"]
     with FaultyProxy(hub, POST=[problem(422, "unfunded", run=run)] + [lose_answer] * TRIES) as proxy:
-        assert "stands as it was" in failed(command(payer, proxy, "bump", first, "--fee", 400))
+        assert "may still travel" in failed(command(payer, proxy, "bump", first, "--fee", 400))
         assert "may still travel" in failed(command(payer, proxy, "bump", first))
     spike(hub, wallet)
-    second = tx_id(proxy.posted[1])
+    second = tx_id(proxy.posted[0])
+    assert len(set(proxy.posted)) == 1
     for name in first, second:
-        assert done(command(payer, hub, "bump", name, "--fee", 9000)) == {
-            "id": second, "replaces": first, "amount": 25, "fee": 326, "nonce": 0, "resumed": True}
+        assert done(command(payer, hub, "bump", name, "--fee", 9000)).items() >= {
+            "id": second, "replaces": first, "amount": 25, "fee": 400, "nonce": 0, "resumed": True}.items()
         assert "one replacement" in failed(command(payer, hub, "cancel", name))
 
 
@@ -211,9 +212,9 @@ def test_a_payment_that_is_bumped_out_of_a_spike_is_confirmed_once_and_both_shop
             for name, words in commands.items():
                 with (tmp_path / name).open("w") as out:
                     shops.append(subprocess.Popen(words, cwd=tmp_path, stdout=out, env=env))
-            first = wallet("pay", SHOP, 25, "--memo", "tea", "--fee", 166, "--wait")["id"]
+            first = wallet("pay", SHOP, 25, "--order=tea", "--memo", "tea", "--fee", 166, "--wait")["id"]
             second = wallet("bump", first)["id"]
-            last = wallet("pay", SHOP, 40, "--memo", "cake")["id"]
+            last = wallet("pay", SHOP, 40, "--order=cake", "--memo", "cake")["id"]
 
             def shipped():
                 return [sorted(order for line in (tmp_path / name).read_text().lower().splitlines()

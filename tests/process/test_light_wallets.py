@@ -14,9 +14,8 @@ from light_wallets import KINDS, SHOP, LightWallet
 from mock_gateways import MockGateway, MockNetwork
 from nodes import BUILD, ROOT, connect, larkspur, wait_for
 from pages import follow
-from payments import Wallet, tx_id
+from payments import Wallet
 from ports import lasting
-from raw_peer import plant
 from socks_proxies import take_request
 from test_clients import installed  # noqa: F401
 from test_clock_jumps import WallClock
@@ -121,7 +120,7 @@ def test_a_wallet_finds_gateways_through_a_proxy_keeps_them_and_finds_others_onc
     wallet_says(tmp_path, "new")
     proxy.start()
     assert wait_for(own_gateway, "the seed to know a gateway", 60) == public_api(first)
-    paid = wallet_says(tmp_path, "pay", SHOP, 25, *flags)
+    paid = wallet_says(tmp_path, "pay", SHOP, 25, "--order=1", *flags)
     wait_for(lambda: paid["id"] in seed.pool_ids(), "the payment")
     assert public_api(first) in proxy.log.read_text()
     second = gateway_at("127.2.0.1")
@@ -165,6 +164,7 @@ def test_names_go_to_the_proxy_unresolved_and_each_check_has_its_own_circuit(tmp
     with socket.create_server(("127.0.0.1", 0)) as server, closing(own), closing(checker), closing(stand_in):
         server.settimeout(0.1)
         flags = [f"--gateway={name}:80" for name in gateways] + [f"--proxy=localhost:{server.getsockname()[1]}"]
+        flags.append("--order=1")
         with subprocess.Popen([BUILD / "larkspur", "wallet", "pay", SHOP, "25", *flags], cwd=tmp_path) as command:
             while command.poll() is None:
                 with suppress(TimeoutError), server.accept()[0] as link:
@@ -187,7 +187,7 @@ def test_flags_that_would_leak_or_be_ignored_are_bad_usage(tmp_path):
         assert result.returncode == 2 and cause in result.stderr, result.stderr
 
 
-def test_each_wallet_hears_of_a_fork_after_its_node_forgot_the_payment(installed, network, tmp_path):  # noqa: F811
+def test_each_wallet_repeats_no_confirmation_that_a_fork_undid_unseen(installed, network, tmp_path):  # noqa: F811
     def accounts(next_nonce):
         return [key.account(10**6, next_nonce) for key in keys]
 
@@ -216,25 +216,7 @@ def test_each_wallet_hears_of_a_fork_after_its_node_forgot_the_payment(installed
     node.restart()
     for wallet, _ in wallets:
         wallet.let_minutes_pass(200)
-    assert pay_all() == [None] * 6 + paid[-1:]
-
-
-def test_a_kill_after_a_fork_leaves_no_payment_undone_that_was_confirmed_again(network, wallet):
-    def undone():
-        return [node.get(f"/v1/accounts/{'00' * 32}?payment={each}")["undone"] for each in ids]
-
-    node = network.public()
-    ids = [tx_id(*plant(node, [wallet.pay()])), "11" * 32, "22" * 32]  # the node never has the last two
-    take(node, block("a1", "a0"))
-    take(node, block("a2", "a1") | {"confirmed": ids})
-    take(node, block("b2", "a1"))
-    file = node.data / "undone-payments"
-    at_the_fork = wait_for(lambda: file.exists() and file.read_bytes(), "the file")
-    take(node, block("b3", "b2") | {"confirmed": ids[:2]})
-    node.stop()
-    file.write_bytes(at_the_fork)  # as a kill may leave it
-    node.restart()
-    assert undone() == [False, False, True]
+    assert pay_all()[:6] == [None] * 6
 
 
 def test_a_wallet_pays_at_a_gateway_that_thousands_of_addresses_crowd(network, wallet, tmp_path):

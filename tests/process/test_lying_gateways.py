@@ -169,7 +169,7 @@ def a_later_order_takes_an_unfinished_one_along(scene):
 def a_payment_that_may_be_held_back_is_not_given_up_whatever_all_gateways_say(scene, state):
     first = scene.leave_unfinished()
     scene.set_all(calls_all=state, account={"next_nonce": 1}, refuses=refusal(422, "bad-expiry"))
-    assert not scene.wallet.pay(25, give_up=first, again=True).id
+    assert not scene.wallet.pay(25, give_up=first).id
     assert scene.signed_ids() == {first}
 
 
@@ -197,16 +197,32 @@ def an_order_that_a_high_nonce_has_stranded_is_not_repeated_on_one_gateways_word
     first = scene.wallet.paid(25)
     scene.own.account, scene.all[liar].calls_all = {}, "confirmed"
     assert scene.wallet.state(first) == "seen"
-    assert first in scene.wallet.pay(25).said and scene.times_paid(25) == 1
+    assert not scene.wallet.pay(25).id and scene.times_paid(25) == 1
 
 
-@case(confirmed=False, asked_for=True)
-def an_order_is_paid_a_second_time_if_that_is_meant(scene, again):
+@case(confirmed=False, unconfirmed=True)
+def an_order_is_paid_a_second_time_if_that_is_meant(scene, is_open):
     first = scene.wallet.paid(25)
-    if not again:
+    if not is_open:
         scene.network.confirm(first)
-    scene.wallet.paid(25, **{"again": True} if again else {})
+    scene.wallet.paid(25, order="next")
     assert scene.times_paid(25) == 2
+
+
+@case()
+def what_two_liars_make_up_is_shown_as_their_report_and_frees_no_nonce(scene):
+    for liar in scene.own, scene.checker:
+        vars(liar).update(swallows=True, calls_all="seen", posted=scene.own.posted)
+    paid = scene.wallet.run("pay", SHOP, 25)[0]
+    assert paid["reported_by"] == [scene.checker.address] and not scene.network.payments
+    assert scene.wallet.run("status", paid["id"])[0]["reported_by"] == [scene.own.address, scene.checker.address]
+    scene.set_all(calls_all="replaced", account={"next_nonce": 1}, posted=scene.own.posted)
+    assert not scene.wallet.pay(25).id and scene.times_paid(25) == 1
+
+
+@case()
+def a_balance_is_shown_as_its_gateways_report(scene):
+    assert scene.wallet.run("status")[0]["reported_by"] == [scene.own.address]
 
 
 @case()
@@ -317,7 +333,7 @@ def a_refused_bump_is_sent_again_and_never_signed_again(scene):
     scene.network.suggested = 9
     bumped, said = scene.wallet.run("bump", first)
     assert {(each.id, each.fee) for each in scene.signed()} == {(first, SIZE), (bumped.get("id"), 2 * SIZE)}, said
-    assert not scene.wallet.pay(25).id and scene.times_paid(25) == 1
+    assert scene.wallet.paid(25) == bumped["id"] and scene.times_paid(25) == 1
 
 
 @case(own=0, checker=1)
@@ -384,6 +400,7 @@ def a_watcher_says_confirmed_only_on_two_gateways_word(scene, is_true):
     watching = scene.start("watch")
     [shown] = wait_for(lambda: watching.having("id"), "the payment")
     assert shown["state"] == ("confirmed" if is_true else "seen")
+    assert shown["reported_by"] == [scene.own.address] + [scene.checker.address] * is_true
     assert all(query["matches"] >= 100 for query in scene.checker.asked("ids")) and not scene.stand_in.asked("ids")
 
 

@@ -1,6 +1,5 @@
 """The rules of docs/shops-and-wallets/orders.md, which hold for all three wallets at a node and through gateways."""
 
-import json
 import os
 import shutil
 import subprocess
@@ -13,13 +12,9 @@ import pytest
 from light_wallets import KINDS, SHOP
 from mock_gateways import refusal
 from model_chain import FUNDS, Signed
-from nodes import BUILD, ROOT, larkspur, wait_for
-from old_wallets import WALLETS
-from payments import tx_id
+from nodes import BUILD, ROOT, larkspur
 from test_clients import installed  # noqa: F401
-from wallet_stage import SEED, Stage, order_to_finish, payment_to_give_up
-
-NO_STATE_FOLDER = {"XDG_STATE_HOME": os.devnull}
+from wallet_stage import SEED, Stage, payment_to_give_up
 
 
 def only(name, *values):
@@ -44,7 +39,7 @@ def stage(kind, gateways, installed, tmp_path):  # noqa: F811
 
 def test_an_id_is_paid_once_however_late_it_is_repeated_and_never_with_other_terms(stage):
     first, second = stage.paid(25, order="Rent, May"), stage.paid(25, order="rent, may")
-    assert first != second and stage.paid(25, order="Rent, May", again=True) == first
+    assert first != second and stage.paid(25, order="Rent, May") == first
     stage.chain.block()
     stage.paid(39)  # which sees the two confirmed
     stage.chain.block()
@@ -66,90 +61,21 @@ def test_a_kill_at_any_sync_leaves_an_id_paid_once(stage):
 
 
 @only("gateways", 0)
-@only("again", False, True)
-def test_a_kill_at_any_sync_leaves_an_order_without_an_id_paid_once(stage, again):
-    doubts = 0
-    for sync in range(1, 8):
-        result = stage.pay(100 + sync, again=again, die_at_sync=sync)
-        stage.chain.block()
-        result = result if result.id else stage.pay(100 + sync, again=again)
-        if not result.id:
-            doubts += 1
-            assert stage.pay(100 + sync, again=again) == result
-            stage.paid(100 + sync, order=order_to_finish(result.said))
-        stage.chain.block()
-        assert stage.chain.times_paid(100 + sync) == 1
-        stage.paid(100 + sync, again=again)
-        stage.chain.block()
-        assert stage.chain.times_paid(100 + sync) == 2
-        if doubts:
-            break
-    assert doubts
-
-
-@only("gateways", 0)
-@only("kind", "python", "typescript")
-class TestAProgramsEnd:
-    def test_an_order_whose_program_died_as_pay_returned_is_listed_as_unfinished(self, stage, kind):
-        assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
-        stage.chain.block()
-        assert stage.call("start_twice")[0] == 2 * list(stage.chain.posted) and stage.call("unfinished")[0] == []
-
-    @only("end", "exit", "pay")
-    def test_a_clean_exit_or_a_further_call_shows_that_it_had_the_answer(self, stage, end):
-        assert stage.call("pay_and", end, SHOP, 25, again=True)[0]
-        assert stage.call("unfinished")[0] == [] and len(stage.chain.posted) == 1 + (end == "pay")
-
-    @only("state", {}, NO_STATE_FOLDER)
-    def test_one_that_ends_abruptly_at_each_run_is_not_held_up_beyond_the_expiry(self, stage, state):
-        stage.env |= state
-        first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
-        stage.chain.block()
-        stage.let_minutes_pass(20)
-        assert stage.call("unfinished")[0] == [] and stage.paid(25) != first
-
-    def test_a_late_retry_after_a_kill_at_the_last_sync_pays_nothing(self, stage, kind):
-        assert not stage.pay(25, die_at_sync=5 if kind == "python" else 4).id
-        stage.chain.block()
-        stage.let_minutes_pass(200)
-        stage.pay(25)
-        assert len(stage.chain.posted) == 1
-
-    @only("call", ["pay", SHOP, 25], ["unfinished"])
-    def test_an_id_that_a_caller_was_told_outlasts_the_doubt(self, stage, call):
-        stage.env |= NO_STATE_FOLDER
-        first = stage.call("pay_and", "abruptly", SHOP, 25)[0]["id"]
-        stage.chain.block()
-        assert first in str(stage.call(*call))
-        stage.let_minutes_pass(27)
-        assert stage.paid(25, order=first) == first
-
-    def test_so_does_running_on(self, stage):
-        def is_heard():
-            text, marks = stage.wallet.file.read_text(), stage.wallet.file.parent.glob("*.returning")
-            return json.loads(text)["signed"][0]["finished"] and "unheard" not in text and not list(marks)
-
-        def started(process):
-            stage.wait_for_posts(1)
-            wait_for(is_heard, "the wallet to note that its caller has run on")
-            process.kill()
-
-        first = stage.call("pay_and", "linger", SHOP, 25, started=started)[0]["id"]
-        stage.chain.block()
-        assert stage.paid(25) != first
-
-
-@only("gateways", 0)
-@only("kind", "command-line", "python")
-def test_a_caller_that_fails_after_the_wallets_last_write_pays_once_without_an_id(stage, kind, request):
+def test_a_caller_that_fails_after_the_wallets_last_write_pays_once(stage):
     stage.env["DIE_AT_EXIT"] = "1"
-    assert not stage.call(*(["pay_and", "fail"] if kind == "python" else ["pay"]), SHOP, 25)[0]
+    assert not stage.pay(25).id
     del stage.env["DIE_AT_EXIT"]
     stage.chain.block()
-    assert stage.chain.confirmed
-    stage.pay(25)
-    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue"))
-    assert len(stage.chain.posted) == 1
+    assert [stage.paid(25)] == [each.id for each in stage.chain.confirmed] == list(stage.chain.posted)
+
+
+@only("gateways", 0)
+@only("order", None, "", "x" * 201)
+def test_nothing_is_signed_without_an_id(stage, order):
+    command = stage.wallet.command("pay", [SHOP, 25], {"order": order, "api": stage.servers[0].address})
+    command = [part for word in command for part in {"--order=None": [], "--order=": ["--order", ""]}.get(word, [word])]
+    done = subprocess.run(command, env=stage.env | {"DIE_AT_SYNC": "0"}, capture_output=True, text=True, timeout=60)
+    assert done.returncode and "order" in done.stderr and not stage.chain.posted
 
 
 def test_an_expired_payment_is_no_success_and_is_signed_again_with_its_nonce(stage):
@@ -169,6 +95,56 @@ def test_a_finished_id_whose_nonce_went_to_another_order_is_not_called_paid(stag
         stage.let_minutes_pass(200)
     doubtful = payment_to_give_up(stage.pay(25, order="rent").said)
     assert len({stage.paid(25, order="rent", give_up=doubtful) for _ in range(2)} | {doubtful}) == 2
+
+
+@only("is_ours", False, True)
+def test_an_order_gets_another_nonce_only_once_its_own_node_shows_a_final_rival(stage, gateways, is_ours):
+    first = stage.paid(25, order="rent")
+    if is_ours:
+        stage.let_minutes_pass(27)
+        stage.paid(40)
+    stage.chain.block(final=False) if is_ours else stage.chain.spend_elsewhere()
+    assert not stage.pay(25, order="rent").id
+    stage.chain.final = 1
+    second = stage.pay(25, order="rent").id
+    assert stage.chain.nonces_signed(25) == ({0} if gateways else {0, 1})
+    assert gateways or first != second == stage.paid(25, order="rent")
+
+
+@only("gateways", 0)
+def test_a_final_rival_that_pays_the_same_payee_may_be_a_copys_bump_of_the_order(stage):
+    first, node = stage.paid(25), stage.servers[0]
+    stage.chain.spend_elsewhere(final=True)
+    answers = {first: {"state": "replaced", "conflicts": ["11" * 32]}, "11" * 32: {"state": "confirmed", "payee": SHOP}}
+    node._get_transactions = lambda asked, _: (200, {"final": True, "conflicts": []} | answers[asked])
+    assert not stage.pay(25).id and len(stage.chain.posted) == 1
+
+
+def test_an_answer_has_every_version_until_one_is_final_and_names_the_gateways_that_made_it(stage, gateways):
+    def says(answer):
+        names = set(answer.get("reported_by", ()))
+        assert bool(names) == bool(gateways) and names <= set(stage.wallet.addresses)
+        return answer["state"], set(answer["versions"]), answer["final"]
+
+    first = stage.pay(25).answer
+    assert says(first) == ("seen", {first["id"]}, False)
+    bumped = stage.call("bump", first["id"])[0]
+    assert says(bumped) == says(stage.pay(25).answer) == ("seen", {first["id"], bumped["id"]}, False)
+    stage.chain.block(lambda rivals: rivals[0], final=False)
+    assert says(stage.pay(25).answer) == ("confirmed", {first["id"], bumped["id"]}, False)
+    stage.chain.final = 1
+    for minutes in 0, 200:
+        stage.let_minutes_pass(minutes)
+        assert says(stage.pay(25).answer) == ("confirmed", {first["id"]}, True)
+
+
+def test_a_new_order_saves_the_final_payments_below_those_that_are_not_final_yet(stage):
+    paid = [stage.paid(amount) for amount in range(20, 25)]
+    stage.chain.block(final=False)
+    stage.chain.final = 2
+    stage.paid(40)
+    stage.let_minutes_pass(200)
+    assert [stage.pay(amount).id for amount in range(20, 25)] == paid[:2] + [None] * 3
 
 
 @only("gateways", 3)
@@ -209,20 +185,13 @@ def test_a_confirmation_that_a_cancellation_saw_is_remembered(stage):
 
 
 @only("gateways", 0)
-def test_a_call_without_an_id_does_not_take_an_order_that_has_one(stage):
-    named = stage.fail_to_pay(25, order="rent")
-    assert named in stage.pay(25).said
-    stage.chain.block()
-    assert stage.paid(25) != named == stage.paid(25, order="rent")
-
-
-@only("gateways", 0)
-def test_without_a_chain_a_taken_nonce_behind_a_gap_is_passed_over(stage):
+def test_without_a_chain_an_order_keeps_a_nonce_that_is_taken_and_holds_up_no_other(stage):
     stage.set_all(has_chain=False)
     stage.paid(25)
     stage.let_minutes_pass(30)
     stage.chain.out["00" * 32] = Signed("00" * 32, 7, 163, 1, stage.chain.minute + 20)
-    assert stage.chain.posted[stage.paid(40)].nonce == 2
+    assert not stage.pay(40).id and not stage.pay(40).id and stage.chain.nonces_signed(40) == {1}
+    assert stage.chain.posted[stage.paid(41)].nonce == 2
 
 
 @only("gateways", 0)
@@ -237,25 +206,6 @@ def test_giving_up_an_older_attempt_frees_no_newer_one(stage):
     stage.let_minutes_pass(200)
     stage.pay(25, order="rent", give_up=first)
     assert stage.chain.nonces_signed(25) == {1}
-
-
-@only("gateways", 0)
-@only("kind", "command-line")
-@only("minutes", 0, 27)
-def test_a_command_with_give_up_and_no_id_means_that_payments_order_for_good(stage, minutes):
-    first = stage.fail_to_pay(25)
-    stage.let_minutes_pass(minutes)
-    paid = stage.paid(25, give_up=first)
-    stage.chain.block()
-    assert stage.paid(25, give_up=first) == paid
-
-
-@only("gateways", 0)
-@only("kind", "python", "typescript")
-def test_a_listed_order_that_has_an_id_is_neither_taken_over_nor_paid_again_without_it(stage):
-    stage.fail_to_pay(25, order="rent")
-    stage.chain.block()
-    assert "finish the order rent" in stage.call("start_twice")[1] and len(stage.chain.posted) == 1
 
 
 @only("gateways", 3)
@@ -289,12 +239,12 @@ def test_a_line_whose_sync_has_failed_is_not_left_for_the_next_command_to_trust(
 
 @only("gateways", 0)
 @only("is_given_up", False, True)
-def test_without_an_id_the_payees_word_finishes_that_order_and_no_later_one(stage, is_given_up):
+def test_the_payees_word_finishes_that_order_and_no_later_one(stage, is_given_up):
     first = stage.fail_to_pay(25)
     stage.chain.block()
     stage.let_minutes_pass(200)
     assert not stage.pay(25, give_up=is_given_up and first, max_fee=100).id
-    assert stage.paid(25, was_paid=first) == first != stage.paid(25)
+    assert stage.paid(25, was_paid=first) == first != stage.paid(25, order="next")
 
 
 @only("gateways", 3)
@@ -309,34 +259,6 @@ def test_the_payees_word_counts_though_a_lie_has_had_the_nonce_signed_again(stag
     stage.let_minutes_pass(27)
     assert not stage.pay(25, order="rent").id
     assert stage.paid(25, order="rent", was_paid=first) == first == stage.paid(25, order="rent")
-
-
-@only("gateways", 0)
-@only("kind", "typescript")
-def test_no_write_that_an_exit_may_tear_reaches_the_book(stage):
-    stage.env |= NO_STATE_FOLDER
-    stage.paid(25, is_async="whole")
-    second = stage.paid(40, is_async="torn")
-    assert stage.call("unfinished", is_async="whole")[0] == [second]
-
-
-@only("gateways", 0)
-@only("kind", "typescript")
-@pytest.mark.parametrize("storage", ["nameless", "nameless writes"])
-@only("state", {}, NO_STATE_FOLDER)
-def test_an_asynchronous_storage_that_ignores_names_leaves_no_doubt(stage, storage, state):
-    stage.env |= state
-    assert len({stage.paid(25, again=True, is_async=storage) for _ in range(2)}) == 2
-
-
-@only("gateways", 0)
-@only("kind", "typescript")
-def test_a_program_that_closes_its_storage_at_once_is_never_held_up_and_leaves_no_files(stage):
-    for _ in range(2):
-        assert stage.call("pay_and", "abruptly", SHOP, 25)[0]
-        stage.chain.block()
-    stage.paid(25)
-    assert len(stage.chain.posted) == 3 and not list(stage.wallet.file.parent.glob("state/larkspur/*"))
 
 
 @only("gateways", 0)
@@ -372,7 +294,7 @@ class TestTwoOrdersOfOneNonce:
         if asks_first:
             assert stage.paid(40, order="food") == payments[1]
             stage.let_minutes_pass(200)
-        assert not stage.pay(25, order="rent").id and not stage.pay(25, order="rent", was_paid=payments[0]).id
+        assert payments[0] not in (stage.pay(25, order="rent").id, stage.pay(25, order="rent", was_paid=payments[0]).id)
 
     @only("is_first_wrong", False, True)
     def test_a_later_word_corrects_an_earlier_one(self, stage, payments, is_first_wrong):
@@ -384,18 +306,19 @@ class TestTwoOrdersOfOneNonce:
 
 
 @only("is_confirmed_again", False, True)
-def test_a_confirmation_that_an_unseen_fork_undid_is_not_repeated(stage, is_confirmed_again):
+def test_a_confirmation_that_is_not_final_is_not_repeated_after_an_unseen_fork(stage, is_confirmed_again):
     first = stage.paid(25, order="rent")
-    stage.chain.block()
+    stage.chain.block(final=False)
     stage.paid(25, order="rent")
-    stage.chain.undone.add(stage.chain.confirmed.pop().id)
+    stage.paid(40)
+    stage.chain.confirmed.pop()
     stage.chain.block() if is_confirmed_again else stage.chain.spend_elsewhere()
     stage.let_minutes_pass(200)
-    assert stage.pay(25, order="rent").id == (first if is_confirmed_again else None)
+    assert payment_to_give_up(stage.pay(25, order="rent").said) == first
     assert stage.paid(25, order="rent", was_paid=first) == first == stage.paid(25, order="rent")
 
 
-def test_a_saved_confirmation_holds_at_a_node_that_is_too_old_to_tell_of_forks(stage):
+def test_a_saved_confirmation_holds_at_a_node_that_is_too_old_to_know_of_final(stage):
     first = stage.paid(25, order="rent")
     stage.chain.block()
     stage.paid(25, order="rent")
@@ -438,69 +361,62 @@ def test_a_node_below_the_block_that_showed_the_money_gives_no_final_unfunded(st
 
 
 @only("gateways", 0)
-@only("order", None, "rent")
-class TestARefusalThatSeemedFinal:
-    """The last release saved a proxy's second node's so."""
+class TestARefusalThatSeemsFinal:
+    """It even has the `run` of the node that gave the nonce."""
 
     @pytest.fixture
-    def first(self, stage, order):
+    def first(self, stage):
         stage.set_all(refuses_after=refusal(422, "unfunded", run=stage.servers[0].run))
-        assert not stage.pay(25, order=order).id
+        assert not stage.pay(25).id
         stage.heal()
         stage.let_minutes_pass(1)
         return next(iter(stage.chain.out))
 
-    def pay_another_with_its_nonce(self, stage):
-        in_the_stem, stage.chain.out = stage.chain.out, {}
-        assert stage.chain.posted[stage.paid(40)].nonce == 0
-        return in_the_stem
-
-    def test_the_retry_finds_the_payment_that_the_first_node_took(self, stage, order, first):
+    def test_the_retry_finds_the_payment_that_the_first_node_took(self, stage, first):
         stage.paid(40)
-        assert stage.paid(25, order=order) == first
+        assert stage.paid(25) == first
 
-    def test_so_it_does_if_the_lookup_goes_to_the_second_node(self, stage, order, first):
+    def test_a_lookup_that_goes_to_the_second_node_gets_nothing_else_signed(self, stage, first):
         node, answers = stage.servers[0], [refusal(404, "not-found")]
         node._get_transactions = lambda *it, usual=node._get_transactions: answers.pop() if answers else usual(*it)
-        assert stage.paid(25, order=order) == first
+        assert stage.pay(25).id in (None, first) and stage.paid(25) == first
 
-    def test_so_it_does_if_that_has_beaten_the_next_order(self, stage, order, first):
-        in_the_stem = self.pay_another_with_its_nonce(stage)
-        stage.chain.out |= in_the_stem
+    def test_the_next_order_does_not_take_its_nonce_while_it_is_in_the_stem(self, stage, first):
+        stage.chain.out = {}
+        assert stage.chain.posted[stage.paid(40)].nonce == 1
         stage.chain.block()
-        assert stage.paid(25, order=order) == first
+        assert stage.paid(25) == first
 
     @only("minutes", 0, 200)
-    def test_a_retry_is_in_doubt_at_a_node_that_lacks_the_payment(self, stage, order, first, minutes):
+    def test_a_retry_is_in_doubt_at_a_node_that_lacks_the_payment(self, stage, first, minutes):
         stage.chain.block()
         stage.chain.out = {}
         stage.let_minutes_pass(minutes)
         stage.paid(40)
-        assert payment_to_give_up(stage.pay(25, order=order).said) == first
+        assert payment_to_give_up(stage.pay(25).said) == first
 
-    @only("minutes", 0, 30, 200)
-    def test_a_true_refusal_leaves_no_doubt(self, stage, order, first, minutes):
-        self.pay_another_with_its_nonce(stage)
-        for amount in 41, 42:
-            stage.chain.block()
-            stage.let_minutes_pass(minutes)
-            stage.paid(amount)
-        assert stage.paid(25, order=order) != first
+    def test_a_late_retry_pays_nothing_if_it_has_beaten_the_order_that_took_its_nonce(self, stage, first):
+        stage.chain.block()
+        truth = stage.chain.confirmed.pop()  # on a branch that the node has yet to hear of
+        stage.let_minutes_pass(27)
+        assert stage.chain.posted[stage.paid(40)].nonce == 0
+        stage.chain.confirmed.append(truth)
+        stage.let_minutes_pass(200)
+        assert not stage.pay(25).id and stage.chain.nonces_signed(25) == {0}
 
 
 @only("gateways", 0)
-@only("order", None, "rent")
 @only("fault", {}, {"takes_turns": True}, {"is_older": True})
-def test_an_order_that_a_proxys_second_node_refuses_keeps_its_nonce(stage, order, fault):
+def test_an_order_that_a_proxys_second_node_refuses_keeps_its_nonce(stage, fault):
     stage.set_all(refuses_after=refusal(422, "unfunded", run="second"), **fault)
-    assert not stage.pay(25, order=order).id
+    assert not stage.pay(25).id
     stage.heal()
     in_the_stem, stage.chain.out = stage.chain.out, {}
     assert stage.chain.posted[stage.paid(40)].nonce == 1
     stage.chain.out |= in_the_stem
     stage.chain.block()
     stage.let_minutes_pass(200)
-    stage.pay(25, order=order)
+    stage.pay(25)
     assert stage.chain.nonces_signed(25) == {0}
 
 
@@ -559,7 +475,7 @@ def test_a_bump_is_not_reported_if_only_a_later_answer_is_current(stage):
 @only("kind", "command-line")
 def test_a_mistyped_number_holds_up_no_wallet_whose_refusals_are_not_final(stage, tmp_path):
     stage.set_all(is_older=True)
-    flags = ["--seed", SEED, "--file", tmp_path / "example", "--api", stage.servers[0].address]
+    flags = ["--order=rent", "--seed", SEED, "--file", tmp_path / "example", "--api", stage.servers[0].address]
     example = subprocess.run([sys.executable, ROOT / "examples/wallet.py", SHOP, str(FUNDS), *flags], timeout=60)
     assert example.returncode == 1 and "fee-too-low" in stage.pay(25, fee=1).said and not stage.chain.posted
 
@@ -598,7 +514,6 @@ def test_an_old_ledger_on_a_lost_branch_calls_no_order_cancelled(stage, has_seen
     assert "may be old" in stage.pay(25, order="rent").said
     stage.heal()
     stage.chain.confirmed = [payment]
-    stage.let_minutes_pass(200 * has_seen_it_paid)
     assert stage.paid(25, order="rent") == first
 
 
@@ -626,7 +541,7 @@ def test_no_other_answer_vouches_for_a_lookup_that_says_its_ledger_is_old(stage)
     first, node = stage.paid(25, order="rent"), stage.servers[0]
     usual = node._get_transactions
     node._get_transactions = lambda *asked: (usual(*asked)[0], usual(*asked)[1] | {"current": False})
-    stage.chain.after_post = lambda *_: stage.chain.block()
+    stage.chain.after_post = lambda *_: stage.chain.block(final=False)
     assert not stage.call("cancel", first, started=started)[0] and stage.chain.confirmed[0].amount == 1
     stage.heal()
     stage.chain.confirmed = [stage.chain.out[first]]
@@ -637,7 +552,7 @@ def test_a_cancellation_that_only_an_old_ledger_confirms_is_no_success(stage):
     def started(process):
         def after_request():
             if (number := next(requests)) == 5:
-                stage.chain.block()
+                stage.chain.block(final=False)
                 stage.set_all(stale_at=1)
             elif number == 40:
                 process.kill()
@@ -682,44 +597,18 @@ def test_a_bump_that_cannot_be_afforded_leaves_the_payment_to_be_cancelled(stage
     assert stage.cancel(first).id
 
 
-def test_an_unconfirmed_order_is_repeated_only_with_again(stage):
-    first = stage.paid(25)
-    assert first in stage.pay(25).said and stage.paid(25, again=True) != first
-
-
-@only("is_confirmed", False, True)
-def test_again_may_be_a_retry_so_it_makes_a_second_order_only_once_the_first_is_finished(stage, is_confirmed):
+def test_equal_terms_with_another_id_are_another_order(stage):
     first = stage.fail_to_pay(25)
-    if is_confirmed:
-        stage.chain.block()
-    assert first in stage.pay(25, again=True).said and len(stage.chain.posted) == 1
-    assert stage.paid(25) == first
-    stage.chain.block()
-    second = stage.fail_to_pay(25, again=True)
-    assert stage.paid(25, again=True) == second != first
-
-
-@only("gateways", 0)
-def test_again_is_not_refused_beside_an_unfinished_order(stage, request):
-    stage.fail_to_pay(25)
-    result = stage.pay(25, again=True)
-    assert result.id or "unfinished" in result.said
-    request.applymarker(pytest.mark.xfail(strict=True, reason="a known issue"))
-    assert result.id
-
-
-def test_again_makes_no_second_order_beside_one_that_is_in_doubt(stage):
-    stage.fail_to_pay(25)
-    stage.chain.block()
-    stage.let_minutes_pass(200)
-    assert not stage.pay(25).id and "unfinished" in stage.pay(25, again=True).said and len(stage.chain.posted) == 1
+    assert stage.paid(25, order="next") != first == stage.paid(25)
 
 
 @only("gateways", 0)
 @only("kind", "python", "typescript")
-def test_again_resumes_an_order_that_the_wallet_has_listed(stage):
-    first = stage.fail_to_pay(25)
-    assert stage.call("start_twice", again=True)[0] == [first, first]
+def test_an_order_is_listed_as_unfinished_until_a_call_has_returned_it(stage):
+    stage.paid(24)
+    stage.fail_to_pay(25, order="rent")
+    assert stage.call("unfinished")[0] == ["rent"]
+    assert stage.paid(25, order="rent") and stage.call("unfinished")[0] == []
 
 
 @only("kind", "python")
@@ -727,19 +616,12 @@ def test_white_space_in_a_payee_makes_no_other_order(stage):
     assert stage.fail_to_pay(25, payee=SHOP + "\n") == stage.paid(25, payee=SHOP + "\n")
 
 
-@only("kind", "python", "typescript")
-def test_two_programs_that_list_the_same_unfinished_order_pay_it_once(stage):
-    first = stage.fail_to_pay(25)
-    stage.chain.block()
-    assert stage.call("start_twice")[0] == [first, first]
-
-
 @only("kind", "command-line")
 @only("flags", ({"fee": 169}, {}), ({"max_fee": 200}, {"max_fee": 5000}))
 def test_other_fee_flags_make_no_new_order_even_once_the_first_is_confirmed(stage, flags):
     first = stage.paid(25, **flags[0])
     stage.chain.block()
-    assert first in stage.pay(25, **flags[1]).said
+    assert stage.paid(25, **flags[1]) == first
 
 
 def test_an_order_that_has_lost_its_nonce_cannot_replace_the_one_that_has_it(stage):
@@ -758,21 +640,22 @@ def test_a_payment_whose_cancellation_was_lost_is_not_given_up(stage):
     assert stage.chain.nonces_signed(25) == {0}
 
 
-@only("order", None, "rent")
-def test_a_cancelled_order_stays_cancelled(stage, order):
-    assert stage.cancel(stage.fail_to_pay(25, order=order)).id
+def test_a_cancelled_order_stays_cancelled(stage):
+    assert stage.cancel(stage.fail_to_pay(25)).id
     for minutes in 0, 200:
         stage.let_minutes_pass(minutes)
-        assert "was cancelled" in stage.pay(25, order=order).said
-    assert stage.paid(25, again=True) and stage.chain.nonces_signed(25) == {0, 1}
+        assert "was cancelled" in stage.pay(25).said
+    assert stage.paid(25, order="next") and stage.chain.nonces_signed(25) == {0, 1}
 
 
-@only("gateways", 0)
-def test_a_program_that_always_sets_again_can_pay_the_terms_of_a_cancelled_order(stage):
-    assert stage.cancel(stage.fail_to_pay(25, again=True)).id
-    assert "was cancelled" in stage.pay(25, again=True).said
-    stage.let_minutes_pass(27)
-    assert stage.chain.posted[stage.paid(25, again=True)].nonce == 1
+def test_a_cancellation_that_is_not_final_does_not_call_the_order_unpaid(stage):
+    first = stage.paid(25)
+    stage.chain.after_post = lambda *_: stage.chain.block(final=False)
+    assert stage.call("cancel", first)[0]["final"] is False
+    stage.heal()
+    assert "not final" in stage.pay(25).said
+    stage.chain.confirmed = [stage.chain.out[first]]
+    assert stage.paid(25) == first
 
 
 @only("gateways", 0)
@@ -794,6 +677,15 @@ def test_a_reported_payment_that_was_lost_is_sent_again_before_the_next(stage):
     assert [each.amount for each in stage.chain.confirmed] == [25, 40]
 
 
+@only("gateways", 0)
+def test_a_payment_that_the_least_fee_overtakes_is_bumped_with_its_nonce(stage):
+    def raise_the_fee():
+        stage.chain.min_fee = 3 if "transactions" in stage.servers[0].asked else 1
+
+    stage.chain.after_request = raise_the_fee
+    assert stage.chain.out[stage.paid(25)].fee == 3 * 163 and stage.chain.nonces_signed(25) == {0}
+
+
 def test_a_payment_that_a_risen_fee_keeps_out_holds_up_no_later_one(stage):
     stage.fail_to_pay(25, "loses_payments")
     stage.chain.min_fee = 3
@@ -804,9 +696,9 @@ def test_a_payment_that_a_risen_fee_keeps_out_holds_up_no_later_one(stage):
 
 
 @only("gateways", 0)
-def test_any_call_that_can_see_a_fork_forgets_the_confirmations_that_it_undid(stage):
+def test_a_confirmation_that_a_fork_undid_is_not_repeated_once_another_copy_has_spent_the_nonce(stage):
     stage.paid(25, order="rent")
-    stage.chain.block()
+    stage.chain.block(final=False)
     stage.paid(25, order="rent")
     stage.chain.confirmed.pop()
     stage.paid(40)
@@ -816,14 +708,12 @@ def test_any_call_that_can_see_a_fork_forgets_the_confirmations_that_it_undid(st
 
 
 @only("gateways", 0)
-def test_a_saved_confirmation_waits_while_a_stale_ledger_has_its_nonce_unspent(stage):
+def test_a_final_confirmation_needs_no_current_ledger(stage):
     first = stage.paid(25, order="rent")
     stage.chain.block()
     stage.paid(25, order="rent")
     stage.let_minutes_pass(200)
     stage.set_all(stale_at=0)
-    assert "may be old" in stage.pay(25, order="rent").said
-    stage.heal()
     assert stage.paid(25, order="rent") == first
 
 
@@ -868,22 +758,9 @@ def test_an_editor_may_save_the_file_while_a_command_runs(stage, request_number)
 
     stage.chain.after_request = save
     first = stage.paid(25)
-    assert first in stage.pay(25).said
+    assert stage.paid(25) == first and len(stage.chain.posted) == 1
 
 
-@only("gateways", 0)
-@only("kind", "python", "typescript")
-@only("by_id", False, True)
-def test_an_old_book_keeps_its_unfinished_order_and_is_then_closed_to_old_clients(stage, by_id):
-    shutil.copy(WALLETS / "a106f72f.book.json", stage.wallet.file)
-    left = bytes.fromhex(json.loads(stage.wallet.file.read_text())["spends"][2]["payment"])
-    stage.let_minutes_pass(int.from_bytes(left[93:97], "little") - 19 - stage.chain.minute)
-    assert stage.call("unfinished")[0] == [tx_id(left)]
-    assert stage.paid(3, order=by_id and tx_id(left)) == tx_id(left) and len(stage.chain.out) == 3
-    assert stage.call("unfinished")[0] == [] and "spends" not in json.loads(stage.wallet.file.read_text())
-
-
-@only("gateways", 3)
 @only("is_older", False, True)
 def test_a_payment_under_a_fast_clock_blocks_no_later_one(stage, is_older):
     stage.set_all(is_older=is_older)
@@ -923,26 +800,12 @@ class TestPythonClient:
         )
         assert self.run(stage, source).returncode == 0
 
-    def test_a_signals_exception_as_the_book_is_closed_does_not_count_as_an_answer(self, stage):
-        source = (
-            "import contextlib, sys; real = larkspur.wallet.open_book\n"
-            "@contextlib.contextmanager\n"
-            "def interrupted(*given):\n"
-            "    with real(*given) as book: yield book\n"
-            "    sys.exit(143)\n"
-            "larkspur.wallet.open_book = interrupted\n"
-            f"larkspur.Wallet(larkspur.Key('{SEED}'), larkspur.Node(api), network='test', file=file).pay('{SHOP}', 25)"
-        )
-        assert self.run(stage, source).returncode == 143
-        stage.chain.block()
-        assert order_to_finish(stage.pay(25).said)
-
     @only("sync", *range(1, 6))
     def test_a_disk_error_is_raised_only_if_the_retry_pays_once(self, stage, sync):
         source = (
             f"syncs = iter(range(1, 99)); os.fsync = lambda file: next(syncs) == {sync} and os.close(-1)\n"
             f"key, node = larkspur.Key('{SEED}'), larkspur.Node(api)\n"
-            f"larkspur.Wallet(key, node, network='test', file=file).pay('{SHOP}', 25)"
+            f"larkspur.Wallet(key, node, network='test', file=file).pay('{SHOP}', 25, order='bill of 25')"
         )
         if self.run(stage, source).returncode:
             stage.chain.block()

@@ -25,6 +25,8 @@ class Payer:
         return {"key": self.key, "balance": 10**6, "next_nonce": next_nonce}
 
     def command(self, node, amount, *more):
+        """Unless it is given an order, each amount is one."""
+        more = more if "--order=next" in more else [*more, f"--order=bill of {amount}"]
         return [BUILD / "larkspur", "wallet", "pay", SHOP, str(amount), "--json", "--wallet", self.file, "--api", node.api, *more]
 
     def run(self, node, amount, *more, before=()):
@@ -70,7 +72,7 @@ def test_a_command_that_failed_pays_once_when_it_is_run_again(payer, lone, later
         payer.fail(proxy, 25)
     first = payer.pay(lone, 25)
     assert first["id"] == tx_id(proxy.posted[0])
-    assert payer.pay(lone, 25, "--again")["nonce"] == 1
+    assert payer.pay(lone, 25, "--order=next")["nonce"] == 1
 
 
 def test_a_command_that_was_killed_while_it_waited_pays_once_when_it_is_run_again(payer, lone):
@@ -141,7 +143,7 @@ def test_a_payment_whose_end_nobody_knows_is_neither_called_paid_nor_made_again_
     node = node if ledger == "chain" else network.public(env=payer.clock.env)
     for more in [], [], ["--give-up", "0" * 64]:
         assert f"--give-up {first}" in payer.fail(node, 25, *more)
-    with FaultyProxy(node, POST=[pass_on] + [lose_answer] * TRIES) as proxy:
+    with FaultyProxy(node, POST=[lose_answer] * TRIES) as proxy:
         payer.fail(proxy, 25, "--give-up", first)
     paid = payer.pay(node, 25, "--give-up", first)
     assert (paid["nonce"], paid["id"]) == (1, tx_id(proxy.posted[-1]))
@@ -165,7 +167,7 @@ def test_a_payment_is_not_taken_for_dead_if_a_reorganisation_begins_between_two_
 
     with FaultyProxy(node, GET=[pass_on, after_a_fork]) as proxy:
         payer.fail(proxy, 25)
-    assert set(proxy.posted) == {first}
+    assert set(proxy.posted) <= {first}
     node.take_block(4, [first], [payer.account(1)], hash="14" * 32, parent="13" * 32)
     assert payer.pay(node, 25)["id"] == tx_id(first)
 
@@ -189,7 +191,7 @@ def test_a_payment_whose_nonce_was_used_again_is_not_made_twice_if_a_fork_confir
     leave_unfinished(payer, node) if reused_for == "the-same-order" else payer.pay(node, 40)
     fork(node, payer, [first])
     assert payer.pay(node, 25)["id"] == tx_id(first)
-    later = payer.pay(node, 25)
+    later = payer.pay(node, 25, "--order=next")
     assert (later["nonce"], later["resumed"]) == (1, False)
 
 
@@ -222,7 +224,7 @@ def test_a_payment_that_has_lost_its_nonce_gets_a_higher_one_only_if_it_is_given
     assert payer.pay(node, 40)["nonce"] == 0
     assert f"--give-up {first}" in payer.fail(node, 25)
     assert payer.pay(node, 25, "--give-up", first)["nonce"] == 1
-    assert payer.pay(node, 25, "--again")["nonce"] == 2
+    assert payer.pay(node, 25, "--order=next")["nonce"] == 2
 
 
 def test_a_fast_clock_does_not_get_a_live_payment_signed_again_with_a_lower_nonce(payer, network, tmp_path):

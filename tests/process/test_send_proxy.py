@@ -75,19 +75,19 @@ def test_a_proxy_that_takes_no_credentials_is_used_with_a_warning(hub, sender, w
     assert "takes no credentials" in sender.log.read_text()
 
 
-def test_wallet_pay_says_that_nothing_was_paid_and_uses_the_nonce_next_time(sender, proxy, tmp_path):
+def test_wallet_pay_names_the_proxy_and_finishes_its_payment_next_time(sender, proxy, tmp_path):
     def wallet(*arguments):
         return larkspur("wallet", *arguments, "--api", sender.api, cwd=tmp_path)
 
     assert larkspur("wallet", "new", cwd=tmp_path).returncode == 0
     proxy.stop()
     wait_proxy(sender, False)
-    refused = wallet("pay", KEY, 5)
-    assert refused.returncode == 1 and "proxy-down" in refused.stderr and "Nothing was paid" in refused.stderr
+    refused = wallet("pay", KEY, 5, "--order=1")
+    assert refused.returncode == 1 and "proxy-down" in refused.stderr and "same command again" in refused.stderr
     assert f"{proxy.address} is down" in wallet("status").stdout
     proxy.start()
     wait_proxy(sender, True)
-    assert json.loads(wallet("pay", KEY, 5, "--json", "--wait").stdout)["nonce"] == 0
+    assert json.loads(wallet("pay", KEY, 5, "--order=1", "--json", "--wait").stdout)["nonce"] == 0
 
 
 def test_without_the_option_a_node_will_not_start_until_its_proxied_payments_have_been_seen(hub, sender, proxy, wallet):

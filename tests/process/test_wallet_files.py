@@ -9,11 +9,13 @@ import sys
 from pathlib import Path
 
 import pytest
+from nacl.signing import SigningKey
 
 from nodes import BUILD, ROOT
 from old_folders import clock_at
 from old_wallets import PAYEE, WALLETS
 from test_paying_once import Payer, watching_node
+from wallet_stage import order_to_finish
 
 HARMLESS = {
     "crlf": lambda text: text.replace("\n", "\r\n").encode(),
@@ -76,27 +78,27 @@ def test_a_closed_stream_never_writes_into_the_wallet(payer, lone, closed):
     leave_unfinished(payer, lone)
     result = payer.run(lone, 25, before=redirected(closed))
     assert result.returncode == (0 if closed == "2>&-" else 1)
-    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"order", "printed", "reported"}
+    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"order", "reported"}
 
 
 @pytest.mark.parametrize("confirmed", [False, True])
-def test_a_repeat_with_only_a_higher_fee_pays_twice_only_on_request(payer, network, confirmed):
+def test_a_repeat_with_only_a_higher_fee_pays_twice_only_with_another_id(payer, network, confirmed):
     node = watching_node(network, payer)
     first = payer.pay(node, 25)["id"]
     if confirmed:
         assert node.post_block({"height": 2, "confirmed": [first], "accounts": [payer.account(1)]}).status == 204
-    said = payer.fail(node, 25, "--fee", "5000")
-    assert first in said and "--again" in said
-    assert payer.pay(node, 25, "--fee", "5000", "--again")["nonce"] == 1
+    assert payer.pay(node, 25, "--fee", "5000")["id"] == first
+    assert payer.pay(node, 25, "--fee", "5000", "--order=next")["nonce"] == 1
 
 
 def test_so_does_one_that_corrects_a_fee_downwards(payer, lone):
     first = payer.pay(lone, 25, "--fee", "50000")["id"]
-    assert first in payer.fail(lone, 25, "--fee", "500")
-    assert payer.pay(lone, 25, "--fee", "50000", "--again")["nonce"] == 1
+    assert payer.pay(lone, 25, "--fee", "500")["id"] == first
+    assert payer.pay(lone, 25, "--fee", "50000", "--order=next")["nonce"] == 1
 
 
 def run_example(file, node, amount, *more, before=()):
+    more = more if "--order" in more else [*more, "--order", f"bill of {amount}"]
     command = [*before, sys.executable, ROOT / "examples/wallet.py", PAYEE, str(amount), "--api", node.api]
     return subprocess.run([*command, "--file", file, *more], capture_output=True, text=True, timeout=60)
 
@@ -106,7 +108,7 @@ def payments_in(node):
     return sorted(struct.unpack_from("<Q8xQ", bytes.fromhex(entry["hex"]), 69) for entry in node.pool())
 
 
-@pytest.mark.parametrize("commit, amount", [("3fb37f5", 4), ("185ce3b3", 3), ("a106f72f", 3)])
+@pytest.mark.parametrize("commit, amount", [("3fb37f5", 4), ("185ce3b3", 3), ("a106f72f", 3), ("96436352", 3)])
 def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(network, tmp_path, commit, amount):
     """The first release kept no payments, only their nonces."""
     file = shutil.copy(WALLETS / f"{commit}.wallet", tmp_path)
@@ -114,13 +116,16 @@ def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(
     env = clock_at(tmp_path / "clock", (expiry - 19) * 60)
     node = network.public(env=env)
     command = [BUILD / "larkspur", "wallet", "pay", PAYEE, str(amount), "--json", "--wallet", file, "--api", node.api]
-    paid = json.loads(subprocess.check_output(command, env=os.environ | env, timeout=60))
+    done = subprocess.run([*command, "--order=new"], env=os.environ | env, capture_output=True, text=True, timeout=60)
+    assert done.returncode == (amount == 3)
+    order = f"--order={order_to_finish(done.stderr)}" if amount == 3 else "--order=new"
+    paid = json.loads(done.stdout or subprocess.check_output([*command, order], env=os.environ | env, timeout=60))
     assert (paid["nonce"], paid["resumed"]) == (amount - 1, amount == 3)
     before, after = (WALLETS / f"{commit}.wallet").read_text().split(), Path(file).read_text().split()
-    assert after[0] != before[0] and after[1:len(before)] == before[1:]  # each older program demands that word
+    assert after[0] == "larkspur-secret-v2" and after[1:len(before)] == before[1:]  # which the oldest refuse
 
 
-@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3", "a106f72f"])
+@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3", "a106f72f", "96436352"])
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
 def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(network, tmp_path, commit, encoding):
     old, file = json.loads((WALLETS / f"{commit}.json").read_text()), tmp_path / "wallet.json"
@@ -129,8 +134,10 @@ def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(n
     env = clock_at(tmp_path / "clock", (expiry - 19) * 60)
     node = network.home(network.public(env=env), env=env).wait_ready()
     then = f"import runpy, sys, time; time.time = lambda: {(expiry - 19) * 60}; del sys.argv[:2]; "
-    for amount in 3, 4:
-        done = run_example(file, node, amount, before=[sys.executable, "-c", then + "runpy.run_path(sys.argv[0])"])
+    before = [sys.executable, "-c", then + "runpy.run_path(sys.argv[0])"]
+    left = order_to_finish(run_example(file, node, 3, before=before).stderr)
+    for order in (3, "--order", left), (4,):
+        done = run_example(file, node, *order, before=before)
         assert done.returncode == 0, done.stderr
     assert payments_in(node) == [(3, 2), (4, 3)]
     assert json.loads(file.read_text())["seed"] == old["seed"]
@@ -141,7 +148,7 @@ def test_the_example_pays_once_whether_it_is_given_its_file_or_a_link_to_it(pair
     assert run_example(file, home, 4).returncode == 0
     link.symlink_to(file)
     assert run_example(link, home, 5, before=redirected(">/dev/full")).returncode != 0
-    assert "making no new one" in run_example(file, home, 5).stderr
+    assert run_example(file, home, 5).returncode == 0
     assert payments_in(home) == [(4, 0), (5, 1)] and link.is_symlink()
 
 
@@ -161,9 +168,10 @@ def test_the_example_neither_denies_nor_forgets_an_id_while_it_finishes_another(
     said(17), said(18, before=redirected(">/dev/full"))
     assert "not paid" not in said(17)
     said(19, before=redirected(">/dev/full"))
-    unsent = json.loads(file.read_text())["unsent"]
-    stranger.take_block(1, accounts=[{"key": unsent[10:74], "balance": 10**6, "next_nonce": 3}])
-    assert "can't tell" in said(20, stranger) and unsent in json.loads(file.read_text())["aside"]
+    key = SigningKey(bytes.fromhex(json.loads(file.read_text())["seed"])).verify_key
+    stranger.take_block(1, accounts=[{"key": bytes(key).hex(), "balance": 10**6, "next_nonce": 3}])
+    assert "Ask the payee" in said(19, stranger) and not stranger.pool()
+    assert said(18) == said(19) == "" and payments_in(pair[1]) == [(17, 0), (18, 1), (19, 2)]
 
 
 def test_the_example_names_what_it_cannot_read_and_leaves_the_file_alone(lone, tmp_path):

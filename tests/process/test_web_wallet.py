@@ -59,8 +59,9 @@ def test_an_order_outlasts_a_crash_that_loses_the_last_writes_to_local_storage(s
 
 
 def test_an_order_whose_page_died_as_it_was_answered_is_shown_after_a_reload(stage, page, browser):
-    browser.evaluate("void (setTimeout = ((later) => (act, ms) => ms && later(act, ms))(setTimeout))")  # its last step
-    enter(page, 25)
+    browser.evaluate("void (document.querySelector('#pay').reset = () => { throw new Error('It has died'); })")
+    page.submit("#pay", payee=SHOP, amount=25)
+    assert answer_of(page) == "It has died"
     stage.chain.block()
     browser.driver.refresh()
     assert answer_of(page).startswith("Sent") and list(page.rows()) == list(stage.chain.posted)
@@ -99,3 +100,26 @@ def test_the_book_of_an_older_page_is_taken_over_and_closed_to_it(stage, page, b
     browser.driver.refresh()
     wait_for(lambda: len(stage.chain.out) == 3, "the old book's payments")
     assert answer_of(page).startswith("Sent") and "spends" not in browser.evaluate(f"localStorage['{name}']")
+
+
+def test_a_book_that_the_browser_has_deleted_is_named_and_begins_anew_once_its_payments_have_expired(
+    stage, page, browser
+):
+    assert enter(page, 25).startswith("Sent")
+    stage.chain.block()
+    address, origin = browser.driver.current_url, browser.evaluate("location.origin")
+    browser.open("about:blank")
+    browser.driver.execute_cdp_cmd("Storage.clearDataForOrigin", {"origin": origin, "storageTypes": "indexeddb"})
+    browser.open(address)
+    assert "has deleted" in answer_of(page) and "A new one can begin in" in enter(page, 40)
+    stage.chain.minute += 70
+    before_each_page(browser, f"Date.now = () => {stage.chain.minute * 60_000}")
+    browser.driver.refresh()
+    assert "A new one has begun" in answer_of(page) and len(stage.chain.posted) == 1
+    assert enter(page, 40).startswith("Sent") and stage.chain.nonces_signed(40) == {1}
+
+
+def test_a_balance_and_a_payment_are_shown_as_reports(stage, page, browser):
+    assert enter(page, 25).startswith("Sent")
+    [row], (own, checker, _) = page.rows().values(), stage.servers
+    assert f"reported by {checker.address}" in row and own.address in browser.text("#reporter")

@@ -2,13 +2,13 @@
 
 A case is a user who pays, retries, bumps and cancels while things go wrong. The model chain judges it:
 
-- No order is signed with two nonces unless it was given up, so no branch can confirm it twice.
+- An order gets another nonce only once a final block has given its last to another, or its owner has given it up.
 - No nonce has three live spends, or live spends of two orders.
-- Each success was true when it was given, of the very payment that it names.
+- Each success was true when it was given, of the very payment that it names. What it called final is final.
+- Only what gateways said has `reported_by`.
 - Once the faults end, retries and the wallet's own advice finish each order.
 
-An odd seed's orders have ids. Those are also repeated after a success, and may have equal terms. The others'
-retries may add `again`.
+Orders are repeated after a success too. Those of an odd seed may have equal terms.
 """
 
 import os
@@ -23,30 +23,29 @@ from pathlib import Path
 from light_wallets import KINDS
 from mock_gateways import refusal
 from test_clients import install
-from wallet_stage import Stage, order_to_finish, payment_to_give_up
+from wallet_stage import Stage, payment_to_give_up
 
 
 @dataclass(eq=False)
 class Order:
-    id: str | None
+    id: str
     amount: int
     payment: str | None = None  # that a call has returned
-    advised: str | None = None  # the id that a refusal has named. A retry is the same call, so it has that too.
     give_ups: int = 0
     ended: str | None = None  # an attempt after which it was signed anew. Giving that up must change nothing.
     may_be_cancelled: bool = False
-    has_had_again: bool = False
 
 
 class Case:
     def __init__(self, stage, seed):
-        self.stage, self.chain, self.random, self.has_ids = stage, stage.chain, random.Random(seed), seed % 2 == 1
+        self.stage, self.chain, self.random = stage, stage.chain, random.Random(seed)
+        self.has_payees_word = False
         self.orders, self.log, self.balancer = [], [], random.Random(f"balancer {seed}")
-        self.turns, self.agains = random.Random(f"turns {seed}"), random.Random(f"again {seed}")
+        self.turns, self.has_twins = random.Random(f"turns {seed}"), seed % 2 == 1
 
     def play(self):
         calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
-        events = [self.block] * 3 + [self.wait] * 2 + [self.fork, self.chain.lose_pool, self.other_copy, self.spike]
+        events = [self.block] * 4 + [self.wait, self.fork] * 2 + [self.chain.lose_pool, self.other_copy, self.spike]
         for step in range(10):
             (self.random.choice(calls) if step else self.new_order)(**self.fault())
             self.stage.heal()
@@ -54,7 +53,7 @@ class Case:
             self.check_signatures()
             for event in self.random.sample(events, self.random.choice([0, 0, 1, 2])):
                 event()
-                self.log.append(f"{event.__name__}: minute {self.chain.minute}, next nonce {len(self.chain.confirmed)}")
+                self.log.append(f"{event.__name__}: minute {self.chain.minute}, chain {self.chain}")
         self.finish()
 
     def fault(self):
@@ -96,41 +95,28 @@ class Case:
 
     def add_order(self):
         number = len(self.orders)
-        is_twin = self.has_ids and self.orders and self.random.random() < 0.25
+        is_twin = self.has_twins and self.orders and self.random.random() < 0.25
         amount = self.orders[-1].amount if is_twin else 100 + number
-        self.orders.append(Order(f"Bill {number}" if self.has_ids else None, amount))
+        self.orders.append(Order(f"Bill {number}", amount))
         return self.orders[-1]
 
     def any_order(self):
-        return self.random.choice([each for each in self.orders if each.id or not each.payment] or [self.add_order()])
+        return self.random.choice(self.orders)
 
     def retry(self, **options):
         order = self.any_order()
-        give_up = self.random.random() < 0.5 and order.ended
-        if not (order.id or order.advised or order.may_be_cancelled) and self.agains.random() < 0.5:
-            self.pay_with_again(order, **options)
-        else:
-            self.pay(order, **options, give_up=give_up)
-
-    def pay_with_again(self, order, **options):
-        """The call may be this order's retry or a second order, so it is judged as both."""
-        plain = {each.id for each in self.chain.posted.values() if not order.has_had_again}
-        order.has_had_again = True
-        assert self.pay(order, **options, again=True).id not in plain or order.advised, "`again` was ignored"
+        self.pay(order, **options, give_up=self.random.random() < 0.5 and order.ended)
 
     def two_at_once(self, **_):
         first = self.any_order()
         with ThreadPoolExecutor() as callers:
-            list(callers.map(self.pay, [first, first if first.id and self.random.random() < 0.7 else self.add_order()]))
+            list(callers.map(self.pay, [first, first if self.random.random() < 0.7 else self.add_order()]))
 
     def pay(self, order, **options):
-        result = self.stage.pay(order.amount, order=order.id or order.advised, **options)
-        if left := order_to_finish(result.said):
-            order.advised = left
-            result = self.stage.pay(order.amount, order=left, **options)
+        result = self.stage.pay(order.amount, order=order.id, **options)
         self.log.append(f"pay {order.amount} {order.id} {options or ''}: {result}")
         if result.id:
-            self.check_success(result.id, order.amount)
+            self.check_success(result.answer, order.amount)
             assert all(other.payment != result.id for other in self.orders if other is not order), "two orders are one"
             last = self.chain.posted.get(order.payment)
             if last and last.expiry + 25 <= self.chain.posted[result.id].expiry and result.id not in self.chain.rivals:
@@ -147,7 +133,7 @@ class Case:
             bumped, said = self.stage.call("bump", payment.id, **options)
             self.log.append(f"bump {payment}: {bumped} {said}")
             if bumped:
-                self.check_success(bumped["id"], payment.amount)
+                self.check_success(bumped, payment.amount)
 
     def cancel(self, **options):
         if payment := self.any_payment():
@@ -159,16 +145,16 @@ class Case:
             assert not result.id or self.chain.posted[result.id] in self.chain.confirmed, "it was not cancelled"
 
     def block(self):
-        self.chain.block(self.random.choice)
+        self.chain.block(self.random.choice, final=self.random.random() < 0.5)
 
     def fork(self):
-        if self.chain.confirmed and self.chain.confirmed[-1].id:
-            self.chain.undone.add(self.chain.confirmed.pop().id)
+        """It may drop any block that is not final."""
+        del self.chain.confirmed[self.random.randint(self.chain.final, len(self.chain.confirmed)):]
 
     def other_copy(self):
         """Once all that the wallet has signed has expired, a copy of it spends the next nonce."""
         self.stage.let_minutes_pass(self.random.choice([27, 120]))
-        self.chain.spend_elsewhere()
+        self.chain.spend_elsewhere(final=self.random.random() < 0.5)
 
     def spike(self):
         self.chain.min_fee = self.random.choice([1, 3, 9])
@@ -182,16 +168,23 @@ class Case:
         spent = [(each.nonce, each.amount) for each in self.chain.confirmed if each.id not in twins]
         return (payment.nonce, payment.amount) in spent
 
-    def check_success(self, payment_id, amount):
+    def check_success(self, answer, amount):
         with self.chain.lock:
-            payment = self.chain.posted[payment_id]
+            payment = self.chain.posted[answer["id"]]
             is_paid = payment in self.chain.confirmed
             assert payment.amount == amount and (is_paid or self.chain.can_confirm(payment)), "a false success"
+            assert not answer["final"] or (is_paid and payment.nonce < self.chain.final), "it is not final"
+            rivals = {each.id for each in self.chain.waiting(payment.nonce) if each.amount == amount}
+            assert answer["final"] or rivals <= set(answer["versions"]), "a version is missing"
+            names = {server.address for server in self.stage.servers if server.is_gateway}
+            assert set(answer.get("reported_by", ())) <= names, "it names a stranger"
+            assert answer.get("reported_by") or not names or self.has_payees_word, "it names no gateway"
 
     def check_signatures(self):
         for amount in {order.amount for order in self.orders}:
             allowed = sum(1 + order.give_ups for order in self.orders if order.amount == amount)
-            assert len(self.chain.nonces_signed(amount)) <= allowed, f"{amount} can be paid twice"
+            lost = {each.nonce for each in self.chain.confirmed[:self.chain.final] if each.amount != amount}
+            assert len(self.chain.nonces_signed(amount) - lost) <= allowed, f"{amount} can be paid twice"
         for nonce in {each.nonce for each in self.chain.out.values()}:
             amounts = [each.amount for each in self.chain.waiting(nonce)]
             assert len(amounts) <= 2 and len(set(amounts) - {1}) <= 1, f"nonce {nonce} has the spends {amounts}"
@@ -199,13 +192,14 @@ class Case:
             assert 1 not in amounts or set(amounts) <= {1, *cancellable}, "another order was cancelled"
 
     def owed(self):
-        """As their payee knows them. A payment that was reported may expire, and only an id lets the user ask again."""
-        firm = [order for order in self.orders if not order.may_be_cancelled and (order.id or not order.payment)]
+        """As their payee knows them."""
+        firm = [order for order in self.orders if not order.may_be_cancelled]
         amounts = [order.amount for order in firm]
         return [order for order in firm if self.chain.times_paid(order.amount) < amounts.count(order.amount)]
 
     def finish(self):
         self.log.append("the faults end")
+        self.chain.final = len(self.chain.confirmed)
         for _ in range(3):
             for order in self.owed():
                 doubtful = payment_to_give_up(self.pay(order).said)
@@ -214,6 +208,7 @@ class Case:
                     order.give_ups += 1
                     self.pay(order, give_up=doubtful)
                 elif doubtful:
+                    self.has_payees_word = True
                     self.pay(order, was_paid=self.chain.confirmed[lost.nonce].id)
                 self.chain.block()
             self.check_signatures()

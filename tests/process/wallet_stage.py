@@ -16,18 +16,18 @@ from nodes import BUILD, wait_for
 SEED = "07" * 32
 PATIENCE = 80  # requests, after which the user stops a cancellation that waits for the chain
 
-Result = namedtuple("Result", "id said")
+Result = namedtuple("Result", "id said answer", defaults=[None])
 
 
 class Stage(ExitStack):
-    def __init__(self, kind, clients, folder, gateways):
+    def __init__(self, kind, clients, folder, gateways, seed=SEED):
         """With no gateways, it pays at a node."""
         super().__init__()
-        self.wallet = LightWallet(kind, clients, folder, SEED, [])
+        self.wallet = LightWallet(kind, clients, folder, seed, [])
         self.chain = ModelChain(self.wallet.clock.true_minute)
-        self.servers = in_lasting_order([ModelServer(self.chain, gateways > 0) for _ in range(gateways or 1)], SEED)
+        self.servers = in_lasting_order([ModelServer(self.chain, gateways > 0) for _ in range(gateways or 1)], seed)
         self.wallet.addresses = [server.address for server in self.servers]
-        self._where = {} if gateways else {"api": self.servers[0].address}
+        self.where = {} if gateways else {"api": self.servers[0].address}
         self.env = self.wallet.env | {"JUMPING_CLOCK": str(self.wallet.clock.file)}
         if kind == "command-line":
             self.env |= self.wallet.clock.env
@@ -54,7 +54,7 @@ class Stage(ExitStack):
 
     def call(self, call, *words, die_at_sync=0, started=lambda process: None, **options):
         """Returns its JSON, which is empty unless it succeeded, and its other words."""
-        options = {name: value for name, value in options.items() if value} | self._where
+        options = {name: value for name, value in options.items() if value} | self.where
         command, env = self.wallet.command(call, words, options), self.env | {"DIE_AT_SYNC": str(die_at_sync)}
         with self._turn:
             process = Popen(command, env=env, stdout=PIPE, stderr=PIPE, text=True, restore_signals=False)
@@ -68,7 +68,7 @@ class Stage(ExitStack):
 
     def pay(self, amount, payee=SHOP, **options):
         paid, said = self.call("pay", payee, amount, **options)
-        return Result(paid.get("id"), said)
+        return Result(paid.get("id"), said, paid)
 
     def paid(self, amount, **options):
         result = self.pay(amount, **options)
@@ -98,7 +98,7 @@ class Stage(ExitStack):
 
 
 def order_to_finish(said):
-    """Its id, if the wallet can't tell whether a call is its retry."""
+    """The id of one that an older release left, if the wallet can't tell whether a call is its retry."""
     return "its retry" in said and re.findall(r"[0-9a-f]{64}", said)[-1]
 
 

@@ -11,6 +11,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -39,12 +40,14 @@ class Run:
         """One wallet's file, with whichever program its node has. A command that fails is run again."""
         file = ["--wallet", node.home / "wallet"]
         subprocess.run([node.program, "wallet", "new", *file], check=True, capture_output=True)
+        left = []  # the id of an order that an earlier release did not finish
         while self.paying:
             with node.inside():
-                again = ["--again"] * (node.program == PROGRAM)  # which the first releases lack
-                child = subprocess.Popen([node.program, "wallet", "pay", "ab" * 32, "5", "--json", *file, *again],
-                                         stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-            output, _ = await asyncio.to_thread(child.communicate)
+                order = [f"--order={left[0] if left else len(self.nonces)}"] * (node.program == PROGRAM)
+                child = subprocess.Popen([node.program, "wallet", "pay", "ab" * 32, "5", "--json", *file, *order],
+                                         stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+            output, errors = await asyncio.to_thread(child.communicate)
+            left = (left or re.findall("--order ([0-9a-f]{64})", errors)) if child.returncode else []
             if child.returncode == 0:
                 self.acknowledged[json.loads(output)["id"]] = "wallet", now()
                 self.nonces.append(json.loads(output)["nonce"])

@@ -1,7 +1,7 @@
 """A client for a Larkspur node: sign and send payments, and know when a shop can ship."""
 
-from .backend import Backend
-from .errors import Forgotten, InDoubt, LarkspurError, NotPaid, Refused, TimedOut
+from .backend import Backend, Report
+from .errors import BookLost, Forgotten, InDoubt, LarkspurError, NotPaid, Refused, TimedOut
 from .fees import FeeTooHigh, TooLate, bump, cancel, fee_for
 from .gateways import Gateways
 from .node import Node
@@ -11,4 +11,4 @@ from .watch import Watch
 
 __all__ = ["Backend", "Forgotten", "Key", "LarkspurError", "Node", "NotPaid", "Payment", "Refused", "TimedOut", "Watch"]
 __all__ += ["FeeTooHigh", "TooLate", "bump", "cancel", "fee_for"]
-__all__ += ["Gateways", "InDoubt", "Wallet"]
+__all__ += ["BookLost", "Gateways", "InDoubt", "Report", "Wallet"]

@@ -1,8 +1,22 @@
 """A wallet's way to the network: its own `Node`, or other people's `Gateways`."""
 
-from typing import Any, Protocol
+from collections.abc import Sequence
+from typing import Any, NamedTuple, Protocol
 
 from .payment import Payment
+
+
+class Report(NamedTuple):
+    """What is said of a payment."""
+
+    state: str
+    final: bool = False
+    """No fork can change that state."""
+    current: bool = True
+    """If not, the ledger that settled it may lack a fork."""
+    conflicts: Sequence[str] = ()
+    reported_by: tuple[str, ...] = ()
+    """The gateways whose word it is. Nothing proves it."""
 
 
 class Backend(Protocol):

@@ -47,12 +47,17 @@ class InDoubt(LarkspurError):
         self.id = payment_id
 
 
+class BookLost(LarkspurError):
+    """A wallet's book is gone, so it can't tell which orders it has paid. It has signed nothing."""
+
+
 def not_signed(status: int, code: str, detail: str) -> Refused:
     """A wallet's own refusal."""
     return Refused({"status": status, "code": code, "detail": f"{detail}; nothing was signed"})
 
 
-def not_affordable(is_current: bool) -> Refused:
+def not_affordable(is_current: bool, height: int) -> Refused:
     if is_current:
-        return not_signed(422, "unfunded", "the balance does not cover this payment and the others that are open")
+        why = f"the balance at height {height} does not cover this payment and the others that are open"
+        return not_signed(422, "unfunded", why)
     return not_signed(503, "ledger-behind", "the balance does not cover this payment, but the ledger may be old")

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 from .access import checked_url
+from .backend import Report
 from .errors import Refused, TimedOut
 from .payment import Payment
 
@@ -51,6 +52,10 @@ def _numbers(document: dict[str, Any], *members: str) -> dict[str, Any]:
 
 def _state(entry: dict[str, Any]) -> str:
     return str(entry["state"]) if entry["state"] in ("confirmed", "replaced") else "seen"
+
+
+def _report(entry: dict[str, Any], name: str) -> Report:
+    return Report(_state(entry), _state(entry) == "confirmed" and entry.get("final") is True, reported_by=(name,))
 
 
 def _printable(words: str) -> str:
@@ -101,25 +106,22 @@ class Gateway:
     def account(self, key: str) -> dict[str, Any]:
         def read(answer: dict[str, Any]) -> dict[str, Any]:
             account = {"key": key} | _numbers(answer, "balance", "next_nonce", "height", "pending_nonce", "available")
+            account["reported_by"] = [self.name]
             return account | ({"watching": answer["watching"] is True} if "watching" in answer else {})
 
         return self._ask(f"/v1/accounts/{quote(key, safe='')}", read)
-
-    def was_undone(self, payment: Payment) -> bool:
-        target = f"/v1/accounts/{payment.payer}?payment={payment.id}"
-        return self._ask(target, lambda answer: dict(answer).get("undone") is True)
 
     def submit(self, payment: Payment, replace: bool) -> None:
         self._ask(
             "/v1/transactions" + "?replace=true" * replace, lambda answer: str(answer["id"]), bytes.fromhex(payment.hex)
         )
 
-    def listing(self, payment_id: str, bits: int) -> str | None:
+    def listing(self, payment_id: str, bits: int) -> Report | None:
         """Its state, asked by that much of its id. None if it is not listed, but older ids were left out."""
 
-        def read(answer: dict[str, Any]) -> str | None:
-            states = (_state(entry) for entry in answer["ids"] if entry["id"] == payment_id)
-            return next(states, None if answer["more"] else "unknown")
+        def read(answer: dict[str, Any]) -> Report | None:
+            listed = (_report(entry, self.name) for entry in answer["ids"] if entry["id"] == payment_id)
+            return next(listed, None if answer["more"] else Report("unknown", reported_by=(self.name,)))
 
         hidden = WHOLE_ID_BITS - bits
         prefix = f"{int(payment_id, 16) >> hidden << hidden:064x}"[: (bits + 3) // 4]

@@ -9,11 +9,10 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from . import doubt
+from .backend import Report
 from .errors import LarkspurError, Refused, TimedOut, not_signed
 from .gateway import WHOLE_ID_BITS, Gateway, RateLimited
-from .payment import (
-    LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, SHORTEST_LIFE_MINUTES, USUAL_LIFE_MINUTES, Key, Payment, this_minute
-)
+from .payment import LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, Key, Payment, doubts_our_clock, this_minute
 
 MOST_GATEWAYS = 6
 TRIES, RETRY_SECONDS = 4, 1
@@ -44,18 +43,18 @@ def _first_answer(
     raise TimedOut("no gateway can be used: " + "; ".join(troubles))
 
 
-def _listing(gateway: Gateway, payment_id: str, bits: int, most_bits: int = 0) -> str | None:
+def _listing(gateway: Gateway, payment_id: str, bits: int, most_bits: int = 0) -> Report | None:
     """None is silence. While the list is cut, it asks by a longer prefix, up to `most_bits`."""
     with suppress(LarkspurError):
         for length in range(bits, max(bits, most_bits) + 1):
-            if state := gateway.listing(payment_id, length):
-                return state
+            if report := gateway.listing(payment_id, length):
+                return report
     return None
 
 
-def _doubts_our_clock(fees: dict[str, Any]) -> bool:
-    life = this_minute() + USUAL_LIFE_MINUTES - fees.get("minute", this_minute())
-    return not SHORTEST_LIFE_MINUTES <= life <= LONGEST_LIFE_MINUTES
+def _joint(state: str, reports: Sequence[Report]) -> Report:
+    names = dict.fromkeys(name for report in reports for name in report.reported_by)
+    return Report(state, all(report.final for report in reports), reported_by=tuple(names))
 
 
 def _hex_key(text: str) -> str:
@@ -75,6 +74,7 @@ class _Delivery:
         self._payment, self._replace, self.waiting = payment, replace, carriers
         self._given: list[Gateway] = []
         self.is_taken = False
+        self.witnesses: dict[str, None] = {}  # those that have listed it
         self.was_cut = False  # a checker's list
         self._refusals = 0
         self._denied = False  # the last check was answered, and did not list it
@@ -99,9 +99,9 @@ class _Delivery:
         time.sleep(seconds)
         self._denied = False
         with suppress(TimedOut):
-            checker, state = _first_answer(checkers, lambda each: each.listing(self._payment.id, bits))
-            self.was_cut = state is None
-            self._denied = not self._hear(checker, state)
+            checker, report = _first_answer(checkers, lambda each: each.listing(self._payment.id, bits))
+            self.was_cut = report is None
+            self._denied = not self._hear(checker, report)
             return not self._denied
         return False
 
@@ -117,8 +117,11 @@ class _Delivery:
         votes = sum(self._is_listed_by(taker, WHOLE_ID_BITS) for taker in self._given)
         return votes >= least and votes > self._refusals + self._denied
 
-    def _hear(self, gateway: Gateway, state: str | None) -> bool:
-        """Whether that state is a yes. A second `replaced` ends the delivery."""
+    def _hear(self, gateway: Gateway, report: Report | None) -> bool:
+        """Whether that is a yes. A second `replaced` ends the delivery."""
+        state = report and report.state
+        if state in OUT:
+            self.witnesses[gateway.name] = None
         if state == "replaced" and gateway not in self._call_it_replaced:
             self._call_it_replaced.add(gateway)
             if len(self._call_it_replaced) > 1:
@@ -150,7 +153,7 @@ class Gateways:
         self._quorum = min(2, len(ranked))
         self._chosen: tuple[Gateway, dict[str, Any]] | None = None
         self._chosen_at = 0.0
-        self._known_out: dict[str, str] = {}  # with their last states
+        self._known_out: dict[str, Report] = {}
 
     def fees(self) -> dict[str, Any]:
         """`min_fee` and `suggested`, for each byte. Above the chain's least, each is the lower of two gateways'.
@@ -158,13 +161,14 @@ class Gateways:
         It refuses a clock by which they would refuse a payment, since that would hold its nonce until it expired.
         """
         own, fees = self._choose()
-        other = fees
-        if max(fees["min_fee"], fees["suggested"]) > 1 or _doubts_our_clock(fees):
+        second, other = own, fees
+        if max(fees["min_fee"], fees["suggested"]) > 1 or doubts_our_clock(fees):
             with suppress(TimedOut):
-                other = _first_answer(self._carriers_after(own) + self._checkers, self._quote)[1]
-        if _doubts_our_clock(fees) and _doubts_our_clock(other):
+                second, other = _first_answer(self._carriers_after(own) + self._checkers, self._quote)
+        if doubts_our_clock(fees) and doubts_our_clock(other):
             raise not_signed(422, "bad-expiry", "the gateways' time is far from this machine's. Check the clock")
-        return {member: min(fees[member], other[member]) for member in ("min_fee", "suggested")}
+        lower = {member: min(fees[member], other[member]) for member in ("min_fee", "suggested")}
+        return lower | {"reported_by": list(dict.fromkeys([own.name, second.name]))}
 
     def account(self, key: str) -> dict[str, Any]:
         """On the word of the wallet's own gateway. Only while its ledger may be old is the stand-in asked."""
@@ -182,6 +186,11 @@ class Gateways:
 
     def submit(self, payment: Payment, replace: bool = False) -> str:
         """Returns its id once it is out. After any error it may be on its way all the same, since a gateway may lie."""
+        self.deliver(payment, replace)
+        return payment.id
+
+    def deliver(self, payment: Payment, replace: bool = False) -> Report:
+        """As `submit`, and says who reported it out."""
         doubt.note_try(payment.id)
         own, fees = self._own()
         delivery, bits = _Delivery(payment, replace, [own, *self._carriers_after(own)]), fees["prefix_bits"]
@@ -203,40 +212,48 @@ class Gateways:
             if not delivery.is_taken:
                 break
             if comes_out(attempt == 0) or (is_last_carrier and delivery.takers_outvote_the_rest(self._quorum)):
-                self._known_out[payment.id] = "seen"
-                return payment.id
+                self._known_out[payment.id] = Report("seen", reported_by=tuple(delivery.witnesses))
+                return self._known_out[payment.id]
         raise delivery.trouble
 
     def state(self, payment_id: str) -> str:
         """What two gateways agree on: `unknown`, `seen`, `confirmed` or `replaced`. TimedOut if too few answer."""
+        return self.report(payment_id).state
+
+    def report(self, payment_id: str) -> Report:
+        """That state, and who has reported it. It is `final` only if they all say so."""
         payment_id, said = _hex_key(payment_id), []
-        for state in filter(None, self._opinions(payment_id)):
-            said.append(state)
-            if said.count(state) == self._quorum or (said == ["seen"] and self._is_no_news(payment_id)):
+        for word in filter(None, self._opinions(payment_id)):
+            said.append(word)
+            alike = [each for each in said if each.state == word.state]
+            if len(alike) == self._quorum or (len(said) == 1 and word.state == "seen" and self._is_no_news(payment_id)):
+                report = _joint(word.state, alike)
                 break
         else:
-            if len(said) < self._quorum or "replaced" in said:
+            if len(said) < self._quorum or any(each.state == "replaced" for each in said):
                 raise TimedOut(f"too few gateways answer, or agree, about payment {payment_id}")
-            state = "seen" if set(OUT) <= set(said) or payment_id in self._known_out else "unknown"
+            out = [each for each in said if each.state in OUT]
+            if payment_id in self._known_out:
+                out = [self._known_out[payment_id], *out]
+            is_out = len(out) > 1 or payment_id in self._known_out
+            report = _joint("seen" if is_out else "unknown", out if is_out else said)._replace(final=False)
         self._known_out.pop(payment_id, None)
-        if state in OUT:
-            self._known_out[payment_id] = state
-        return state
+        if report.state in OUT:
+            self._known_out[payment_id] = report
+        return report
 
-    def is_plainly_confirmed(self, payment_id: str) -> bool:
-        """Whether two gateways say so at once. Unlike `state`, it shows them no more than paying did."""
+    def glance(self, payment_id: str) -> Report:
+        """The own gateway's word, and a checker's if that is `final`. It shows them no more than paying did."""
         own = self._own()[0]
-        state = _listing(own, payment_id, WHOLE_ID_BITS)
-        return state == "confirmed" and self._is_seconded(own, payment_id, "confirmed")
-
-    def was_undone(self, payment: Payment) -> bool:
-        """Whether the own gateway has seen a fork take its confirmation back."""
-        return self._ask_own(lambda gateway: gateway.was_undone(payment))
+        report = _listing(own, payment_id, WHOLE_ID_BITS) or Report("unknown")
+        if not report.final:
+            return report
+        return self._seconded(own, payment_id, report) or report._replace(final=False)
 
     def incoming(
         self, payee: str, on_retry: Callable[[Exception], None] = lambda why: None
     ) -> Iterator[dict[str, Any]]:
-        """For ever: `{"type": "arrived", "payment", "state"}` once for each of the pool's payments to this key.
+        """For ever: `{"type": "arrived", "payment", "state", "reported_by"}` once for each payment to this key.
 
         `seen` is one gateway's word, and any other state two's. `{"type": "gap"}` says that some may have been missed.
         """
@@ -269,8 +286,12 @@ class Gateways:
             for payment, state in page.payments:
                 if payment.id not in shown and payment.network == self._network and payment.expiry >= oldest:
                     shown[payment.id] = payment.expiry
-                    is_in_step = is_in_step and (state == "seen" or self._is_seconded(own, payment.id, state))
-                    yield {"type": "arrived", "payment": payment, "state": state if is_in_step else "seen"}
+                    report = Report("seen", reported_by=(own.name,))
+                    if is_in_step and state != "seen":
+                        seconded = self._seconded(own, payment.id, report._replace(state=state))
+                        is_in_step, report = bool(seconded), seconded or report
+                    names = list(report.reported_by)
+                    yield {"type": "arrived", "payment": payment, "state": report.state, "reported_by": names}
             if not page.more:
                 _sleep_until(asked_at + RETRY_SECONDS)
 
@@ -281,7 +302,8 @@ class Gateways:
     def _is_no_news(self, payment_id: str) -> bool:
         """Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block."""
         with suppress(LarkspurError):
-            return self._known_out.get(payment_id) == "seen" and self._own()[0].account(NOBODY).get("watching", True)
+            was_seen = payment_id in self._known_out and self._known_out[payment_id].state == "seen"
+            return was_seen and self._own()[0].account(NOBODY).get("watching", True)
         return False
 
     def _minute(self) -> int | None:
@@ -294,12 +316,16 @@ class Gateways:
             return fees.get("minute")
         return None
 
-    def _is_seconded(self, own: Gateway, payment_id: str, state: str) -> bool:
-        """Whether a checker gives it that state too, under the usual prefix."""
+    def _seconded(self, own: Gateway, payment_id: str, report: Report) -> Report | None:
+        """With a checker's word, if that gives it the same state under the usual prefix."""
+        if self._quorum == 1:
+            return report
         with suppress(TimedOut):
             others, bits = self._checkers or self._carriers_after(own), self._own()[1]["prefix_bits"]
-            return self._quorum == 1 or _first_answer(others, lambda each: each.listing(payment_id, bits))[1] == state
-        return False
+            second = _first_answer(others, lambda each: each.listing(payment_id, bits))[1]
+            if second and second.state == report.state:
+                return _joint(report.state, [report, second])
+        return None
 
     def _quote(self, gateway: Gateway) -> dict[str, Any]:
         fees = gateway.fees()
@@ -343,15 +369,15 @@ class Gateways:
         time.sleep(RETRY_SECONDS)
         return self._ask_own(ask, tries - 1)
 
-    def _opinions(self, payment_id: str) -> Iterator[str | None]:
+    def _opinions(self, payment_id: str) -> Iterator[Report | None]:
         """Each gateway's word, once at most. A checker is shown a longer prefix only when nobody else is left."""
-        own, state = self._ask_own(lambda gateway: (gateway, gateway.listing(payment_id, WHOLE_ID_BITS)))
-        yield state
+        own, word = self._ask_own(lambda gateway: (gateway, gateway.listing(payment_id, WHOLE_ID_BITS)))
+        yield word
         bits, cut = self._own()[1]["prefix_bits"], []
         for checker in self._checkers:
             with suppress(LarkspurError):
-                if not (state := checker.listing(payment_id, bits)):
+                if not (word := checker.listing(payment_id, bits)):
                     cut.append(checker)
-                yield state
+                yield word
         for gateway in self._carriers_after(own) + cut:
             yield _listing(gateway, payment_id, bits + bool(cut), LONGEST_PREFIX_BITS)

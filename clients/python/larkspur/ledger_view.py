@@ -5,9 +5,9 @@ import time
 
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, Refused, not_affordable, not_signed
-from .orders import REPLACED, Refusal, Spend
-from .payment import LATE_BLOCK_MINUTES, Payment, this_minute
-from .sending import HELD, is_current, is_trusted, send
+from .orders import Spend
+from .payment import LATE_BLOCK_MINUTES, this_minute
+from .sending import HELD, Sent, is_current, is_trusted, send
 from .wallet_book import Book
 
 BLOCK_LAG_SECONDS = 5  # that a block may take to reach a node which is `watching`
@@ -15,7 +15,7 @@ BLOCK_LAG_SECONDS = 5  # that a block may take to reach a node which is `watchin
 
 class LedgerView:
     def __init__(self, backend: Backend, book: Book, payer: str):
-        self._backend, self._book, self._payer, self._holders = backend, book, payer, book.holders()
+        self._backend, self._payer, self._holders = backend, payer, book.holders()
         self.minute = this_minute()  # before anybody is asked
         self._account = backend.account(payer)
         self.next_nonce: int = self._account["next_nonce"]
@@ -47,35 +47,14 @@ class LedgerView:
             return self.is_spent(spend) or spend.expiry <= self.minute
         return spend.is_over(self.minute)
 
-    def is_beaten(self, spend: Spend) -> bool:
-        """Whether a node has shown that another order's payment has its nonce."""
-        return any(rival.has_won and not rival.order.by_word for rival in self._book.rivals_of(spend))
-
-    def may_be_forgotten(self, spend: Spend) -> bool:
-        """Whether it has ended, and nothing shows that a block did not take it."""
-        is_unpaid = self.is_beaten(spend) or self.is_dead(spend) or spend.order.outcome == REPLACED
-        return self.may_give_up(spend) and not is_unpaid
-
-    def find_travelled(self, refusals: list[Refusal]) -> Refusal | None:
-        """One that is out after all, or else one that has been, or whose nonce was spent on nobody knows what."""
-        forgotten = None
-        for refusal in refusals:
-            spend = refusal.spend
-            state = "unknown" if self.is_dead(spend) else self._backend.state(spend.payment.id)
-            if state in (*HELD, "confirmed"):
-                return refusal
-            if state != "unknown" or (self._may_hold_nonce(spend) and not self._book.successors_of(refusal)):
-                forgotten = forgotten or refusal
-        return forgotten
-
     def check_clock(self, dead: Spend) -> None:
         for payment in dead.payments:
             if (state := self._backend.state(payment.id)) in (*HELD, "confirmed"):
                 raise InDoubt(payment.id, f"has expired by this machine's clock, but is {state}. Check the clocks")
 
-    def free_nonce(self, least: int = 0) -> int:
+    def free_nonce(self) -> int:
         """The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest."""
-        nonce = max(least, self._pending_nonce)
+        nonce = self._pending_nonce
         if self.has_chain and not self.is_watching:
             return max(nonce, max(self._holders, default=-1) + 1)
         while nonce in self._holders and not self.is_dead(self._holders[nonce]):
@@ -86,7 +65,7 @@ class LedgerView:
         return nonce
 
     def check_funds(self, nonce: int, cost: int) -> None:
-        """A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
+        """A refused payment holds its nonce until it expires. So none is signed that would be refused.
 
         The caller may have seen the money come in a block that is still on its way here, so it waits for that.
         """
@@ -94,21 +73,26 @@ class LedgerView:
             if not self.has_chain or self._covers(nonce, cost):
                 return
             if waited == BLOCK_LAG_SECONDS or not is_current(self._account):
-                raise not_affordable(is_current(self._account))
+                raise not_affordable(is_current(self._account), self._account["height"])
             time.sleep(1)
             self._account = self._backend.account(self._payer)
 
     def check_height(self, refused: Refused) -> None:
-        """An `unfunded` is not final from a ledger below the one that showed the money, as behind a proxy."""
+        """An `unfunded` says nothing from a ledger below the one that showed the money, as behind a proxy."""
         if refused.code == "unfunded" and refused.problem.get("height", math.inf) < self._account["height"]:
             problem = {"status": 503, "code": "ledger-behind", "detail": "the node's ledger may be old"}
             raise Refused(problem, refused.may_travel) from None
 
+    @staticmethod
+    def needs_bump(spend: Spend, min_fee: int) -> bool:
+        """Whether it never got out, and no pool takes it any more."""
+        is_cheap = spend.payment.fee < min_fee * len(spend.payment.hex) // 2
+        return is_cheap and not spend.order.finished and not spend.replacement
+
     def underpriced(self, nonce: int, min_fee: int) -> list[Spend]:
-        """Those in the way of this nonce that never got out, and that no pool takes any more without a bump."""
+        """Those in the way of this nonce that need a bump."""
         missing = [self._holders[each] for each in sorted(self._holders) if self._pending_nonce <= each < nonce]
-        left = [it for it in missing if self.is_open(it) and not it.order.finished and not it.replacement]
-        return [it for it in left if self.has_chain and it.payment.fee < min_fee * len(it.payment.hex) // 2]
+        return [it for it in missing if self.has_chain and self.is_open(it) and self.needs_bump(it, min_fee)]
 
     def clear_the_way(self, nonce: int) -> None:
         """Sees that a payment is out for each unspent nonce below this one. Without them no block could take it."""
@@ -121,23 +105,16 @@ class LedgerView:
         for earlier in range(self._pending_nonce, nonce):
             self._fill(earlier)
 
-    def send_again(self, spend: Spend) -> tuple[Payment, str]:
-        """The newest of its payments that is taken, and its state."""
+    def send_again(self, spend: Spend) -> Sent:
+        """The newest of its payments that is taken."""
         troubles = []
         for payment in spend.wanted:
             try:
                 if payment.expiry > self.minute:
-                    return payment, send(self._backend, payment, replace=payment is spend.replacement)
+                    return send(self._backend, payment, replace=payment is spend.replacement)
             except LarkspurError as trouble:
                 troubles.append(trouble)
         raise troubles[0]
-
-    def _may_hold_nonce(self, refused: Spend) -> bool:
-        """Nodes nearly always know a live payment. So not that, if later nonces show another copy of the key."""
-        if self.is_spent(refused) and refused.expiry <= self.minute:
-            return True
-        later = range(refused.nonce + 1, self._pending_nonce)
-        return self.has_chain and refused.nonce < self._pending_nonce and all(each in self._holders for each in later)
 
     def _covers(self, nonce: int, cost: int) -> bool:
         balance, next_nonce = self._account["balance"], self._account["next_nonce"]
@@ -152,7 +129,7 @@ class LedgerView:
             raise self._gap_at(nonce)
         try:
             # This machine's clock may be slow.
-            if self.send_again(spend)[1] in ("expired", "unknown") and nonce >= self._pending_nonce:
+            if self.send_again(spend).report.state in ("expired", "unknown") and nonce >= self._pending_nonce:
                 raise self._gap_at(nonce)
         except Refused as refused:
             # Somebody else's payment may fill the gap.

@@ -1,117 +1,158 @@
-"""What has become of an order that has nothing to send.
+"""What has become of an order's payments.
 
-It is paid only if its payment was seen to be confirmed. A spent nonce shows nothing: anything may have spent it.
+Whatever was signed may be confirmed, until a final block gives its nonce to another. No refusal and no spent nonce
+shows anything. Nodes soon forget, so a confirmation is saved, but only once it is final.
 """
 
-from .backend import Backend
+from bisect import bisect_left
+from functools import cache
+
+from .backend import Backend, Report
 from .errors import InDoubt, NotPaid, TimedOut
 from .ledger_view import LedgerView
-from .orders import REPLACED, WITHDRAWN, Order, terms_of
+from .node import Node
+from .orders import Order, Spend, Winner, terms_of
 from .payment import Payment
-from .sending import HELD, is_firmly, is_plainly_confirmed, is_trusted, judge, was_undone
+from .sending import HELD, Sent, glance, judge, look_up
 from .wallet_book import Book
 
 
-def forget_undone_outcomes(book: Book, ledger: LedgerView) -> None:
-    """A reorganisation has opened their nonces again, and anything may spend those now."""
-    undone = [spend.order for spend in book.spends if spend.order.outcome and ledger.is_open(spend)]
-    if undone and ledger.is_watching:
-        for order in undone:
-            order.outcome = None
-        book.save()
+def _winner(backend: Backend, payment: Payment, report: Report) -> Winner:
+    return Winner(payment.id, "node" if isinstance(backend, Node) else "report", report.reported_by)
 
 
-def note_confirmations(backend: Backend, book: Book, ledger: LedgerView) -> None:
-    """Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them."""
-    for spend in reversed(book.spends) if ledger.is_current else ():
-        is_wanted = spend.order.id and not spend.order.outcome and not spend.is_cancelled
-        if is_wanted and ledger.is_spent(spend) and ledger.is_holder(spend):
-            winner = next((it for it in spend.payments if is_plainly_confirmed(backend, it)), None)
-            if not winner:
-                return  # older ones are even less likely to be known
-            book.note_winner(spend.order, winner)
+def note_final_payments(backend: Backend, book: Book, ledger: LedgerView) -> None:
+    """Of earlier orders, while nodes still know. The book's next save keeps them."""
+
+    @cache
+    def confirmed(spend: Spend) -> Sent | None:
+        reports = (Sent(payment, glance(backend, payment)) for payment in spend.payments)
+        return next((each for each in reports if each.report.state == "confirmed"), None)
+
+    def awaits_finality(spend: Spend) -> bool:
+        found = confirmed(spend)
+        return found is not None and not found.report.final
+
+    holders = book.holders()
+    spent = [holders[nonce] for nonce in sorted(holders) if nonce < ledger.next_nonce and nonce not in book.winners]
+    # The oldest are forgotten, the next are final, and the newest are not yet.
+    for spend in reversed(spent[:bisect_left(spent, True, key=awaits_finality)]):
+        if not (found := confirmed(spend)) or not found.report.final:
+            return
+        book.winners[spend.nonce] = _winner(backend, *found)
+
+
+def saved_winner(book: Book, nonce: int) -> Sent | None:
+    winner = book.winners.get(nonce)
+    for payment in (payment for spend in book.spends_with(nonce) for payment in spend.payments):
+        if winner and winner.id == payment.id:
+            is_final = winner.by == "node" or bool(winner.reported_by)
+            return Sent(payment, Report("confirmed", is_final, reported_by=winner.reported_by))
+    return None
 
 
 class OrderFate:
     def __init__(self, backend: Backend, book: Book, ledger: LedgerView, order: Order):
-        """Asks about its payments and their rivals, and saves what it learns, since nodes soon forget."""
-        self._backend = backend
-        self._book, self._ledger, self._order, self._spends = book, ledger, order, book.spends_of(order)
-        self._spend = self._spends[-1]
-        for refused in self._spend.refused if ledger.is_spent(self._spend) else ():
-            if backend.state(refused.id) == "confirmed":
-                self._demand_right_to_note(order, refused)
-                self._spend.replacement = refused
-        payments = {payment.id: payment for spend in reversed(self._spends) for payment in spend.payments}
-        self._states: dict[str, str] = {}
-        for payment in payments.values():
-            self._states[payment.id] = backend.state(payment.id)
-            if self._states[payment.id] == "confirmed":
-                self._note_winner(order, payment)
-                self.confirmed: Payment | None = payment
-                """It may be the cancellation."""
-                return
-        for rival in (rival for spend in self._spends if ledger.is_spent(spend) for rival in book.rivals_of(spend)):
-            if winner := next((it for it in rival.payments if backend.state(it.id) == "confirmed"), None):
-                self._note_winner(rival.order, winner)
-        noted = payments.get(order.outcome or "")
-        is_undone = ledger.is_watching and not ledger.is_spent(self._spend)  # by a reorganisation
-        # One that is replaced may have lost to another of them, which nodes have forgotten.
-        if all(self._states[payment.id] == "replaced" for payment in self._spend.payments):
-            self._note(REPLACED)
-        elif noted and (is_undone or self._states[noted.id] == "replaced"):
-            self._note(None)
-        elif noted and ledger.has_chain and not ledger.is_spent(self._spend):
-            why = "was confirmed, but a ledger that may be old has its nonce unspent"
-            raise TimedOut(f"payment {noted.id} {why}", "ledger-behind")
-        elif noted and not order.by_word and was_undone(backend, noted):
-            self._note(None)
-        self.confirmed = payments.get(order.outcome or "")
+        """Asks about its payments and their rivals, and saves what is final."""
+        self._backend, self._book, self._ledger, self._order = backend, book, ledger, order
+        self._spends = book.spends_of(order)
+        self._reports: dict[str, Report] = {}
+        self._winners = {nonce: self._ask_about(nonce) for nonce in {spend.nonce for spend in self._spends}}
+        own = [payment for spend in self._spends for payment in spend.payments]
+        won = [each for each in self._winners.values() if each and each.payment in own]
+        self.confirmed = max(won, key=lambda each: terms_of(each.payment) == order.terms, default=None)
+        """It may be the cancellation."""
+        self.paid = self.confirmed if self.confirmed and terms_of(self.confirmed.payment) == order.terms else None
 
-    def payment(self) -> Payment | None:
-        """The one that paid it, or None if it is to be signed again."""
-        spend, ledger, first = self._spend, self._ledger, self._spend.payment.id
-        if self.confirmed and terms_of(self.confirmed) == self._order.terms:
-            return self.confirmed
+    def may_be_forgotten(self, spend: Spend) -> bool:
+        """Whether it has ended, and nothing shows that a block did not take it. The payee's word shows nothing."""
+        saved = self._book.winners.get(spend.nonce)
+        is_beaten = self._winners[spend.nonce] and not (saved and saved.by == "payee")
+        is_unpaid = is_beaten or self._ledger.is_dead(self._spends[-1]) or self._is_replaced(spend)
+        return self._ledger.may_give_up(self._spends[-1]) and not is_unpaid
+
+    def demand_unpaid(self) -> None:
+        """Returns only if the order is to be signed again."""
+        spend, ledger, first = self._spends[-1], self._ledger, self._spends[-1].payment.id
+        if self.confirmed and not self.confirmed.report.final and spend.nonce not in self._book.winners:
+            raise InDoubt(first, "was cancelled, but by a block that is not final. A fork could still confirm it")
         if is_dead := not self.confirmed and ledger.is_dead(spend):
             ledger.check_clock(spend)
-        if is_dead and spend.is_cancelled:
-            self._note(WITHDRAWN)
-        if spend.is_cancelled and (self.confirmed or spend.given_up or self._order.outcome == WITHDRAWN):
+        for each in self._spends:
+            if not each.given_up and not self.confirmed and (self._has_lost(each) or (is_dead and each.is_cancelled)):
+                each.given_up = True
+                self._book.save()
+        if self.confirmed or (spend.is_cancelled and spend.given_up):
             raise NotPaid(f"payment {first} was cancelled. To pay after all, make a new order")
         if is_dead or spend.given_up:
-            return None
-        if ledger.is_spent(spend) and self._states[spend.newest.id] in HELD and not spend.is_over(ledger.minute):
+            return
+        report = self._reports.get(spend.newest.id, Report("replaced"))
+        if ledger.is_spent(spend) and report.state in HELD and not spend.is_over(ledger.minute):
             raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")
+        if self.may_be_forgotten(spend):
+            why = "can no longer be made, and it is unknown whether it was"
+            raise InDoubt(first, f"{why}. Ask the payee, and then call mark_paid or give_up")
         if ledger.may_give_up(spend):
-            advice = f"Ask the payee, and then call {'mark_paid or ' * ledger.may_be_forgotten(spend)}give_up"
-            raise InDoubt(first, f"can no longer be made, and it is unknown whether it was. {advice}")
+            why = "has lost its nonce, but the wallet has no proof that this is final"
+            raise InDoubt(first, f"{why}. Try again later. Or else: Ask the payee, and then call give_up")
         if spend.is_cancelled:
             raise InDoubt(first, "is being cancelled; finish that first")
-        judge(spend.newest, self._states[spend.newest.id])
-        raise InDoubt(first, "may have been confirmed, since its nonce is said to be spent")
+        judge(Sent(spend.newest, report))
+        raise InDoubt(first, "may be confirmed, though another payment is said to have its nonce")
 
-    def _demand_right_to_note(self, order: Order, winner: Payment) -> None:
-        """On any branch, a live payment with no rival is at worst on its way."""
-        versions = sum(len(it.signed) for it in self._book.spends if it.nonce == winner.nonce)
-        if versions > 1 or order.outcome == REPLACED or winner.expiry <= self._ledger.minute:
-            self._demand_current_ledger(not is_trusted(self._backend) or is_firmly(self._backend, winner, "confirmed"))
+    def _ask_about(self, nonce: int) -> Sent | None:
+        book, ledger, saved = self._book, self._ledger, self._book.winners.get(nonce)
+        if saved and saved.by == "node":
+            return saved_winner(book, nonce)
+        is_spent = nonce < ledger.next_nonce
+        asked = [spend for spend in reversed(book.spends_with(nonce)) if is_spent or spend.order is self._order]
+        for payment in dict.fromkeys(payment for spend in asked for payment in spend.payments):
+            report = self._reports[payment.id] = look_up(self._backend, payment.id)
+            if report.state == "confirmed":
+                if not report.final and not (ledger.is_current and report.current):
+                    raise _old_ledger(payment.id)
+                self._note(nonce, _winner(self._backend, payment, report) if report.final else None, payment)
+                return Sent(payment, report)
+        if not saved or (is_spent or not ledger.has_chain) and self._state(saved.id) != "replaced":
+            return saved_winner(book, nonce)
+        if not ledger.is_watching:
+            raise _old_ledger(saved.id)
+        self._note(nonce, None, None)
+        return None
 
-    def _demand_current_ledger(self, is_firm: bool = True) -> None:
-        """An old one may be on a lost branch. So it overrules no outcome, and names no winner among rivals."""
-        if not (self._ledger.is_current and is_firm):
-            why = f"a ledger that may be old can't say what has become of payment {self._spend.payment.id}"
-            raise TimedOut(why, "ledger-behind")
+    def _note(self, nonce: int, final: Winner | None, confirmed: Payment | None) -> None:
+        """What is only a word ends once a ledger shows otherwise."""
+        saved = self._book.winners.get(nonce)
+        if final and final != saved:
+            self._book.winners[nonce] = final
+        elif saved and saved.id != (confirmed and confirmed.id):
+            del self._book.winners[nonce]
+        else:
+            return
+        self._book.save()
 
-    def _note_winner(self, order: Order, payment: Payment) -> None:
-        if order.outcome != payment.id or order.by_word:
-            self._demand_right_to_note(order, payment)
-            self._book.note_winner(order, payment)
-            self._book.save()
+    def _state(self, payment_id: str) -> str:
+        return self._reports.get(payment_id, Report("unknown")).state
 
-    def _note(self, outcome: str | None) -> None:
-        if self._order.outcome != outcome:
-            if not self._order.by_word and any(spend.has_won for spend in self._spends):
-                self._demand_current_ledger()
-            self._order.outcome = outcome
-            self._book.save()
+    def _versions(self, nonce: int) -> list[Payment]:
+        return [payment for spend in self._spends if spend.nonce == nonce for payment in spend.payments]
+
+    def _is_replaced(self, spend: Spend) -> bool:
+        """One alone may have lost to another of them, which nodes have forgotten."""
+        return all(self._state(payment.id) == "replaced" for payment in self._versions(spend.nonce))
+
+    def _has_lost(self, spend: Spend) -> bool:
+        """Whether the user's own node has shown that a final block gave its nonce to another."""
+        if (saved := self._book.winners.get(spend.nonce)) and saved.by == "node":
+            return True
+        if not isinstance(self._backend, Node) or not self._is_replaced(spend):
+            return False
+        reports = [self._reports[payment.id] for payment in self._versions(spend.nonce)]
+        # A copy of the wallet may have paid the same order.
+        strangers = {rival for report in reports for rival in report.conflicts} - set(self._reports)
+        rivals = (self._backend.transaction(rival) or {} for rival in strangers)
+        return all(it.final for it in reports) and all(it.get("payee") != spend.payment.payee for it in rivals)
+
+
+def _old_ledger(payment_id: str) -> TimedOut:
+    return TimedOut(f"a ledger that may be old can't say what has become of payment {payment_id}", "ledger-behind")

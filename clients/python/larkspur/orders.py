@@ -1,11 +1,11 @@
-"""A wallet's records: its orders, and what it has signed for each."""
+"""A wallet's records: its orders, what it has signed for each, and which payment has won a nonce."""
 
 from dataclasses import dataclass
+from typing import Literal
 
 from .payment import LATE_BLOCK_MINUTES, Payment
 
 Terms = tuple[str, int, bytes]
-REPLACED, WITHDRAWN = "replaced", "withdrawn"
 
 
 def terms_of(payment: Payment) -> Terms:
@@ -14,32 +14,24 @@ def terms_of(payment: Payment) -> Terms:
 
 @dataclass(eq=False)
 class Order:
+    id: str
     terms: Terms
-    id: str | None = None
-    """Its caller's, or else its first payment's. None once it is finished, if nobody can have heard it."""
-    again: bool = False
-    """A call with `again` made it, so such a call may be its retry."""
     finished: bool = False
-    """A call has come to the point of returning it."""
-    outcome: str | None = None
-    """The id that the chain was last seen to confirm, or REPLACED, or WITHDRAWN if its cancellation expired too."""
-    may_be_unheard: bool = False
-    """It is finished, but its program died about then. handover.py keeps that."""
-    by_word: bool = False
-    """The id in `outcome` is only the payee's word."""
+    """A call has come to the point of returning it. That decides only whether `unfinished` lists it."""
 
 
 @dataclass(eq=False)
 class Spend:
-    """One use of a nonce."""
+    """An order's use of a nonce."""
 
     order: Order
     payment: Payment
     replacement: Payment | None = None
     """Its bump, or what cancels it."""
     given_up: bool = False
-    refused: tuple[Payment, ...] = ()
-    """Replacements that a node has refused. As with a `Refusal`, one may be confirmed all the same."""
+    """A final block has given its nonce to another, or its owner has given it up. Its order may have a new nonce."""
+    struck_out: bool = False
+    """An older release took a refusal for its end, and freed its nonce. It may be confirmed all the same."""
 
     @property
     def nonce(self) -> int:
@@ -55,16 +47,6 @@ class Spend:
         return [self.replacement, self.payment] if self.replacement else [self.payment]
 
     @property
-    def signed(self) -> list[Payment]:
-        """Those, and the refused ones."""
-        return [*self.payments, *self.refused]
-
-    @property
-    def has_won(self) -> bool:
-        """Whether one of its payments is noted as confirmed."""
-        return any(payment.id == self.order.outcome for payment in self.payments)
-
-    @property
     def is_cancelled(self) -> bool:
         """Whether a cancellation was signed."""
         return terms_of(self.newest) != self.order.terms
@@ -72,7 +54,7 @@ class Spend:
     @property
     def wanted(self) -> list[Payment]:
         """Those that the wallet may send again."""
-        return [self.newest] if self.is_cancelled else [] if self.given_up else self.payments
+        return [] if self.given_up else [self.newest] if self.is_cancelled else self.payments
 
     @property
     def expiry(self) -> int:
@@ -83,14 +65,15 @@ class Spend:
         return max(payment.amount + payment.fee for payment in self.payments)
 
     def is_over(self, minute: int) -> bool:
-        """Whether no block can confirm it any more."""
+        """Whether no new block can confirm it any more."""
         return self.expiry + LATE_BLOCK_MINUTES <= minute
 
 
-@dataclass
-class Refusal:
-    """A payment that a node has refused for good. Its nonce is free, but a proxy may have tried another node first."""
+@dataclass(frozen=True)
+class Winner:
+    """The payment that has a nonce for good."""
 
-    spend: Spend
-    place: int
-    """How many spends had used that nonce before it."""
+    id: str
+    by: Literal["node", "report", "payee"]
+    """Only the user's own node gives proof. A report is of gateways, or of an older release that knew no `final`."""
+    reported_by: tuple[str, ...] = ()

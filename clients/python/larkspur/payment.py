@@ -24,6 +24,12 @@ def this_minute() -> int:
     return int(time.time() // 60)
 
 
+def doubts_our_clock(answer: dict) -> bool:
+    """Whether a node whose answer has this `minute` would refuse a payment that is signed now."""
+    life = this_minute() + USUAL_LIFE_MINUTES - answer.get("minute", this_minute())
+    return not SHORTEST_LIFE_MINUTES <= life <= LONGEST_LIFE_MINUTES
+
+
 @dataclass(frozen=True)
 class Payment:
     hex: str = field(repr=False)
@@ -39,7 +45,15 @@ class Payment:
     """In minutes since the Unix epoch."""
     memo: bytes
     order: str | None = field(default=None, compare=False, repr=False)
-    """Its order's id, if it comes from `Wallet.unfinished`."""
+    """Its order's id, if it comes from a `Wallet`. So do the rest."""
+    state: str | None = field(default=None, compare=False, repr=False)
+    """`relaying`, `seen` or `confirmed`."""
+    versions: tuple[str, ...] = field(default=(), compare=False, repr=False)
+    """Its id, and those of the order's other payments that a block or a fork could confirm in its place."""
+    final: bool = field(default=False, compare=False, repr=False)
+    """A block that no fork can drop has confirmed it."""
+    reported_by: tuple[str, ...] = field(default=(), compare=False, repr=False)
+    """The gateways on whose word it is out or confirmed."""
 
     @classmethod
     def from_hex(cls, text: str) -> "Payment":

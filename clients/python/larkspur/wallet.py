@@ -5,18 +5,19 @@ docs/shops-and-wallets/orders.md has the rules, which the command line and the T
 
 import operator
 import os
-from contextlib import AbstractContextManager, ExitStack, suppress
+from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
 from pathlib import Path
 
-from . import doubt, fees
+from . import fees
 from .backend import Backend
 from .errors import InDoubt, LarkspurError, NotPaid, Refused, not_signed
 from .ledger_view import LedgerView
-from .order_fate import OrderFate, forget_undone_outcomes, note_confirmations
-from .orders import Order, Spend, Terms, terms_of
-from .payment import SMALLEST, Key, Payment, this_minute
-from .sending import check_may_win, judge, send
+from .node import Node
+from .order_fate import OrderFate, note_final_payments, saved_winner
+from .orders import Order, Spend, Terms, Winner, terms_of
+from .payment import SMALLEST, Key, Payment, doubts_our_clock, this_minute
+from .sending import SETTLED, Sent, check_may_win, judge, send
 from .wallet_book import Book, open_book
 
 LONGEST_ORDER_ID = 200
@@ -29,196 +30,118 @@ class Wallet:
         """`file` keeps what it has signed, but not the key. Calls on one file take turns. `max_fee` is a whole fee."""
         self._key, self._backend, self._network, self._max_fee = key, backend, network, max_fee
         self._file = Path(file).resolve()  # or saving would replace a link
-        self._listed: set[str | None] = set()  # by `unfinished`. Another program may finish them before this one does.
 
-    def pay(
-        self, payee: str, amount: int, memo: str | bytes = b"", *, order: str | None = None, again: bool = False
-    ) -> Payment:
+    def pay(self, payee: str, amount: int, memo: str | bytes = b"", *, order: str) -> Payment:
         """Returns the payment once it is confirmed or on its way. After an error or a crash, make the same call again.
 
-        `order` is your own id for it, which is paid once however often the call is made. Without one, it raises InDoubt
-        while an equal order's payment is not yet confirmed. `again` then says that two are meant. It also raises that
-        if a program died just as an equal call returned, until you have passed back what `unfinished` lists.
+        `order` is your own id for it, which is paid once however often the call is made.
         """
-        if order is not None and not (isinstance(order, str) and 0 < len(order.encode()) <= LONGEST_ORDER_ID):
-            raise ValueError(f"order must be a string of 1 to {LONGEST_ORDER_ID} bytes")
+        if not (isinstance(order, str) and 0 < len(order.encode()) <= LONGEST_ORDER_ID):
+            raise ValueError(f"order must be your id for this payment, a string of 1 to {LONGEST_ORDER_ID} bytes")
         text = memo.encode() if isinstance(memo, str) else memoryview(memo).tobytes()
-        terms = bytes.fromhex(payee).hex(), operator.index(amount), text
-        with ExitStack() as returning, self._open() as book:
-            self._doubt_refusals(book, order, terms)
-            meant = self._named(book, order, terms) if order else self._unnamed(book, terms, again)
-            is_new = not book.spends_of(meant)
+        with self._open() as book:
+            meant = _order_named(book, order, (bytes.fromhex(payee).hex(), operator.index(amount), text))
             try:
-                payment = self._carry_out(book, ledger := self._ledger(book), meant)
+                sent = _proven(book, meant) or self._carry_out(book, meant)
             except NotPaid:
-                self._listed.discard(meant.id)
+                _finish(book, meant)
                 raise
             except LarkspurError as error:
                 error.may_travel |= bool(book.spends_of(meant))
                 raise
-            if is_new:
-                meant.id = order
-            newest = book.spends_of(meant)[-1]
-            if not meant.finished or meant.may_be_unheard or newest.given_up:
-                newest.given_up = False  # it was paid after all
-                book.refusals = [it for it in book.refusals if not book.is_meant(it.spend, order, terms)]
-                note_confirmations(self._backend, book, ledger)
-                book.finish(meant, None if book.is_named(meant) else returning)
-            self._listed.discard(meant.id)
-        return payment
+            _finish(book, meant)
+            return _receipt(book, meant, sent)
 
     def unfinished(self) -> list[Payment]:
-        """What earlier calls left. Give each to `pay` again, by its payee, amount, memo and `order`."""
+        """What errors and crashes have left. Give each to `pay` again, by its payee, amount, memo and `order`."""
         with self._open() as book:
-            book.keep_unheard_ids()
-            left = [replace(spend.payment, order=spend.order.id) for spend in book.unfinished()]
-            self._listed.update(payment.order for payment in left)
-            return left
+            newest = book.newest_spends().items()
+            return [replace(spend.payment, order=order.id) for order, spend in newest if not order.finished]
 
     def give_up(self, payment_id: str) -> None:
         """Lets an order that is in doubt be paid anew. Ask its payee first. One that is known to be paid stays so."""
         with self._open() as book:
-            named = self._find(book, payment_id)
-            if named.given_up:
+            named, _ = _find(book, payment_id)
+            if named.given_up or self._fate(book, named.order, ledger := self._ledger(book)).paid:
                 return
-            order, ledger = named.order, self._ledger(book)
-            confirmed = OrderFate(self._backend, book, ledger, order).confirmed
-            if confirmed and terms_of(confirmed) == order.terms:
-                return
-            spends = book.spends_of(order)
+            spends = book.spends_of(named.order)
             for spend in spends[:spends.index(named) + 1]:  # what the payee said of it says nothing of a newer attempt
                 if not spend.given_up and not ledger.may_give_up(spend):
                     raise InDoubt(payment_id, "may still be confirmed, so it can't be given up yet")
                 if not ledger.is_spent(spend):
                     ledger.check_clock(spend)
                 spend.given_up = True
-            if named is not spends[-1]:
-                return book.save()
-            book.finish(order)
-            self._listed.discard(order.id)
+            named.order.finished |= named is spends[-1]
+            book.save()
 
     def mark_paid(self, payment_id: str) -> None:
         """Ends the doubt about an order whose payee has got this payment. `pay` then returns it."""
         with self._open() as book:
-            spend, ledger = self._find(book, payment_id), self._ledger(book)
-            order, named = spend.order, next(it for it in spend.signed if it.id == payment_id.strip().lower())
-            known = OrderFate(self._backend, book, ledger, order).confirmed
-            may_be_true = ledger.may_be_forgotten(book.spends_of(order)[-1]) and not ledger.is_beaten(spend)
-            if terms_of(known or named) != order.terms or not (known or may_be_true):
+            spend, named = _find(book, payment_id)
+            if (fate := self._fate(book, spend.order, self._ledger(book))).paid:
+                return
+            if terms_of(named) != spend.order.terms or not fate.may_be_forgotten(spend):
                 raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
-            if not known:
-                spend.replacement = named if named in spend.refused else spend.replacement
-                book.note_winner(order, named, by_word=True)
-                book.save()
+            book.winners[named.nonce] = Winner(named.id, "payee")
+            book.save()
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
         """Pays the same order with the same nonce, and a higher fee."""
         with self._open() as book:
-            spend = self._replaceable(book, payment_id)
-            return check_may_win(self._backend, self._replace(book, spend, spend.payment, fee))
+            spend = _replaceable(book, payment_id)
+            sent = self._replace(book, spend, spend.payment, fee)
+            return _receipt(book, spend.order, check_may_win(self._backend, sent))
 
     def cancel(self, payment_id: str, fee: int | None = None) -> Payment:
         """Returns only once the chain has confirmed the payment that takes its place. Other calls go on meanwhile."""
         with self._open() as book:
-            spend = self._replaceable(book, payment_id)
-            if spend.is_cancelled:
-                if OrderFate(self._backend, book, self._ledger(book), spend.order).confirmed == spend.newest:
-                    return spend.newest
-            cancellation = self._replace(book, spend, fees.cancelling(spend.payment), fee)
-        winner = fees.wait_for_either(self._backend, spend.payment, cancellation)
+            spend = _replaceable(book, payment_id)
+            if spend.is_cancelled and (won := self._fate(book, spend.order, self._ledger(book)).confirmed):
+                if won.payment == spend.newest:
+                    _finish(book, spend.order)
+                    return _receipt(book, spend.order, won)
+            cancellation = self._replace(book, spend, fees.cancelling(spend.payment), fee).payment
+        won = fees.wait_for_either(self._backend, spend.payment, cancellation)
         with self._open() as book:
-            for each in book.spends:
-                if each.replacement == cancellation:
-                    each.order.outcome = None
-                    if winner:
-                        book.note_winner(each.order, winner)
-            book.save()
-        fees.check_cancelled(spend.payment, winner)
-        self._listed.discard(spend.order.id)
-        return cancellation
+            order = _find(book, cancellation.id)[0].order
+            with suppress(LarkspurError):
+                self._fate(book, order, self._ledger(book))  # which saves what is final
+            cancelled = fees.demand_cancelled(spend.payment, won)
+            _finish(book, order)
+            return _receipt(book, order, cancelled)
 
     def _open(self) -> AbstractContextManager[Book]:
         return open_book(self._file, self._key.public, self._network)
 
     def _ledger(self, book: Book) -> LedgerView:
-        ledger = LedgerView(self._backend, book, self._key.public)
-        forget_undone_outcomes(book, ledger)
-        return ledger
+        return LedgerView(self._backend, book, self._key.public)
 
-    def _doubt_refusals(self, book: Book, name: str | None, terms: Terms) -> None:
-        refusals = [
-            it for it in book.refusals
-            if book.is_meant(it.spend, name, terms)
-            and not any(book.is_meant(later, name, terms) for later in book.successors_of(it))
-        ]
-        if refusals and (refusal := self._ledger(book).find_travelled(refusals)):
-            book.readmit(refusal)
-            book.save()
+    def _fate(self, book: Book, order: Order, ledger: LedgerView) -> OrderFate:
+        return OrderFate(self._backend, book, ledger, order)
 
-    @staticmethod
-    def _named(book: Book, name: str, terms: Terms) -> Order:
-        order = next((spend.order for spend in book.spends if spend.order.id == name), Order(terms, name))
-        if order.terms != terms:
-            raise not_signed(409, "other-terms", f"the order {name!r} has another payee, amount or memo")
-        return order
-
-    def _unnamed(self, book: Book, terms: Terms, again: bool) -> Order:
-        """The order that a call without an id most likely means."""
-        equal = [spend for order, spend in book.newest_spends().items() if order.terms == terms]
-        unfinished = book.unfinished() + [spend for spend in equal if spend.given_up and not spend.is_cancelled]
-        left = [spend.order for spend in equal if spend in unfinished or spend.order.id in self._listed]
-        # A program that always sets `again` has no other way to say that an order is new.
-        recent = [spend for spend in equal[-1:] if not (again and spend.is_over(this_minute()))]
-        cancelled = [spend.order for spend in recent if not spend.order.finished or spend.order.may_be_unheard]
-        for order in sorted(left, key=lambda each: (book.is_named(each), each.again)) + cancelled:
-            is_listed, is_named = order.id in self._listed, book.is_named(order)
-            if is_listed or (not is_named and (order.again or not again or order.may_be_unheard)):
-                if is_named or (order.may_be_unheard and not is_listed):
-                    book.keep_unheard_ids()
-                    why = "is for an equal order, whose caller may have had no answer. This may be its retry or not"
-                    advice = f"so first finish the order {order.id}, which `unfinished` lists"
-                    raise InDoubt(book.spends_of(order)[-1].payment.id, f"{why}, {advice}")
-                return order
-        for spend in (it for it in book.unfinished() if it in equal and not book.is_named(it.order)):
-            # Only `again` comes this far, and a program may set that in a retry.
-            raise InDoubt(spend.payment.id, "is for an equal order that is unfinished. Finish that without `again`")
-        live = [spend for spend in equal if not again and not spend.given_up and not spend.is_over(this_minute())]
-        last = max(live, key=lambda spend: spend.nonce, default=None)
-        if last and not self._is_confirmed(book, last.order):
-            raise InDoubt(last.payment.id, "is for the same order, and may yet be confirmed")
-        return Order(terms, again=again)
-
-    def _is_confirmed(self, book: Book, order: Order) -> bool:
-        ids = [payment.id for spend in reversed(book.spends_of(order)) for payment in spend.payments]
-        return order.outcome in ids or any(self._backend.state(each) == "confirmed" for each in ids)
-
-    def _carry_out(self, book: Book, ledger: LedgerView, order: Order) -> Payment:
+    def _carry_out(self, book: Book, order: Order) -> Sent:
         spend = book.newest_spends().get(order)
-        if spend and ledger.is_open(spend) and not spend.is_cancelled and not spend.given_up:
+        if spend and spend.struck_out and spend.nonce not in book.holders():
+            spend.struck_out = False
+            book.save()
+        ledger = self._ledger(book)
+        if spend and ledger.is_open(spend) and spend.wanted and not spend.is_cancelled:
             ledger.clear_the_way(spend.nonce)
-            payment, state = ledger.send_again(spend)
-            if state not in ("confirmed", "replaced"):
-                judge(payment, state)
-                return check_may_win(self._backend, payment) if spend.replacement else payment
-        paid = spend and OrderFate(self._backend, book, ledger, order).payment()
-        if paid:
-            return paid
-        name, nonce = order.id, ledger.free_nonce()
-        while True:
-            try:
-                return self._sign(book, ledger, order, nonce)
-            except Refused as refused:
-                if ledger.has_chain or refused.may_travel or refused.code != "conflict":
-                    raise
-            # Without a chain, `pending_nonce` stops at the first payment that has expired.
-            order.id, nonce = name, ledger.free_nonce(nonce + 1)
+            if (sent := self._send(book, ledger, spend)).report.state not in SETTLED:
+                return check_may_win(self._backend, judge(sent)) if spend.replacement else judge(sent)
+        if spend:
+            if (fate := self._fate(book, order, ledger)).paid:
+                return fate.paid
+            fate.demand_unpaid()
+        return judge(self._send(book, ledger, self._sign(book, ledger, order), is_new=True))
 
-    def _sign(self, book: Book, ledger: LedgerView, order: Order, nonce: int) -> Payment:
-        payee, amount, memo = order.terms
+    def _sign(self, book: Book, ledger: LedgerView, order: Order) -> Spend:
+        (payee, amount, memo), nonce = order.terms, ledger.free_nonce()
         for spend in reversed(book.spends_of(order)):
             if spend.nonce != nonce and not spend.given_up:
                 why = "is over, and a new one would have another nonce. Ask the payee, and then call give_up"
                 raise InDoubt(spend.payment.id, why)
+        self._check_node()
         fee = fees.fee_for(quote := self._backend.fees(), SMALLEST + len(memo), self._max_fee)
         ledger.check_funds(nonce, amount + fee)
         for spend in ledger.underpriced(nonce, quote["min_fee"]):
@@ -226,41 +149,42 @@ class Wallet:
             ledger.check_funds(nonce, amount + fee)
         ledger.clear_the_way(nonce)
         payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
-        book.prune(ledger.next_nonce, ledger.minute)
-        order.id, order.finished, order.outcome = order.id or payment.id, False, None
-        book.forget_winner(nonce)  # whatever was seen, it is said to be unspent
-        book.refusals = [it for it in book.refusals if it.spend.payment.id != payment.id]
+        note_final_payments(self._backend, book, ledger)
+        book.winners.pop(nonce, None)  # whatever was said, the ledger has it unspent
         book.spends.append(Spend(order, payment))
+        order.finished = False
         book.save()
+        return book.spends[-1]
+
+    def _check_node(self) -> None:
+        """A refused payment holds its nonce until it expires. A proxy may not pass the question on."""
+        status = {}
+        with suppress(LarkspurError):
+            if isinstance(self._backend, Node):
+                status = self._backend.request("GET", "/v1/status", timeout=0)
+        if status.get("network", self._network) != self._network:
+            raise not_signed(422, "wrong-network", f"the node is on the network {status['network']}")
+        if doubts_our_clock(status):
+            raise not_signed(422, "bad-expiry", "the node's time is far from this machine's. Check the clock")
+
+    def _send(self, book: Book, ledger: LedgerView, spend: Spend, is_new: bool = False) -> Sent:
+        """No refusal ends it. If the least fee has risen above it before it got out, it is bumped."""
         try:
-            return judge(payment, send(self._backend, payment, replace=False, is_new=True))
+            if is_new:
+                return send(self._backend, spend.payment, replace=False, is_new=True)
+            return ledger.send_again(spend)
         except Refused as refused:
-            if not refused.may_travel:
-                book.refuse_newest()
-                book.save()
             ledger.check_height(refused)
-            raise
+            if refused.code != "fee-too-low" or not ledger.needs_bump(spend, self._backend.fees()["min_fee"]):
+                raise
+        return self._replace(book, spend, spend.payment, None)
 
-    @staticmethod
-    def _find(book: Book, payment_id: str) -> Spend:
-        for spend in book.spends:
-            if any(payment.id == payment_id.strip().lower() for payment in spend.signed):
-                return spend
-        raise ValueError("the wallet has no such payment")
-
-    def _replaceable(self, book: Book, payment_id: str) -> Spend:
-        named = self._find(book, payment_id)
-        spend = book.holders()[named.nonce]
-        if spend.order is not named.order or spend.given_up:
-            raise fees.TooLate(f"payment {payment_id} was given up, or another order has its nonce")
-        return spend
-
-    def _replace(self, book: Book, spend: Spend, terms: Payment, fee: int | None) -> Payment:
-        ledger, saved = self._ledger(book), spend.replacement
+    def _replace(self, book: Book, spend: Spend, terms: Payment, fee: int | None) -> Sent:
+        ledger = self._ledger(book)
 
         def save(replacement: Payment) -> None:
             ledger.check_funds(spend.nonce, replacement.amount + replacement.fee)
-            spend.replacement, spend.order.outcome = replacement, None
+            spend.replacement = replacement
             book.save()
 
         try:
@@ -269,16 +193,69 @@ class Wallet:
             if terms is spend.payment:  # a cancellation is worth sending behind a gap, which a later order may fill
                 raise
         try:
-            return fees.send_rival(
-                self._backend, self._key, spend.payment, terms, save, saved, fee, self._max_fee, checks_funds=False
-            )
+            return fees.send_rival(self._backend, self._key, spend.payment, terms, save, spend.replacement, fee,
+                                   self._max_fee, checks_funds=False)
         except (InDoubt, fees.TooLate):
             with suppress(LarkspurError):
-                OrderFate(self._backend, book, ledger, spend.order)  # which saves what has won
+                self._fate(book, spend.order, ledger)  # which saves what is final
             raise
         except Refused as refused:
-            if spend.replacement is not saved and not doubt.may_travel(spend.newest.id, refused.code):
-                spend.refused, spend.replacement = tuple(dict.fromkeys([*spend.refused, spend.newest])), saved
-                book.save()
+            refused.may_travel |= spend.replacement is not None
             ledger.check_height(refused)
             raise
+
+
+def _order_named(book: Book, name: str, terms: Terms) -> Order:
+    if known := next((spend.order for spend in book.spends if spend.order.id == name), None):
+        if known.terms != terms:
+            raise not_signed(409, "other-terms", f"the order {name!r} has another payee, amount or memo")
+        return known
+    # An older release left it with no id, so this call may be its retry.
+    for spend in (each for each in book.spends if each.order.id == each.payment.id and each.order.terms == terms):
+        if not spend.order.finished or (spend.struck_out and not spend.is_over(this_minute())):
+            why = "is for an equal order that has no id of yours, and this may be its retry"
+            raise InDoubt(spend.payment.id, f"{why}. First finish that order, whose id is {spend.order.id}")
+    return Order(name, terms)
+
+
+def _proven(book: Book, order: Order) -> Sent | None:
+    """Its payment, if the user's own node has shown it in a final block."""
+    for spend in book.spends_of(order):
+        winner = book.winners.get(spend.nonce)
+        if winner and winner.by == "node" and (won := saved_winner(book, spend.nonce)):
+            if won.payment in spend.payments and terms_of(won.payment) == order.terms:
+                return won
+    return None
+
+
+def _finish(book: Book, order: Order) -> None:
+    if not order.finished:
+        order.finished = True
+        book.save()
+
+
+def _receipt(book: Book, order: Order, sent: Sent) -> Payment:
+    payment, report = sent
+    rivals = (each for spend in book.spends_of(order) if not spend.given_up for each in spend.payments)
+    ids = [] if report.final else [each.id for each in rivals if terms_of(each) == order.terms]
+    versions = tuple(dict.fromkeys([payment.id, *ids]))
+    return replace(
+        payment, order=order.id, state=report.state, versions=versions, final=report.final,
+        reported_by=report.reported_by,
+    )
+
+
+def _find(book: Book, payment_id: str) -> tuple[Spend, Payment]:
+    for spend in reversed(book.spends):
+        for payment in spend.payments:
+            if payment.id == payment_id.strip().lower():
+                return spend, payment
+    raise ValueError("the wallet has no such payment")
+
+
+def _replaceable(book: Book, payment_id: str) -> Spend:
+    named, _ = _find(book, payment_id)
+    spend = book.holders().get(named.nonce)
+    if not spend or spend.order is not named.order or spend.given_up:
+        raise fees.TooLate(f"payment {payment_id} was given up, or another order has its nonce")
+    return spend

@@ -1,24 +1,26 @@
-"""A wallet's orders, and the file that keeps them.
+"""A wallet's orders, and the file that keeps them for ever. The TypeScript client has the same format.
 
-An order that has an id is kept for ever. Format 1 had only `spends`. Later ones lack that member, so that its clients
-refuse them, and don't erase what they can't read.
+The file has a check of all that it says, since an order whose id had changed would be paid again.
+Older clients refuse it by its `format`, and so don't erase what they can't read.
 """
 
 import fcntl
+import hashlib
 import json
 import os
-from collections import Counter
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from .handover import Handover
-from .orders import WITHDRAWN, Order, Refusal, Spend, Terms, terms_of
+from .errors import BookLost
+from .old_books import read_old_book
+from .orders import Order, Spend, Winner, terms_of
 from .payment import Payment, this_minute
 
-FORMAT = 2
-RECORD_MINUTES = 70  # for which a node may still know a payment that is over
+FORMAT = 3
+SPEND = "order", "finished", "payment", "replacement", "given_up", "struck_out"
+WINNER = "nonce", "id", "by", "reported_by"
 
 
 def _sync_folder(folder: Path) -> None:
@@ -29,67 +31,58 @@ def _sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
-def _read_format_1(saved: list[dict[str, Any]]) -> Iterator[Spend]:
-    unfinished: dict[Terms, Order] = {}
-    for each in saved:
-        payment = Payment.from_hex(each["payment"])
-        order = Order(terms_of(payment), payment.id, again=True, finished=each["finished"] is True)
-        order = order if order.finished else unfinished.setdefault(order.terms, order)
-        yield Spend(order, payment, each["replacement"] and Payment.from_hex(each["replacement"]))
+def _check_of(saved: dict[str, Any]) -> str:
+    """It does not depend on how the JSON is laid out."""
+    rows = [[each[name] for name in SPEND] for each in saved["signed"]]
+    rows += [[each[name] for name in WINNER] for each in saved["winners"]]
+    text = json.dumps(rows, ensure_ascii=False, separators=(",", ":"))
+    return hashlib.sha256(text.encode()).hexdigest()
 
 
-def _read(saved: dict[str, Any]) -> Iterator[Spend]:
-    if "format" not in saved:
-        yield from _read_format_1(saved["spends"])
-        return
+def _read(saved: dict[str, Any]) -> tuple[list[Spend], dict[int, Winner]]:
     if saved["format"] != FORMAT:
         raise ValueError("a newer client has written it")
+    if saved["check"] != _check_of(saved):
+        raise ValueError("its ids or payments have changed, as when a tool saves text in another Unicode form")
     orders: dict[str, Order] = {}
+    spends = []
     for each in saved["signed"]:
         payment = Payment.from_hex(each["payment"])
-        order = Order(terms_of(payment), each["order"], each["again"], each["finished"], each["outcome"])
-        order.by_word = each.get("by_word", False)
-        order = order if order.id is None else orders.setdefault(order.id, order)
+        order = orders.setdefault(each["order"], Order(each["order"], terms_of(payment), each["finished"]))
         replacement = each["replacement"] and Payment.from_hex(each["replacement"])
-        refused = tuple(map(Payment.from_hex, each.get("refused", [])))
-        yield Spend(order, payment, replacement, each["given_up"], refused)
-
-
-def _read_refusal(saved: dict[str, Any]) -> Refusal:
-    payment = Payment.from_hex(saved["payment"])
-    return Refusal(Spend(Order(terms_of(payment), saved["order"], saved["again"]), payment), saved["place"])
+        spends.append(Spend(order, payment, replacement, each["given_up"], each["struck_out"]))
+    return spends, {int(it["nonce"]): Winner(it["id"], it["by"], tuple(it["reported_by"])) for it in saved["winners"]}
 
 
 class Book:
+    spends: list[Spend]
+    """In the order of their signing."""
+    winners: dict[int, Winner]
+    """By nonce."""
+
     def __init__(self, file: Path, payer: str, network: str):
         """It stops at what it can't read, since an overlooked payment might be made twice."""
         self._file = file
         try:
             saved = json.loads(file.read_bytes()) if file.exists() else {"spends": []}
-            self.spends = list(_read(saved))
-            """In the order of their signing."""
-            self.refusals = list(map(_read_refusal, saved.get("refused", [])))
+            is_old = saved.get("format", 2) == 2
+            self.spends, self.winners = read_old_book(saved, file) if is_old else _read(saved)
             minute = this_minute()
-            for spend in self.spends:
-                is_history = spend.order.finished and spend.is_over(minute)
+            for spend in (each for each in self.spends if not each.struck_out):
+                is_unchecked = is_old and not (spend.order.finished and spend.is_over(minute))
                 for payment in spend.payments:
-                    if (payment.payer, payment.network) != (payer, network) or not (is_history or payment.is_signed()):
+                    is_own = (payment.payer, payment.network) == (payer, network)
+                    if not is_own or (is_unchecked and not payment.is_signed()):
                         raise ValueError("it has a payment of another key or network, or one that was changed")
-        except (ValueError, LookupError, TypeError) as why:
-            raise ValueError(
-                f"cannot read {file}: {why!r}. Without it the wallet could pay twice, so mend it"
-            ) from None
-        unnamed = {None, *(spend.payment.id for spend in self.spends)}
-        for order, spend in self.newest_spends().items():
-            if order.finished and order.id in unnamed and Handover(file, spend.payment).was_cut_short():
-                order.id, order.may_be_unheard = order.id or spend.payment.id, True
+        except (ValueError, LookupError, TypeError, AttributeError) as why:
+            advice = "Without it the wallet could pay twice, so undo the change"
+            raise ValueError(f"cannot read {file}: {why!r}. {advice}") from None
 
     def spends_of(self, order: Order) -> list[Spend]:
         return [spend for spend in self.spends if spend.order is order]
 
-    def is_named(self, order: Order) -> bool:
-        """Whether its id is its caller's."""
-        return order.id not in (None, *(spend.payment.id for spend in self.spends_of(order)))
+    def spends_with(self, nonce: int) -> list[Spend]:
+        return [spend for spend in self.spends if spend.nonce == nonce]
 
     def newest_spends(self) -> dict[Order, Spend]:
         """The oldest order first."""
@@ -97,127 +90,43 @@ class Book:
 
     def holders(self) -> dict[int, Spend]:
         """Each nonce belongs to the spend that was signed last."""
-        return {spend.nonce: spend for spend in self.spends}
-
-    def rivals_of(self, spend: Spend) -> list[Spend]:
-        """Other orders' uses of its nonce."""
-        return [other for other in self.spends if other.nonce == spend.nonce and other.order is not spend.order]
-
-    def forget_winner(self, nonce: int) -> None:
-        for spend in self.spends:
-            if spend.nonce == nonce and spend.has_won:
-                spend.order.outcome = None
-
-    def note_winner(self, order: Order, payment: Payment, *, by_word: bool = False) -> None:
-        """A nonce has only one. The next save keeps it."""
-        self.forget_winner(payment.nonce)
-        order.outcome, order.by_word = payment.id, by_word
-
-    def unfinished(self) -> list[Spend]:
-        """The newest of each order that is not cancelled, and whose caller may have had no answer."""
-        return [
-            spend
-            for order, spend in self.newest_spends().items()
-            if (not order.finished or order.may_be_unheard)
-            and not (spend.is_cancelled and order.outcome in (spend.newest.id, WITHDRAWN))
-        ]
-
-    def refuse_newest(self) -> None:
-        spend = self.spends.pop()
-        self.refusals.append(Refusal(spend, sum(other.nonce == spend.nonce for other in self.spends)))
-
-    def successors_of(self, refusal: Refusal) -> list[Spend]:
-        """Those that have taken its nonce since."""
-        return [spend for spend in self.spends if spend.nonce == refusal.spend.nonce][refusal.place:]
-
-    def is_meant(self, spend: Spend, name: str | None, terms: Terms) -> bool:
-        """Whether a call with this id, or none, may be for its order."""
-        if name:
-            return spend.order.id == name
-        unnamed = spend.payment.id, *(other.payment.id for other in self.spends)
-        return spend.order.terms == terms and spend.order.id in unnamed
-
-    def readmit(self, refusal: Refusal) -> None:
-        """As if it had had no answer. The next save keeps it."""
-        spend, later = refusal.spend, self.successors_of(refusal)
-        spend.order = next((other.order for other in self.spends if other.order.id == spend.order.id), spend.order)
-        self.spends.insert(self.spends.index(later[0]) if later else len(self.spends), spend)
-        self.refusals.remove(refusal)
-
-    def keep_unheard_ids(self) -> None:
-        """Before a caller is told one. It must name its order even after the doubt has lapsed."""
-        if any(spend.order.may_be_unheard for spend in self.spends):
-            self.save()
-
-    def prune(self, next_nonce: int, minute: int) -> None:
-        """Forgets the orders that no call can name, and that say nothing of a nonce which still matters."""
-        self.refusals = [
-            it for it in self.refusals if not (it.spend.is_over(minute - RECORD_MINUTES) and self.successors_of(it))
-        ]
-        uses = Counter(spend.nonce for spend in self.spends)
-        end = min(next_nonce, max(uses, default=0))
-        uses.update(refusal.spend.nonce for refusal in self.refusals)
-        self.spends = [
-            spend
-            for spend in self.spends
-            if spend.order.id or spend.nonce >= end or uses[spend.nonce] > 1 or not spend.is_over(minute)
-        ]
+        return {spend.nonce: spend for spend in self.spends if not spend.struck_out}
 
     def save(self) -> None:
+        signed = [
+            (it.order.id, it.order.finished, it.payment.hex, it.replacement and it.replacement.hex, it.given_up,
+             it.struck_out)
+            for it in self.spends
+        ]
+        winners = [(str(nonce), it.id, it.by, it.reported_by) for nonce, it in self.winners.items()]
+        saved = {
+            "format": FORMAT,
+            "signed": [dict(zip(SPEND, row)) for row in signed],
+            "winners": [dict(zip(WINNER, row)) for row in winners],
+        }
         with open(os.open(f"{self._file}.new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as draft:
-            draft.write(self._text())
+            draft.write(json.dumps(saved | {"check": _check_of(saved)}))
             draft.flush()
             os.fsync(draft.fileno())
         os.replace(f"{self._file}.new", self._file)
         _sync_folder(self._file.parent)
 
-    def finish(self, order: Order, returning: ExitStack | None = None) -> None:
-        """A call's last step. An error invites a retry, so there is none once the next call would find it finished.
-
-        `returning` ends as the call returns, if it matters whether its caller hears.
-        """
-        handover = Handover(self._file, self.spends_of(order)[-1].payment)
-        if returning:
-            returning.enter_context(handover.around_last_save())
-        order.finished = True
-        try:
-            self.save()
-        except OSError:
-            if self._file.read_text() != self._text():
-                raise
-        if not returning:
-            handover.end()
-
-    def _text(self) -> str:
-        signed = [
-            {
-                "order": spend.order.id,
-                "again": spend.order.again,
-                "finished": spend.order.finished,
-                "outcome": spend.order.outcome,
-                "payment": spend.payment.hex,
-                "replacement": spend.replacement and spend.replacement.hex,
-                "given_up": spend.given_up,
-            }
-            | ({"by_word": True} if spend.order.by_word else {})
-            | ({"refused": [payment.hex for payment in spend.refused]} if spend.refused else {})
-            for spend in self.spends
-        ]
-        refused = [
-            {"order": spend.order.id, "again": spend.order.again, "payment": spend.payment.hex, "place": refusal.place}
-            for refusal in self.refusals
-            for spend in [refusal.spend]
-        ]
-        return json.dumps({"format": FORMAT, "signed": signed} | ({"refused": refused} if refused else {}))
-
 
 @contextmanager
 def open_book(file: Path, payer: str, network: str) -> Iterator[Book]:
-    """Waits for its turn."""
-    with open(f"{file}.lock", "w") as lock:
+    """Waits for its turn. The lock's file has a byte once there has been a book."""
+    with open(f"{file}.lock", "ab", buffering=0) as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
+        is_marked = lock.seek(0, os.SEEK_END) > 0
         try:
             _sync_folder(file.parent)  # the last writer may have died before it did
+            if is_marked and not file.exists():
+                raise BookLost(
+                    f"the book {file} is lost, so any of its orders could be paid again. Put it back. Or wait 65 "
+                    f"minutes, until all that it signed has expired, see which orders were paid, and delete {file}.lock"
+                )
             yield Book(file, payer, network)
         finally:
+            if not is_marked and file.exists():
+                lock.truncate(1)
             fcntl.flock(lock, fcntl.LOCK_UN)  # a process that was forked meanwhile has the descriptor too

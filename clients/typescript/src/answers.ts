@@ -13,6 +13,8 @@ export interface Status {
   network: string;
   /** For each byte. */
   min_fee: number;
+  /** The time by which it judges an expiry. Older nodes don't say. */
+  minute?: number;
   peers: { outbound: number; inbound: number };
   pool: { transactions: number; bytes: number };
   /** If `current` is false, the node may lack a fork that undid what it calls confirmed. */
@@ -36,6 +38,8 @@ export interface Account {
   current?: boolean;
   /** Names the node until it restarts. Gateways and older nodes don't say. */
   run?: string;
+  /** The gateway whose word it is, if it comes from one. */
+  reported_by?: string[];
 }
 
 /** A payment's fields. The amount, fee and nonce are in decimal. */
@@ -55,6 +59,8 @@ export interface Transaction extends Partial<Terms> {
   state: "relaying" | "seen" | "confirmed" | "replaced" | "expired";
   /** It has expired, and the node can't say whether a block took it. */
   outcome?: "unknown";
+  /** Of one that is confirmed or replaced: no fork can change that. Older nodes don't say. */
+  final?: boolean;
   /** Of the block that confirmed it. */
   height?: number;
   conflicts: string[];

@@ -51,12 +51,21 @@ export class InDoubt extends LarkspurError {
   }
 }
 
+/** A wallet's book is gone, so it can't tell which orders it has paid. It has signed nothing since `lastMinute`. */
+export class BookLost extends LarkspurError {
+  override name = "BookLost";
+
+  constructor(message: string, readonly lastMinute: number) {
+    super(message);
+  }
+}
+
 /** A wallet's own refusal. */
 export function notSigned(status: number, code: string, detail: string): Refused {
   return new Refused({ status, code, detail: `${detail}; nothing was signed` });
 }
 
-export function notAffordable(isCurrent: boolean): Refused {
-  if (isCurrent) return notSigned(422, "unfunded", "the balance does not cover this payment and the others that are open");
+export function notAffordable(isCurrent: boolean, height: number): Refused {
+  if (isCurrent) return notSigned(422, "unfunded", `the balance at height ${height} does not cover this payment and the others that are open`);
   return notSigned(503, "ledger-behind", "the balance does not cover this payment, but the ledger may be old");
 }

@@ -2,7 +2,7 @@
 import { hexToBytes } from "@noble/hashes/utils";
 import { checkedUrl } from "./access.js";
 import type { Account } from "./answers.js";
-import type { State } from "./backend.js";
+import { type Report, reportOf, type State } from "./backend.js";
 import { Refused, TimedOut } from "./errors.js";
 import { isSigned, type Payment, readPayment } from "./payment.js";
 import { fetchAbortably, sleep, unlessAborted } from "./transport.js";
@@ -99,12 +99,9 @@ export class Gateway {
       pending_nonce: numberIn(answer, "pending_nonce"),
       available: numberIn(answer, "available"),
       height: Number(numberIn(answer, "height")),
+      reported_by: [this.name],
       ...("watching" in answer && { watching: answer.watching === true }),
     }));
-  }
-
-  wasUndone({ payer, id }: Payment): Promise<boolean> {
-    return this.#ask(`/v1/accounts/${payer}?payment=${id}`, (answer) => answer.undone === true);
   }
 
   async submit(payment: Payment, replace: boolean): Promise<void> {
@@ -113,12 +110,13 @@ export class Gateway {
   }
 
   /** Its state, asked by that much of its id. Undefined if it is not listed, but older ids were left out. */
-  listing(id: string, bits: number): Promise<State | undefined> {
+  listing(id: string, bits: number): Promise<Report | undefined> {
     const hidden = BigInt(WHOLE_ID_BITS - bits);
     const prefix = ((BigInt(`0x${id}`) >> hidden) << hidden).toString(16).padStart(64, "0").slice(0, Math.ceil(bits / 4));
     return this.#ask(`/v1/ids?prefix=${prefix}&bits=${bits}&limit=${LISTED_IDS}`, (answer) => {
       const entry = (answer.ids as Document[]).find((each) => each.id === id);
-      return entry ? stateOf(entry) : answer.more ? undefined : "unknown";
+      const final = entry?.state === "confirmed" && entry.final === true;
+      return !entry && answer.more ? undefined : reportOf(entry ? stateOf(entry) : "unknown", { final, reported_by: [this.name] });
     });
   }
 

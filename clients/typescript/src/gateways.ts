@@ -2,11 +2,11 @@
 import { blake2b } from "@noble/hashes/blake2";
 import { bytesToHex, concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils";
 import type { Account, Fees } from "./answers.js";
-import type { Backend, State } from "./backend.js";
+import { type Backend, type Report, reportOf, type State } from "./backend.js";
 import { noteTry } from "./doubt.js";
 import { LarkspurError, notSigned, Refused, TimedOut } from "./errors.js";
 import { Gateway, type Page, type Quote, RateLimited, WHOLE_ID_BITS } from "./gateway.js";
-import { type Key, keyBytes, LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, type Payment, SHORTEST_LIFE_MINUTES, thisMinute, USUAL_LIFE_MINUTES } from "./payment.js";
+import { doubtsOurClock, type Key, keyBytes, LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, type Payment, thisMinute } from "./payment.js";
 import { sleep } from "./transport.js";
 
 const MOST_GATEWAYS = 6;
@@ -21,7 +21,7 @@ const STAND_IN_MS = 20_000; // after which the own gateway is tried again
 const LATE_START_MS = 60_000; // a watcher's first page may take this long without a gap
 
 /** A `gap` says that payments may have been missed. */
-export type Incoming = { type: "arrived"; payment: Payment; state: State } | { type: "gap" };
+export type Incoming = { type: "arrived"; payment: Payment; state: State; reported_by: string[] } | { type: "gap" };
 
 export interface Watching {
   signal?: AbortSignal;
@@ -46,8 +46,8 @@ function silence(trouble: unknown): undefined {
 }
 
 /** Undefined is silence. While the list is cut, it asks by a longer prefix, up to `mostBits`. */
-async function listing(gateway: Gateway, id: string, bits: number, mostBits = bits): Promise<State | undefined> {
-  const narrowed = (state?: State) => state ?? (bits < mostBits ? listing(gateway, id, bits + 1, mostBits) : undefined);
+async function listing(gateway: Gateway, id: string, bits: number, mostBits = bits): Promise<Report | undefined> {
+  const narrowed = (report?: Report) => report ?? (bits < mostBits ? listing(gateway, id, bits + 1, mostBits) : undefined);
   return await gateway.listing(id, bits).then(narrowed, silence);
 }
 
@@ -55,9 +55,8 @@ function isOut(state?: State): boolean {
   return state === "seen" || state === "confirmed";
 }
 
-function doubtsOurClock({ minute = thisMinute() }: Quote): boolean {
-  const life = thisMinute() + USUAL_LIFE_MINUTES - minute;
-  return life < SHORTEST_LIFE_MINUTES || life > LONGEST_LIFE_MINUTES;
+function joint(state: State, reports: Report[]): Report {
+  return reportOf(state, { final: state === "confirmed" && reports.every(({ final }) => final), reported_by: [...new Set(reports.flatMap((each) => each.reported_by))] });
 }
 
 function sleepUntil(moment: number, signal?: AbortSignal): Promise<void> {
@@ -69,6 +68,7 @@ class Delivery {
   isTaken = false;
   wasCut = false; // a checker's list
   trouble: LarkspurError = new TimedOut("gateways have taken the payment, but it has not come out");
+  readonly witnesses = new Set<string>(); // those that have listed it
   readonly #given: Gateway[] = [];
   readonly #callItReplaced = new Set<Gateway>();
   #refusals = 0;
@@ -119,8 +119,10 @@ class Delivery {
     return await this.#hear(gateway, await listing(gateway, this.payment.id, bits));
   }
 
-  /** Whether that state is a yes. A second `replaced` ends the delivery. */
-  async #hear(gateway: Gateway, state?: State): Promise<boolean> {
+  /** Whether that is a yes. A second `replaced` ends the delivery. */
+  async #hear(gateway: Gateway, report?: Report): Promise<boolean> {
+    const state = report?.state;
+    if (isOut(state)) this.witnesses.add(gateway.name);
     if (state === "replaced" && !this.#callItReplaced.has(gateway)) {
       const detail = "two gateways say that the chain has spent the payment's nonce otherwise";
       if (this.#callItReplaced.add(gateway).size > 1) throw new Refused({ status: 409, code: "conflict", detail }, true);
@@ -134,7 +136,7 @@ export class Gateways implements Backend {
   readonly #network: string;
   readonly #carriers: Gateway[];
   readonly #checkers: Gateway[];
-  readonly #knownOut = new Map<string, State>();
+  readonly #knownOut = new Map<string, Report>();
   readonly #quorum: number;
   #chosen?: [Gateway, Quote];
   #chosenAt = 0;
@@ -158,12 +160,12 @@ export class Gateways implements Backend {
    * Above the chain's least, each is the lower of two gateways'.
    * It refuses a clock by which they would refuse a payment, since that would hold its nonce until it expired.
    */
-  async fees(): Promise<Omit<Fees, "histogram">> {
+  async fees(): Promise<Omit<Fees, "histogram"> & { reported_by: string[] }> {
     const [own, fees] = await this.#choose();
     const asked = Math.max(fees.min_fee, fees.suggested) > 1 || doubtsOurClock(fees) ? [...this.#carriersAfter(own), ...this.#checkers] : [];
-    const other = await this.#firstQuote(asked).then(([, quote]) => quote, () => fees);
+    const [second, other] = await this.#firstQuote(asked).catch(() => [own, fees] as const);
     if (doubtsOurClock(fees) && doubtsOurClock(other)) throw notSigned(422, "bad-expiry", "the gateways' time is far from this machine's. Check the clock");
-    return { min_fee: Math.min(fees.min_fee, other.min_fee), suggested: Math.min(fees.suggested, other.suggested) };
+    return { min_fee: Math.min(fees.min_fee, other.min_fee), suggested: Math.min(fees.suggested, other.suggested), reported_by: [...new Set([own.name, second.name])] };
   }
 
   /** On the word of the wallet's own gateway. Only while its ledger may be old is the stand-in asked. */
@@ -178,7 +180,13 @@ export class Gateways implements Backend {
   }
 
   /** Gives its id once it is out. After any error it may be on its way all the same, since a gateway may lie. */
-  async submit(payment: Payment, { replace = false }: { replace?: boolean } = {}): Promise<string> {
+  async submit(payment: Payment, options: { replace?: boolean } = {}): Promise<string> {
+    await this.deliver(payment, options);
+    return payment.id;
+  }
+
+  /** As `submit`, and says who reported it out. */
+  async deliver(payment: Payment, { replace = false }: { replace?: boolean } = {}): Promise<Report> {
     noteTry(payment.id);
     const [own, fees] = await this.#own();
     const delivery = new Delivery(payment, replace, [own, ...this.#carriersAfter(own)]);
@@ -196,8 +204,9 @@ export class Gateways implements Backend {
       while (round >= PATIENT_ROUNDS && !isLastCarrier);
       if (!delivery.isTaken) break;
       if ((await comesOut(round === 0)) || (isLastCarrier && (await delivery.takersOutvoteTheRest(this.#quorum)))) {
-        this.#knownOut.set(payment.id, "seen");
-        return payment.id;
+        const report = reportOf("seen", { reported_by: [...delivery.witnesses] });
+        this.#knownOut.set(payment.id, report);
+        return report;
       }
     }
     throw delivery.trouble;
@@ -205,22 +214,23 @@ export class Gateways implements Backend {
 
   /** What two gateways agree on: `unknown`, `seen`, `confirmed` or `replaced`. It throws TimedOut if too few answer. */
   async state(paymentId: string): Promise<State> {
+    return (await this.report(paymentId)).state;
+  }
+
+  /** That state, and who has reported it. It is `final` only if they all say so. */
+  async report(paymentId: string): Promise<Report> {
     const id = bytesToHex(keyBytes("id", paymentId));
-    const state = await this.#agreedState(id);
-    if (isOut(state)) this.#knownOut.set(id, state);
+    const report = await this.#agreedReport(id);
+    if (isOut(report.state)) this.#knownOut.set(id, report);
     else this.#knownOut.delete(id);
-    return state;
+    return report;
   }
 
-  /** Whether two gateways say so at once. Unlike `state`, it shows them no more than paying did. */
-  async isPlainlyConfirmed(id: string): Promise<boolean> {
+  /** The own gateway's word, and a checker's if that is `final`. It shows them no more than paying did. */
+  async glance(id: string): Promise<Report> {
     const [own] = await this.#own();
-    return (await listing(own, id, WHOLE_ID_BITS)) === "confirmed" && (await this.#isSeconded(own, id, "confirmed"));
-  }
-
-  /** Whether the own gateway has seen a fork take its confirmation back. */
-  wasUndone(payment: Payment): Promise<boolean> {
-    return this.#askOwn((own) => own.wasUndone(payment));
+    const report = (await listing(own, id, WHOLE_ID_BITS)) ?? reportOf("unknown");
+    return report.final ? ((await this.#seconded(own, id, report)) ?? { ...report, final: false }) : report;
   }
 
   /**
@@ -244,8 +254,10 @@ export class Gateways implements Backend {
       for (const { payment, state } of page.payments) {
         if (shown.has(payment.id) || payment.network !== this.#network || payment.expiry < oldest) continue;
         shown.set(payment.id, payment.expiry);
-        isInStep &&= state === "seen" || (await this.#isSeconded(own, payment.id, state));
-        yield { type: "arrived", payment, state: isInStep ? state : "seen" };
+        const said = reportOf(state, { reported_by: [own.name] });
+        const report: Report | undefined = isInStep && state !== "seen" ? await this.#seconded(own, payment.id, said) : undefined;
+        isInStep &&= state === "seen" || report !== undefined;
+        yield { type: "arrived", payment, state: report?.state ?? "seen", reported_by: (report ?? said).reported_by };
       }
     }
   }
@@ -276,7 +288,7 @@ export class Gateways implements Backend {
 
   /** Whether the own gateway's `seen` will do: it was so already, and that one would have heard of a block. */
   async #isNoNews(id: string): Promise<boolean> {
-    if (this.#knownOut.get(id) !== "seen") return false;
+    if (this.#knownOut.get(id)?.state !== "seen") return false;
     const account = await this.#own().then(([own]) => own.account(NOBODY)).catch(silence);
     return account !== undefined && account.watching !== false;
   }
@@ -288,12 +300,12 @@ export class Gateways implements Backend {
     return Math.max(fees.minute ?? 0, other?.[1].minute ?? 0) || undefined;
   }
 
-  /** Whether a checker gives it that state too, under the usual prefix. */
-  async #isSeconded(own: Gateway, id: string, state: State): Promise<boolean> {
-    if (this.#quorum === 1) return true;
+  /** With a checker's word, if that gives it the same state under the usual prefix. */
+  async #seconded(own: Gateway, id: string, report: Report): Promise<Report | undefined> {
+    if (this.#quorum === 1) return report;
     const others = this.#checkers.length > 0 ? this.#checkers : this.#carriersAfter(own);
     const answer = await this.#own().then(([, fees]) => firstAnswer(others, (other) => other.listing(id, fees.prefix_bits))).catch(silence);
-    return answer?.[1] === state;
+    return answer?.[1]?.state === report.state ? joint(report.state, [report, answer[1]]) : undefined;
   }
 
   #firstQuote(gateways: Gateway[], options = {}): Promise<[Gateway, Quote]> {
@@ -340,21 +352,23 @@ export class Gateways implements Backend {
     }
   }
 
-  async #agreedState(id: string): Promise<State> {
-    const said: State[] = [];
-    for await (const state of this.#opinions(id)) {
-      if (!state) continue;
-      const isKnown = said.push(state) === 1 && state === "seen" && (await this.#isNoNews(id));
-      if (isKnown || said.filter((each) => each === state).length === this.#quorum) return state;
+  async #agreedReport(id: string): Promise<Report> {
+    const said: Report[] = [];
+    for await (const word of this.#opinions(id)) {
+      if (!word) continue;
+      const isKnown = said.push(word) === 1 && word.state === "seen" && (await this.#isNoNews(id));
+      const alike = said.filter(({ state }) => state === word.state);
+      if (isKnown || alike.length === this.#quorum) return joint(word.state, alike);
     }
-    if (said.length < this.#quorum || said.includes("replaced")) throw new TimedOut(`too few gateways answer, or agree, about payment ${id}`);
-    return said.filter(isOut).length > 1 || this.#knownOut.has(id) ? "seen" : "unknown";
+    if (said.length < this.#quorum || said.some(({ state }) => state === "replaced")) throw new TimedOut(`too few gateways answer, or agree, about payment ${id}`);
+    const [known, out] = [this.#knownOut.get(id), said.filter(({ state }) => isOut(state))];
+    return known || out.length > 1 ? joint("seen", known ? [known, ...out] : out) : joint("unknown", said);
   }
 
   /** Each gateway's word, once at most. A checker is shown a longer prefix only when nobody else is left. */
-  async *#opinions(id: string): AsyncGenerator<State | undefined> {
-    const [own, state] = await this.#askOwn(async (gateway) => [gateway, await gateway.listing(id, WHOLE_ID_BITS)] as const);
-    yield state;
+  async *#opinions(id: string): AsyncGenerator<Report | undefined> {
+    const [own, first] = await this.#askOwn(async (gateway) => [gateway, await gateway.listing(id, WHOLE_ID_BITS)] as const);
+    yield first;
     const [bits, cut] = [(await this.#own())[1].prefix_bits, [] as Gateway[]];
     for (const checker of this.#checkers) yield await checker.listing(id, bits).then((word) => word ?? void cut.push(checker), silence);
     for (const gateway of [...this.#carriersAfter(own), ...cut]) yield await listing(gateway, id, bits + Math.sign(cut.length), LONGEST_PREFIX_BITS);

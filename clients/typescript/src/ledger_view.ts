@@ -1,10 +1,10 @@
 // A wallet's book beside one answer about its account: which nonces are free, and the gate before each signature.
 import type { Account } from "./answers.js";
-import type { Backend, State } from "./backend.js";
+import type { Backend } from "./backend.js";
 import { InDoubt, LarkspurError, notAffordable, notSigned, Refused } from "./errors.js";
-import { type Refusal, REPLACED, type Spend } from "./orders.js";
-import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
-import { isCurrent, isHeld, isTrusted, send } from "./sending.js";
+import type { Spend } from "./orders.js";
+import { LATE_BLOCK_MINUTES, thisMinute } from "./payment.js";
+import { isCurrent, isHeld, isTrusted, send, type Sent } from "./sending.js";
 import { sleep } from "./transport.js";
 import type { Book } from "./wallet_book.js";
 
@@ -13,6 +13,11 @@ const BLOCK_LAG_SECONDS = 5; // that a block may take to reach a node which is `
 /** Older nodes don't say. */
 function pendingNonceOf({ next_nonce: next, pending_nonce: pending = next }: Account): bigint {
   return pending > next ? pending : next;
+}
+
+/** Whether it never got out, and no pool takes it any more. */
+export function needsBump({ order, payment, replacement }: Spend, minFee: number): boolean {
+  return !order.finished && !replacement && payment.fee < (minFee * payment.hex.length) / 2;
 }
 
 export class LedgerView {
@@ -60,28 +65,6 @@ export class LedgerView {
     return isTrusted(this.backend) ? this.isSpent(spend) || spend.expiry <= this.minute : spend.isOver(this.minute);
   }
 
-  /** Whether a node has shown that another order's payment has its nonce. */
-  isBeaten(spend: Spend): boolean {
-    return this.book.rivalsOf(spend).some((rival) => rival.hasWon && !rival.order.byWord);
-  }
-
-  /** Whether it has ended, and nothing shows that a block did not take it. */
-  mayBeForgotten(spend: Spend): boolean {
-    return this.mayGiveUp(spend) && !this.isBeaten(spend) && !this.isDead(spend) && spend.order.outcome !== REPLACED;
-  }
-
-  /** One that is out after all, or else one that has been, or whose nonce was spent on nobody knows what. */
-  async findTravelled(refusals: Refusal[]): Promise<Refusal | undefined> {
-    let forgotten;
-    for (const refusal of refusals) {
-      const { spend } = refusal;
-      const state = this.isDead(spend) ? "unknown" : await this.backend.state(spend.payment.id);
-      if (isHeld(state) || state === "confirmed") return refusal;
-      if (state !== "unknown" || (this.#mayHoldNonce(spend) && this.book.successorsOf(refusal).length === 0)) forgotten ??= refusal;
-    }
-    return forgotten;
-  }
-
   async checkClock(dead: Spend): Promise<void> {
     for (const { id } of dead.payments) {
       const state = await this.backend.state(id);
@@ -90,8 +73,8 @@ export class LedgerView {
   }
 
   /** The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest. */
-  async freeNonce(least = pendingNonceOf(this.account)): Promise<bigint> {
-    let nonce = least;
+  async freeNonce(): Promise<bigint> {
+    let nonce = pendingNonceOf(this.account);
     if (this.hasChain && !this.isWatching) return [...this.#holders.keys()].reduce((free, used) => (used < free ? free : used + 1n), nonce);
     for (let holder; (holder = this.#holders.get(nonce)) && !this.isDead(holder); ) nonce++;
     for (const spend of this.#holders.values()) if (spend.nonce <= nonce && this.isDead(spend)) await this.checkClock(spend);
@@ -99,29 +82,28 @@ export class LedgerView {
   }
 
   /**
-   * A payment that gateways refuse holds its nonce until it expires. So none is signed that they would.
+   * A refused payment holds its nonce until it expires. So none is signed that would be refused.
    * The caller may have seen the money come in a block that is still on its way here, so it waits for that.
    */
   async checkFunds(nonce: bigint, cost: bigint): Promise<void> {
     for (let waited = 0; this.hasChain && !this.#covers(nonce, cost); waited++) {
-      if (waited === BLOCK_LAG_SECONDS || !isCurrent(this.#funds)) throw notAffordable(isCurrent(this.#funds));
+      if (waited === BLOCK_LAG_SECONDS || !isCurrent(this.#funds)) throw notAffordable(isCurrent(this.#funds), this.#funds.height);
       await sleep(1000);
       this.#funds = await this.backend.account(this.book.payer);
     }
   }
 
-  /** An `unfunded` is not final from a ledger below the one that showed the money, as behind a proxy. */
+  /** An `unfunded` says nothing from a ledger below the one that showed the money, as behind a proxy. */
   checkHeight({ code, problem, mayTravel }: Refused): void {
     if (code !== "unfunded" || (problem.height ?? Infinity) >= this.#funds.height) return;
     throw new Refused({ status: 503, code: "ledger-behind", detail: "the node's ledger may be old" }, mayTravel);
   }
 
-  /** Those in the way of this nonce that never got out, and that no pool takes any more without a bump. */
+  /** Those in the way of this nonce that need a bump. */
   underpriced(nonce: bigint, minFee: number): Spend[] {
     return [...this.#holders.values()]
       .filter((spend) => this.hasChain && pendingNonceOf(this.account) <= spend.nonce && spend.nonce < nonce)
-      .filter((spend) => this.isOpen(spend) && !spend.order.finished && !spend.replacement)
-      .filter(({ payment }) => payment.fee < (minFee * payment.hex.length) / 2)
+      .filter((spend) => this.isOpen(spend) && needsBump(spend, minFee))
       .sort((one, other) => Number(one.nonce - other.nonce));
   }
 
@@ -135,26 +117,18 @@ export class LedgerView {
     for (let earlier = pending; earlier < nonce; earlier++) await this.#fill(earlier);
   }
 
-  /** The newest of its payments that is taken, and its state. */
-  async sendAgain(spend: Spend): Promise<[Payment, State]> {
+  /** The newest of its payments that is taken. */
+  async sendAgain(spend: Spend): Promise<Sent> {
     let first: LarkspurError | undefined;
     for (const payment of spend.wanted.filter(({ expiry }) => expiry > this.minute)) {
       try {
-        return [payment, await send(this.backend, payment, { replace: payment === spend.replacement })];
+        return await send(this.backend, payment, { replace: payment === spend.replacement });
       } catch (trouble) {
         if (!(trouble instanceof LarkspurError)) throw trouble;
         first ??= trouble;
       }
     }
     throw first!;
-  }
-
-  /** Nodes nearly always know a live payment. So not that, if later nonces show another copy of the key. */
-  #mayHoldNonce(refused: Spend): boolean {
-    if (this.isSpent(refused) && refused.expiry <= this.minute) return true;
-    const pending = pendingNonceOf(this.account);
-    for (let later = refused.nonce + 1n; later < pending; later++) if (!this.#holders.has(later)) return false;
-    return this.hasChain && refused.nonce < pending;
   }
 
   #covers(nonce: bigint, cost: bigint): boolean {
@@ -173,7 +147,7 @@ export class LedgerView {
       if (!isConflict || pendingNonceOf(await this.backend.account(this.book.payer)) <= nonce) throw error;
     });
     // This machine's clock may be slow.
-    if (sent && ["expired", "unknown"].includes(sent[1]) && nonce >= pendingNonceOf(this.account)) throw this.#gapAt(nonce);
+    if (sent && ["expired", "unknown"].includes(sent.report.state) && nonce >= pendingNonceOf(this.account)) throw this.#gapAt(nonce);
   }
 
   #gapAt(nonce: bigint): Refused {

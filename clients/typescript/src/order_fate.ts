@@ -1,127 +1,168 @@
-// What has become of an order that has nothing to send.
+// What has become of an order's payments.
 //
-// It is paid only if its payment was seen to be confirmed. A spent nonce shows nothing: anything may have spent it.
-import type { State } from "./backend.js";
+// Whatever was signed may be confirmed, until a final block gives its nonce to another. No refusal and no spent nonce shows anything.
+// Nodes soon forget, so a confirmation is saved, but only once it is final.
+import { type Report, reportOf } from "./backend.js";
 import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
-import { haveSameTerms, type OrderRecord, REPLACED, type Spend, WITHDRAWN } from "./orders.js";
+import { LarkspurNode } from "./node.js";
+import { haveSameTerms, type OrderRecord, type Spend, type Winner } from "./orders.js";
 import type { Payment } from "./payment.js";
-import { isCurrent, isFirmly, isHeld, isPlainlyConfirmed, isTrusted, judge, wasUndone } from "./sending.js";
+import { glance, isCurrent, isHeld, isTrusted, judge, lookUp, type Sent } from "./sending.js";
+import type { Book } from "./wallet_book.js";
 
-/** A reorganisation has opened their nonces again, and anything may spend those now. */
-export async function forgetUndoneOutcomes(ledger: LedgerView): Promise<void> {
-  const undone = ledger.book.spends.filter((spend) => ledger.isWatching && spend.order.outcome && ledger.isOpen(spend));
-  for (const { order } of undone) order.outcome = null;
-  if (undone.length > 0) await ledger.book.save();
+function winnerOf({ backend }: LedgerView, { payment, report }: Sent): Winner {
+  return { id: payment.id, by: isTrusted(backend) ? "node" : "report", reported_by: report.reported_by };
 }
 
-/** Of earlier orders that a call may name again, while nodes still know. The book's next save keeps them. */
-export async function noteConfirmations(ledger: LedgerView): Promise<void> {
-  if (!isCurrent(ledger.account)) return;
-  for (const spend of [...ledger.book.spends].reverse()) {
-    const { order } = spend;
-    if (!order.id || order.outcome || spend.isCancelled || !ledger.isSpent(spend) || !ledger.isHolder(spend)) continue;
-    for (const payment of spend.payments) if (!order.outcome && (await isPlainlyConfirmed(ledger.backend, payment))) ledger.book.noteWinner(order, payment);
-    if (!order.outcome) return; // older ones are even less likely to be known
+function oldLedger(id: string): TimedOut {
+  return new TimedOut(`a ledger that may be old can't say what has become of payment ${id}`, "ledger-behind");
+}
+
+/** Of earlier orders, while nodes still know. The book's next save keeps them. */
+export async function noteFinalPayments(ledger: LedgerView): Promise<void> {
+  const asked = new Map<Spend, Sent | undefined>();
+  const confirmed = async (spend: Spend) => {
+    for (const payment of asked.has(spend) ? [] : spend.payments) {
+      const report = await glance(ledger.backend, payment);
+      if (asked.set(spend, report.state === "confirmed" ? { payment, report } : undefined).get(spend)) break;
+    }
+    return asked.get(spend);
+  };
+  const { winners } = ledger.book;
+  const spent = [...ledger.book.holders().values()].filter((spend) => ledger.isSpent(spend) && !winners.has(spend.nonce));
+  spent.sort((one, other) => Number(one.nonce - other.nonce));
+  // The oldest are forgotten, the next are final, and the newest are not yet.
+  let [low, high] = [0, spent.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    [low, high] = (await confirmed(spent[middle]!))?.report.final === false ? [low, middle] : [middle + 1, high];
   }
+  for (const spend of spent.slice(0, low).reverse()) {
+    const found = await confirmed(spend);
+    if (!found?.report.final) return;
+    winners.set(spend.nonce, winnerOf(ledger, found));
+  }
+}
+
+export function savedWinner(book: Book, nonce: bigint): Sent | undefined {
+  const winner = book.winners.get(nonce);
+  const payment = winner && book.spendsWith(nonce).flatMap((spend) => spend.payments).find(({ id }) => id === winner.id);
+  return payment && { payment, report: reportOf("confirmed", { final: winner.by === "node" || winner.reported_by.length > 0, reported_by: winner.reported_by }) };
 }
 
 export class OrderFate {
-  readonly #states = new Map<string, State>();
+  readonly #reports = new Map<string, Report>();
+  readonly #winners = new Map<bigint, Sent | undefined>();
+  readonly #spends: Spend[];
 
-  /** Asks about the payments of the order whose newest spend this is, and their rivals. It saves what it learns, since nodes soon forget. */
-  static async ask(ledger: LedgerView, spend: Spend): Promise<OrderFate> {
-    const fate = new OrderFate(ledger, spend);
-    await fate.#note(await fate.#outcome());
+  /** Asks about its payments and their rivals, and saves what is final. */
+  static async ask(ledger: LedgerView, order: OrderRecord): Promise<OrderFate> {
+    const fate = new OrderFate(ledger, order);
+    for (const nonce of new Set(fate.#spends.map((spend) => spend.nonce))) fate.#winners.set(nonce, await fate.#askAbout(nonce));
     return fate;
   }
 
-  private constructor(readonly ledger: LedgerView, readonly spend: Spend) {}
+  private constructor(readonly ledger: LedgerView, readonly order: OrderRecord) {
+    this.#spends = ledger.book.spendsOf(order);
+  }
 
-  get #payments(): Payment[] {
-    return this.ledger.book.spendsOf(this.spend.order).reverse().flatMap((each) => each.payments);
+  get paid(): Sent | undefined {
+    return this.#won.find(({ payment }) => haveSameTerms(payment, this.order.terms));
   }
 
   /** It may be the cancellation. */
-  get confirmed(): Payment | undefined {
-    return this.#payments.find(({ id }) => id === this.spend.order.outcome);
+  get confirmed(): Sent | undefined {
+    return this.paid ?? this.#won[0];
   }
 
-  /** The one that paid it, or undefined if it is to be signed again. */
-  async payment(): Promise<Payment | undefined> {
-    const { spend, ledger, confirmed } = this;
-    const [first, state] = [spend.payment.id, this.#states.get(spend.newest.id)];
-    if (confirmed && haveSameTerms(confirmed, spend.payment)) return confirmed;
+  /** Whether it has ended, and nothing shows that a block did not take it. The payee's word shows nothing. */
+  mayBeForgotten(spend: Spend): boolean {
+    const [{ ledger }, newest] = [this, this.#spends.at(-1)!];
+    const isBeaten = this.#winners.get(spend.nonce) && ledger.book.winners.get(spend.nonce)?.by !== "payee";
+    return ledger.mayGiveUp(newest) && !isBeaten && !ledger.isDead(newest) && !this.#isReplaced(spend);
+  }
+
+  /** Resolves only if the order is to be signed again. */
+  async demandUnpaid(): Promise<void> {
+    const [{ ledger, confirmed }, spend] = [this, this.#spends.at(-1)!];
+    const first = spend.payment.id;
+    if (confirmed && !confirmed.report.final && !ledger.book.winners.has(spend.nonce)) {
+      throw new InDoubt(first, "was cancelled, but by a block that is not final. A fork could still confirm it");
+    }
     const isDead = !confirmed && ledger.isDead(spend);
     if (isDead) await ledger.checkClock(spend);
-    if (isDead && spend.isCancelled) await this.#note(WITHDRAWN);
-    if (spend.isCancelled && (confirmed || spend.givenUp || spend.order.outcome === WITHDRAWN)) {
-      throw new NotPaid(`payment ${first} was cancelled. To pay after all, make a new order`);
+    for (const each of this.#spends) {
+      if (each.givenUp || confirmed || !((isDead && each.isCancelled) || (await this.#hasLost(each)))) continue;
+      each.givenUp = true;
+      await ledger.book.save();
     }
-    if (isDead || spend.givenUp) return undefined;
-    if (ledger.isSpent(spend) && isHeld(state) && !spend.isOver(ledger.minute)) {
+    if (confirmed || (spend.isCancelled && spend.givenUp)) throw new NotPaid(`payment ${first} was cancelled. To pay after all, make a new order`);
+    if (isDead || spend.givenUp) return;
+    const report = this.#reports.get(spend.newest.id) ?? reportOf("replaced");
+    if (ledger.isSpent(spend) && isHeld(report.state) && !spend.isOver(ledger.minute)) {
       throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);
     }
-    const advice = `Ask the payee, and then call ${ledger.mayBeForgotten(spend) ? "markPaid or " : ""}giveUp`;
-    if (ledger.mayGiveUp(spend)) throw new InDoubt(first, `can no longer be made, and it is unknown whether it was. ${advice}`);
+    if (this.mayBeForgotten(spend)) throw new InDoubt(first, "can no longer be made, and it is unknown whether it was. Ask the payee, and then call markPaid or giveUp");
+    if (ledger.mayGiveUp(spend)) {
+      throw new InDoubt(first, "has lost its nonce, but the wallet has no proof that this is final. Try again later. Or else: Ask the payee, and then call giveUp");
+    }
     if (spend.isCancelled) throw new InDoubt(first, "is being cancelled; finish that first");
-    judge(spend.newest, state);
-    throw new InDoubt(first, "may have been confirmed, since its nonce is said to be spent");
+    judge({ payment: spend.newest, report });
+    throw new InDoubt(first, "may be confirmed, though another payment is said to have its nonce");
   }
 
-  async #outcome(): Promise<string | null> {
-    const { spend, ledger } = this;
-    for (const refused of ledger.isSpent(spend) ? spend.refused : []) {
-      if ((await ledger.backend.state(refused.id)) !== "confirmed") continue;
-      await this.#demandRightToNote(spend.order, refused);
-      spend.replacement = refused;
-    }
-    for (const payment of this.#payments) {
-      this.#states.set(payment.id, await ledger.backend.state(payment.id));
-      if (this.#states.get(payment.id) === "confirmed") return await this.#noteWinner(spend.order, payment);
-    }
-    const spent = ledger.book.spendsOf(spend.order).filter((each) => ledger.isSpent(each));
-    for (const { order, payments } of spent.flatMap((each) => ledger.book.rivalsOf(each))) {
-      for (const payment of payments) if ((await ledger.backend.state(payment.id)) === "confirmed") await this.#noteWinner(order, payment);
-    }
-    const noted = this.confirmed;
-    // One that is replaced may have lost to another of them, which nodes have forgotten.
-    const isReplaced = ({ id }: Payment) => this.#states.get(id) === "replaced";
-    if (spend.payments.every(isReplaced)) return REPLACED;
-    const isUndone = ledger.isWatching && !ledger.isSpent(spend); // by a reorganisation
-    if (noted && (isUndone || isReplaced(noted))) return null;
-    if (noted && ledger.hasChain && !ledger.isSpent(spend)) {
-      throw new TimedOut(`payment ${noted.id} was confirmed, but a ledger that may be old has its nonce unspent`, "ledger-behind");
-    }
-    return noted && !spend.order.byWord && (await wasUndone(ledger.backend, noted)) ? null : spend.order.outcome;
+  get #won(): Sent[] {
+    const own = new Set(this.#spends.flatMap((spend) => spend.payments).map(({ id }) => id));
+    return [...this.#winners.values()].flatMap((each) => (each && own.has(each.payment.id) ? [each] : []));
   }
 
-  /** On any branch, a live payment with no rival is at worst on its way. */
-  async #demandRightToNote(order: OrderRecord, winner: Payment): Promise<void> {
-    const versions = this.ledger.book.spends.filter((each) => each.nonce === winner.nonce).flatMap((each) => each.signed);
-    if (versions.length <= 1 && order.outcome !== REPLACED && winner.expiry > this.ledger.minute) return;
-    this.#demandCurrentLedger(!isTrusted(this.ledger.backend) || (await isFirmly(this.ledger.backend, winner, "confirmed")));
-  }
-
-  /** An old one may be on a lost branch. So it overrules no outcome, and names no winner among rivals. */
-  #demandCurrentLedger(isFirm = true): void {
-    if (isCurrent(this.ledger.account) && isFirm) return;
-    throw new TimedOut(`a ledger that may be old can't say what has become of payment ${this.spend.payment.id}`, "ledger-behind");
-  }
-
-  async #noteWinner(order: OrderRecord, payment: Payment): Promise<string> {
-    if (order.outcome !== payment.id || order.byWord) {
-      await this.#demandRightToNote(order, payment);
-      this.ledger.book.noteWinner(order, payment);
-      await this.ledger.book.save();
+  async #askAbout(nonce: bigint): Promise<Sent | undefined> {
+    const [{ ledger }, { book }] = [this, this.ledger];
+    const [saved, isSpent] = [book.winners.get(nonce), nonce < ledger.nextNonce];
+    if (saved?.by === "node") return savedWinner(book, nonce);
+    for (const payment of book.spendsWith(nonce).reverse().flatMap((spend) => (isSpent || spend.order === this.order ? spend.payments : []))) {
+      const report = this.#reports.get(payment.id) ?? (await lookUp(ledger.backend, payment.id));
+      this.#reports.set(payment.id, report);
+      if (report.state !== "confirmed") continue;
+      if (!report.final && !(isCurrent(ledger.account) && report.current)) throw oldLedger(payment.id);
+      if (report.final || (saved && saved.id !== payment.id)) await this.#note(nonce, report.final ? winnerOf(ledger, { payment, report }) : undefined);
+      return { payment, report };
     }
-    return payment.id;
+    if (!saved || ((isSpent || !ledger.hasChain) && this.#reports.get(saved.id)?.state !== "replaced")) return savedWinner(book, nonce);
+    if (!ledger.isWatching) throw oldLedger(saved.id);
+    await this.#note(nonce, undefined);
+    return undefined;
   }
 
-  async #note(outcome: string | null): Promise<void> {
-    if (this.spend.order.outcome === outcome) return;
-    if (this.confirmed && !this.spend.order.byWord) this.#demandCurrentLedger();
-    this.spend.order.outcome = outcome;
-    await this.ledger.book.save();
+  /** What is only a word ends once a ledger shows otherwise. */
+  async #note(nonce: bigint, final?: Winner): Promise<void> {
+    const { book } = this.ledger;
+    if (JSON.stringify(final) === JSON.stringify(book.winners.get(nonce))) return;
+    if (final) book.winners.set(nonce, final);
+    else book.winners.delete(nonce);
+    await book.save();
+  }
+
+  #versions(nonce: bigint): Payment[] {
+    return this.#spends.flatMap((spend) => (spend.nonce === nonce ? spend.payments : []));
+  }
+
+  /** One alone may have lost to another of them, which nodes have forgotten. */
+  #isReplaced({ nonce }: Spend): boolean {
+    return this.#versions(nonce).every(({ id }) => this.#reports.get(id)?.state === "replaced");
+  }
+
+  /** Whether the user's own node has shown that a final block gave its nonce to another. */
+  async #hasLost(spend: Spend): Promise<boolean> {
+    const { backend, book } = this.ledger;
+    if (book.winners.get(spend.nonce)?.by === "node") return true;
+    if (!(backend instanceof LarkspurNode) || !this.#isReplaced(spend)) return false;
+    const reports = this.#versions(spend.nonce).map(({ id }) => this.#reports.get(id)!);
+    // A copy of the wallet may have paid the same order.
+    for (const rival of new Set(reports.flatMap(({ conflicts }) => conflicts))) {
+      if (!this.#reports.has(rival) && (await backend.transaction(rival))?.payee === spend.payment.payee) return false;
+    }
+    return reports.every(({ final }) => final);
   }
 }

@@ -16,6 +16,12 @@ export function thisMinute(): number {
   return Math.floor(Date.now() / 60_000);
 }
 
+/** Whether a node whose answer has this `minute` would refuse a payment that is signed now. */
+export function doubtsOurClock({ minute = thisMinute() }: { minute?: number }): boolean {
+  const life = thisMinute() + USUAL_LIFE_MINUTES - minute;
+  return life < SHORTEST_LIFE_MINUTES || life > LONGEST_LIFE_MINUTES;
+}
+
 export interface Payment {
   /** All of it. Save this before you submit it. */
   readonly hex: string;

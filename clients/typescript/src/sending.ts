@@ -1,12 +1,17 @@
 // Sends a payment that may have been sent before, and judges whether it is on its way.
 import type { Account, Transaction } from "./answers.js";
-import type { Backend, State } from "./backend.js";
+import { type Backend, type Report, reportOf, type State } from "./backend.js";
 import { InDoubt, LarkspurError, Refused, TimedOut } from "./errors.js";
 import { Gateways } from "./gateways.js";
-import { firmState, LarkspurNode } from "./node.js";
+import { LarkspurNode } from "./node.js";
 import { LATE_BLOCK_MINUTES, type Payment, thisMinute } from "./payment.js";
 
-/** If not, any answer may be a lie, and whatever was submitted may come out at any time until it expires. */
+export interface Sent {
+  payment: Payment;
+  report: Report;
+}
+
+/** If not, any answer may be a lie. */
 export function isTrusted(backend: Backend): boolean {
   return backend instanceof LarkspurNode;
 }
@@ -14,22 +19,6 @@ export function isTrusted(backend: Backend): boolean {
 /** Of its ledger. A node that is not `watching` may only lack peers. Gateways and older nodes don't say. */
 export function isCurrent({ watching, current }: Account): boolean {
   return watching !== false || current === true;
-}
-
-/** Asks again, for a node may say in that same answer that its ledger is old. */
-export async function isFirmly(backend: Backend, { id }: Payment, state: State): Promise<boolean> {
-  return (backend instanceof LarkspurNode ? firmState(await backend.transaction(id)) : await backend.state(id)) === state;
-}
-
-/** Gives one that is sent, and has a bump or is one. A block that an old ledger lacks may have the other. */
-export async function checkMayWin(backend: Backend, payment: Payment): Promise<Payment> {
-  try {
-    const account = await backend.account(payment.payer);
-    if (isCurrent(account) && (payment.nonce >= account.next_nonce || (await isFirmly(backend, payment, "confirmed")))) return payment;
-  } catch (error) {
-    throw error instanceof Refused ? new Refused(error.problem, true) : error;
-  }
-  throw new TimedOut(`payment ${payment.id} is sent, but a ledger that may be old can't say which version of it the chain takes`, "ledger-behind");
 }
 
 export function isHeld(state?: State): boolean {
@@ -40,62 +29,67 @@ export function isSettled(state: State): boolean {
   return state === "confirmed" || state === "replaced";
 }
 
-function stateIfAny(backend: Backend, payment: Payment): Promise<State> {
-  return backend.state(payment.id).catch((error: unknown) => {
-    if (error instanceof LarkspurError) return "unknown";
-    throw error;
-  });
+function nodesReport(found?: Transaction): Report {
+  if (!found || found.outcome === "unknown") return reportOf("unknown");
+  const { state, final = false, current = true, conflicts = [] } = found;
+  return reportOf(state, { final, current, conflicts });
+}
+
+function noWord(error: unknown): Report {
+  if (error instanceof LarkspurError) return reportOf("unknown");
+  throw error;
+}
+
+function mayTravel(error: unknown): never {
+  throw error instanceof Refused ? new Refused(error.problem, true) : error;
+}
+
+export async function lookUp(backend: Backend, id: string): Promise<Report> {
+  if (backend instanceof LarkspurNode) return nodesReport(await backend.transaction(id));
+  return backend instanceof Gateways ? await backend.report(id) : reportOf(await backend.state(id));
 }
 
 /** One cheap try, for which no call should wait or fail. */
-export async function isPlainlyConfirmed(backend: Backend, { id, expiry }: Payment): Promise<boolean> {
-  try {
-    if (backend instanceof LarkspurNode) return firmState(await backend.request<Transaction>("GET", `/v1/transactions/${id}`, undefined, 0)) === "confirmed";
-    if (backend instanceof Gateways) return expiry > thisMinute() && (await backend.isPlainlyConfirmed(id));
-    return (await backend.state(id)) === "confirmed";
-  } catch (error) {
-    if (error instanceof LarkspurError) return false;
-    throw error;
-  }
+export async function glance(backend: Backend, { id, expiry }: Payment): Promise<Report> {
+  if (backend instanceof LarkspurNode) return await backend.request<Transaction>("GET", `/v1/transactions/${id}`, undefined, 0).then(nodesReport, noWord);
+  return backend instanceof Gateways && expiry > thisMinute() ? await backend.glance(id).catch(noWord) : reportOf("unknown");
 }
 
-/** Whether a fork took its confirmation back. Nodes know that long after they have forgotten the payment. */
-export async function wasUndone(backend: Backend, payment: Payment): Promise<boolean> {
-  try {
-    if (backend instanceof LarkspurNode) return (await backend.request<{ undone?: boolean }>("GET", `/v1/accounts/${payment.payer}?payment=${payment.id}`)).undone === true;
-    return backend instanceof Gateways && (await backend.wasUndone(payment));
-  } catch (error) {
-    if (error instanceof Refused && error.status === 400) return false; // it is older
-    throw error;
-  }
+/** For one that has a bump or is one. A block that an old ledger lacks may have the other. */
+export async function checkMayWin(backend: Backend, sent: Sent): Promise<Sent> {
+  const { payment } = sent;
+  const account = await backend.account(payment.payer).catch(mayTravel);
+  if (isCurrent(account) && payment.nonce >= account.next_nonce) return sent;
+  const report = await lookUp(backend, payment.id).catch(mayTravel);
+  if (report.state === "confirmed" && (report.final || (isCurrent(account) && report.current))) return { payment, report };
+  throw new TimedOut(`payment ${payment.id} is sent, but a ledger that may be old can't say which version of it the chain takes`, "ledger-behind");
 }
 
-/** Gives its state afterwards. Gateways are not shown one that is out already. */
-export async function send(backend: Backend, payment: Payment, { replace = false, isNew = false }): Promise<State> {
-  const before = isNew || isTrusted(backend) ? "unknown" : await stateIfAny(backend, payment);
-  if (before === "seen" || isSettled(before)) return before;
+/** With its state afterwards. Gateways are not shown one that is out already. */
+export async function send(backend: Backend, payment: Payment, { replace = false, isNew = false }): Promise<Sent> {
+  const before = isNew || isTrusted(backend) ? undefined : await lookUp(backend, payment.id).catch(noWord);
+  if (before && (before.state === "seen" || isSettled(before.state))) return { payment, report: before };
   try {
+    if (backend instanceof Gateways) return { payment, report: await backend.deliver(payment, { replace }) };
     await backend.submit(payment, { replace });
   } catch (error) {
-    const mayHaveSpentItsNonce = error instanceof Refused && error.mayTravel && error.code === "conflict";
-    const state = mayHaveSpentItsNonce ? await stateIfAny(backend, payment) : "unknown";
-    if (isSettled(state)) return state;
+    // It may have spent the nonce itself.
+    const report = error instanceof Refused && error.code === "conflict" ? await lookUp(backend, payment.id).catch(noWord) : undefined;
+    if (report && isSettled(report.state)) return { payment, report };
     throw error;
   }
-  if (!isTrusted(backend)) return "seen";
   // A node repeats its 202 whatever has become of the payment.
-  const state = await backend.state(payment.id).catch((error: unknown) => {
-    throw error instanceof Refused ? new Refused(error.problem, true) : error;
-  });
-  if (state === "unknown") throw new InDoubt(payment.id, "was taken, but the node can't say what has become of it");
-  return state;
+  const report = isTrusted(backend) ? await lookUp(backend, payment.id).catch(mayTravel) : reportOf("seen");
+  if (report.state === "unknown") throw new InDoubt(payment.id, "was taken, but the node can't say what has become of it");
+  return { payment, report };
 }
 
-/** Gives a payment that `send` has left in this state, if that is a success. Its nonce must be unspent. */
-export function judge(payment: Payment, state?: State): Payment {
+/** Gives it back if that is a success. Its nonce must be unspent. */
+export function judge(sent: Sent): Sent {
+  const [{ payment }, { state }] = [sent, sent.report];
   if (state === "replaced") throw new InDoubt(payment.id, "has lost its nonce to another, but a reorganisation could still confirm it");
   if (state === "expired" || (state !== "confirmed" && payment.expiry <= thisMinute())) {
     throw new InDoubt(payment.id, `has expired. A ledger that is \`watching\` can tell ${LATE_BLOCK_MINUTES} minutes later whether it was made`);
   }
-  return payment;
+  return sent;
 }

@@ -1,4 +1,6 @@
 // Where a wallet's book is kept, and whose turn it is.
+import { BookLost } from "./errors.js";
+import { thisMinute } from "./payment.js";
 
 /** What `setItem` has saved must outlast a crash. In a browser, give `localStorage`: the wallet then keeps its book in IndexedDB. */
 export interface WalletStorage {
@@ -6,7 +8,7 @@ export interface WalletStorage {
   setItem(name: string, text: string): void | Promise<void>;
 }
 
-const MOVED = '{"moved":"to IndexedDB"}'; // which older clients refuse
+const MOVED = '{"moved":"to IndexedDB"'; // which older clients refuse
 const STORE = "books";
 const turns = new Map<string, Promise<unknown>>();
 
@@ -37,21 +39,27 @@ async function inDatabase<T>(mode: IDBTransactionMode, use: (store: IDBObjectSto
   }).finally(() => database.close());
 }
 
-/** A browser writes `localStorage` to its disk seconds late, and its tabs see each other's changes late too. */
+/**
+ * A browser writes `localStorage` to its disk seconds late, and its tabs see each other's changes late too.
+ * But it may delete IndexedDB when its disk runs short. So a mark stays in `localStorage`, with the minute of the last save.
+ */
 export function durable(storage: WalletStorage): WalletStorage {
   if (typeof indexedDB === "undefined" || typeof Storage === "undefined" || !(storage instanceof Storage)) return storage;
   const page: Storage = storage;
-  const markMoved = (name: string) => page.getItem(name) === MOVED || page.setItem(name, MOVED);
+  const mark = (name: string) => page.setItem(name, `${MOVED},"minute":${thisMinute()}}`);
+  const markedAt = (name: string) => /^\{"moved".*"minute":(\d+)/.exec(page.getItem(name) ?? "")?.[1];
   return {
     async getItem(name) {
       const text: unknown = await inDatabase("readonly", (store) => store.get(name));
-      if (typeof text !== "string") return page.getItem(name);
-      markMoved(name);
-      return text;
+      if (typeof text !== "string" && !page.getItem(name)?.startsWith(MOVED)) return page.getItem(name);
+      if (!markedAt(name)) mark(name);
+      if (typeof text === "string") return text;
+      throw new BookLost("the browser has deleted this wallet's book of orders, as it may when its disk is short", Number(markedAt(name)));
     },
     async setItem(name, text) {
       await inDatabase("readwrite", (store) => store.put(text, name));
-      markMoved(name);
+      mark(name);
+      (navigator.storage as StorageManager | undefined)?.persist().catch(() => undefined); // it may wait for the user
     },
   };
 }

@@ -115,7 +115,7 @@ const std::vector<Route>& routes() {
        .post = [](Api& api, Request request) { return api.blocks.steps().prepare_snapshot(request); },
        .posted_by = "PUT"},
       {.path = "/v1/transactions/*", .get = one_transaction},
-      {.path = "/v1/accounts/*", .parameters = {"payment"}, .get_later = account_state},
+      {.path = "/v1/accounts/*", .get_later = account_state},
       {.path = "/v1/pool",
        .parameters = {"after", "limit", "payee", "hex", "terms", "settled", "epoch"},
        .get = [](Api& api, Request request) { return api.feed.answer(request, api.readers); }},

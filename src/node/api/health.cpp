@@ -91,6 +91,7 @@ HttpResponse Health::status() const {
       {"behind_ms", now.behind_by / 1ms},
       {"line_too_thin", relay.line_too_thin()},
       {"missed_payments", now.missed},
+      {"minute", relay.agreed(read_clocks()).minute},
       {"closed_minutes", relay.closed_minutes(read_clocks())},
       {"network", config.network},
       {"peers",

@@ -72,10 +72,7 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
     return reply(HttpResponse::problem(404, "not-found", "This chain has no accounts."));
   const auto named = TxId::parse(request.path.substr(request.path.rfind('/') + 1));
   if (!named) return reply(HttpResponse::bad_field("key", "must be 64 hex digits"));
-  const auto payment = TxId::parse(request.parameter("payment").value_or(""));
-  if (request.parameter("payment") && !payment)
-    return reply(HttpResponse::bad_field("payment", "must be 64 hex digits"));
-  when_current(std::move(reply), [this, key = named->bytes, payment, published_end] {
+  when_current(std::move(reply), [this, key = named->bytes, published_end] {
     const Unsettled counted = published_end ? Unsettled{.before = *published_end}
                                             : Unsettled{.in_flight = parts_.keeper.in_flight(key)};
     boost::json::object document =
@@ -86,7 +83,6 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
     if (parts_.settings.chain_ledger && !published_end)
       document.emplace("current", parts_.watch.ledger_age().is_recent(read_clocks().time));
     if (!published_end) document.emplace("run", parts_.run);
-    if (payment) document["undone"] = parts_.undone != nullptr && parts_.undone->contains(*payment);
     return HttpResponse::json(200, document);
   });
 }

@@ -4,7 +4,6 @@
 
 #include "node/api/block_intake.hpp"
 #include "node/api/body_lists.hpp"
-#include "node/api/undone_payments.hpp"
 #include "node/proxy/payment_keeper.hpp"
 
 namespace larkspur {
@@ -28,7 +27,6 @@ class PolicyAnswers {
     Store& store;
     BlockIntake& blocks;
     Watch& watch;
-    const UndonePayments* undone = nullptr;
     std::string_view run{};  // of the submissions
   };
 

@@ -141,9 +141,7 @@ PreparedRequest Gateway::route(const HttpRequest& request) {
   if (!known || (pays ? request.method != "POST" : request.method != "GET" && request.method != "HEAD"))
     return tl::unexpected(HttpResponse::problem(404, "not-found", "A gateway has no such request."));
   static constexpr std::array<std::string_view, 2> kOfPayments{"replace", "min_height"};
-  static constexpr std::array<std::string_view, 1> kOfAccounts{"payment"};
   std::span<const std::string_view> parameters;
-  if (is_account) parameters = kOfAccounts;
   if (pays) parameters = kOfPayments;
   if (list) parameters = PrefixQuery::parameters(*list);
   if (const auto problem = unusable_parameter(request, parameters))

@@ -6,6 +6,7 @@ With $JUMPING_CLOCK it acts as the command line does under jumping_clock.cpp and
 import itertools
 import json
 import os
+import re
 import sys
 import time
 from pathlib import Path
@@ -13,41 +14,26 @@ from pathlib import Path
 from larkspur import Gateways, Key, LarkspurError, Node, Wallet
 
 
+def shown(receipt):
+    return {name: getattr(receipt, name) for name in ("id", "state", "versions", "final", "reported_by")}
+
+
+def status(payment_id=None):
+    return gateways.report(payment_id)._asdict() if payment_id else gateways.account(key.public)
+
+
 def pay(payee, amount):
     if "give_up" in given:
         wallet.give_up(given["give_up"])
     if "was_paid" in given:
         wallet.mark_paid(given["was_paid"])
-    options = {name: given[name] for name in ("again", "order") if name in given}
-    return {"id": wallet.pay(payee, int(amount), **options).id}
-
-
-def start_twice():
-    """Two programs list what is unfinished, and then each finishes it without its id."""
-    lists = [(each, each.unfinished()) for each in (wallet, Wallet(key, backend, network="test", file=given["file"]))]
-    again = given.get("again", False)
-    return [each.pay(left.payee, left.amount, left.memo, again=again).id for each, listed in lists for left in listed]
-
-
-def pay_and(end, payee, amount):
-    answer = pay(payee, amount)
-    if end == "fail":
-        sys.exit("larkspur: the answer could not be saved")
-    print(json.dumps(answer), flush=True)
-    if end == "pay":
-        given["again"] = True
-        pay(payee, amount)
-    if end == "abruptly":
-        os._exit(0)
-    while end == "linger":
-        time.sleep(1)
-    sys.exit()
+    return shown(wallet.pay(payee, int(amount), order=given["order"]))
 
 
 def watch():
     for event in gateways.incoming(key.public):
-        shown = {"id": event["payment"].id, "state": event["state"]} if "payment" in event else event
-        print(json.dumps(shown), flush=True)
+        payment = event.pop("payment", None)
+        print(json.dumps(event | ({"id": payment.id} if payment else {})), flush=True)
 
 
 call, given, true_time = sys.argv[1], json.loads(sys.argv[2]), time.time
@@ -64,17 +50,18 @@ backend = Node(given["api"], **patience) if "api" in given else gateways
 wallet = Wallet(key, backend, network="test", file=given["file"], max_fee=given.get("max_fee"))
 calls = {
     "pay": pay,
-    "pay_and": pay_and,
-    "start_twice": start_twice,
     "unfinished": lambda: [payment.order for payment in wallet.unfinished()],
     "watch": watch,
-    "status": lambda payment: {"state": gateways.state(payment)},
-    "bump": lambda payment: {"id": wallet.bump(payment).id},
-    "cancel": lambda payment: {"id": wallet.cancel(payment).id},
+    "status": status,
+    "bump": lambda payment: shown(wallet.bump(payment)),
+    "cancel": lambda payment: shown(wallet.cancel(payment)),
 }
 try:
-    print(json.dumps(calls[call](*sys.argv[3:])))
+    answer = calls[call](*sys.argv[3:])
+    if "DIE_AT_EXIT" in os.environ:
+        os.kill(os.getpid(), 9)
+    print(json.dumps(answer))
 except (LarkspurError, ValueError) as error:
-    if isinstance(error, ValueError) and "no such payment" not in str(error):
+    if isinstance(error, ValueError) and not re.search("no such payment|cannot read", str(error)):
         raise
     sys.exit(f"larkspur: {error}")

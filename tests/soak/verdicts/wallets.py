@@ -113,7 +113,8 @@ class Wallets:
         """Each order has an amount of its own. On a home node's machine the wallet is a light one."""
         node, amount = self.draw.choice(self.run.net.nodes[2:]), 1
         while now() < self.run.calm:
-            id = await self.command(payer, amount := amount + 1, node, "pay", "ab" * 32, str(amount))
+            amount += 1
+            id = await self.command(payer, amount, node, "pay", "ab" * 32, str(amount), f"--order={amount}")
             for verb in self.draw.choices(["bump", "cancel"], k=self.draw.randrange(3)) if id else ():
                 await self.command(payer, amount, node, verb, id, f"--max-fee={4 * FEE}")
             await asyncio.sleep(0.5)
