@@ -20,7 +20,7 @@ if(NOT LARKSPUR_SANITIZE AND NOT LARKSPUR_STATIC)  # sanitizers bring their own 
   target_compile_definitions(sim PRIVATE LARKSPUR_MIMALLOC)
 endif()
 
-larkspur_module(testnet sim link store Boost::json)
+larkspur_module(testnet sim link store node Boost::json)
 larkspur_module(cluster testnet)
 
 if(LARKSPUR_STATIC)
@@ -56,7 +56,7 @@ set_target_properties(larkspur-shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 add_dependencies(testnet larkspur-shim)
 target_compile_definitions(testnet_test PRIVATE LARKSPUR_SHIM="$<TARGET_FILE:larkspur-shim>")
 
-larkspur_module(capacity testnet node)
+larkspur_module(capacity testnet)
 larkspur_module(dev testnet cli)
 larkspur_module(demo dev report)
 larkspur_embed(demo demo/page/demo.html)

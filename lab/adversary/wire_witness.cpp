@@ -58,7 +58,7 @@ TxIndex WireWitness::examine(const Seen& link, const RawTx& raw) {
   // Only the lab's wallets make valid transactions, so the plan knows, and no signature need be checked.
   const TxIndex tx = sent_.find(raw.id());
   if (tx < plan_.submissions.size() && plan_.submissions[tx].valid()) return tx;
-  if (plan_.is_spam(tx) && is_paid_for(plan_, tx)) return kUnknownTx;
+  if ((plan_.is_spam(tx) && is_paid_for(plan_, tx)) || plan_.is_unrelayed(tx)) return kUnknownTx;
   witness(Witnessed::What::kForwardedInvalid, link, tx, raw.id().hex());
   return kUnknownTx;
 }

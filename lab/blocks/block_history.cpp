@@ -5,13 +5,19 @@
 
 namespace larkspur::lab {
 
-void BlockHistory::add(Block block) {
+void BlockHistory::add(MadeBlock block) {
   const auto number = static_cast<BlockNumber>(entries_.size() + 1);
   const BlockNumber parent = standing_.at(block.height - 1);
   Entry& added = entries_.emplace_back(Entry{std::move(block), parent});
   if (parent != standing_.back()) added.rollback = drop_blocks_after(parent, number);
   standing_.push_back(number);
-  for (const TxId& id : added.block.confirmed) confirmations_[id.bytes].push_back({number, 0, true});
+  added.newest_final = standing_.at(added.block.final_height);
+  added.settled = {.height = added.block.height, .accounts = added.block.accounts};
+  added.settled.transactions = added.block.transactions;
+  for (const RawTx& payment : added.block.transactions) {
+    added.settled.confirmed.push_back(payment.id());
+    confirmations_[payment.id().bytes].push_back({number, 0, true});
+  }
   for (const AccountUpdate& update : added.block.accounts)
     accounts_[update.key].push_back({number, Account::of(update.account)});
 }
@@ -20,7 +26,7 @@ Rollback BlockHistory::drop_blocks_after(BlockNumber parent, BlockNumber by) {
   Rollback rollback;
   std::set<PublicKey> changed;
   for (; standing_.back() != parent; standing_.pop_back()) {
-    const Block& dropped = (*this)[standing_.back()].block;
+    const Block& dropped = (*this)[standing_.back()].settled;
     for (const TxId& id : dropped.confirmed) {
       confirmations_.at(id.bytes).back().dropped_by = by;
       rollback.unconfirmed.push_back(id);
@@ -42,15 +48,39 @@ Account BlockHistory::account(const PublicKey& key, BlockNumber as_of) const {
   return later == found->second.begin() ? Account{} : std::prev(later)->account;
 }
 
+std::vector<AccountUpdate> BlockHistory::all_accounts(BlockNumber as_of) const {
+  std::vector<AccountUpdate> all;
+  for (const auto& [key, versions] : accounts_) {
+    if (versions.front().from <= as_of) all.push_back({key, account(key, as_of)});
+  }
+  return all;
+}
+
 bool BlockHistory::confirmed(const TxId& id, BlockNumber as_of) const {
   const auto found = confirmations_.find(id.bytes);
   return found != confirmations_.end() &&
          std::ranges::any_of(found->second, [&](const Settling& each) { return each.holds_at(as_of); });
 }
 
-void LedgerView::take_next_block(Now now, Relay& relay) {
+void LedgerView::take_next_block(Now now, Relay& relay, bool newest) {
   if (const Rollback* rollback = go_back()) relay.unsettle(now, *rollback);
   relay.settle(now, advance());
+  relay.hear_time(now, history_[tip_].block.time, newest);
+}
+
+ChainHead LedgerView::chain_head() const {
+  if (tip_ == 0) return {};
+  const MadeBlock& newest = history_[tip_].block;
+  ChainHead head{newest.height, newest.hash, newest.time, newest.final_height, std::nullopt, newest.makers};
+  if (const BlockNumber last = history_[tip_].newest_final; last != 0)
+    head.final_time = history_[last].block.time;
+  return head;
+}
+
+const MadeBlock* LedgerView::block_at(std::uint64_t height) const {
+  BlockNumber block = tip_;
+  while (block != 0 && history_[block].block.height > height) block = history_[block].parent;
+  return block != 0 && history_[block].block.height == height ? &history_[block].block : nullptr;
 }
 
 const Rollback* LedgerView::go_back() {
@@ -62,11 +92,11 @@ const Rollback* LedgerView::go_back() {
 std::vector<const Block*> LedgerView::blocks() const {
   std::vector<const Block*> chain;
   for (BlockNumber block = tip_; block != 0; block = history_[block].parent)
-    chain.push_back(&history_[block].block);
+    chain.push_back(&history_[block].settled);
   std::ranges::reverse(chain);
   return chain;
 }
 
-const Block& LedgerView::advance() { return history_[tip_ = ++taken_].block; }
+const Block& LedgerView::advance() { return history_[tip_ = ++taken_].settled; }
 
 }  // namespace larkspur::lab

@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "chain/larkspur_chain.hpp"
+#include "lab/blocks/made_block.hpp"
 #include "lab/blocks/settlements.hpp"
 #include "larkspur/relay.hpp"
 
@@ -15,16 +15,21 @@ namespace larkspur::lab {
 class BlockHistory {
  public:
   struct Entry {
-    Block block;
+    MadeBlock block;
     BlockNumber parent = 0;
+    BlockNumber newest_final = 0;
+    // What a relay is told.
     std::optional<Rollback> rollback{};  // if its parent is not the block before it
+    Block settled{};
   };
 
   // In the order in which they were made. A block drops those at its height and above.
-  void add(Block block);
+  void add(MadeBlock block);
   const Entry& operator[](BlockNumber block) const { return entries_[block - 1]; }
+  BlockNumber size() const { return static_cast<BlockNumber>(entries_.size()); }
 
   Account account(const PublicKey& key, BlockNumber as_of) const;
+  std::vector<AccountUpdate> all_accounts(BlockNumber as_of) const;
   bool confirmed(const TxId& id, BlockNumber as_of) const;
 
  private:
@@ -45,23 +50,27 @@ class BlockHistory {
   boost::unordered_flat_map<PublicKey, boost::container::small_vector<Settling, 1>, Hash> confirmations_;
 };
 
-class LedgerView final : public Ledger {
+class LedgerView final : public ChainView {
  public:
   explicit LedgerView(const BlockHistory& history) : history_(history) {}
 
   // The history must have the next block. A node's shell tells its relay in the same way.
-  void take_next_block(Now now, Relay& relay);
+  void take_next_block(Now now, Relay& relay, bool newest);
   // The two halves of that. The first gives nothing unless the next block drops some.
   const Rollback* go_back();
   const Block& advance();
-  void forget_everything() { taken_ = tip_ = 0; }
+  // Without telling a relay.
+  void move_to(BlockNumber block) { taken_ = tip_ = block; }
   BlockNumber taken() const { return taken_; }
   // Its chain, in order of height.
   std::vector<const Block*> blocks() const;
 
   std::uint64_t height() const override { return tip_ == 0 ? 0 : history_[tip_].block.height; }
+  ChainHead chain_head() const override;
   PolicyData account(const PublicKey& key) const override { return history_.account(key, tip_); }
   bool confirmed(const TxId& id) const override { return history_.confirmed(id, tip_); }
+  const MadeBlock* block_at(std::uint64_t height) const override;
+  std::vector<AccountUpdate> all_accounts() const override { return history_.all_accounts(tip_); }
 
  private:
   const BlockHistory& history_;

@@ -6,6 +6,11 @@ namespace larkspur::lab {
 
 Settlements::History Settlements::history(TxIndex tx) const {
   History all;
+  if (tx >= first_unrelayed) {
+    if (const auto found = unrelayed.find(tx - first_unrelayed); found != unrelayed.end())
+      all.push_back({found->first, found->second, true});
+    return all;
+  }
   for (auto [each, end] = undone.equal_range(tx); each != end; ++each) all.push_back(each->second);
   if (last_block(tx) != 0) all.push_back({.in = settled_in[tx], .confirmed = confirmed[tx]});
   return all;

@@ -27,6 +27,11 @@ struct Settlements {
   std::vector<Duration> reorganisations;    // when each was made
   // The blocks that confirm a payment that no node was sent, each with the block that dropped it, or 0.
   std::map<BlockNumber, BlockNumber> unrelayed;
+  TxIndex first_unrelayed = kUnknownTx;  // each is numbered so much above its block
+  // The unsettled payments of cheats that the last maker's block could not take, each with when it was
+  // drafted. They were not in the draft, had expired, or could not be paid for.
+  std::map<TxIndex, Duration> turned_down;
+  std::vector<Duration> roster_changes;  // when each block was made that changed it, after the first
 
   // By node, then disk, then block less 1: from when the block was sent until the node said that it had it.
   using Hearings = std::vector<std::vector<Span>>;

@@ -16,24 +16,17 @@ BlockHash hash_of(BlockNumber block) {
 
 }  // namespace
 
-TxId unrelayed_id(BlockNumber block) {
-  TxId id = TxId::of(hash_of(block));
-  std::ranges::copy(std::bit_cast<std::array<std::uint8_t, 4>>(block), id.bytes.end() - sizeof block);
-  return id;
-}
-
-BlockNumber block_of_unrelayed(const TxId& id) {
-  const auto block = load<BlockNumber>(id.bytes, id.bytes.size() - sizeof(BlockNumber));
-  return id == unrelayed_id(block) ? block : 0;
-}
-
-StandInChain::StandInChain(const Plan& plan)
+StandInChain::StandInChain(const Plan& plan, Bodies bodies)
     : plan_(plan),
+      bodies_(std::move(bodies)),
       timetable_(plan),
       dice_(plan.scenario.seed, "chain"),
-      delay_dice_(plan.scenario.seed, "dropped payments") {
+      delay_dice_(plan.scenario.seed, "dropped payments"),
+      roster_(plan.makers.size()),
+      maker_keys_(plan.makers.size()) {
   settlements_.settled_in.resize(plan.transactions());
   settlements_.confirmed.resize(plan.transactions());
+  settlements_.first_unrelayed = plan.unrelayed(0);
   for (TxIndex tx = 0; tx < plan.transactions(); ++tx) {
     if (plan.submission(tx).tx == tx && plan.submission(tx).valid()) enrol(tx);
   }
@@ -64,59 +57,131 @@ void StandInChain::enrol(TxIndex tx) {
   }
 }
 
-NodeIndex StandInChain::successor(NodeIndex followed, Duration now) const {
-  if (followed != kNoNode && timetable_.in_touch_since(followed, now) != kForever) return followed;
-  followed = kNoNode;
-  Duration longest = kForever;
+std::vector<StandInChain::Followed> StandInChain::followed(Duration now) const {
+  std::vector<Followed> nodes;
+  std::size_t faultless = 0;  // no later node can have been in touch for longer
   for (NodeIndex node = 0; node < plan_.scenario.network.public_nodes; ++node) {
     const Duration since = timetable_.in_touch_since(node, now);
-    if (plan_.nodes[node].honest() && since < longest) std::tie(followed, longest) = std::pair(node, since);
+    if (!plan_.nodes[node].honest() || since == kForever) continue;
+    if (faultless >= kFollowed && !plan_.is_maker(node)) break;
+    nodes.push_back({since, node});
+    faultless += plan_.faults.of(node).empty() ? 1 : 0;
   }
-  return followed;
+  const auto others = nodes.begin() + static_cast<std::ptrdiff_t>(std::min(nodes.size(), kFollowed));
+  std::ranges::partial_sort(nodes, others);
+  nodes.erase(std::remove_if(others, nodes.end(), [&](Followed each) { return !plan_.is_maker(each.node); }),
+              nodes.end());
+  return nodes;
 }
 
-void StandInChain::saw(TxIndex tx, const TxId& id, Duration now) {
-  if (tx >= plan_.transactions() || !plan_.submission(tx).valid() || !is_paid_for(plan_, tx)) return;
+void StandInChain::saw(TxIndex tx, Duration now) {
+  if (tx >= plan_.transactions() || seen_.contains(tx)) return;
+  if (!plan_.submission(tx).valid() || !is_paid_for(plan_, tx)) return;
   const Spend spend = spend_of(plan_, tx);
   if (spend.payer.kind == Payer::Kind::kPoolFiller) return;
-  seen_.try_emplace(tx, Seen{now, id});
+  seen_.emplace(
+      tx, Seen{now, standing_.empty() ? std::chrono::sys_seconds{} : standing_.back().time, bodies_(tx)});
   if (settlements_.settled_in[tx] == 0) holders_.at(spend.payer).waiting.emplace(spend.nonce, tx);
 }
 
-Block StandInChain::make_block(Duration now, Duration unix_time_at_start) {
+void StandInChain::maker_has_key(NodeIndex node, const MakerKey& key, Duration now) {
+  const auto seat = static_cast<std::size_t>(std::ranges::find(plan_.makers, node) - plan_.makers.begin());
+  maker_keys_.at(seat) = key;
+  roster_.heard_from(seat, key, now);
+}
+
+NodeIndex StandInChain::drafter(Duration now) const {
+  if (draft_ || plan_.makers.empty()) return kNoNode;
+  const auto has_waiting = [&](Payer::Kind kind) {
+    for (auto each = holders_.lower_bound({kind}); each != holders_.end() && each->first.kind == kind;
+         ++each) {
+      if (!each->second.waiting.empty()) return true;
+    }
+    return false;
+  };
+  if (!roster_.awaits_handover() && !has_waiting(Payer::Kind::kDoubleSpender) &&
+      !has_waiting(Payer::Kind::kOverspender))
+    return kNoNode;
+  const std::size_t first = Dice(plan_.scenario.seed, "maker", blocks()).below(plan_.makers.size());
+  for (std::size_t turn = 0; turn < plan_.makers.size(); ++turn) {
+    const std::size_t seat = (first + turn) % plan_.makers.size();
+    const NodeIndex node = plan_.makers[seat];
+    if (roster_.may_build(seat) && timetable_.in_touch_since(node, now) != kForever &&
+        timetable_.due(node, now) >= blocks())
+      return node;
+  }
+  return kNoNode;
+}
+
+void StandInChain::drafted(NodeIndex maker, std::span<const TxIndex> draft, bool complete,
+                           Duration asked_at) {
+  if (!roster_.may_build(
+          static_cast<std::size_t>(std::ranges::find(plan_.makers, maker) - plan_.makers.begin())))
+    return;
+  draft_ = Draft{asked_at};
+  std::vector<RawTx> bodies;
+  for (const TxIndex tx : draft) {
+    if (tx >= plan_.transactions() || !cheats_shops(spend_of(plan_, tx).payer)) continue;
+    saw(tx, asked_at);
+    if (!seen_.contains(tx)) continue;
+    draft_->payments.insert(tx);
+    if (roster_.awaits_handover()) handed_over_[bodies.emplace_back(seen_.at(tx).body).id()] = tx;
+  }
+  if (complete) roster_.hand_over(std::move(bodies));
+}
+
+MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start) {
+  const Scenario::Chain& chain = plan_.scenario.chain;
   settlements_.made.push_back(now);
-  if (dice_.chance(plan_.scenario.chain.reorg_chance)) reorganise(now);
-  Block block{.height = standing_.size() + 1,
-              .hash = hash_of(blocks()),
-              .parent = hash_of(standing_.empty() ? 0 : standing_.back().block)};
-  if (plan_.scenario.chain.time)
-    block.time.emplace(std::chrono::floor<std::chrono::seconds>(unix_time_at_start + now));
-  standing_.push_back({blocks()});
-  greatest_height_ = std::max(greatest_height_, standing_.size());
+  update_roster(now);
+  if (dice_.chance(chain.reorg_chance)) reorganise(now);
+  MadeBlock block{
+      .height = standing_.size() + 1,
+      .hash = hash_of(blocks()),
+      .time = std::chrono::sys_seconds(std::chrono::floor<std::chrono::seconds>(unix_time_at_start + now)),
+      .makers = roster_.roster()};
+  standing_.push_back({blocks(), block.time});
+  // Block 1 stays, and so does any block that once had `reorg_depth` others on top of it.
+  const std::size_t depth = chain.reorg_chance > 0 ? chain.reorg_depth : 0;
+  block.final_height = final_height_ = std::max(final_height_, std::max(standing_.size(), depth + 1) - depth);
 
   for (auto next = transfers_.begin(); next != transfers_.end() && next->first <= blocks();
        next = transfers_.erase(next))
     carry_out(next->second);
+  const Duration watched = watched_since(now);
   for (const auto& [payer, holder] : holders_) {
-    while (const auto tx = payer.honest() ? next_in_turn(holder, now) : next_of_cheat(payer, holder, now))
+    while (const auto tx =
+               payer.honest() ? next_in_turn(holder, now, watched) : next_of_cheat(payer, holder, now))
       confirm(*tx, block);
+    if (draft_ && cheats_shops(payer)) note_turned_down(holder, draft_->asked_at);
   }
-  if (dice_.chance(plan_.scenario.chain.unrelayed) && blocks() > 1) {
-    block.confirmed.push_back(unrelayed_id(blocks()));
-    settlements_.unrelayed[blocks()] = 0;
-  }
+  draft_.reset();
+  if (dice_.chance(chain.unrelayed) && blocks() > 1) add_unrelayed(block);
   for (const auto& [payer, before] : standing_.back().holders)
     block.accounts.push_back({holders_.at(payer).key, holders_.at(payer).account});
   return block;
 }
 
-// Block 1 stays, and so does any block that once had `reorg_depth` others on top of it.
+void StandInChain::update_roster(Duration now) {
+  for (std::size_t seat = 0; seat < maker_keys_.size(); ++seat) {
+    const std::optional<MakerKey>& key = maker_keys_[seat];
+    if (key && timetable_.in_touch_since(plan_.makers[seat], now) != kForever)
+      roster_.heard_from(seat, *key, now);
+  }
+  const std::optional<Roster> before = roster_.roster();
+  roster_.update(now, standing_.size(), final_height_, [&](const RawTx& payment) {
+    const Undo& last_final = standing_.at(final_height_ - 1);
+    const BlockNumber in = settlements_.settled_in[handed_over_.at(payment.id())];
+    return (in != 0 && in <= last_final.block) || expiry_time(payment) <= last_final.time;
+  });
+  if (before && roster_.roster() != before) settlements_.roster_changes.push_back(now);
+}
+
 void StandInChain::reorganise(Duration now) {
-  const std::size_t depth = plan_.scenario.chain.reorg_depth;
-  const std::size_t final_height = std::max(greatest_height_, depth + 1) - depth;
-  if (standing_.size() <= final_height) return;
+  if (standing_.size() <= final_height_) return;
   settlements_.reorganisations.push_back(now);
-  for (auto left = 1 + dice_.below(standing_.size() - final_height); left > 0; --left) drop_block(now);
+  draft_.reset();
+  for (auto left = 1 + dice_.below(standing_.size() - final_height_); left > 0; --left) drop_block(now);
 }
 
 void StandInChain::drop_block(Duration now) {
@@ -158,22 +223,33 @@ void StandInChain::carry_out(const Transfer& transfer) {
 bool StandInChain::ripe(TxIndex tx, Duration now) const {
   const Scenario::Chain& chain = plan_.scenario.chain;
   const double wait = std::max(chain.confirms_after, spend_of(plan_, tx).races ? chain.races_last : 0);
-  return now - seen_.at(tx).at >= from_seconds(wait);
+  const Seen& seen = seen_.at(tx);
+  if (!plan_.makers.empty() && is_last_call(seen.body, seen.newest_block, standing_.back().time)) return true;
+  return !timetable_.is_filler(blocks()) && now - seen.at >= from_seconds(wait);
 }
 
-bool StandInChain::given_up_on(TxIndex tx, Duration now) const {
-  if (followed_ == kNoNode) return false;
-  const Submission& submission = plan_.submissions[tx];
-  return std::max({submission.at, timetable_.in_touch_since(submission.node, now),
-                   timetable_.in_touch_since(followed_, now)}) <= now - kPatience;
+// One node may lack a payment because it is slow, so the chain passes over only what two have lacked.
+Duration StandInChain::watched_since(Duration now) const {
+  const std::vector<Followed> nodes = followed(now);
+  return nodes.empty() ? kForever : nodes[std::min<std::size_t>(1, nodes.size() - 1)].since;
 }
 
-std::optional<TxIndex> StandInChain::next_in_turn(const Holder& holder, Duration now) const {
+std::optional<TxIndex> StandInChain::next_in_turn(const Holder& holder, Duration now,
+                                                  Duration watched_since) const {
   if (holder.waiting.empty() || !ripe(holder.waiting.begin()->second, now)) return std::nullopt;
   for (std::size_t index = holder.settled; holder.spends[index] != *holder.waiting.begin(); ++index) {
-    if (!given_up_on(holder.spends[index].second, now)) return std::nullopt;
+    const Submission& missing = plan_.submissions[holder.spends[index].second];
+    if (std::max({missing.at, timetable_.in_touch_since(missing.node, now), watched_since}) > now - kPatience)
+      return std::nullopt;
   }
   return holder.waiting.begin()->second;
+}
+
+bool StandInChain::may_take(const Holder& holder, TxIndex tx) const {
+  const Spend spend = spend_of(plan_, tx);
+  if (!plan_.makers.empty() && cheats_shops(spend.payer) && !(draft_ && draft_->payments.contains(tx)))
+    return false;
+  return standing_.back().time < expiry_time(seen_.at(tx).body) && spend.cost() <= holder.account.balance;
 }
 
 std::optional<TxIndex> StandInChain::next_of_cheat(Payer payer, const Holder& holder, Duration now) const {
@@ -181,19 +257,35 @@ std::optional<TxIndex> StandInChain::next_of_cheat(Payer payer, const Holder& ho
   for (const auto& [nonce, tx] : holder.waiting) {
     if (first && nonce > first->first) break;
     if (payer.kind == Payer::Kind::kOverspender && nonce > holder.account.next_nonce) break;
-    const Spend spend = spend_of(plan_, tx);
-    const bool expired = now > plan_.submission(tx).at + std::chrono::minutes(spend.lives);
-    if (!ripe(tx, now) || expired || spend.cost() > holder.account.balance) continue;
+    if (!ripe(tx, now) || !may_take(holder, tx)) continue;
     if (!first || seen_.at(tx).at < seen_.at(first->second).at) first = {nonce, tx};
   }
   return first ? std::optional(first->second) : std::nullopt;
 }
 
-void StandInChain::confirm(TxIndex tx, Block& block) {
+void StandInChain::note_turned_down(const Holder& holder, Duration asked_at) {
+  Holder rest{.account = holder.account};
+  for (const auto& [nonce, tx] : holder.waiting) {
+    if (nonce != rest.account.next_nonce || !may_take(rest, tx)) {
+      settlements_.turned_down[tx] = asked_at;
+      continue;
+    }
+    settlements_.turned_down.erase(tx);
+    rest.account = {rest.account.balance - spend_of(plan_, tx).cost(), nonce + 1};
+  }
+}
+
+void StandInChain::confirm(TxIndex tx, MadeBlock& block) {
   const Spend spend = spend_of(plan_, tx);
-  block.confirmed.push_back(seen_.at(tx).id);
+  block.transactions.push_back(seen_.at(tx).body);
   settlements_.confirmed[tx] = true;
   spend_nonces(change(spend.payer), spend.nonce + 1);
+}
+
+void StandInChain::add_unrelayed(MadeBlock& block) {
+  const RawTx& payment = block.transactions.emplace_back(bodies_(plan_.unrelayed(blocks())));
+  block.accounts.push_back({payment.header().sender, Account{0, 1}});
+  settlements_.unrelayed[blocks()] = 0;
 }
 
 void StandInChain::spend_nonces(Holder& holder, std::uint64_t next_nonce) {
@@ -203,6 +295,7 @@ void StandInChain::spend_nonces(Holder& holder, std::uint64_t next_nonce) {
     const TxIndex tx = holder.spends[holder.settled].second;
     const Spend spend = spend_of(plan_, tx);
     settlements_.settled_in[tx] = blocks();
+    settlements_.turned_down.erase(tx);
     holder.waiting.erase(holder.spends[holder.settled]);
     // Fresh funds that were never spent are taken back, or they would cover the next payment early.
     if (settlements_.confirmed[tx] || spend.payer.kind == Payer::Kind::kHandToMouth)

@@ -1,4 +1,4 @@
-// A stand-in for the chain, with no consensus: it funds the plan's payers, follows one node's pool stream,
+// A stand-in for the chain, with no consensus: it funds the plan's payers, follows a few nodes' pool streams,
 // and makes blocks of what it saw there. It is pure, and the simulator and the testnet both run it.
 //
 // A block spends every nonce below a payer's `next_nonce`, and a wallet that skips a turn leaves a gap. So
@@ -8,43 +8,62 @@
 // spammer's lower nonces are replaced. An overspender's are confirmed in order, for as long as its money
 // lasts.
 //
-// A reorganisation is one block that takes the place of the last few. Half of the payments that those
-// confirmed, drawn at random, count as seen only `reorg_wait` later. They are confirmed later, and a rival
-// gets ahead of them. Money that the dropped blocks paid in is paid in again at once, so that no honest payer
-// overspends.
+// With makers, a block takes a double spender's or an overspender's payment only from its maker's draft. So
+// it is the makers' nodes that keep a pledge, and the chain never learns what shops were told.
+//
+// A reorganisation is one block that takes the place of the last few, and has no draft. Half of the payments
+// that those confirmed, drawn at random, count as seen only `reorg_wait` later. They are confirmed later, and
+// a rival gets ahead of them. Money that the dropped blocks paid in is paid in again at once, so that no
+// honest payer overspends.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "chain/larkspur_chain.hpp"
+#include "lab/blocks/roster_keeper.hpp"
 #include "lab/blocks/settlements.hpp"
 #include "lab/scenario/plan/dice.hpp"
 #include "lab/scenario/plan/payers.hpp"
-#include "larkspur/ledger.hpp"
 
 namespace larkspur::lab {
 
-// The id of the payment that this block confirms though no node was sent it, and back; 0 for any other id.
-TxId unrelayed_id(BlockNumber block);
-BlockNumber block_of_unrelayed(const TxId& id);
+// Whether its payer may have signed rivals to pay a shop with.
+inline bool cheats_shops(Payer payer) {
+  return payer.kind == Payer::Kind::kDoubleSpender || payer.kind == Payer::Kind::kOverspender;
+}
 
 class StandInChain {
  public:
-  // How long a payment is waited for while its sender and the followed node are both in touch with the chain.
+  // How long a payment is waited for while its sender and two followed nodes are in touch with the chain.
   static constexpr Duration kPatience = std::chrono::seconds(35);
+  static constexpr std::size_t kFollowed = 3;
 
-  explicit StandInChain(const Plan& plan);
+  struct Followed {
+    Duration since{};  // it has been in touch
+    NodeIndex node = 0;
+    auto operator<=>(const Followed&) const = default;
+  };
+  // Gives the body of one of the plan's transactions, or of an unrelayed one.
+  using Bodies = std::function<RawTx(TxIndex)>;
 
-  // The honest public node whose stream it reads now, or kNoNode. It keeps to one until a fault strikes that,
-  // and then takes the one that has been in touch the longest.
-  NodeIndex follow(Duration now) { return followed_ = successor(followed_, now); }
-  NodeIndex successor(NodeIndex followed, Duration now) const;
-  // The stream showed this. Repeats and what the plan doesn't know are ignored.
-  void saw(TxIndex tx, const TxId& id, Duration now);
+  StandInChain(const Plan& plan, Bodies bodies);
+
+  // The honest public nodes whose streams it reads now, the longest in touch first: three, and every maker.
+  std::vector<Followed> followed(Duration now) const;
+  // A stream showed this. Repeats and what the plan doesn't know are ignored.
+  void saw(TxIndex tx, Duration now);
+  bool has_seen(TxIndex tx) const { return seen_.contains(tx); }
+
+  // A maker's node has started with this key.
+  void maker_has_key(NodeIndex node, const MakerKey& key, Duration now);
+  bool knows_all_makers() const { return roster_.has_heard_from_all(); }
+  // The maker of the next block, if that needs a draft. Otherwise kNoNode.
+  NodeIndex drafter(Duration now) const;
+  // That node has answered, with the newest block as the parent. Only cheats' payments matter.
+  void drafted(NodeIndex maker, std::span<const TxIndex> draft, bool complete, Duration asked_at);
 
   Duration next_block_at() const { return timetable_.made_at(blocks() + 1); }
-  Block make_block(Duration now, Duration unix_time_at_start = {});
+  MadeBlock make_block(Duration now, Duration unix_time_at_start = {});
 
   // How many it has made, dropped ones included.
   BlockNumber blocks() const { return static_cast<BlockNumber>(settlements_.made.size()); }
@@ -54,7 +73,8 @@ class StandInChain {
  private:
   struct Seen {
     Duration at{};
-    TxId id;
+    std::chrono::sys_seconds newest_block{};  // when it was first seen
+    RawTx body;
   };
   using Place = std::pair<std::uint64_t, TxIndex>;  // a transaction, after its nonce
   struct Holder {
@@ -73,23 +93,33 @@ class StandInChain {
   // What it takes to drop a block.
   struct Undo {
     BlockNumber block = 0;
-    std::map<Payer, std::pair<Account, std::size_t>> holders;  // each one's `account` and `settled` before
-    std::vector<Transfer> transfers;
+    std::chrono::sys_seconds time{};
+    std::map<Payer, std::pair<Account, std::size_t>> holders{};  // each one's `account` and `settled` before
+    std::vector<Transfer> transfers{};
+  };
+  struct Draft {
+    Duration asked_at{};
+    std::set<TxIndex> payments{};
   };
 
   void enrol(TxIndex tx);
   void reorganise(Duration now);
   void drop_block(Duration now);
+  void update_roster(Duration now);
   Holder& change(Payer payer);
   void carry_out(const Transfer& transfer);
   bool ripe(TxIndex tx, Duration now) const;
-  bool given_up_on(TxIndex tx, Duration now) const;
-  std::optional<TxIndex> next_in_turn(const Holder& holder, Duration now) const;
+  Duration watched_since(Duration now) const;
+  std::optional<TxIndex> next_in_turn(const Holder& holder, Duration now, Duration watched_since) const;
+  bool may_take(const Holder& holder, TxIndex tx) const;
   std::optional<TxIndex> next_of_cheat(Payer payer, const Holder& holder, Duration now) const;
-  void confirm(TxIndex tx, Block& block);
+  void note_turned_down(const Holder& holder, Duration asked_at);
+  void confirm(TxIndex tx, MadeBlock& block);
+  void add_unrelayed(MadeBlock& block);
   void spend_nonces(Holder& holder, std::uint64_t next_nonce);
 
   const Plan& plan_;
+  Bodies bodies_;
   Timetable timetable_;
   Dice dice_;  // for the shape of the chain, which does not depend on what its blocks hold
   Dice delay_dice_;
@@ -97,8 +127,11 @@ class StandInChain {
   std::map<TxIndex, Seen> seen_;
   std::multimap<BlockNumber, Transfer> transfers_;  // still to come
   std::vector<Undo> standing_;                      // the chain as it stands, by height less 1
-  std::size_t greatest_height_ = 0;
-  NodeIndex followed_ = kNoNode;
+  std::size_t final_height_ = 0;
+  RosterKeeper roster_;
+  std::vector<std::optional<MakerKey>> maker_keys_;  // by seat
+  std::map<TxId, TxIndex> handed_over_;
+  std::optional<Draft> draft_;  // for the next block
   Settlements settlements_;
 };
 

@@ -1,5 +1,9 @@
 #include "lab/blocks/timetable.hpp"
 
+#include <cmath>
+
+#include "lab/blocks/made_block.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -18,7 +22,9 @@ double scatter(std::uint64_t seed, NodeIndex node, BlockNumber block) {
 
 Timetable::Timetable(const Plan& plan)
     : plan_(plan),
-      interval_(from_seconds(plan.scenario.chain.interval)),
+      blocks_in_interval_(static_cast<BlockNumber>(
+          std::ceil(plan.scenario.chain.interval / to_seconds(kLongestBetweenBlocks)))),
+      interval_(from_seconds(plan.scenario.chain.interval / blocks_in_interval_)),
       spread_(from_seconds(plan.scenario.chain.spread)) {}
 
 BlockNumber Timetable::made_by(Duration at) const {
@@ -26,6 +32,7 @@ BlockNumber Timetable::made_by(Duration at) const {
 }
 
 Duration Timetable::told_at(NodeIndex node, BlockNumber block) const {
+  if (plan_.is_maker(node)) return made_at(block);
   return made_at(block) + from_seconds(to_seconds(spread_) * scatter(plan_.scenario.seed, node, block));
 }
 

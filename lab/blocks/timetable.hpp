@@ -4,7 +4,7 @@
 // Block 1 funds the wallets, and every node has it before time 0. In a partition the chain stays with the
 // rest, so the drawn nodes can still get the blocks that were made before it began, and no later ones. Two
 // nodes on one side are therefore never further apart than the scenario's `spread`, unless the chain's
-// software beside one of them is still starting.
+// software beside one of them is still starting. Makers are the chain, so they are told at once.
 #pragma once
 
 #include "lab/scenario/plan/plan.hpp"
@@ -17,6 +17,9 @@ class Timetable {
   explicit Timetable(const Plan& plan);
 
   Duration made_at(BlockNumber block) const { return block == 1 ? kLongAgo : (block - 1) * interval_; }
+  BlockNumber made_by(Duration at) const;
+  // A long `interval` is filled with blocks that confirm nothing, since no gap may be over 90 s.
+  bool is_filler(BlockNumber block) const { return (block - 1) % blocks_in_interval_ != 0; }
   // Unless it is stopped, cut off or still without an earlier block.
   Duration told_at(NodeIndex node, BlockNumber block) const;
   // While the chain's software beside a node is still starting after this fault, and posts nothing.
@@ -35,9 +38,8 @@ class Timetable {
  private:
   static constexpr Duration kLongAgo = -std::chrono::hours(24);
 
-  BlockNumber made_by(Duration at) const;
-
   const Plan& plan_;
+  BlockNumber blocks_in_interval_;
   Duration interval_;
   Duration spread_;
 };

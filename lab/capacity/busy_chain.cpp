@@ -6,8 +6,7 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::uint64_t kFunds = 1'000'000'000'000'000;
-// Both keep a block's JSON under 100 MB.
-constexpr std::size_t kFundedInBlock = 250'000;
+// This keeps a step under 256 MiB.
 constexpr std::size_t kConfirmedInBlock = 250'000;
 // Or blocks would overtake a healthy relay, and its times would be theirs.
 constexpr double kConfirmsAfterSeconds = 2;
@@ -21,28 +20,30 @@ BlockHash hash_at(std::uint64_t height) {
 BusyChain::BusyChain(Workload& workload)
     : workload_(workload),
       accounts_(workload.accounts().size(), {.balance = kFunds}),
-      turn_(accounts_.size()) {}
-
-Block BusyChain::next_block() {
-  Block block{.height = ++height_, .hash = hash_at(height_)};
-  if (height_ > 1) block.parent = hash_at(height_ - 1);
-  block.time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
-  return block;
+      turn_(accounts_.size()) {
+  start_block();
 }
 
-std::optional<Block> BusyChain::fund_more() {
-  if (funded_ == accounts_.size()) return std::nullopt;
-  Block block = next_block();
-  for (; funded_ < accounts_.size() && block.accounts.size() < kFundedInBlock; ++funded_)
-    block.accounts.push_back({workload_.accounts()[funded_], accounts_[funded_]});
-  return block;
+void BusyChain::start_block() {
+  const std::uint64_t next = height() + 1;
+  block_ = {.height = next,
+            .hash = hash_at(next),
+            .time = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()),
+            .final_height = next};
 }
 
-Block BusyChain::make_block() {
-  Block block = next_block();
+std::vector<AccountUpdate> BusyChain::all_accounts() const {
+  std::vector<AccountUpdate> all(accounts_.size());
+  for (std::size_t account = 0; account < all.size(); ++account)
+    all[account] = {workload_.accounts()[account], accounts_[account]};
+  return all;
+}
+
+void BusyChain::make_block() {
+  start_block();
   std::vector<std::uint32_t> changed;
   const Workload::Index due = workload_.due_by(wall_seconds() - kConfirmsAfterSeconds);
-  for (auto index = first_open_; index < due && block.confirmed.size() < kConfirmedInBlock; ++index) {
+  for (auto index = first_open_; index < due && block_.transactions.size() < kConfirmedInBlock; ++index) {
     Workload::Entry& entry = workload_[index];
     std::uint32_t& turn = turn_[entry.payer];
     if (entry.nonce == turn && entry.stage == Workload::Stage::kRefused) ++turn;
@@ -52,9 +53,9 @@ Block BusyChain::make_block() {
       accounts_[entry.payer].next_nonce = ++turn;
       accounts_[entry.payee].balance += amount;
       changed.insert(changed.end(), {entry.payer, entry.payee});
-      block.confirmed.push_back(entry.id);
+      block_.transactions.emplace_back(Header{.id = entry.id}, workload_.bytes(index));
       entry.confirmed = true;
-      entry.confirmed_in = static_cast<std::uint32_t>(height_);
+      entry.confirmed_in = static_cast<std::uint32_t>(height());
       in_last_block_.push_back(index);
     }
     if (index == first_open_ && entry.nonce < turn) ++first_open_;
@@ -62,8 +63,7 @@ Block BusyChain::make_block() {
   std::ranges::sort(changed);
   changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
   for (const std::uint32_t account : changed)
-    block.accounts.push_back({workload_.accounts()[account], accounts_[account]});
-  return block;
+    block_.accounts.push_back({workload_.accounts()[account], accounts_[account]});
 }
 
 void BusyChain::block_taken() {

@@ -4,31 +4,34 @@
 // It steps over the nonce of a payment that was refused, so that one refusal does not stall a busy payer.
 #pragma once
 
+#include "lab/blocks/made_block.hpp"
 #include "lab/capacity/workload.hpp"
-#include "larkspur/ledger.hpp"
 
 namespace larkspur::lab {
 
-class BusyChain {
+// It keeps only its newest block, and every block is final.
+class BusyChain final : public ChainView {
  public:
+  // With an empty first block.
   explicit BusyChain(Workload& workload);
 
-  // Call until it gives nothing, before any other block is made.
-  std::optional<Block> fund_more();
-  Block make_block();
+  void make_block();
   // Every node has taken the last one.
   void block_taken();
 
+  std::uint64_t height() const override { return block_.height; }
+  const MadeBlock* block_at(std::uint64_t at) const override { return at == height() ? &block_ : nullptr; }
+  std::vector<AccountUpdate> all_accounts() const override;
+
  private:
-  Block next_block();
+  void start_block();
 
   Workload& workload_;
   std::vector<Account> accounts_;
   std::vector<std::uint32_t> turn_;  // by account: the nonce that is to be confirmed or stepped over next
   std::vector<Workload::Index> in_last_block_;
-  std::size_t funded_ = 0;
   Workload::Index first_open_ = 0;
-  std::uint64_t height_ = 0;
+  MadeBlock block_;
 };
 
 }  // namespace larkspur::lab

@@ -2,12 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <boost/json/serialize.hpp>
 #include <future>
 
 #include "lab/capacity/busy_chain.hpp"
 #include "lab/capacity/wallet_load.hpp"
-#include "lab/testnet/chain/block_feed.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -27,7 +25,7 @@ class CapacityRun {
 
   CapacityResult run() {
     start_nodes();
-    while (const auto block = chain_.fund_more()) post_to_all(*block);
+    feed_all();
     block_seconds_.clear();
     for (const Member& member : members_) {
       const double give_up_at = wall_seconds() + kReadyWithinSeconds;
@@ -83,13 +81,12 @@ class CapacityRun {
     }
   }
 
-  void post_to_all(const Block& block) {
+  void feed_all() {
     const double made_at = wall_seconds();
-    const std::string json = serialize(block_to_json(block));
     std::vector<std::future<double>> posts;
     for (Member& member : members_) {
       posts.push_back(in_background([&] {
-        while (!member.node.post_block(json)) std::this_thread::sleep_for(kPollEvery);
+        while (!member.node.feed(chain_)) std::this_thread::sleep_for(kPollEvery);
         member.audit.block_taken(made_at);
         return wall_seconds() - made_at;
       }));
@@ -101,7 +98,8 @@ class CapacityRun {
   void make_blocks(const std::stop_token& stop) {
     for (double due = workload_.start(); !stop.stop_requested();) {
       sleep_until_wall(due = std::max(due + options_.block_seconds, wall_seconds()));
-      post_to_all(chain_.make_block());
+      chain_.make_block();
+      feed_all();
       chain_.block_taken();
     }
   }
@@ -163,7 +161,8 @@ class CapacityRun {
   }
 
   void check() {
-    post_to_all(chain_.make_block());
+    chain_.make_block();
+    feed_all();
     for (Member& member : members_) member.audit.check_states();
     if (options_.restart) {
       const double killed_at = wall_seconds();

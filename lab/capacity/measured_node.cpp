@@ -99,13 +99,18 @@ boost::json::value MeasuredNode::get(const std::string& target) const {
   return boost::json::parse(reply.body, boost::json::make_shared_resource<boost::json::monotonic_resource>());
 }
 
-bool MeasuredNode::post_block(const std::string& json) const {
-  const std::string token = read_line(folder_ / kChainTokenFile).value_or("");
-  const auto reply = ask([&](ApiClient& client, auto handler) {
-    client.post_json(api_port_, "/v1/chain/blocks", token, json, std::move(handler));
+bool MeasuredNode::feed(const ChainView& chain) const {
+  asio::io_context loop(1);
+  ApiClient client(loop);
+  ChainFeeder feeder(client);
+  std::optional<ChainFeeder::Failure> failure;
+  feeder.feed({api_port_, folder_}, chain, true, [&](const auto& taken) {
+    if (!taken) failure = taken.error();
   });
-  if (reply.status != 204 && reply.status != 503) fail("refused a block with " + reply.body);
-  return reply.status == 204;
+  loop.run();
+  if (failure && !failure->is_passing) fail(failure->why);
+  if (failure) get("/v1/status");  // which throws if it has died
+  return !failure;
 }
 
 void MeasuredNode::fail(const std::string& what) const {

@@ -5,7 +5,7 @@
 
 #include <boost/json/value.hpp>
 
-#include "lab/testnet/clients/api_client.hpp"
+#include "lab/testnet/chain/chain_feeder.hpp"
 #include "lab/testnet/machine/child_process.hpp"
 
 namespace larkspur::lab {
@@ -26,8 +26,8 @@ class MeasuredNode {
 
   // These wait for the answer, and any thread may call them.
   boost::json::value get(const std::string& target) const;
-  // False if the node asks for it to be posted again.
-  bool post_block(const std::string& json) const;
+  // Brings it to the chain's newest block. False if the node asks to be told again later.
+  bool feed(const ChainView& chain) const;
 
  private:
   void start();

@@ -42,7 +42,8 @@ void serialize(auto& archive, Conditions& it) {
 }
 void serialize(auto& archive, Settling& it) { archive(it.in, it.dropped_by, it.confirmed); }
 void serialize(auto& archive, Settlements& it) {
-  archive(it.made, it.settled_in, it.confirmed, it.undone, it.reorganisations, it.unrelayed);
+  archive(it.made, it.settled_in, it.confirmed, it.undone, it.reorganisations, it.unrelayed, it.turned_down,
+          it.roster_changes);
 }
 void serialize(auto& archive, Hearing& it) { archive(it.node, it.disk, it.block, it.span); }
 void serialize(auto& archive, OutboundLink& it) { archive(it.peer, it.span); }

@@ -51,8 +51,8 @@ LiveNetwork::LiveNetwork(const Scenario& scenario, const LocalNetwork::Options& 
       scorekeeper_(with_stem_.logbook),
       wallet_key_(make_wallet(with_stem_.nodes.folder() / kWallet)),
       chain_(loop, first_balances()) {
-  chain_.on_block = [this](const Block& block) {
-    for (const TxId& id : block.confirmed) with_stem_.logbook.confirmed(id, block.height);
+  chain_.on_block = [this](const MadeBlock& block) {
+    for (const RawTx& payment : block.transactions) with_stem_.logbook.confirmed(payment.id(), block.height);
   };
 }
 
@@ -94,8 +94,7 @@ void LiveNetwork::step_chain() {
   std::vector<LiveChain::Node> nodes;
   for (const HonestNode* node : with_stem_.nodes.honest()) {
     const bool in_touch = fault_panel().side(node->index()) == 0;
-    nodes.push_back({.api_port = in_touch ? fault_panel().api_port(node->index()) : std::uint16_t{0},
-                     .folder = node->folder()});
+    nodes.push_back({{in_touch ? fault_panel().api_port(node->index()) : std::uint16_t{0}, node->folder()}});
   }
   chain_.step(nodes);
 }

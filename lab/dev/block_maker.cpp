@@ -5,59 +5,66 @@
 namespace larkspur::lab {
 namespace {
 
-BlockHash hash_of(const Block& block) {
-  Bytes contents(block.parent->begin(), block.parent->end());
-  for (const TxId& id : block.confirmed) contents.insert(contents.end(), id.bytes.begin(), id.bytes.end());
+BlockHash hash_of(const MadeBlock& block, const BlockHash& parent) {
+  Bytes contents(parent.begin(), parent.end());
+  for (const RawTx& payment : block.transactions)
+    std::ranges::copy(payment.id().bytes, std::back_inserter(contents));
   return TxId::of(contents).bytes;
 }
 
 }  // namespace
 
-BlockMaker::BlockMaker(const Balances& balances, Duration confirm_after) : confirm_after_(confirm_after) {
+BlockMaker::BlockMaker(const Balances& balances, Duration confirm_after, std::size_t kept)
+    : confirm_after_(confirm_after), kept_(kept) {
   for (const auto& [key, balance] : balances) accounts_[key].balance = balance;
 }
 
-std::vector<TxId> BlockMaker::propose(std::vector<TxId> ids, Time now) {
-  proposal_ = std::move(ids);
-  std::vector<TxId> lacking;
-  auto before = std::exchange(waiting_, {});
-  for (const TxId& id : proposal_) {
-    waiting_.insert(before.extract(id));
-    if (!waiting_.try_emplace(id, Waiting{.since = now}).first->second.payment) lacking.push_back(id);
-  }
-  return lacking;
-}
-
-void BlockMaker::show(const RawTx& payment) {
-  if (const auto found = waiting_.find(payment.id()); found != waiting_.end())
-    found->second.payment = payment;
-}
-
-Block BlockMaker::make_block(Now now) {
-  Block block{.height = ++height_, .parent = tip_};
-  block.time.emplace(std::chrono::minutes(now.minute) + std::chrono::seconds(now.second));
+const MadeBlock& BlockMaker::make_block(Now now, std::span<const RawTx> proposal,
+                                        std::optional<Roster> makers) {
+  MadeBlock block{.height = height() + 1,
+                  .time = block_time(now),
+                  .final_height = height() + 1,
+                  .makers = std::move(makers)};
+  const auto parent_time = blocks_.empty() ? std::chrono::sys_seconds{} : blocks_.back().time;
   std::set<PublicKey> changed;
-  for (const TxId& id : proposal_) {
-    const auto& [payment, since] = waiting_.at(id);
-    if (!payment || now.time < since + confirm_after_) continue;
-    const Header& header = payment->header();
-    Account& payer = accounts_[header.sender];
-    const std::uint64_t cost = amount_of(*payment) + fee_of(*payment);
+  for (const RawTx& payment : proposal) {
+    const Waiting& waiting = waiting_.try_emplace(payment.id(), payment, now.time, parent_time).first->second;
+    const bool may_be_pledged = block.makers && is_last_call(payment, waiting.newest_block, block.time);
+    if (now.time < waiting.since + confirm_after_ && !may_be_pledged) continue;
+    const Header& header = payment.header();
+    const Account payer = Account::of(account(header.sender));
+    const std::uint64_t cost = amount_of(payment) + fee_of(payment);
     if (header.conflict_key != payer.next_nonce || cost > payer.balance || header.expiry <= now.minute)
       continue;
-    payer = {payer.balance - cost, payer.next_nonce + 1};
-    accounts_[payee_of(*payment)].balance += amount_of(*payment);
-    changed.insert({header.sender, payee_of(*payment)});
-    block.confirmed.push_back(id);
+    accounts_[header.sender] = {payer.balance - cost, payer.next_nonce + 1};
+    accounts_[payee_of(payment)].balance += amount_of(payment);
+    changed.insert({header.sender, payee_of(payment)});
+    block.transactions.push_back(payment);
   }
-  block.accounts = accounts();
-  if (height_ > 1)
-    std::erase_if(block.accounts, [&](const AccountUpdate& update) { return !changed.contains(update.key); });
-  block.hash = tip_ = hash_of(block);
-  return block;
+  for (const PublicKey& key : changed) block.accounts.push_back({key, account(key)});
+  block.hash = hash_of(block, blocks_.empty() ? BlockHash{} : blocks_.back().hash);
+  blocks_.push_back(std::move(block));
+  if (blocks_.size() > kept_) blocks_.pop_front();
+  std::erase_if(waiting_, [&](const auto& each) { return is_over(each.second.payment); });
+  return blocks_.back();
 }
 
-std::vector<AccountUpdate> BlockMaker::accounts() const {
+bool BlockMaker::is_over(const RawTx& payment) const {
+  return Account::of(account(payment.header().sender)).next_nonce > payment.header().conflict_key ||
+         (!blocks_.empty() && expiry_time(payment) <= blocks_.back().time);
+}
+
+PolicyData BlockMaker::account(const PublicKey& key) const {
+  const auto found = accounts_.find(key);
+  return found == accounts_.end() ? Account{} : found->second;
+}
+
+const MadeBlock* BlockMaker::block_at(std::uint64_t height) const {
+  if (blocks_.empty() || height < blocks_.front().height || height > blocks_.back().height) return nullptr;
+  return &blocks_[height - blocks_.front().height];
+}
+
+std::vector<AccountUpdate> BlockMaker::all_accounts() const {
   std::vector<AccountUpdate> all;
   all.reserve(accounts_.size());
   for (const auto& [key, account] : accounts_) all.push_back({key, account});

@@ -289,7 +289,6 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
     scenario.faults.push_back(draw_fault(dice, load_seconds));
   scenario.discovery = draw_discovery(scenario);
   if (cheats != Cheats::kNever) draw_chain_and_cheats(scenario, load_seconds, cheats == Cheats::kAlways);
-  if (scenario.chain.exists()) scenario.chain.time = Dice(seed, "swarm chain time").chance(0.5);
   draw_searcher(scenario);
   if (cheats != Cheats::kNever) draw_send_proxy(scenario);
   if (cheats != Cheats::kNever) draw_censor(scenario);

@@ -4,23 +4,22 @@ namespace larkspur::lab {
 
 void ChainDriver::advance(Duration now, Duration until) {
   if (!stage_.chain) return;
-  read_stream(now);
+  read_streams(now);
   StandInChain& chain = *stage_.chain;
   while (chain.next_block_at() < until)
     stage_.blocks.add(
         chain.make_block(std::max(now, chain.next_block_at()), stage_.record.unix_time_at_start));
 }
 
-void ChainDriver::read_stream(Duration now) {
-  const NodeIndex node = stage_.chain->follow(now);
-  const Duration since = node == kNoNode ? kForever : stage_.timetable->in_touch_since(node, now);
-  if (std::tie(node, since) != std::tie(followed_, followed_since_)) read_ = 0;
-  std::tie(followed_, followed_since_) = std::tie(node, since);
-  if (node == kNoNode) return;
-  const SimPool& pool = hosts_[node]->pool();
-  const Position synced = pool.synced_by(now);
-  for (const TxIndex tx : pool.logged(std::exchange(read_, synced), synced))
-    stage_.chain->saw(tx, stage_.catalogue.raw(tx).id(), now);
+void ChainDriver::read_streams(Duration now) {
+  for (const auto [since, node] : stage_.chain->followed(now)) {
+    Stream& stream = streams_[node];
+    if (stream.since != since) stream = {since};
+    const SimPool& pool = hosts_[node]->pool();
+    const Position synced = pool.synced_by(now);
+    for (const TxIndex tx : pool.logged(std::exchange(stream.read, synced), synced))
+      stage_.chain->saw(tx, now);
+  }
 }
 
 void ChainDriver::finish() {

@@ -10,18 +10,21 @@ class ChainDriver {
  public:
   ChainDriver(Stage& stage, std::span<const std::unique_ptr<Host>> hosts) : stage_(stage), hosts_(hosts) {}
 
-  // Shows the chain the followed stream as it is `now`, and makes the blocks that are due before `until`.
+  // Shows the chain the followed streams as they are `now`, and makes the blocks that are due before `until`.
   void advance(Duration now, Duration until);
   void finish();
 
  private:
-  void read_stream(Duration now);
+  struct Stream {
+    Duration since{};  // its node has been in touch. A fault may have come and gone within one window
+    Position read = 0;
+  };
+
+  void read_streams(Duration now);
 
   Stage& stage_;
   std::span<const std::unique_ptr<Host>> hosts_;
-  NodeIndex followed_ = kNoNode;
-  Duration followed_since_{};  // a fault may have come and gone within one window
-  Position read_ = 0;
+  std::map<NodeIndex, Stream> streams_;
 };
 
 }  // namespace larkspur::lab

@@ -32,11 +32,10 @@ Plan three_payments(std::vector<Fault> faults = {}) {
 struct ChainRun {
   explicit ChainRun(Plan given) : plan(std::move(given)) {}
 
-  void show(TxIndex tx, double at) { chain.saw(tx, sign_planned(plan, tx, 0).id(), from_seconds(at)); }
+  void show(TxIndex tx, double at) { chain.saw(tx, from_seconds(at)); }
   // Makes the blocks up to then, and gives all that has been confirmed.
   std::vector<TxIndex> confirmed_by(double seconds) {
     while (chain.next_block_at() <= from_seconds(seconds)) {
-      chain.follow(chain.next_block_at());
       history.add(chain.make_block(chain.next_block_at()));
     }
     std::vector<TxIndex> confirmed;
@@ -50,7 +49,7 @@ struct ChainRun {
   }
 
   Plan plan;
-  StandInChain chain{plan};
+  StandInChain chain{plan, [this](TxIndex tx) { return sign_planned(plan, tx, 0); }};
   BlockHistory history;
 };
 
@@ -59,7 +58,7 @@ TEST(StandInChain, ItConfirmsAPaymentOnlyOnceItHasSeenItForLongEnough) {
   run.show(0, 1.5);
   EXPECT_THAT(run.confirmed_by(3), IsEmpty());
   EXPECT_THAT(run.confirmed_by(4), ElementsAre(0));
-  EXPECT_THAT(run.history[5].block.confirmed, ElementsAre(sign_planned(run.plan, 0, 0).id()));
+  EXPECT_THAT(run.history[5].settled.confirmed, ElementsAre(sign_planned(run.plan, 0, 0).id()));
   EXPECT_EQ(run.account_of(0, 4).balance - run.account_of(0, 5).balance, Spend::kAmount + 300);
   EXPECT_EQ(run.account_of(0, 5).next_nonce, 1);
 }
@@ -88,15 +87,41 @@ TEST(StandInChain, ItsPatienceStartsAgainWhenTheSenderReturns) {
   EXPECT_THAT(run.confirmed_by(135), ElementsAre(1));
 }
 
-TEST(StandInChain, WhenItsNodeFailsItFollowsTheOneThatHasBeenUpLongest) {
-  const Plan plan = three_payments({{FaultKind::kPause, {1s, 2s}, {1}},
-                                    {FaultKind::kPartition, {5s, 9s}, {0}},
-                                    {FaultKind::kCrash, {20s, 30s}, {0, 1, 2}}});
-  StandInChain chain(plan);
-  EXPECT_EQ(chain.follow(4s), 0);
-  EXPECT_EQ(chain.follow(5s), 2);
-  EXPECT_EQ(chain.follow(10s), 2);
-  EXPECT_EQ(chain.follow(20s), kNoNode);
+TEST(StandInChain, ItFollowsTheThreePublicNodesThatHaveBeenInTouchLongest) {
+  ChainRun run(plan_with({"network.public=5"}));
+  run.plan.faults = FaultSchedule({{FaultKind::kPause, {1s, 2s}, {1}},
+                                   {FaultKind::kPartition, {5s, 9s}, {0}},
+                                   {FaultKind::kCrash, {20s, 30s}, {0, 1, 2, 3, 4}}},
+                                  run.plan.nodes.size());
+  const auto followed = [&](Duration at) {
+    std::vector<NodeIndex> nodes;
+    for (const auto [since, node] : run.chain.followed(at)) nodes.push_back(node);
+    return nodes;
+  };
+  EXPECT_THAT(followed(0s), ElementsAre(0, 1, 2));
+  EXPECT_THAT(followed(4s), ElementsAre(0, 2, 3));
+  EXPECT_THAT(followed(10s), ElementsAre(2, 3, 4));
+  EXPECT_THAT(followed(20s), IsEmpty());
+}
+
+TEST(StandInChain, ItPassesOverAPaymentOnlyOnceTwoPoolsHaveLackedIt) {
+  ChainRun run(three_payments());
+  run.plan.faults = FaultSchedule({{FaultKind::kCrash, {20s, 30s}, {1, 2}}}, run.plan.nodes.size());
+  run.confirmed_by(31);
+  run.show(1, 31);
+  EXPECT_THAT(run.confirmed_by(64), IsEmpty());
+  EXPECT_THAT(run.confirmed_by(65), ElementsAre(1));
+}
+
+TEST(StandInChain, ALongIntervalIsFilledWithEmptyBlocks) {
+  Plan plan = three_payments();
+  plan.scenario.chain.interval = 200;
+  ChainRun run(std::move(plan));
+  run.confirmed_by(0);
+  run.show(0, 1);
+  EXPECT_THAT(run.confirmed_by(199), IsEmpty());
+  EXPECT_EQ(run.chain.blocks(), 3);
+  EXPECT_THAT(run.confirmed_by(200.1), ElementsAre(0));
 }
 
 TEST(StandInChain, OfADoubleSpendTheHalfThatItSawFirstWins) {
@@ -172,13 +197,14 @@ TEST(StandInChain, ThroughReorganisationsItsBlocksAgreeWithItsRecordAndNobodyOve
   for (const auto& [number, sum] : paid) EXPECT_LE(sum, run.plan.overspenders[number].balance);
 }
 
-TEST(StandInChain, EachBlockNamesItsParentWhichIsNeverDeeperThanTheScenarioSays) {
+TEST(StandInChain, AForkIsNeverDeeperThanTheScenarioSaysAndDropsNoFinalBlock) {
   ChainRun run(plan_with({"chain.reorg_chance=0.4", "chain.reorg_depth=4"}));
   run.confirmed_by(300);
   std::uint64_t greatest = 1, deepest = 0;
   for (BlockNumber number = 2; number <= run.chain.blocks(); ++number) {
-    const auto& [block, parent, rollback] = run.history[number];
-    EXPECT_EQ(block.parent, run.history[parent].block.hash);
+    const MadeBlock& block = run.history[number].block;
+    EXPECT_GT(block.height, run.history[number - 1].block.final_height);
+    EXPECT_EQ(block.final_height, std::max<std::uint64_t>({5, greatest, block.height}) - 4);
     deepest = std::max(deepest, greatest + 1 - block.height);
     greatest = std::max(greatest, block.height);
   }
@@ -236,10 +262,11 @@ TEST(BlockHistory, AViewAgreesWithANaiveLedgerBeforeAndAfterEachRollback) {
   while (steps.size() < 100) {
     if (dice.chance(0.2)) by_height.resize(1 + dice.below(by_height.size()));
     Naive next = by_height.back();
-    Block block{by_height.size()};
+    MadeBlock block{by_height.size()};
     for (std::uint8_t key = 0; key < 16; ++key) {
       if (dice.chance(0.2)) block.accounts.push_back({{key}, {next.balances[key] = dice.bits(), 0}});
-      if (dice.chance(0.1) && next.confirmed.insert(key).second) block.confirmed.push_back(TxId{{key}});
+      if (dice.chance(0.1) && next.confirmed.insert(key).second)
+        block.transactions.emplace_back(Header{.id = TxId{{key}}}, ByteView{});
     }
     history.add(block);
     steps.emplace_back(by_height.back(), next);

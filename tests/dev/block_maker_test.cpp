@@ -16,30 +16,33 @@ class BlockMakerTest : public ::testing::Test {
   TxId show(const SigningKey& payer, const SigningKey& payee, std::uint64_t amount, std::uint64_t nonce) {
     const RawTx raw =
         payer.sign({.payee = payee.public_key(), .amount = amount, .fee = 1, .nonce = nonce, .expiry = 20});
-    proposal.push_back(raw.id());
-    EXPECT_THAT(maker.propose(proposal, now.time), ElementsAre(raw.id()));
-    maker.show(raw);
+    proposal.push_back(raw);
     return raw.id();
   }
-  std::vector<TxId> confirm() { return maker.make_block(now).confirmed; }
+  std::vector<TxId> confirm(const std::optional<Roster>& makers = {}) {
+    std::vector<TxId> ids;
+    for (const RawTx& payment : maker.make_block(now, proposal, makers).transactions)
+      ids.push_back(payment.id());
+    return ids;
+  }
 
   SigningKey alice{{1}}, bob{{2}};
-  BlockMaker maker{{{alice.public_key(), 100}}};
-  std::vector<TxId> proposal;
+  BlockMaker maker{{{alice.public_key(), 100}}, 0s, 10};
+  std::vector<RawTx> proposal;
   Now now{Time{}, 0};
 };
 
-TEST_F(BlockMakerTest, ABlockMovesTheMoneyStatesWhatChangedAndFollowsItsParent) {
-  const Block first = maker.make_block(now);
-  ASSERT_EQ(first.accounts.size(), 1);
+TEST_F(BlockMakerTest, ABlockMovesTheMoneyStatesWhatChangedAndIsFinal) {
+  const MadeBlock first = maker.make_block(now, proposal);
+  ASSERT_EQ(maker.all_accounts().size(), 1);
   show(alice, bob, 30, 0);
-  const Block second = maker.make_block(now);
+  const MadeBlock second = maker.make_block(now, proposal);
   std::map<PublicKey, Account> stated;
   for (const auto& [key, account] : second.accounts) stated[key] = Account::of(account);
   EXPECT_EQ(stated, (decltype(stated){{alice.public_key(), {69, 1}}, {bob.public_key(), {30, 0}}}));
-  EXPECT_EQ(second.parent, first.hash);
+  EXPECT_EQ(second.final_height, 2);
   EXPECT_NE(second.hash, first.hash);
-  EXPECT_THAT(maker.make_block(now).accounts, IsEmpty());
+  EXPECT_THAT(maker.make_block(now, proposal).accounts, IsEmpty());
 }
 
 TEST_F(BlockMakerTest, APaymentWaitsForTheNoncesBeforeItAndForItsFunds) {
@@ -55,7 +58,6 @@ TEST_F(BlockMakerTest, OfTwoSpendsOfANonceOnlyTheFirstIsConfirmedHoweverOftenItI
   const TxId first = show(alice, bob, 10, 0);
   show(alice, alice, 10, 0);
   EXPECT_THAT(confirm(), ElementsAre(first));
-  EXPECT_THAT(maker.propose(proposal, now.time), IsEmpty());
   EXPECT_THAT(confirm(), IsEmpty());
 }
 
@@ -73,12 +75,23 @@ TEST_F(BlockMakerTest, AnExpiredPaymentIsNeverConfirmed) {
 }
 
 TEST_F(BlockMakerTest, APaymentIsHeldBackForAsLongAsWasAsked) {
-  maker = BlockMaker({{alice.public_key(), 100}}, 5s);
+  maker = BlockMaker({{alice.public_key(), 100}}, 5s, 10);
   const TxId id = show(alice, bob, 10, 0);
+  EXPECT_THAT(confirm(), IsEmpty());
   now.time += 4s;
   EXPECT_THAT(confirm(), IsEmpty());
   now.time += 1s;
   EXPECT_THAT(confirm(), ElementsAre(id));
+}
+
+TEST_F(BlockMakerTest, WithMakersAPaymentIsNotHeldBackUntilItExpires) {
+  maker = BlockMaker({{alice.public_key(), 100}}, 1h, 10);
+  const TxId id = show(alice, bob, 10, 0);
+  now.minute = 18;
+  EXPECT_THAT(confirm(Roster{}), IsEmpty());
+  now.minute = 19;
+  EXPECT_THAT(confirm(), IsEmpty());
+  EXPECT_THAT(confirm(Roster{}), ElementsAre(id));
 }
 
 }  // namespace

@@ -15,19 +15,33 @@ using namespace std::chrono_literals;
 class LiveChainTest : public ::testing::Test {
  protected:
   HttpResponse answer(const HttpRequest& request) {
-    if (request.method == "GET") return {.body = R"({"entries": [], "next_after": 0})"};
-    const boost::json::object block = boost::json::parse(request.body).as_object();
-    const auto posted = block.at("height").to_number<std::uint64_t>();
-    if (posted > height + 1 && !block.contains("snapshot"))
-      return HttpResponse::problem(409, "height-gap", "", {{"height", height}});
-    if (height != 0 && block.contains("snapshot")) {
-      const boost::json::value& tip = taken.back().at("hash");
-      if (!block.contains("parent") || block.at("parent") != tip)
-        return HttpResponse::problem(409, "unknown-parent", "", {{"height", height}, {"hash", tip}});
+    if (request.path == "/v1/pool/best") return {.body = R"({"entries": []})"};
+    if (request.method != "GET") {
+      std::istringstream lines{std::string(request.body)};
+      std::string line;
+      std::getline(lines, line);
+      boost::json::object step = boost::json::parse(line).as_object();
+      if (step.at("version") != std::to_string(version).c_str())
+        return HttpResponse::problem(409, "stale-version", "");
+      if (request.method == "PUT")
+        step.insert(
+            {{"snapshot", true}, {"blocks", boost::json::array()}, {"accounts", boost::json::array()}});
+      while (std::getline(lines, line)) {
+        const boost::json::object item = boost::json::parse(line).as_object();
+        step.at(item.contains("hash") ? "blocks" : "accounts").as_array().push_back(item);
+      }
+      for (const boost::json::value& block : step.at("blocks").as_array())
+        recent = {{{"height", block.at("height")}, {"hash", block.at("hash")}}};
+      taken.push_back(step);
+      ++version;
     }
-    height = posted;
-    taken.push_back(block);
-    return {.status = 204};
+    return HttpResponse::json(200, {{"version", std::to_string(version)},
+                                    {"height", height()},
+                                    {"needs_snapshot", false},
+                                    {"recent", recent}});
+  }
+  std::uint64_t height() const {
+    return recent.empty() ? 0 : recent.back().at("height").to_number<std::uint64_t>();
   }
 
   void make_blocks_while_it_is_down(LiveChain& chain, std::uint64_t up_to) {
@@ -36,7 +50,7 @@ class LiveChainTest : public ::testing::Test {
   void run_until(LiveChain& chain, const std::function<bool()>& done) {
     for (const Time end = monotonic_time() + 60s; !done(); loop.run_for(1ms)) {
       ASSERT_LT(monotonic_time(), end);
-      chain.step(std::array{LiveChain::Node{port}});
+      chain.step(std::array{LiveChain::Node{{port}}});
     }
   }
 
@@ -44,42 +58,48 @@ class LiveChainTest : public ::testing::Test {
   HttpServer server{loop, 8,
                     [this](const HttpRequest& request, const HttpReply& reply) { reply(answer(request)); }};
   std::uint16_t port = server.listen({"127.0.0.1", 0}).value().port;
-  std::uint64_t height = 0;
+  int version = 1;
+  boost::json::array recent;
   std::vector<boost::json::object> taken;
   Balances balances{{PublicKey{1}, 100}};
 };
 
-TEST_F(LiveChainTest, ANodeThatWasDownOrLostItsDiskGetsEveryBlockAndIsToldThatItIsCatchingUp) {
+TEST_F(LiveChainTest, ANodeThatIsNewOrLostItsDiskGetsASnapshotWithEveryBlock) {
   LiveChain chain(loop, balances, {}, {.every = 50ms});
   make_blocks_while_it_is_down(chain, 3);
   for (int disk = 0; disk < 2; ++disk) {
-    height = 0;
+    recent.clear();
     taken.clear();
-    run_until(chain, [&] { return !taken.empty() && !taken.back().contains("catching_up"); });
-    ASSERT_GE(taken.size(), 3U);
-    for (std::size_t index = 0; index < taken.size(); ++index)
-      EXPECT_EQ(taken[index].at("height"), index + 1);
+    ++version;
+    run_until(chain, [&] { return !taken.empty(); });
+    EXPECT_TRUE(taken[0].contains("snapshot"));
+    EXPECT_EQ(taken[0].at("accounts").at(0).at("balance"), 100);
+    const boost::json::array& blocks = taken[0].at("blocks").as_array();
+    ASSERT_GE(blocks.size(), 3U);
+    for (std::size_t index = 0; index < blocks.size(); ++index)
+      EXPECT_EQ(blocks[index].at("height"), index + 1);
   }
 }
 
-TEST_F(LiveChainTest, ANodeThatMissedMoreBlocksThanAreKeptGetsASnapshotOfEveryAccount) {
-  LiveChain chain(loop, balances, {}, {.every = 20ms, .kept = 2});
-  make_blocks_while_it_is_down(chain, 3);
+TEST_F(LiveChainTest, ANodeThatWasDownGetsAllThatItMissedInOneStep) {
+  LiveChain chain(loop, balances, {}, {.every = 20ms});
   run_until(chain, [&] { return !taken.empty(); });
-  EXPECT_EQ(taken[0].at("snapshot"), true);
-  EXPECT_EQ(taken[0].at("since"), taken[0].at("height").to_number<int>() - 2);
-  EXPECT_EQ(taken[0].at("accounts").at(0).at("balance"), 100);
+  const std::uint64_t missed = chain.height() + 5;
+  make_blocks_while_it_is_down(chain, missed);
+  run_until(chain, [&] { return height() >= missed; });
+  EXPECT_FALSE(taken.back().contains("snapshot"));
+  EXPECT_GE(taken.back().at("blocks").as_array().size(), 5U);
 }
 
-TEST_F(LiveChainTest, ANodeThatKeptItsLedgerThroughALongAbsenceGetsASnapshotOnItsNewestBlock) {
+TEST_F(LiveChainTest, ANodeThatMissedMoreBlocksThanAreKeptGetsASnapshotOnItsNewestBlock) {
   LiveChain chain(loop, balances, {}, {.every = 20ms, .kept = 2});
   run_until(chain, [&] { return !taken.empty(); });
-  for (int absence = 0; absence < 2 && !HasFailure(); ++absence) {
-    const std::uint64_t missed = chain.height() + 5;
-    make_blocks_while_it_is_down(chain, missed);
-    run_until(chain, [&] { return height >= missed; });
-  }
-  EXPECT_GE(std::ranges::count_if(taken, [](const auto& block) { return block.contains("snapshot"); }), 2);
+  const std::uint64_t missed = chain.height() + 5;
+  make_blocks_while_it_is_down(chain, missed);
+  run_until(chain, [&] { return height() >= missed; });
+  EXPECT_TRUE(taken.back().contains("snapshot"));
+  EXPECT_NE(taken.back().at("keep").at("height"), 0);
+  EXPECT_EQ(taken.back().at("blocks").as_array().size(), 2U);
 }
 
 }  // namespace

@@ -341,7 +341,6 @@ TEST(Settlement, LedgerBehindIsExcusedOnlyWhereUnfundedWouldBe) {
 TEST(Settlement, AWrongClockExcusesNoRefusalAfterANewBlock) {
   for (const auto& [skew, blocks] : {std::pair(0min, 1), {3min, 1}, {3min, 2}, {3min, 3}}) {
     ChainedRun run;
-    run.plan.scenario.chain.time = true;
     run.plan.nodes[3].clock_skew = skew;
     for (int block = 0; block < blocks; ++block) run.block(2 * block, {});
     const TxIndex tx = run.acknowledge(2, 5.5);

@@ -68,8 +68,7 @@ TEST(SimulatedShops, EachOfTheirPromisesIsPutToTheTestAndKept) {
   const Result result = shop_scenario("shops.toml");
   EXPECT_EQ(result.violations.total(), 0);
   EXPECT_GT(result.shops->rivals_covered, 0);
-  EXPECT_GT(result.shops->sales_after_block, 0);
-  EXPECT_GT(result.shops->gaps, 0);
+  EXPECT_EQ(result.shops->gaps, 0);
   EXPECT_GT(result.shops->unsettled_again, 0);
 }
 

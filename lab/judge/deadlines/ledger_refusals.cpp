@@ -36,7 +36,6 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
 // The promises allow that only while the chain catches the node up. One new block must then do, whatever the
 // node's clock shows, and the disk must remember it.
 bool LedgerRefusals::may_doubt_the_time(const Answer& answer) const {
-  if (!evidence_.plan.scenario.chain.time) return false;
   const Settlements& settlements = evidence_.record.settlements;
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
   for (BlockNumber block = 1;; ++block) {

@@ -93,7 +93,7 @@ void Stream::read(NodeIndex node, Violations& violations) {
     if (delivery.tx >= catalogue.size() || catalogue[delivery.tx].size == 0) [[unlikely]] {
       if (evidence_.plan.is_spam(delivery.tx)) {
         bytes += evidence_.plan.submission(delivery.tx).size;
-      } else {
+      } else if (!evidence_.plan.is_unrelayed(delivery.tx)) {
         report(Broken::kInvalid, "though no wallet sent it as a valid transaction");
       }
       continue;

@@ -47,7 +47,7 @@ std::optional<Violation> find_flaw(const Evidence& evidence, const SpendBook& bo
   const Duration skew = evidence.plan.nodes[node].clock_skew;
   const Duration lag = from_seconds(chain.interval + chain.spread) + tuning::kChainTimeJitter;
   const auto by = [&](Duration clock) { return find_flaw(evidence, book, node, payment, at, clock); };
-  const bool may_be_overruled = chain.time && std::max(-skew, skew + lag) > tuning::kClocksAgreeAgain;
+  const bool may_be_overruled = std::max(-skew, skew + lag) > tuning::kClocksAgreeAgain;
   auto flaw = by(skew);
   return flaw && may_be_overruled && !(by({}) && by(-lag)) ? std::nullopt : flaw;
 }
@@ -58,7 +58,8 @@ void judge_covers(const Evidence& evidence, const SpendBook& book, const ShopLog
                   Violations& violations) {
   const Duration watched = std::min(evidence.record.end, evidence.record.shops.until);
   for (const auto& [tx, what, disk, span] : shop.all()) {
-    if (what != ShopEvent::What::kCovered || book.up_to(tx).empty()) continue;
+    if (what != ShopEvent::What::kCovered || evidence.plan.is_unrelayed(tx) || book.up_to(tx).empty())
+      continue;
     for (Duration at = span.begin + kAnswerLimit; at < std::min(span.end, watched); at += kAnswerLimit) {
       if (any_touches(shop.cohort.stopped, at - kAnswerLimit, at)) continue;
       if (auto flaw = find_flaw(evidence, book, shop.node, tx, at)) {

@@ -131,7 +131,7 @@ void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Sho
   };
   const Duration skew = evidence.plan.nodes[shop.node].clock_skew;
   const bool goes_by_blocks =
-      evidence.plan.scenario.chain.time && skew > tuning::kClocksAgree &&
+      skew > tuning::kClocksAgree &&
       settlements.heard_of(shop.node, gap.disk, (tuning::kDatingBlocks / 2) + 1).begin <= at;
   if (is_too_far_ahead(goes_by_blocks ? Duration{} : skew)) return;
   const bool travels = std::ranges::none_of(evidence.plan.nodes, [&](const NodePlan& node) {

@@ -162,7 +162,7 @@ void judge_rivals(const Evidence& evidence, std::span<const ShopLog> logs, ShopF
   std::map<Payer, Cheat> cheats;
   for (const ShopLog& shop : logs) {
     for (const ShopLog::Shown& shown : shop.all()) {
-      if (shown.what != ShopEvent::What::kCovered) continue;
+      if (shown.what != ShopEvent::What::kCovered || plan.is_unrelayed(shown.tx)) continue;
       const Spend spend = spend_of(plan, shown.tx);
       if (spend.contest != kUnknownTx || spend.payer.kind == Payer::Kind::kOverspender)
         cheats.try_emplace(spend.payer, evidence, spend.payer).first->second.covered({&shop, &shown});

@@ -105,7 +105,7 @@ void judge_waits(const Evidence& evidence, const SpendBook& book, ShopFigures& f
     for (const auto& [tx, since, shown] : vigil.readings) {
       const Duration first = std::max(shown.begin, since + kShopsWait),
                      last = std::min(shown.end, evidence.record.end) - Duration{1};
-      if (first > last) continue;
+      if (first > last || plan.is_unrelayed(tx)) continue;
       const bool contested = std::ranges::any_of(
           book.up_to(tx), [&](TxIndex spend) { return spend_of(plan, spend).contest != kUnknownTx; });
       if (counted.insert(tx).second) {

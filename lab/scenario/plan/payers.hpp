@@ -17,6 +17,9 @@ PublicKey key_of(const Plan& plan, Payer payer);
 // threads; costs about 50 us.
 RawTx sign_planned(const Plan& plan, TxIndex tx, Minute minute);
 
+// The payment to shop 0 that this block may confirm, though no node was sent it. Its key signs nothing else.
+RawTx sign_unrelayed(const Plan& plan, BlockNumber block, Minute minute);
+
 // Each half of a double spend pays one of two shops. Shop 0 is also paid by every overspender, and by the
 // scenario's share of `sales`.
 inline constexpr std::uint32_t kShops = 2;

@@ -59,6 +59,15 @@ PublicKey key_of(const Plan& plan, Payer payer) { return SigningKey(seed_of(plan
 
 PublicKey shop_key(const Plan& plan, std::uint32_t shop) { return derive("shop", plan.scenario.seed, shop); }
 
+RawTx sign_unrelayed(const Plan& plan, BlockNumber block, Minute minute) {
+  return SigningKey(derive("unrelayed", plan.scenario.seed, block))
+      .sign({.network = Network::kTest,
+             .payee = shop_key(plan, 0),
+             .amount = Spend::kAmount,
+             .fee = layout::kMinSize,
+             .expiry = minute + kWalletExpiry});
+}
+
 RawTx sign_planned(const Plan& plan, TxIndex tx, Minute minute) {
   const Flaw flaw = plan.submission(tx).flaw;
   const Spend spend = spend_of(plan, tx);

@@ -32,8 +32,8 @@ void SimLedger::process_started() {
 }
 
 void SimLedger::take_block(Relay& relay) {
-  view_.take_next_block(clock_.now(), relay);
-  relay.hear_time(clock_.now(), stage_.blocks[view_.taken()].block.time, !is_catching_up());
+  view_.take_next_block(clock_.now(), relay,
+                        view_.taken() + 1 >= stage_.timetable->due(index_, clock_.time()));
   heard_.back().push_back({clock_.time(), clock_.time()});
   is_catching_up() ? age_.behind() : age_.block_taken(clock_.now().time);
 }
@@ -53,7 +53,7 @@ std::vector<MissedPayment> SimLedger::missed_payments(const SimPool& pool) const
 }
 
 void SimLedger::wipe() {
-  view_.forget_everything();
+  view_.move_to(0);
   heard_.emplace_back();
 }
 

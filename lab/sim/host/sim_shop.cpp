@@ -1,7 +1,7 @@
 #include "lab/sim/host/sim_shop.hpp"
 
 #include "chain/account_policy.hpp"
-#include "lab/blocks/stand_in_chain.hpp"
+#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 
@@ -34,9 +34,7 @@ void SimShop::update(Duration now, Relay& relay) {
 }
 
 void SimShop::gap(Duration now, const TxId& id) {
-  const BlockNumber block = block_of_unrelayed(id);
-  events_.push_back(
-      {now, block == 0 ? catalogue_.find(id) : static_cast<TxIndex>(catalogue_.size()) + block, disk_, kGap});
+  events_.push_back({now, catalogue_.find(id), disk_, kGap});
 }
 
 void SimShop::wiped() {
@@ -54,7 +52,8 @@ void SimShop::add_to(Shops& shops, NodeIndex node) {
 void SimShop::look_at(Duration now, const Relay& relay, Position position) {
   const TxIndex tx = pool_.tx_at(position);
   const PoolEntry entry = entry_at(pool_, position);
-  if (!entry.present || spend_of(plan_, tx).payer.kind == Payer::Kind::kPoolFiller) return;
+  if (!entry.present || (plan_.is_spam(tx) && spend_of(plan_, tx).payer.kind == Payer::Kind::kPoolFiller))
+    return;
   if (entry.fate == Fate::kConfirmed) return show(now, tx, kConfirmed);
   if (entry.fate == Fate::kReplaced) return show(now, tx, kReplaced);
   show(now, tx, AccountPolicy::of(relay.policy()).covered(catalogue_.raw(tx).id()) ? kCovered : kOpen);

@@ -2,30 +2,51 @@
 
 #include <tbb/parallel_for.h>
 
+#include "lab/blocks/timetable.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
+namespace {
+
+// With one for each block that may confirm an unrelayed payment. The last window ends a little after the
+// plan.
+std::size_t catalogue_size(const Plan& plan) {
+  const Scenario::Chain& chain = plan.scenario.chain;
+  if (!chain.exists() || chain.unrelayed == 0) return plan.transactions();
+  return plan.unrelayed(Timetable(plan).made_by(plan.end + std::chrono::minutes(1)) + 1);
+}
+
+RawTx sign_for_run(const Plan& plan, TxIndex tx, Duration unix_time_at_start) {
+  if (plan.is_unrelayed(tx)) {
+    const BlockNumber block = tx - plan.unrelayed(0);
+    return sign_unrelayed(plan, block,
+                          wall_minute(unix_time_at_start, {}, Timetable(plan).made_at(std::max(block, 2U))));
+  }
+  const Submission& submission = plan.submission(tx);
+  return sign_planned(plan, tx,
+                      wall_minute(unix_time_at_start, plan.nodes[submission.node].clock_skew, submission.at));
+}
+
+}  // namespace
 
 Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
     : chain_(Network::kTest, plan.scenario.size_limit()),
-      bodies_(plan.transactions()),
-      entries_(plan.transactions()),
-      slots_(std::bit_ceil(8 * plan.transactions() + 1)),
+      bodies_(catalogue_size(plan)),
+      entries_(bodies_.size()),
+      slots_(std::bit_ceil(8 * bodies_.size() + 1)),
       mask_(slots_.size() - 1),
       ordinary_(plan.submissions.size()) {
   tbb::parallel_for(TxIndex{0}, static_cast<TxIndex>(size()), [&](TxIndex tx) {
-    const Submission& submission = plan.submission(tx);
-    if (submission.tx != tx) return;
-    const Duration skew = plan.nodes[submission.node].clock_skew;
-    const RawTx as_signed = sign_planned(plan, tx, wall_minute(unix_time_at_start, skew, submission.at));
+    if (!plan.is_unrelayed(tx) && plan.submission(tx).tx != tx) return;
+    const RawTx as_signed = sign_for_run(plan, tx, unix_time_at_start);
     const RawTx& raw = bodies_[tx].emplace(chain_, Bytes(as_signed.bytes().begin(), as_signed.bytes().end()));
     Entry& entry = entries_[tx];
     entry.id = raw.id().fingerprint();
     entry.size = static_cast<std::uint16_t>(raw.size());
     if (raw.size() < layout::kMinSize) return;
     entry.expiry = load<Minute>(raw.bytes(), layout::kExpiry);
-    entry.contest = spend_of(plan, tx).contest;
-    entry.well_signed = plan.is_spam(tx) || submission.valid() || larkspur_chain().verify(raw);
+    if (!plan.is_unrelayed(tx)) entry.contest = spend_of(plan, tx).contest;
+    entry.well_signed = tx >= ordinary_ || plan.submissions[tx].valid() || larkspur_chain().verify(raw);
   });
   for (TxIndex tx = 0; tx < size(); ++tx) {
     if (bodies_[tx]) index(tx);

@@ -17,7 +17,7 @@ class Catalogue final : public TxDirectory {
   // Larkspur's rules, with the scenario's limit on size.
   const LarkspurChain& chain() const { return chain_; }
   std::size_t size() const { return entries_.size(); }
-  // Those after these are spam.
+  // Those after these are spam, and then the unrelayed payments.
   std::size_t ordinary() const { return ordinary_; }
   RawTx raw(TxIndex tx) const { return bodies_[tx]->borrow(); }
   Fingerprint id(TxIndex tx) const { return entries_[tx].id; }

@@ -18,7 +18,7 @@ Stage::Stage(const Plan& given)
   record.spam_answers.resize(plan.spam.size());
   if (plan.scenario.chain.exists()) {
     timetable.emplace(plan);
-    chain.emplace(plan);
+    chain.emplace(plan, std::bind_front(&Catalogue::raw, &catalogue));
   }
   find_hostile_neighbours(plan);
   if (plan.scenario.network.transport != Transport::kIdeal) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
-#include <fstream>
 
 namespace larkspur::lab {
 namespace {
@@ -12,26 +11,9 @@ namespace json = boost::json;
 
 }  // namespace
 
-json::object block_to_json(const Block& block) {
-  json::array confirmed, accounts;
-  for (const TxId& id : block.confirmed) confirmed.emplace_back(id.hex());
-  for (const auto& [key, account] : block.accounts) {
-    accounts.push_back({{"key", to_hex(key)},
-                        {"balance", Account::of(account).balance},
-                        {"next_nonce", Account::of(account).next_nonce}});
-  }
-  json::object body{{"height", block.height},
-                    {"hash", to_hex(block.hash.value())},
-                    {"parent", block.parent ? json::value(to_hex(*block.parent)) : nullptr},
-                    {"confirmed", std::move(confirmed)},
-                    {"accounts", std::move(accounts)}};
-  if (block.since) body.insert({{"snapshot", true}, {"since", *block.since}});
-  if (block.time) body["time"] = block.time->time_since_epoch().count();
-  return body;
-}
-
 BlockFeed::BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& loop)
     : shared_(shared), node_(node), client_(loop) {
+  feeder_.on_read = std::bind_front(&BlockFeed::check_height, this);
   const auto& earlier = shared.network.share().heard;
   if (!earlier.contains(node.index())) return;
   heard_ = earlier.at(node.index());
@@ -43,16 +25,15 @@ void BlockFeed::step() {
   Wallets& wallets = shared_.network.wallets();
   // The port first: a node that is back from a wipe has had its new disk for a while.
   const std::uint16_t port = wallets.port(node());
-  if (std::exchange(port_, port) != port) token_.clear();
+  if (std::exchange(port_, port) != port) is_checked_ = false;
   if (const std::size_t disks = node_.reader().inspect(std::mem_fn(&PoolHistory::disk)) + 1;
       disks > heard_.size()) {
     heard_.resize(disks);
     wallets.set_blocks_taken(node(), taken_ = 0);
-    token_.clear();
   }
   if (busy_ || port == 0 || shared_.blocks.size() < heard_.back().size()) return;
-  if (token_.empty()) return ask_height();
   if (taken_ < blocks_due()) return post_block();
+  if (!is_checked_) return;
   if (std::exchange(pool_audited_, taken_) != taken_) return audit_pool();
   if (std::exchange(drops_audited_, taken_) == taken_) return;
   const Plan& plan = shared_.plan;
@@ -69,7 +50,7 @@ ApiClient::Handler BlockFeed::awaiting(std::function<void(const ApiClient::Reply
   busy_ = true;
   return [this, take = std::move(take), disks = heard_.size()](std::optional<ApiClient::Reply> reply) {
     busy_ = false;
-    if (!reply) return token_.clear();
+    if (!reply) return;
     try {
       if (disks == heard_.size()) take(*reply);
     } catch (const std::exception&) {
@@ -80,38 +61,33 @@ ApiClient::Handler BlockFeed::awaiting(std::function<void(const ApiClient::Reply
   };
 }
 
-void BlockFeed::ask_height() {
-  client_.get(port_, "/v1/status", awaiting([this](const ApiClient::Reply& reply) {
-                const auto height =
-                    json::parse(reply.body).at("chain").at("height").to_number<std::uint64_t>();
-                // If a block was on its way when the node stopped, it may have gone back to that one's
-                // parent.
-                const bool on_its_way = heard_.back().size() > taken_;
-                const std::uint64_t least = on_its_way    ? shared_.blocks[taken_].height - 1
-                                            : taken_ == 0 ? 0
-                                                          : shared_.blocks[taken_ - 1].height;
-                if (height < least) {
-                  witness(Witnessed::What::kLostBlocks, kUnknownTx,
-                          fmt::format("it had reached height {}, and is at {}", least, height));
-                  taken_ = 0;
-                }
-                std::ifstream(node_.folder() / "chain.token") >> token_;
-              }));
+// A block that was on its way when the node stopped may have been taken, and a fork's is lower.
+void BlockFeed::check_height(std::uint64_t height) {
+  const std::uint64_t least = taken_ == 0 ? 0 : std::min(shared_.blocks[taken_].block.height, view_.height());
+  if (height < least) {
+    witness(Witnessed::What::kLostBlocks, kUnknownTx,
+            fmt::format("it had reached height {}, and is at {}", least, height));
+  }
 }
 
 void BlockFeed::post_block() {
   if (heard_.back().size() == taken_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
   tell_hearing();
-  std::string body = shared_.blocks[taken_].json;
-  if (taken_ + 1 < blocks_due()) body.insert(1, R"("catching_up":true,)");
-  client_.post_json(port_, "/v1/chain/blocks", token_, std::move(body),
-                    awaiting([this](const ApiClient::Reply& reply) {
-                      if (reply.status != 204) throw std::runtime_error("it refused a block");
-                      Duration& answered = heard_.back().at(taken_).end;
-                      answered = std::min(answered, shared_.stopwatch.now());
-                      tell_hearing();
-                      shared_.network.wallets().set_blocks_taken(node(), ++taken_);
-                    }));
+  view_.move_to(taken_ + 1);
+  busy_ = true;
+  const auto done = [this, disks = heard_.size()](const auto& taken) {
+    busy_ = false;
+    if (!taken && !taken.error().is_passing)
+      shared_.fail(fmt::format("node {} {}", node(), taken.error().why));
+    if (!taken || disks != heard_.size()) return;
+    is_checked_ = true;
+    Duration& answered = heard_.back().at(taken_).end;
+    answered = std::min(answered, shared_.stopwatch.now());
+    tell_hearing();
+    shared_.network.wallets().set_blocks_taken(node(), ++taken_);
+    step();
+  };
+  feeder_.feed({port_, node_.folder()}, view_, taken_ + 1 == blocks_due(), done);
 }
 
 void BlockFeed::tell_hearing() const {

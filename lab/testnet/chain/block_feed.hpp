@@ -1,15 +1,14 @@
-// The chain's software beside one node. It posts each block once the timetable has it due, dropped ones too.
-// After a restart it posts again the block that got no answer, and after a wipe all of them. It says
-// `catching_up` while later blocks are due.
+// The chain's software beside one node. It sends each block once the timetable has it due, dropped ones too,
+// and each in a step of its own. After a restart it sends again the block that got no answer, and after a
+// wipe all of them. A step is not the `newest` while later blocks are due.
 //
 // Whenever the node is up to date, it also looks for what should not be: a settled transaction among the
 // oldest in the pool, a peer dropped for misbehaviour when all are honest, and under spam with no faults, any
 // link between honest nodes that has not lasted.
 #pragma once
 
-#include <boost/json/object.hpp>
-
 #include "lab/blocks/stand_in_chain.hpp"
+#include "lab/testnet/chain/chain_feeder.hpp"
 #include "lab/testnet/nodes/local_network.hpp"
 
 namespace larkspur::lab {
@@ -17,10 +16,6 @@ namespace larkspur::lab {
 // For its loop's thread only.
 class BlockFeed {
  public:
-  struct Made {
-    std::uint64_t height = 0;
-    std::string json;
-  };
   struct Shared {
     const Plan& plan;
     const Stopwatch& stopwatch;
@@ -28,7 +23,7 @@ class BlockFeed {
     const StandInChain& chain;
     std::function<void(std::string)> fail;  // a node has broken the API's format
     Timetable timetable{plan};
-    std::deque<Made> blocks{};
+    BlockHistory blocks{};
     std::vector<Witnessed> witnessed{};
   };
 
@@ -37,13 +32,15 @@ class BlockFeed {
   // Call it every few milliseconds.
   void step();
   NodeIndex node() const { return node_.index(); }
+  NodeDoor door() const { return {shared_.network.wallets().port(node()), node_.folder()}; }
+  BlockNumber taken() const { return taken_; }
   const Settlements::Hearings& heard() const { return heard_; }
 
  private:
   BlockNumber blocks_due() const;
   // Runs `take` unless the disk has been wiped since, and then goes on to the next thing.
   ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
-  void ask_height();
+  void check_height(std::uint64_t height);
   void post_block();
   void tell_hearing() const;
   void audit_pool();
@@ -54,15 +51,15 @@ class BlockFeed {
   Shared& shared_;
   const HonestNode& node_;
   ApiClient client_;
+  ChainFeeder feeder_{client_};
+  LedgerView view_{shared_.blocks};
   std::uint16_t port_ = 0;
-  std::string token_;  // empty until this life of the node has told its height
+  bool is_checked_ = false;  // this life of the node has taken a step
   BlockNumber taken_ = 0;
   BlockNumber pool_audited_ = 0, drops_audited_ = 0;
   std::map<NodeIndex, Duration> linked_;  // honest peers, and when each was last seen
   bool busy_ = false;
   Settlements::Hearings heard_{1};
 };
-
-boost::json::object block_to_json(const Block& block);
 
 }  // namespace larkspur::lab

@@ -1,16 +1,17 @@
 // Runs the stand-in chain beside a testnet, on a thread of its own and through the nodes' HTTP APIs alone.
 //
-// On a cluster every machine runs a copy of it. The machine of the followed node publishes what that shows.
-// Machine 0 puts that in order with the blocks and publishes those *steps*, which the other copies repeat.
+// On a cluster every machine runs a copy of it. Each publishes what its followed nodes and makers have said.
+// Machine 0 puts that news in order with the blocks and publishes it again, and the other copies repeat it.
 #pragma once
 
 #include "lab/testnet/chain/block_feed.hpp"
+#include "lab/testnet/chain/chain_news.hpp"
 
 namespace larkspur::lab {
 
 class LocalChain {
  public:
-  // It starts at once, and gives each node the first block as soon as that node serves.
+  // It starts at once. It makes the first block when the makers serve, and gives it to each node that does.
   LocalChain(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network);
   ~LocalChain() { stop(); }
 
@@ -24,20 +25,32 @@ class LocalChain {
   void add_to(Settlements& settlements, std::vector<Witnessed>& witnessed) const;
 
  private:
-  // Machine 0 sends one for each payment to every machine, so it is small.
-  struct Step {
-    using Time = std::chrono::duration<std::int32_t, std::milli>;
-    Time at{};
-    TxIndex tx = kUnknownTx;  // which was seen; with none, a block was made
+  struct Stream {
+    Duration since = kForever;  // its node has been in touch
+    std::string epoch{};
+    std::uint64_t cursor = 0;
+    Duration read_at = Duration::min();
+    bool reading = false;
+  };
+  struct Maker {
+    const BlockFeed* feed = nullptr;
+    std::optional<MakerKey> key{};
+    Duration key_at = Duration::min(), draft_at = Duration::min();  // kForever while an answer is awaited
+    BlockNumber drafted_on = 0;
   };
 
-  Step::Time step_time() const { return std::chrono::floor<Step::Time>(shared_.stopwatch.now()); }
+  ChainNews::Time news_time() const { return std::chrono::floor<ChainNews::Time>(shared_.stopwatch.now()); }
+  Duration unix_time_at_start() const;
+  RawTx body_of(TxIndex tx) const;
   void take_turn();
-  void take(const Step& step);
-  void publish(const Step& step);
-  std::vector<Step> steps_from(std::size_t machine);
-  void read_stream(Duration now);
-  void take_page(const ApiClient::Reply& reply);
+  // What this machine's nodes have said.
+  void report(const ChainNews& news);
+  void take(const ChainNews& news);
+  std::vector<ChainNews> news_from(std::size_t machine);
+  void read_stream(StandInChain::Followed followed, Duration now);
+  void take_page(NodeIndex node, const ApiClient::Reply& reply);
+  void read_key(Maker& maker, Duration now);
+  void read_draft(Maker& maker, ChainNews::Time now);
   void fail(std::string why);
 
   const Placement& placement_;
@@ -48,13 +61,10 @@ class LocalChain {
   ApiClient client_{worker_.next()};
   asio::steady_timer timer_{client_.loop()};
   std::deque<BlockFeed> feeds_;
-
-  std::pair<NodeIndex, Duration> followed_{kNoNode, kForever};  // and since when it has been in touch
-  std::uint64_t cursor_ = 0;
-  std::string epoch_;
-  Duration read_at_{};
-  bool reading_ = false;
-  std::map<std::size_t, std::size_t> steps_read_;  // by machine
+  std::map<NodeIndex, Stream> streams_;
+  std::vector<Maker> makers_;                       // those on this machine
+  std::map<std::size_t, ChainNewsReader> readers_;  // by machine
+  std::vector<bool> reported_;                      // by transaction
 
   mutable std::mutex mutex_;
   std::optional<std::string> failure_;

@@ -5,7 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
-#include "lab/blocks/stand_in_chain.hpp"
+#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -78,9 +78,7 @@ void ShopWatch::follow(Watch& watch, std::uint16_t port) {
 }
 
 TxIndex ShopWatch::find(std::string_view hex_id) const {
-  const TxId id = TxId::parse(hex_id).value();
-  const BlockNumber block = block_of_unrelayed(id);
-  return block == 0 ? network_.sent().find(id) : static_cast<TxIndex>(plan_.transactions()) + block;
+  return network_.sent().find(TxId::parse(hex_id).value());
 }
 
 // An event that the shop can't read tells it nothing, and the judge will miss it.
@@ -97,7 +95,7 @@ void ShopWatch::take_event(Watch& watch, std::string_view data) try {
     const std::string_view id = event.at("id").as_string();
     const TxIndex tx = find(id);
     note(tx, *state);
-    if (const auto poller = pollers_.find(node); poller != pollers_.end() && tx != kUnknownTx)
+    if (const auto poller = pollers_.find(node); poller != pollers_.end() && tx < plan_.transactions())
       *state == kCovered ? poller->second.covered(tx, id) : poller->second.uncovered(tx);
   } else if (type == "conflict") {
     alerts_[node].try_emplace(find(event.at("id").as_string()), stopwatch_.now());

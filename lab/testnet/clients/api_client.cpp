@@ -1,5 +1,6 @@
 #include "lab/testnet/clients/api_client.hpp"
 
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
@@ -27,6 +28,10 @@ struct ApiClient::Exchange {
   Request request;
   Handler handler;
   std::optional<http::response_parser<http::string_body>> parser;
+  // For a body in chunks.
+  std::function<std::string()> next_chunk;
+  std::optional<http::request_serializer<http::string_body>> serializer;
+  std::string chunk;
 };
 
 struct ApiClient::Connection {
@@ -38,9 +43,15 @@ struct ApiClient::Connection {
 };
 
 void ApiClient::get(std::uint16_t port, const std::string& target, Handler handler) {
+  get(port, target, "", std::move(handler));
+}
+
+void ApiClient::get(std::uint16_t port, const std::string& target, const std::string& token,
+                    Handler handler) {
   auto exchange = std::make_shared<Exchange>();
   exchange->port = port;
   exchange->request = make_request(http::verb::get, target);
+  if (!token.empty()) exchange->request.set(http::field::authorization, "Bearer " + token);
   exchange->handler = std::move(handler);
   send(std::move(exchange));
 }
@@ -69,11 +80,22 @@ void ApiClient::post_json(std::uint16_t port, const std::string& target, const s
   send(std::move(exchange));
 }
 
+void ApiClient::put_lines(std::uint16_t port, const std::string& target, const std::string& token,
+                          std::function<std::string()> next_chunk, Handler handler) {
+  auto exchange = make_post(port, target, "application/x-ndjson", "", std::move(handler));
+  exchange->request.method(http::verb::put);
+  exchange->request.set(http::field::authorization, "Bearer " + token);
+  exchange->request.chunked(true);
+  exchange->next_chunk = std::move(next_chunk);
+  send(std::move(exchange));
+}
+
 void ApiClient::send(std::shared_ptr<Exchange> exchange) {
   if (busy_ == most_connections_) return waiting_.push_back(std::move(exchange));
   ++busy_;
   exchange->parser.emplace().body_limit(kLargestReply);
-  while (!idle_.empty()) {
+  // Chunks can't be sent twice, so they take no connection that the server may have closed.
+  while (!idle_.empty() && !exchange->next_chunk) {
     auto connection = std::move(idle_.back());
     idle_.pop_back();
     if (connection->port == exchange->port) return converse(connection, exchange);
@@ -90,10 +112,28 @@ void ApiClient::converse(const std::shared_ptr<Connection>& connection,
                          const std::shared_ptr<Exchange>& exchange) {
   // A node may refuse a body and close before it is all written, so the answer is read whatever the write
   // did.
-  http::async_write(connection->socket, exchange->request, [=, this](ErrorCode, std::size_t) {
-    http::async_read(connection->socket, connection->buffer, *exchange->parser,
-                     [=, this](ErrorCode error, std::size_t) { finish(connection, exchange, error); });
-  });
+  const auto written = [=, this](ErrorCode error, std::size_t) {
+    !error && exchange->next_chunk ? write_chunk(connection, exchange) : read_answer(connection, exchange);
+  };
+  if (!exchange->next_chunk) return http::async_write(connection->socket, exchange->request, written);
+  http::async_write_header(connection->socket, exchange->serializer.emplace(exchange->request), written);
+}
+
+void ApiClient::write_chunk(const std::shared_ptr<Connection>& connection,
+                            const std::shared_ptr<Exchange>& exchange) {
+  exchange->chunk = exchange->next_chunk();
+  const auto written = [=, this](ErrorCode error, std::size_t) {
+    !error && !exchange->chunk.empty() ? write_chunk(connection, exchange)
+                                       : read_answer(connection, exchange);
+  };
+  if (exchange->chunk.empty()) return asio::async_write(connection->socket, http::make_chunk_last(), written);
+  asio::async_write(connection->socket, http::make_chunk(asio::buffer(exchange->chunk)), written);
+}
+
+void ApiClient::read_answer(const std::shared_ptr<Connection>& connection,
+                            const std::shared_ptr<Exchange>& exchange) {
+  http::async_read(connection->socket, connection->buffer, *exchange->parser,
+                   [=, this](ErrorCode error, std::size_t) { finish(connection, exchange, error); });
 }
 
 void ApiClient::finish(std::shared_ptr<Connection> connection, std::shared_ptr<Exchange> exchange,

@@ -29,9 +29,13 @@ class ApiClient {
   void allow_connections(std::size_t most) { most_connections_ = most; }
   asio::io_context& loop() const { return loop_; }
   void get(std::uint16_t port, const std::string& target, Handler handler);
+  void get(std::uint16_t port, const std::string& target, const std::string& token, Handler handler);
   void post(std::uint16_t port, const std::string& target, std::string bytes, Handler handler);
   void post_json(std::uint16_t port, const std::string& target, const std::string& token, std::string text,
                  Handler handler);
+  // Sends the body in chunks, until `next_chunk` gives an empty one.
+  void put_lines(std::uint16_t port, const std::string& target, const std::string& token,
+                 std::function<std::string()> next_chunk, Handler handler);
 
   // Follows an event stream, and gives each event's data to `on_event` until it ends or that returns false.
   void follow(std::uint16_t port, const std::string& target, std::function<bool(std::string_view)> on_event,
@@ -45,6 +49,8 @@ class ApiClient {
                                              std::string bytes, Handler handler);
   void send(std::shared_ptr<Exchange> exchange);
   void converse(const std::shared_ptr<Connection>& connection, const std::shared_ptr<Exchange>& exchange);
+  void write_chunk(const std::shared_ptr<Connection>& connection, const std::shared_ptr<Exchange>& exchange);
+  void read_answer(const std::shared_ptr<Connection>& connection, const std::shared_ptr<Exchange>& exchange);
   void finish(std::shared_ptr<Connection> connection, std::shared_ptr<Exchange> exchange, ErrorCode error);
 
   asio::io_context& loop_;

@@ -40,7 +40,7 @@ void PoolHistory::read(std::span<const Entry> page, Duration asked, bool complet
     } else if (const Entry& before = known_[compared_++].entry;
                before.tx != entry.tx || before.at != entry.at) {
       witness(Witnessed::What::kStreamChanged, before, asked, "later had another id or time");
-      if (entry.tx != kUnknownTx) held_[entry.tx] = true;
+      if (entry.tx < held_.size()) held_[entry.tx] = true;
     }
     cursor_ = std::max(cursor_, entry.seq);
   }
@@ -67,7 +67,7 @@ std::optional<Duration> PoolHistory::shown(const Entry& entry, Duration now) {
 
 void PoolHistory::add(const Entry& entry) {
   known_.push_back({entry, entry.at});
-  if (entry.tx != kUnknownTx) held_[entry.tx] = true;
+  if (entry.tx < held_.size()) held_[entry.tx] = true;
   last_delivery_ = std::max(last_delivery_, entry.at);
 }
 
@@ -82,7 +82,7 @@ void PoolHistory::hidden_until(Known& known, Duration until) {
 }
 
 void PoolHistory::vanished(const Entry& entry, Duration now) {
-  if (entry.tx == kUnknownTx || now >= alive_until(plan_, entry.tx)) return;
+  if (entry.tx >= plan_.transactions() || now >= alive_until(plan_, entry.tx)) return;
   witness(Witnessed::What::kStreamChanged, entry, now, "was read once, and later missing");
 }
 

@@ -14,7 +14,7 @@ namespace larkspur::lab {
 class SentTransactions final : public TxDirectory {
  public:
   // With room for `expected`, so that nobody waits while it grows.
-  explicit SentTransactions(std::size_t expected = 0) : ids_(expected) {
+  explicit SentTransactions(std::size_t expected = 0) {
     indexes_.reserve(expected);
     firsts_.reserve(expected);
   }
@@ -22,15 +22,19 @@ class SentTransactions final : public TxDirectory {
   void add(const TxId& id, TxIndex tx) {
     const std::lock_guard lock(mutex_);
     indexes_.emplace(id, tx);
-    if (tx < ids_.size()) ids_[tx] = id;
     TxIndex& first = firsts_.emplace(id.short_id(), tx).first->second;
     if (first != tx) shared_.insert(id.short_id());
     first = std::min(first, tx);
   }
-  // Of one of those expected, once it has been added.
-  TxId id_of(TxIndex tx) const {
+  // For a chain, whose blocks carry the bodies.
+  void keep_body(TxIndex tx, const RawTx& body) {
+    const std::lock_guard lock(mutex_);
+    bodies_.emplace(tx, body);
+  }
+  std::optional<RawTx> body_of(TxIndex tx) const {
     const std::shared_lock lock(mutex_);
-    return ids_.at(tx);
+    const auto found = bodies_.find(tx);
+    return found == bodies_.end() ? std::nullopt : std::optional(found->second);
   }
   TxIndex find(const TxId& id) const override { return look_up(indexes_, id); }
   TxIndex first(ShortId id) const override { return look_up(firsts_, id); }
@@ -50,8 +54,8 @@ class SentTransactions final : public TxDirectory {
   }
 
   mutable std::shared_mutex mutex_;
-  std::vector<TxId> ids_;
   boost::unordered_flat_map<TxId, TxIndex, Hash> indexes_;
+  boost::unordered_flat_map<TxIndex, RawTx> bodies_;
   boost::unordered_flat_map<ShortId, TxIndex> firsts_;
   boost::unordered_flat_set<ShortId> shared_;
 };

@@ -103,7 +103,14 @@ Minute Wallets::minute_of(TxIndex tx, Duration unix_time_at_start) const {
 RawTx Wallets::sign(TxIndex tx) const {
   const Minute minute = minute_of(tx, stopwatch_.unix_time_at_start());
   const bool is_ready = tx < signed_ahead_.size() && signed_ahead_[tx].minute == minute;
-  return is_ready ? signed_ahead_[tx].raw.value() : sign_planned(plan_, tx, minute);
+  RawTx raw = is_ready ? signed_ahead_[tx].raw.value() : sign_planned(plan_, tx, minute);
+  if (plan_.scenario.chain.exists()) sent_.keep_body(tx, raw);
+  return raw;
+}
+
+RawTx Wallets::body_of(TxIndex tx) const {
+  const std::optional<RawTx> kept = sent_.body_of(tx);
+  return kept ? *kept : sign(tx);
 }
 
 void Wallets::submit(std::size_t index, std::uint16_t port) {

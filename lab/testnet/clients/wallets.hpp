@@ -30,6 +30,9 @@ class Wallets {
   // half of the wallets' threads. The bytes are the same either way.
   void sign_ahead();
 
+  // Of a payment that some wallet has sent. Any thread may call it.
+  RawTx body_of(TxIndex tx) const;
+
   // Where a node's API is. While that is 0, its wallet skips its turns.
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
   std::uint16_t port(NodeIndex node) const { return wallets_[node].port; }

@@ -196,11 +196,11 @@ Hooks HostileNode::hooks() {
   return hooks;
 }
 
-void HostileNode::hear(const Block& block) {
+void HostileNode::hear(const MadeBlock& block) {
   if (gang_.plan.nodes[node_].behaviour.is_extra()) return;
   asio::post(loop_, [=, this] {
     blocks_.add(block);
-    ledger_.take_next_block(read_clocks(), *life_->relay);
+    ledger_.take_next_block(read_clocks(), *life_->relay, true);
     life_->links->wake();
   });
 }

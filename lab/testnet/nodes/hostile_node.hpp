@@ -44,7 +44,7 @@ class HostileNode final : public Member {
 
   // From any thread, in order of height. No fault keeps a block from an adversary for longer than it is
   // stopped.
-  void hear(const Block& block);
+  void hear(const MadeBlock& block);
 
   NodeIndex index() const { return node_; }
   // Read it only while it is paused or down.
