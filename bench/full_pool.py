@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from load import PAYERS, Load, parse_options, quantile, started_network
-from nodes import BUILD, preloading, wait_for
+from nodes import BUILD, preloading, snapshot_lines, wait_for
 from payments import Wallet, tx_id
 from raw_peer import RawPeer
 from siege import siege
@@ -128,16 +128,19 @@ class Wallets(Load):
         print(self.lines[-1], file=sys.stderr)
 
 
-def posting(node, *blocks):
-    bodies = [json.dumps(block).encode() for block in blocks]
+def posting(node, **block):
+    """Its step is made beforehand, so that wallets in this process wait only for the node."""
+    step = node.step(**block, charges=False)
+    lines = snapshot_lines(step) if block.get("snapshot") else [json.dumps(step).encode()]
+    request = ("PUT", "/v1/chain/snapshot") if block.get("snapshot") else ("POST", "/v1/chain")
 
     def post():
-        for body in bodies:
-            with node.connection() as connection:
-                connection.timeout = 600
-                connection.request("POST", "/v1/chain/blocks", body, node.chain_header())
-                assert connection.getresponse().status == 204
+        with node.connection() as connection:
+            connection.timeout = 600
+            connection.request(*request, body, node.chain_header())
+            assert connection.getresponse().status == 200
 
+    body = b"".join(lines)
     return post
 
 
@@ -200,11 +203,7 @@ def rewrites(wallets, node):
 def blocks(wallets, node, payers):
     accounts = [wallet.account(PLENTY) for wallet in wallets.wallets]
     accounts += [{"key": key, "balance": PLENTY, "next_nonce": 0} for key, _ in payers]
-    funding = [
-        {"height": 1 + number, "accounts": accounts[at : at + MOST_ACCOUNTS]}
-        for number, at in enumerate(range(0, len(accounts), MOST_ACCOUNTS))
-    ]
-    wallets.during("first blocks", node, posting(node, *funding))
+    wallets.during("a first snapshot", node, posting(node, height=1, accounts=accounts, snapshot=True))
     node.stop()
     node.flags += ["--ledger", "chain"]
     node.start()
@@ -217,16 +216,13 @@ def blocks(wallets, node, payers):
 
     wallets.during("a first shop", node, follow)
     taken = [(key, its[: (len(its) + 1) // 2]) for key, its in payers[-MOST_ACCOUNTS:]]
-    block = {"height": len(funding) + 1, "parent": "1" * 64}
-    huge = block | {
-        "hash": "a" * 64,
-        "confirmed": [name for names in itertools.zip_longest(*(its for _, its in taken)) for name in names if name],
-        "accounts": [{"key": key, "balance": PLENTY, "next_nonce": len(its)} for key, its in taken],
-    }
+    ids = [name for names in itertools.zip_longest(*(its for _, its in taken)) for name in names if name]
+    bodies = [body for at in range(0, len(ids), 10_000) for body in node.bodies(ids[at : at + 10_000])]
+    spent = [{"key": key, "balance": PLENTY, "next_nonce": len(its)} for key, its in taken]
     before = count(node)
-    wallets.during(f"a block of {len(huge['confirmed'])} ids", node, posting(node, huge))
-    assert count(node) < before - len(huge["confirmed"]) + len(wallets.sent_to) + 1
-    wallets.during("its reorganisation", node, posting(node, block | {"hash": "b" * 64}))
+    wallets.during(f"a block of {len(ids)} payments", node, posting(node, height=2, confirmed=bodies, accounts=spent))
+    assert count(node) < before - len(ids) + len(wallets.sent_to) + 1
+    wallets.during("its reorganisation", node, posting(node, height=2, hash="b" * 64))
     assert count(node) >= before
 
 

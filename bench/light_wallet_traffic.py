@@ -94,9 +94,9 @@ def measure(stack: ExitStack, network: Network, options: argparse.Namespace) -> 
     street.submit(time.sleep, 0).result()  # so that its thread is outside the wallet's namespace
 
     def confirm(payment_id: str, height: int, next_nonce: int) -> None:
-        block = {"height": height, "confirmed": [payment_id], "accounts": [owner.account(10**9, next_nonce)]}
+        block = height, street.submit(publics[0].bodies, [payment_id]).result(), [owner.account(10**9, next_nonce)]
         for node in publics:
-            assert street.submit(node.post_block, block).result().status == 204
+            street.submit(node.take_block, *block).result()
         wait_for(lambda: wallet.state(payment_id) == "confirmed", "the confirmation")
 
     def pay(number: int) -> None:

@@ -72,7 +72,8 @@ class Run:
             self.payments = pool.starmap(sign, zip(self.payers, self.nonces, payees, strict=True))
         self.ids = list(map(tx_id, self.payments))
         self.sales = {self.ids[index]: order for index, order in enumerate(orders) if order is not None}
-        self.blocks = [json.dumps({"height": 1, "confirmed": [], "accounts": [it.account(BALANCE) for it in WALLETS]})]
+        self.blocks: list[tuple[int, list[bytes], list[dict[str, object]]]] = []
+        self.blocks.append((1, [], [it.account(BALANCE) for it in WALLETS]))
         self.confirmed: dict[str, tuple[int, float]] = {}  # each sale's height, and when that was made
         self.acknowledged, self.started, self.over = 0, 0.0, threading.Event()
         self.shipped_at: dict[int, float] = {}
@@ -113,14 +114,14 @@ class Run:
             ids = self.ids[taken.start:taken.stop]
             self.confirmed |= dict.fromkeys(self.sales.keys() & ids, (height, time.time()))
             accounts = [WALLETS[payer].account(BALANCE, nonce) for payer, nonce in nonces.items()]
-            self.blocks.append(json.dumps({"height": height, "confirmed": ids, "accounts": accounts}))
+            self.blocks.append((height, self.payments[taken.start:taken.stop], accounts))
 
     def post_blocks(self, node: Node) -> None:
         posted = 0
         while not self.over.wait(0.01):
             try:
                 for block in self.blocks[posted:posted + 1]:
-                    posted += node.request("POST", "/v1/chain/blocks", block, node.chain_header()).status == 204
+                    posted += node.offer_block(*block, charges=False).status == 200
             except OSError:
                 continue
 

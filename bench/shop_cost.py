@@ -40,10 +40,10 @@ def make_blocks(network, load, stop, every):
     while not stop.wait(every):
         accounts = [it.account(BALANCE, (due - index + payers - 1) // payers) for index, it in enumerate(load.wallets)]
         height += 1
-        block = {"height": height, "confirmed": list(map(tx_id, load.made[done:due])), "accounts": accounts}
+        block = height, load.made[done:due], accounts
         done, due = due, len(load.made)
         with ThreadPoolExecutor() as threads:
-            assert {answer.status for answer in threads.map(lambda node: node.post_block(block), network.nodes)} == {204}
+            list(threads.map(lambda node: node.take_block(*block), network.nodes))
 
 
 def cpu_seconds(node):

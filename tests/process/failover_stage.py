@@ -12,7 +12,6 @@ from contextlib import closing, contextmanager, suppress
 from faulty_proxy import FaultyProxy, problem
 from nodes import connect, exchange, preloading, wait_for
 from old_folders import clock_at
-from payments import tx_id
 from ports import claim_port
 
 LOST = OSError, http.client.HTTPException
@@ -31,7 +30,7 @@ class ModelChain:
     def add(self, confirmed=(), accounts=(), dropping=0):
         kept = self.blocks[:len(self.blocks) - dropping]
         block = {"height": len(kept) + 1, "hash": os.urandom(32).hex(), "time": self.now, "accounts": list(accounts),
-                 "parent": kept[-1]["hash"] if kept else "00" * 32, "confirmed": list(map(tx_id, confirmed))}
+                 "parent": kept[-1]["hash"] if kept else "00" * 32, "confirmed": list(confirmed)}
         self.blocks = [*kept, block]
 
     def leap(self, seconds):
@@ -91,9 +90,9 @@ class Site:
             shared = sum(ours is given for ours, given in zip(blocks[:-1], self.given))
             with suppress(*LOST):
                 for block in blocks[shared:] if self.gets_blocks else ():
-                    status = self.node.post_block(block | {"catching_up": block is not blocks[-1]}).status
-                    self.given = blocks[:block["height"] if status == 204 else 0]
-                    if status != 204:
+                    status = self.node.offer_block(**block, catching_up=block is not blocks[-1]).status
+                    self.given = blocks[:block["height"] if status == 200 else 0]
+                    if status != 200:
                         break
 
     def _pass_slow_syncs(self):

@@ -7,6 +7,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,9 @@ from payments import ids, tx_id
 from ports import lasting
 
 ROOT = Path(__file__).resolve().parents[2]
+sys.path.append(str(ROOT / "tests"))
+from promises.steps import Teller, snapshot_lines  # noqa: E402
+
 BUILD = Path(os.environ.get("LARKSPUR_BUILD", ROOT / "build")).resolve()
 OCTETS = {"Content-Type": "application/octet-stream"}
 CAUGHT = b"; please report this"
@@ -41,6 +45,11 @@ def wait_for(condition, what, seconds=30):
         assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
         time.sleep(0.02)
     return result
+
+
+def makers_of(*nodes, epoch=1):
+    """A step's `makers`, from nodes that have `--make-blocks`."""
+    return {"epoch": epoch, "keys": [node.status()["maker_key"] for node in nodes]}
 
 
 def preloading(library, **variables):
@@ -68,6 +77,7 @@ class Node:
         self.wanted_api, self.descriptors = lasting(api), descriptors
         self.log = data.with_suffix(".log")
         self.api = self.process = None
+        self.teller = Teller()
 
     def start(self):
         """A public node comes back on the port that it had."""
@@ -168,14 +178,59 @@ class Node:
     def chain_header(self):
         return {"Authorization": "Bearer " + (self.data / "chain.token").read_text().strip()}
 
-    def post_block(self, block):
-        return self.request("POST", "/v1/chain/blocks", json.dumps(block), self.chain_header())
+    def chain(self):
+        answer = self.request("GET", "/v1/chain", headers=self.chain_header())
+        assert answer.status == 200, answer.body
+        return answer.body
 
-    def take_block(self, height, confirmed=(), accounts=(), **more):
-        """`confirmed` are transactions."""
-        block = {"height": height, "confirmed": list(map(tx_id, confirmed)), "accounts": list(accounts), **more}
-        answer = self.post_block(block)
-        assert answer.status == 204, answer.body
+    def post_step(self, step):
+        return self.request("POST", "/v1/chain", json.dumps(step), self.chain_header())
+
+    def put_snapshot(self, step):
+        return self.request("PUT", "/v1/chain/snapshot", b"".join(snapshot_lines(step)), self.chain_header())
+
+    def wall_seconds(self):
+        """By its own clock, which a test may have set."""
+        if "JUMPING_CLOCK" in self.env:
+            return int(Path(self.env["JUMPING_CLOCK"]).read_text())
+        return int(time.time() + int(self.env.get("LARKSPUR_SHIM_SKEW_MS", 0)) / 1000)
+
+    def step(self, *block, **more):
+        """See `Teller.step`. The block's `time` is that of the node's own clock, unless it is given."""
+        usual = {"time": self.wall_seconds(), "charges": "chain" in self.flags or self.program == GuardedNode.program}
+        return self.teller.step(self.chain(), *block, **usual | more)
+
+    def offer_block(self, *block, **more):
+        """Returns the node's last answer. Like a chain, it reads again or sends a snapshot if it is told to."""
+        while True:
+            step = self.step(*block, **more)
+            answer = self.put_snapshot(step) if more.get("snapshot") else self.post_step(step)
+            code = answer.body["code"] if answer.status == 409 else None
+            if code == "needs-snapshot" and not more.get("snapshot"):
+                more["snapshot"] = "whole"
+            elif code != "stale-version":
+                return answer
+
+    def take_block(self, *block, **more):
+        """take_block(height, confirmed, accounts), and any of `Teller.step`'s options or a step's members.
+
+        A fork is a block at a height that the node has, with another `hash`. For `makers`, see `makers_of`.
+        """
+        answer = self.offer_block(*block, **more)
+        assert answer.status == 200, answer.body
+
+    def beat(self, **members):
+        """Says that its newest block is the chain's newest."""
+        head = self.chain()
+        self.take_block(head["height"], hash=head["hash"], **members)
+
+    def bodies(self, ids):
+        """The transactions, once they are in its pool."""
+        def lookup():
+            answer = self.request("POST", "/v1/transactions/lookup", json.dumps({"ids": list(ids)})).body
+            return not answer["missing"] and answer
+
+        return list(map(bytes.fromhex, wait_for(lookup, "the payments")["found"]))
 
     def state(self, transaction):
         return self.request("GET", f"/v1/transactions/{tx_id(transaction)}").body.get("state")
@@ -207,7 +262,7 @@ class Node:
         return self
 
     def wait_watching(self, *block, **more):
-        """Posts the newest block again and again, since only one that comes after the node is ready counts."""
+        """Posts the block and then heartbeats, since only a step that comes after the node is ready counts."""
         wait_for(lambda: self.take_block(*block, **more) or self.status()["watching"], "the node to be watching")
         return self
 

@@ -40,8 +40,20 @@ def clock_at(file, seconds):
     return preloading("tests/libjumping_clock.so", JUMPING_CLOCK=str(file))
 
 
+class OldNode(Node):
+    """A release up to `96436352`, which takes blocks and not steps."""
+
+    def post_block(self, block):
+        return self.request("POST", "/v1/chain/blocks", json.dumps(block), self.chain_header())
+
+    def take_block(self, height, confirmed=(), accounts=(), **more):
+        block = {"height": height, "confirmed": list(map(tx_id, confirmed)), "accounts": list(accounts), **more}
+        answer = self.post_block(block)
+        assert answer.status == 204, answer.body
+
+
 def network_of(program, folder):
-    return Network(folder, type("OldNode", (Node,), {"program": (program, *Node.program[1:])}))
+    return Network(folder, type("Release", (OldNode,), {"program": (program, *Node.program[1:])}))
 
 
 def start_on_copy(network, original, env, *peers, flags=()):

@@ -2,6 +2,7 @@
 
 import hashlib
 import itertools
+import os
 import struct
 import time
 
@@ -14,6 +15,12 @@ def tx_id(transaction):
 
 def ids(transactions):
     return {tx_id(transaction) for transaction in transactions}
+
+
+def unsigned(count, size=163):
+    """Each has a payer of its own. They are for blocks, whose signatures the chain has checked and a node does not."""
+    rest = Wallet().pay(size=size)[37:]
+    return [b"\1test" + os.urandom(32) + rest for _ in range(count)]
 
 
 class Wallet:

@@ -110,7 +110,7 @@ def test_a_forgery_with_a_known_id_is_refused_at_every_stage_and_the_real_note_i
     for node in home, alone:
         node.accept([real])
     hub.wait_holds([real])
-    assert unseen.post_block({"height": 1, "confirmed": [id_of(real)]}).status == 204
+    unseen.take_block(1, [real])
     for node, state in (alone, "relaying"), (hub, "seen"), (unseen, "confirmed"):
         assert node.state(real) == state
         assert node.submit(forged(real)).body.get("code") == "bad-signature"
@@ -126,10 +126,9 @@ def test_a_block_settles_rivals_and_a_reorganisation_reverses_that(start):
     other.flags = ["--connect", hub.listen]
     other.start()
     hub.wait_holds(rivals)
-    assert hub.post_block({"height": 1, "hash": "01" * 32}).status == 204
+    hub.take_block(1)
     for name, winner, states in ("0a", 0, ["confirmed", "replaced"]), ("0b", 1, ["replaced", "confirmed"]):
-        block = {"height": 2, "hash": name * 32, "parent": "01" * 32, "confirmed": [id_of(rivals[winner])]}
-        assert hub.post_block(block).status == 204
+        hub.take_block(2, [rivals[winner]], hash=name * 32)
         assert [hub.state(sent) for sent in rivals] == states
 
 
@@ -143,7 +142,7 @@ def test_a_note_that_skipped_blocks_may_hide_is_not_called_expired_unless_its_ac
     notes = home.accept([note(0)]) + hub.accept([note(1)])
     home.wait_holds(notes)
     pass_minutes(home, clock, minutes := 25 if is_late else 0)
-    home.take_block(900, snapshot=True, since=since, time=(clock.true_minute + minutes) * 60)
+    home.take_block(900, since=since, time=(clock.true_minute + minutes) * 60)
     expected = [("expired", "unknown"), (None, None)] if is_hidden else [("expired", None)] * 2
     for _ in range(2):
         pass_minutes(home, clock, 25)
@@ -156,7 +155,7 @@ def test_a_note_that_skipped_blocks_may_hide_is_not_called_expired_unless_its_ac
 def test_a_hidden_note_stays_in_doubt_once_the_snapshot_is_forgotten_and_a_later_one_just_expires(start, tmp_path):
     clock = WallClock(tmp_path / "clock")
     node = start(env=clock.env)
-    node.take_block(900, snapshot=True, since=800, time=clock.true_minute * 60)
+    node.take_block(900, since=800, time=clock.true_minute * 60)
     [snapshots_file] = node.data.glob("ledger-blocks-*")
     notes = node.accept([note(0)])
     pass_minutes(node, clock, 75)
@@ -174,12 +173,12 @@ def test_a_reset_of_a_ledger_that_checks_no_accounts_leaves_no_confirmed_note_me
     clock = WallClock(tmp_path / "clock")
     node = start(env=env | clock.env)
     paid, unpaid = node.accept([note(0), note(1)])
-    assert node.post_block({"height": 1, "confirmed": [id_of(paid)], "time": clock.true_minute * 60}).status == 204
+    node.take_block(1, [paid])
     pass_minutes(node, clock, 25)
     reset_ledger(node)
     wait_for(lambda: node.state(paid) == "expired", "the expiry")
     assert node.says(paid) == [("expired", "unknown")]
-    assert node.post_block({"height": 9, "confirmed": [id_of(paid)], "snapshot": True, "since": 0}).status == 204
+    node.take_block(9, [paid], snapshot=True, since=0)
     assert node.says(paid, unpaid) == [("confirmed", None), ("expired", None)]
 
 
@@ -187,10 +186,9 @@ def test_an_old_confirmed_note_keeps_its_rival_out_if_the_accounts_show_no_spend
     hub, home = linked(start, {"NOTE_ACCOUNTS": "1"})
 
     def confirm(height, notes):
-        ids = [id_of(sent) for sent in notes]
         for node in hub, home:
             wait_for(lambda: all(hub.state(sent) in ("seen", "confirmed") for sent in notes[-1:]), "the notes")
-            assert node.post_block({"height": height, "confirmed": ids, "time": int(time.time())}).status == 204
+            node.take_block(height, notes)
 
     confirm(1, [])
     # 78 MiB. With accounts that show spends, only the newest 64 stay in memory.
@@ -209,9 +207,11 @@ def test_a_local_caller_needs_the_token_unless_the_program_says_that_the_network
         assert exchange(connection, "GET", "/v1/status").status == status
 
 
-@pytest.mark.parametrize("flags, env, status", [((), {}, 400), (("--network", "blue"), {}, 204), ((), {"NOTE_LOOSE_TIMES": "1"}, 204)])
-def test_a_chain_that_checks_accounts_must_date_its_blocks_unless_its_program_says_otherwise(start, flags, env, status):
-    assert start(*flags, env=FULL | {"NOTE_ACCOUNTS": "1"} | env).post_block({"height": 1}).status == status
+@pytest.mark.parametrize("flags", [(), ("--network", "blue")])
+def test_every_chain_must_date_its_blocks(start, flags):
+    node = start(*flags, env=FULL | {"NOTE_ACCOUNTS": "1"})
+    del (step := node.step(1))["blocks"][0]["time"]
+    assert node.post_step(step).body["field"] == "time"
 
 
 def test_the_simplest_chain_shows_nothing_that_is_larkspurs_own(start):
@@ -252,7 +252,7 @@ def test_a_programs_options_accounts_gauges_and_answers_reach_the_api(start, tmp
     assert node.submit(b"junk").body["tries"] == 3
     [own] = node.accept([note(0)])
     account = {"key": ALICE.hex(), "sequence": 1, "stamps": 9}
-    assert node.post_block({"height": 1, "accounts": [account]}).status == 204
+    node.take_block(1, accounts=[account])
     assert node.get(f"/v1/accounts/{ALICE.hex()}") == account | {"height": 1, "run": ANY}
     assert node.state(own) == "replaced"
 

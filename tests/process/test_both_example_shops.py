@@ -106,7 +106,7 @@ def test_such_an_order_does_not_ship_on_a_word_from_before_a_reset(shop, network
     for file in node.data.glob("ledger-*"):
         file.unlink()
     clock.set(clocks.minute + 90)
-    node.start().take_block(500, snapshot=True, since=100)
+    node.start().take_block(500, since=100)
     for order in "tea=1", "cake=1":
         with shop.running(node, order):
             shop.wait_has_read(node)

@@ -1,8 +1,7 @@
-"""Real nodes beside a chain: POST /v1/chain/blocks, the ledger's rules, and what becomes of payments."""
+"""Real nodes beside a chain: who may post steps, the ledger's rules, and what becomes of payments."""
 
 import json
 import os
-import random
 import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,12 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from nodes import connect, exchange, preloading, wait_for
-from payments import Wallet, ids, tx_id
+from payments import Wallet, ids, tx_id, unsigned
 from raw_peer import RawPeer, plant
 
 CHAIN = ["--ledger", "chain"]
 PLENTY = 10**12
-BLOCKS = "/v1/chain/blocks"
+NO_CHAIN = {"height": 0, "hash": "0" * 64, "final": 0}
+STEPS, SNAPSHOT = "/v1/chain", "/v1/chain/snapshot"
 
 
 def refusal(answer):
@@ -44,56 +44,48 @@ def test_only_the_chains_token_posts_blocks_and_it_opens_nothing_else(network):
     api = {"Authorization": "Bearer " + (node.data / "api.token").read_text().strip()}
     assert stat.S_IMODE((node.data / "chain.token").stat().st_mode) == 0o600
     for headers in {}, api, {"Authorization": "Bearer " + "0" * 64}:
-        assert refusal(node.request("POST", BLOCKS, '{"height": 1}', headers)) == (401, "unauthorized")
+        for method, target in ("GET", STEPS), ("POST", STEPS), ("PUT", SNAPSHOT):
+            body = None if method == "GET" else json.dumps(node.step(1))
+            assert refusal(node.request(method, target, body, headers)) == (401, "unauthorized")
     assert node.request("GET", "/v1/status", headers=chain).status == 401
     assert node.request("GET", "/v1/status", headers=api).body["chain"]["height"] == 0
     node.kill()
-    assert node.start().request("POST", BLOCKS, '{"height": 1}', chain).status == 204
+    assert node.start().request("POST", STEPS, json.dumps(node.step(1)), chain).status == 200
 
 
 def test_a_stranger_is_refused_before_its_large_body_is_read_even_on_loopback(lone):
-    def status_for(size, headers=""):
+    def status_for(size, headers="", request=f"POST {STEPS}"):
         with connect(lone.api) as client:
-            client.sendall(f"POST {BLOCKS} HTTP/1.1\r\nContent-Length: {size}\r\n{headers}\r\n".encode())
+            client.sendall(f"{request} HTTP/1.1\r\nContent-Length: {size}\r\n{headers}\r\n".encode())
             return int(client.recv(100).split()[1])
 
-    assert status_for(20_000_000) == 401
+    assert status_for(20_000_000) == status_for(2**40, request=f"PUT {SNAPSHOT}") == 401
     assert status_for(2**28 + 1, f"Authorization: {lone.chain_header()['Authorization']}\r\n") == 413
     assert lone.request("POST", "/v1/transactions", bytes(20_000), lone.chain_header()).status == 413
 
 
-def test_a_snapshot_holds_the_ids_of_seventy_minutes_at_the_normal_load(lone):
-    ids = random.Random(1).randbytes(32 * 400 * 70 * 60).hex(",", 32).split(",")
-    assert lone.post_block({"height": 5000, "snapshot": True, "since": 4000, "confirmed": ids}).status == 204
-    assert {lone.get(f"/v1/transactions/{each}")["state"] for each in (ids[0], ids[-1])} == {"confirmed"}
-
-
-def test_repeats_change_nothing_and_only_a_snapshot_may_leave_a_gap(lone, wallet):
+def test_a_repeat_of_a_step_changes_nothing_and_blocks_may_skip_heights(lone, wallet):
     def account():
         return settled_account(lone, wallet)
 
     assert account() == wallet.account(0) | {"height": 0}
-    lone.take_block(1, accounts=[wallet.account(5)])
+    assert lone.post_step(first := lone.step(1, accounts=[wallet.account(5)])).status == 200
     lone.take_block(2, accounts=[wallet.account(2**64 - 1, 2**53 + 1)])
-    lone.take_block(1, accounts=[wallet.account(5)])
-    for taken in 1, 2:
-        other = {"height": taken, "accounts": [wallet.account(7)], "snapshot": True, "since": 0}
-        assert refusal(lone.post_block(other)) == (409, "block-differs")
-    gap = lone.post_block({"height": 4, "accounts": [wallet.account(7)]})
-    assert (*refusal(gap), gap.body["height"]) == (409, "height-gap", 2)
+    assert refusal(lone.post_step(first)) == refusal(lone.put_snapshot(first)) == (409, "stale-version")
+    assert refusal(lone.offer_block(4, accounts=[wallet.account(7)], parent="3" * 64)) == (409, "unknown-parent")
     assert account() == wallet.account(2**64 - 1, 2**53 + 1) | {"height": 2}
-    lone.take_block(900, accounts=[wallet.account(9)], snapshot=True, since=2)
+    lone.take_block(900, accounts=[wallet.account(9)])
     lone.take_block(901)
     assert account() == wallet.account(9) | {"height": 901}
     assert "larkspur_chain_height 901\n" in lone.get("/metrics")
 
 
 def test_a_bad_block_is_refused_whole_and_the_connection_lives_on(lone, wallet):
-    bad = {"height": 1, "accounts": [wallet.account(5), wallet.account(-1)]}
+    bad = lone.step(1, accounts=[wallet.account(5), Wallet().account(-1)])
     with lone.connection() as connection:
-        answer = exchange(connection, "POST", BLOCKS, json.dumps(bad), lone.chain_header())
+        answer = exchange(connection, "POST", STEPS, json.dumps(bad), lone.chain_header())
         assert refusal(answer) == (400, "bad-request") and "accounts[1]" in answer.body["detail"]
-        assert exchange(connection, "POST", BLOCKS, '{"height": 1}', lone.chain_header()).status == 204
+        assert exchange(connection, "POST", STEPS, json.dumps(lone.step(1)), lone.chain_header()).status == 200
         assert exchange(connection, "GET", f"/v1/accounts/{wallet.account(0)['key']}").body["balance"] == 0
 
 
@@ -110,15 +102,15 @@ def test_several_chain_processes_may_post_the_same_blocks_at_once(lone, wallet):
 
 def test_a_huge_block_fits_and_wallets_are_answered_meanwhile(lone, wallet):
     accounts = [{"key": os.urandom(32).hex(), "balance": number, "next_nonce": 0} for number in range(100_000)]
-    confirmed = [os.urandom(32).hex() for _ in range(180_000)]
+    confirmed = unsigned(180_000)
     with ThreadPoolExecutor(1) as chain:
-        posting = chain.submit(lone.post_block, {"height": 1, "confirmed": confirmed, "accounts": accounts})
+        posting = chain.submit(lone.offer_block, 1, confirmed, accounts)
         while not posting.done():
             assert lone.submit(wallet.pay()).status == 202
-    assert posting.result().status == 204
+    assert posting.result().status == 200
     for _ in range(2):
         assert lone.get(f"/v1/accounts/{accounts[-1]['key']}")["balance"] == 99_999
-        assert {lone.get(f"/v1/transactions/{one}")["state"] for one in confirmed[::9000]} == {"confirmed"}
+        assert set(map(lone.state, confirmed[::9000])) == {"confirmed"}
         lone.kill()
         lone.start()
 
@@ -140,7 +132,7 @@ def test_a_block_shows_only_once_synced_and_holds_up_no_wallet(network, wallet, 
     assert node.state(payment) == "confirmed"
 
     disk.with_suffix(".fails").touch()
-    assert refusal(node.post_block({"height": 2})) == (503, "disk-failed")
+    assert refusal(node.offer_block(2)) == (503, "disk-failed")
     assert height(node) == 1
     node.kill()
 
@@ -181,8 +173,7 @@ def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_if_repl
 
 def test_with_the_chains_ledger_a_payer_must_be_funded_and_pay_for_each_byte(network, wallet):
     node = network.public(flags=CHAIN)
-    assert (node.status()["min_fee"], node.status()["chain"]) == (
-        1, {"ledger": "chain", "height": 0, "hash": "0" * 64, "final": 0, "current": False})
+    assert (node.status()["min_fee"], node.status()["chain"]) == (1, {"ledger": "chain", "current": False} | NO_CHAIN)
     assert refusal(node.submit(wallet.pay(nonce=5))) == (503, "ledger-behind")
     node.take_block(1, accounts=[wallet.account(1000, 5)])
     cheap = node.submit(wallet.pay(nonce=5, fee=299))

@@ -61,7 +61,7 @@ def test_it_goes_on_at_the_other_node_and_gives_a_wiped_one_its_keys_again(read_
     assert reader.having("reason") == []
 
     shutil.rmtree(one.data)
-    one.restart().wait_watching(3, [old], [wallet.account(10**5, 1)], snapshot=True, since=0)
+    one.restart().wait_watching(3, [old], [wallet.account(10**5, 1)], since=0)
     two.kill()
     assert wait_for(lambda: reader.having("reason"), "the gap")[0]["reason"] == "late-watch"
     two.restart()
@@ -86,7 +86,7 @@ def test_a_sale_in_one_nodes_gap_is_read_from_the_other_once_that_is_back(read_w
             node.take_block(height)
     two.stop()
     for node in first_hub, one:
-        node.take_block(5, [], spent, snapshot=True, since=4)
+        node.take_block(5, [], spent, since=4)
 
     given = {"apis": [one.api, two.api], "keys": [FIRST.hex()], "later": FIRST.hex(), "last": tx_id(sale)}
     reader = read_watch(**given, after="/1/1")

@@ -42,7 +42,11 @@ def test_it_opens_with_every_event_and_cursor_and_its_sales_go_on_beside_a_watch
             assert events_of(node, key, cursor) == events[count:]
     key = SHOPS[0].hex()
     assert node.request("POST", "/v1/watches/new/keys", json.dumps({"add": [key]})).status == 204
-    assert node.post_block({"height": 6, "confirmed": [said["waiting"]]}).status == 204
+    [paid] = [bytes.fromhex(it["hex"]) for it in said["events"][key] if "hex" in it and it["id"] != said["waiting"]]
+    waiting = node.bodies([said["waiting"]])
+    account = {"key": paid[5:37].hex(), "balance": 10**5, "next_nonce": 1}
+    node.take_block(5, [paid], [account], since=0, snapshot=True, parent="0" * 64)
+    node.take_block(6, waiting)
     news = events_of(node, key, said["events"][key][-1]["cursor"])
     assert [(event["type"], event["id"]) for event in news] == [("confirmed", said["waiting"])]
     watched = node.get("/v1/watches/new/events")["events"]

@@ -34,7 +34,7 @@ def payment(name, holders):
 
 
 def post(at, catching_up=False):
-    return at, "post", "shop", {"status": 204, "height": 1, "catching_up": catching_up}
+    return at, "post", "shop", {"status": 200, "height": 1, "catching_up": catching_up}
 
 
 @pytest.mark.parametrize("settled, came, is_late", [(110, 1220, False), (110, 1240, True), (1100, 1220, True)])

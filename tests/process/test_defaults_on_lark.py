@@ -100,21 +100,15 @@ def test_a_watch_goes_on_at_a_node_that_has_lost_its_folder_and_its_token(networ
             watch.kill()
 
 
-@pytest.mark.parametrize("more", [{}, {"time": None}, {"catching_up": True}, {"snapshot": True, "since": 1}])
-def test_a_block_without_time_is_refused(lone, more):
-    lone.take_block(1, time=int(time.time()))
-    answer = lone.post_block({"height": 2} | more)
+@pytest.mark.parametrize("more", [{}, {"catching_up": True}, {"snapshot": True}])
+@pytest.mark.parametrize("dated", [{}, {"time": None}])
+def test_a_block_without_time_is_refused(lone, more, dated):
+    lone.take_block(1)
+    step = lone.step(2, **more)
+    del step["blocks"][0]["time"]
+    step["blocks"][0] |= dated
+    answer = lone.put_snapshot(step) if "snapshot" in more else lone.post_step(step)
     assert (answer.status, answer.body["field"], lone.status()["chain"]["height"]) == (400, "time", 1)
-
-
-def test_undated_blocks_do_for_an_open_ledger_and_stay_good_on_disk(network, wallet):
-    node = network.public(flags=["--ledger", "open"])
-    node.take_block(1, accounts=[wallet.account(500)])
-    node.stop()
-    node.flags = []
-    node.start().take_block(5, snapshot=True, since=1, more=True)
-    node.take_block(5, snapshot=True, since=1, time=int(time.time()))
-    assert node.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
 
 
 def test_the_processor_starts_while_its_spare_has_no_folder_and_uses_it_once_it_is_back(network, tmp_path):

@@ -278,21 +278,22 @@ def test_a_snapshot_after_hours_is_a_gap_whatever_an_older_block_said_of_itself(
     chained.env = preloading("liblarkspur-shim.so", LARKSPUR_SHIM_SKEW_MS=str(180 * 60_000))
     chained.start().take_block(2, catching_up=catching_up)
     shop.hears()
-    chained.take_block(500, snapshot=True, since=300)
+    chained.take_block(500, since=300)
     gaps = shop.hears("gap")
     assert [(gap["reason"], gap["height"]) for gap in gaps] == [("skipped-blocks", 500)]
 
 
-def test_a_shop_whose_node_was_down_gets_the_sale_that_it_missed_and_a_gap_for_what_no_peer_has(pair, wallet):
+def test_a_shop_whose_node_was_down_gets_the_sale_that_it_missed_and_one_that_no_peer_has(pair, wallet):
     hub, home = pair
     shop = following(home)
     home.kill()
     [sale], unknown = plant(hub, [wallet.pay(SHOP)]), Wallet().pay(SHOP)
     hub.take_block(1, [sale, unknown])
     home.start().take_block(1, [sale, unknown])
-    shop.hears(("seen", sale), ("confirmed", sale))
-    [gap] = shop.hears("gap")
-    assert gap.items() >= {"reason": "missed-payments", "height": 1, "count": 1, "ids": [tx_id(unknown)]}.items()
+    told = shop.take(4)
+    for payment in sale, unknown:
+        assert [event["type"] for event in told if event["id"] == tx_id(payment)] == ["seen", "confirmed"]
+    shop.hears()
 
 
 def test_a_stream_that_its_reader_has_closed_gives_up_its_place(lone):

@@ -66,7 +66,7 @@ def test_a_shop_does_not_ship_on_a_confirmation_from_before_a_reset_of_the_ledge
     for file in node.data.glob("ledger-*"):
         file.unlink()
     clock.set(clocks.minute + 90)
-    node.start().take_block(500, snapshot=True, since=100)
+    node.start().take_block(500, since=100)
     shop = example("shop", node, "tea=1")
     shop.wait_says("GAP (ledger-reset)")
     with pytest.raises(subprocess.TimeoutExpired):

@@ -39,7 +39,7 @@ def failed(result):
 
 
 def confirm(node, payer, name):
-    assert node.post_block({"height": 2, "confirmed": [name], "accounts": [payer.account(1)]}).status == 204
+    node.take_block(2, node.bodies([name]), [payer.account(1)])
 
 
 @pytest.fixture

@@ -40,7 +40,7 @@ def test_a_decoy_that_has_expired_does_not_hide_a_rival(network, wallet, clocks)
     accounts = set_aside(network, hub, wallet, [decoy, rival], env=clocks().env)
     clock.set(clocks.minute + 5)
     wait_for(lambda: hub.state(decoy) == "expired", "the decoy to expire")
-    shop = network.home(hub, flags=CHAIN, env=clock.env).wait_watching(2, accounts=accounts, snapshot=True, since=0)
+    shop = network.home(hub, flags=CHAIN, env=clock.env).wait_watching(2, accounts=accounts, since=0)
     (sale,) = hub.accept([clocks.pay(wallet, 30, nonce=1, amount=9000, payee=SHOP)])
     must_hear_in_time(shop, sale)
 
@@ -52,7 +52,7 @@ def test_a_rival_counts_though_it_came_before_the_node_knew_its_payer(network, w
     wait_for(lambda: len(hub.pool()) == 2, "the hub to show the rival")
     shop = network.home(hub, flags=CHAIN)
     wait_for(lambda: "larkspur_declined_transactions 2\n" in shop.request("GET", "/metrics").body, "both offers")
-    shop.wait_watching(2, accounts=accounts, snapshot=True, since=0)
+    shop.wait_watching(2, accounts=accounts, since=0)
     must_hear_in_time(shop, sale)
 
 
@@ -80,7 +80,7 @@ def test_a_node_takes_a_sale_whose_nonce_lies_among_spends_that_it_has_dropped(n
     payer, height = drop_spends_around_nonce_1(network, hub)
     accounts = [payer.account(900, next_nonce=1)]
     hub.take_block(height + 1, accounts=accounts)
-    shop = network.public(hub, flags=CHAIN).wait_watching(height + 1, accounts=accounts, snapshot=True, since=0)
+    shop = network.public(hub, flags=CHAIN).wait_watching(height + 1, accounts=accounts, since=0)
     (sale,) = network.home(shop, flags=["--ledger", "open"]).accept([payer.pay(SHOP, nonce=1)])
     wait_for(lambda: covered(shop, sale), "cover")
     hub.wait_holds([sale])
@@ -118,5 +118,5 @@ def test_a_restarted_node_shows_a_rival_though_it_takes_the_sale_for_a_spend_tha
     hub.stop()
     assert hub.start().state(rival) == "seen"
     time.sleep(3)  # so that it is old news, which only catch-up brings
-    shop = network.public(hub, flags=CHAIN).wait_watching(height + 2, accounts=accounts, snapshot=True, since=0)
+    shop = network.public(hub, flags=CHAIN).wait_watching(height + 2, accounts=accounts, since=0)
     must_hear_in_time(shop, *plant(shop, [payer.pay(SHOP, nonce=1)]))

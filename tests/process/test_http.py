@@ -103,7 +103,7 @@ def test_only_an_allowed_origin_is_let_in_and_it_still_needs_the_token_and_canno
     assert ask("OPTIONS", "/v1/transactions", shop, {}) == (204, shop)
     assert ask("GET", "/v1/status", shop, {}) == (401, shop)
     assert ask("GET", "/v1/status", shop, token) == (200, shop)
-    assert ask("POST", "/v1/chain/blocks", shop, node.chain_header()) == (403, None)
+    assert ask("POST", "/v1/chain", shop, node.chain_header()) == (403, None)
     for other in shop + ".evil.example", shop + ":8443", "http://shop.example", "null":
         assert ask("OPTIONS", "/v1/status", other, {}) == ask("GET", "/v1/status", other, token) == (403, None)
 

@@ -85,10 +85,9 @@ def test_each_wallet_pays_bumps_and_cancels_by_gateways_and_a_node_in_turn(insta
         payments, cancelling = zip(*threads.map(spend, KINDS))
         rivals = list(map(rival_of, payments))
         assert not any(command.done() for command in cancelling)
+        confirmed = hub.bodies(rivals)
         for node in nodes:
-            node.post_block(
-                {"height": 2, "confirmed": rivals, "accounts": [key.account(10**5, 1) for key in keys.values()]}
-            )
+            node.take_block(2, confirmed, [key.account(10**5, 1) for key in keys.values()])
         assert [command.result()[0].get("id") for command in cancelling] == rivals
 
 
@@ -206,9 +205,9 @@ def test_each_wallet_repeats_no_confirmation_that_a_fork_undid_unseen(installed,
     for each in peer, node:
         each.wait_watching(1, accounts=accounts(0), hash=hash_of("a1"), parent=hash_of("a0"))
     paid = pay_all()
-    take(node, block("a2", "a1", accounts=accounts(1)) | {"confirmed": paid})
+    take(node, block("a2", "a1", bodies := node.bodies(paid), accounts(1)))
     assert pay_all() == paid
-    take(node, block("b2", "a1", accounts=accounts(1)) | {"confirmed": paid[-1:]})
+    take(node, block("b2", "a1", bodies[-1:], accounts(1)))
     clock.set(clock.true_minute + 200)
     node.stop()
     for file in [*node.data.glob("pool-*"), *node.data.glob("outbox-*")]:

@@ -72,7 +72,7 @@ def test_a_confirmed_event_names_its_block_though_the_key_was_followed_later(pai
     hub.stop()
     hub.start()
     events = wait_for(lambda: hub.get(f"/v1/events?payee={SHOP.hex()}&after=")["events"][2:], "the events")
-    assert [(event["type"], event["height"], "hash" in event) for event in events] == [("confirmed", 1, False)]
+    assert [(event["type"], event["height"], event["hash"]) for event in events] == [("confirmed", 1, "1".zfill(64))]
 
 
 def test_a_late_block_causes_no_gap_for_payments_that_the_node_had(network, wallet, clocks):

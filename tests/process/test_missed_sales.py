@@ -3,7 +3,7 @@
 import pytest
 
 from nodes import wait_for
-from payments import ids, tx_id
+from payments import ids
 from test_events import SHOP, Shop
 
 
@@ -41,33 +41,15 @@ def test_a_shop_hears_of_the_sales_that_were_confirmed_while_its_node_was_away(n
     shop.hears()
     assert {(entry["id"], entry["state"]) for entry in settled_pool(node)} == {(sale, "confirmed") for sale in ids(sales)}
     assert node.pool() == []
-    wait_for(lambda: node.status()["missed_payments"] == 0, "nothing to be missing")
+    assert node.status()["missed_payments"] == 0
 
 
-def test_a_gap_survives_a_crash_and_its_payment_still_comes_once_a_peer_has_it(network, wallet):
-    peer = network.public()
-    node = network.home(peer).wait_ready()
+def test_a_sale_that_no_peer_has_comes_with_its_block_and_survives_a_crash(network, wallet):
+    node = network.home(network.public()).wait_ready()
     shop = Shop(node)
     shop.hears("start")
-    sale = wallet.pay(payee=SHOP)
-    node.take_block(1, confirmed=[sale])
+    node.take_block(1, confirmed=[sale := wallet.pay(payee=SHOP)])
     node.kill()
-    assert node.start().status()["missed_payments"] == 1
-    (gap,) = shop.hears("gap")
-    assert (gap["height"], gap["ids"]) == (1, [tx_id(sale)])
-
-    holder = network.public()
-    holder.accept([sale])
-    source = network.home(holder)
-    source.wait_holds([sale])
-    for each in source, holder, peer:
-        each.take_block(1, confirmed=[sale])
-    network.public(peer, holder).take_block(1, confirmed=[sale])
-    shop.hears(("seen", sale), ("confirmed", sale))
-
-
-def test_a_brand_new_node_leaves_the_payments_of_its_first_snapshot_alone(lone, wallet):
-    lone.take_block(500, confirmed=[wallet.pay()], snapshot=True, since=400)
-    assert lone.status()["missed_payments"] == 0
-    lone.take_block(600, confirmed=[wallet.pay()], snapshot=True, since=500)
-    assert lone.status()["missed_payments"] == 1
+    assert node.start().status()["missed_payments"] == 0
+    seen, confirmed = shop.hears(("seen", sale), ("confirmed", sale))
+    assert (seen["hex"], confirmed["height"]) == (sale.hex(), 1)

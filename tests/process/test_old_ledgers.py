@@ -37,13 +37,13 @@ def test_so_does_one_whose_blocks_have_stopped_but_it_still_takes_what_is_funded
 
 @pytest.mark.parametrize("block", [
     {"height": 2, "catching_up": True},
-    {"height": 9},
-    {"height": 9, "snapshot": True, "since": 1, "more": True},
-], ids=["catching-up", "height-gap", "part"])
+    {"height": 9, "parent": "8" * 64},
+    {"height": 9, "snapshot": True, "catching_up": True},
+], ids=["catching-up", "unknown-parent", "snapshot"])
 def test_so_does_one_that_knows_of_a_newer_block(network, wallet, block):
     node = network.public(flags=CHAIN)
     node.take_block(1)
-    node.post_block(block)
+    node.offer_block(**block)
     assert outcome(node.submit(wallet.pay()))[:2] == (503, "ledger-behind")
 
 

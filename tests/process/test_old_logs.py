@@ -96,7 +96,7 @@ def test_events_that_lack_a_fork_keep_no_replacement_that_a_snapshot_leaves_unpr
     wait_for(lambda: told(node, sale)[-1] == "replaced", "the events")
     node.stop()
     backup = shutil.copytree(node.data, tmp_path / "backup")
-    block(node.start(), "b5", "a1", accounts=[wallet.account(10**6, 1)], snapshot=True, since=4)
+    block(node.start(), "b5", "a1", accounts=[wallet.account(10**6, 1)], since=4)
     wait_for(lambda: "unsettled" in told(node, sale), "the fork")
     node.stop(), node.start().stop()  # so that no note of the fork is left
     put_back(node, "events-", backup)

@@ -73,7 +73,7 @@ def paying(network, clock):
 def test_a_payment_that_skipped_blocks_may_have_made_is_not_called_expired(paying, clock, is_late, restarts):
     node, (own, sale, strangers, unpaid), spent = paying
     pass_minutes(node, clock, minutes := 9 if is_late else 0)
-    node.take_block(900, accounts=spent, snapshot=True, since=800, time=(clock.true_minute + minutes) * 60)
+    node.take_block(900, accounts=spent, since=800, time=(clock.true_minute + minutes) * 60)
     if restarts:
         node.stop()
         node.start()
@@ -81,7 +81,8 @@ def test_a_payment_that_skipped_blocks_may_have_made_is_not_called_expired(payin
     wait_for(lambda: (told(node, sale)[-1], told(node, unpaid)[-1]) == ("unknown", "expired"), "the expiry")
     assert said(node, own, sale, strangers, unpaid) == [*UNDECIDED, ("expired", None)]
     assert is_late or "expired" not in told(node, sale)
-    node.take_block(999, [own, sale], snapshot=True, since=0, time=(clock.true_minute + 9) * 60)
+    node.take_block(900, [own, sale], spent, snapshot=True, since=0, parent="00" * 32,
+                    time=(clock.true_minute + 9) * 60)
     wait_for(lambda: told(node, sale)[-2:] == ["unknown", "confirmed"], "the confirmation")
     assert node.state(own) == "confirmed"
 
@@ -99,16 +100,16 @@ def test_a_reset_of_the_ledger_leaves_a_confirmed_payment_known_and_not_expired(
     assert node.state(own) == "confirmed" and "expired" not in told(node, sale)
 
 
-def test_a_snapshot_is_named_as_a_payments_block_only_if_it_lists_one_block(network, wallet):
+def test_a_snapshot_names_each_payments_block(network, wallet):
     node = network.public(flags=CHAIN)
     node.take_block(1, accounts=[wallet.account(10**6)])
     payments = plant(node, wallet.pay_many(2))
     node.take_block(2, payments[:1], [wallet.account(10**5, 1)])
     reset_ledger(node)
     node.take_block(9, payments[:1], [wallet.account(10**5, 1)], snapshot=True, since=0)
-    node.take_block(20, payments[1:], [wallet.account(10**4, 2)], snapshot=True, since=19)
+    node.take_block(20, payments[1:], [wallet.account(10**4, 2)], since=19)
     answers = [node.get(f"/v1/transactions/{tx_id(each)}") for each in payments]
-    assert [(each["state"], each.get("height")) for each in answers] == [("confirmed", None), ("confirmed", 20)]
+    assert [(each["state"], each.get("height")) for each in answers] == [("confirmed", 9), ("confirmed", 20)]
 
 
 def test_a_payment_that_is_too_old_to_send_may_have_been_made(lone, wallet):
@@ -154,7 +155,7 @@ def test_a_rival_that_a_refusal_names_outlives_a_crash(network, wallet, tmp_path
 
 
 @pytest.mark.parametrize("restarts, new_key", [(False, False), (True, False), (True, True)])
-def test_a_late_block_of_payments_to_others_is_a_gap_only_for_a_newer_key(network, wallet, clock, restarts, new_key):
+def test_a_late_block_of_payments_to_others_is_no_gap(network, wallet, clock, restarts, new_key):
     hub = network.public(flags=CHAIN, env=clock.env)
     node = network.public(hub, flags=CHAIN, env=clock.env)
     for each in hub, node:
@@ -170,8 +171,8 @@ def test_a_late_block_of_payments_to_others_is_a_gap_only_for_a_newer_key(networ
     if new_key:
         node.get("/v1/events?payee=" + "08" * 32)
     node.wait_ready().take_block(5, [*paid, nobodys], [wallet.account(10**5, 1)], time=(clock.true_minute + 9) * 60)
-    gaps = wait_for(lambda: [event["ids"] for event in events(node) if event["type"] == "gap"], "the gap", 60)
-    assert list(map(set, gaps)) == [set(map(tx_id, [nobodys, *paid] if new_key else [nobodys]))]
+    assert [event["type"] for event in events(node)] == ["start"]
+    assert not new_key or [it["type"] for it in node.get("/v1/events?payee=" + "08" * 32)["events"]] == ["start"]
 
 
 @pytest.mark.parametrize("is_killed", [False, True])

@@ -23,14 +23,13 @@ def hash_of(name):
 
 def block(name, parent, confirmed=(), accounts=(), **more):
     """A block's name is a letter for its branch, and then its height."""
-    members = {"hash": hash_of(name), "parent": hash_of(parent), "confirmed": list(map(tx_id, confirmed))}
+    members = {"hash": hash_of(name), "parent": hash_of(parent), "confirmed": confirmed}
     return {"height": int(name[1:]), "accounts": list(accounts), **members, **more}
 
 
 def take(node, *blocks):
     for one in blocks:
-        answer = node.post_block(one)
-        assert answer.status == 204, answer.body
+        node.take_block(**one)
 
 
 def refusal(answer):
@@ -58,15 +57,14 @@ def test_a_node_follows_the_chain_to_another_branch_and_back(lone, wallet):
             lone.kill()
             lone.start()
 
-    take(lone, first, *old, block("b2", "a1"), first)
-    expect(["seen", "seen", "seen", None], (2, 90, 1))
-    assert [(entry["seq"], entry["id"]) for entry in lone.pool()] == stream[1:]
+    take(lone, first, *old, block("b2", "a1"))
+    expect(["seen", "seen", "seen", "seen"], (2, 90, 1))
+    assert [(entry["seq"], entry["id"]) for entry in lone.pool()] == [*stream[1:], (5, tx_id(unseen))]
     take(lone, block("b3", "b2", [rival], [wallet.account(60, 2)]))
-    expect(["replaced", "confirmed", "seen", None], (3, 60, 2))
+    expect(["replaced", "confirmed", "seen", "seen"], (3, 60, 2))
 
-    orphan = lone.post_block(old[1])
-    assert (*refusal(orphan), orphan.body["height"], orphan.body["hash"]) == (409, "unknown-parent", 3, hash_of("b3"))
-    assert refusal(lone.post_block({"height": 3})) == (409, "block-differs")
+    assert refusal(lone.offer_block(**old[1])) == (409, "unknown-parent")
+    assert (lone.chain()["height"], lone.chain()["hash"]) == (3, hash_of("b3"))
     take(lone, *old, *old)
     expect(["confirmed", "replaced", "confirmed", "confirmed"], (3, 70, 3))
 
@@ -117,7 +115,7 @@ def test_what_is_unsettled_again_reaches_nodes_that_lack_it(network):
         node.wait_holds([pooled, own])
 
 
-def test_a_kill_during_a_reorganisation_leaves_one_branch_or_the_parent(lone, wallet):
+def test_a_kill_during_a_reorganisation_leaves_one_branch_or_the_other(lone, wallet):
     payments = plant(lone, wallet.pay_many(300))
     take(lone, block("a1", "a0", accounts=[wallet.account(1)]))
     chance = random.Random(1)
@@ -127,18 +125,18 @@ def test_a_kill_during_a_reorganisation_leaves_one_branch_or_the_parent(lone, wa
         confirmed_by_balance[turn] = ids(confirmed)
         posted = block(f"{branch}2", "a1", confirmed, [wallet.account(turn)])
         with ThreadPoolExecutor(1) as chain, suppress(OSError, http.client.HTTPException):
-            posting = chain.submit(lone.post_block, posted)
+            posting = chain.submit(lone.post_step, lone.step(**posted))
             time.sleep(chance.uniform(0, 0.02))
             lone.kill()
             posting.result()
         _, balance, _ = account(lone.start(), wallet)
-        assert balance in (1, turn - 1, turn)
+        assert balance in (turn - 1, turn)
         assert lone.pool_ids() == ids(payments) - confirmed_by_balance[balance]
         take(lone, posted)
         assert lone.pool_ids() == ids(payments) - ids(confirmed)
 
 
-def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no_payment(network, wallet):
+def test_a_snapshot_after_a_reorganisation_that_is_too_deep_loses_no_payment(network, wallet):
     node = network.public(flags=CHAIN)
     # The node starts from a snapshot, so it can't go back to any block before that.
     whole = {"accounts": [wallet.account(PLENTY)], "snapshot": True, "since": 400, "parent": "00" * 32}
@@ -146,13 +144,9 @@ def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no
     [pooled] = plant(node, [wallet.pay()])
     own = node.accept(wallet.pay_many(2))
     take(node, block("a501", "a500", [pooled, own[0]], [wallet.account(5, 3)]))
-    answer = node.post_block(block("b500", "a499"))
-    assert refusal(answer) == (409, "unknown-parent") and "remove the ledger-* files" in answer.body["detail"]
+    assert refusal(node.post_step(node.step(500, hash=hash_of("b500")))) == (409, "needs-snapshot")
 
-    node.stop()
-    for file in node.data.glob("ledger-*"):
-        file.unlink()
-    take(node.start(), block("b502", "b501") | whole)
+    take(node, block("b502", "b501") | whole)
     peer = network.home(node, flags=CHAIN)
     take(peer, block("b502", "b501") | whole)
     for each in peer, node:
@@ -162,9 +156,9 @@ def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no
 
 def begin_post(node, one):
     """Returns once the node has the head. What it returns sends the body, closes that side if asked, and gives the status."""
-    body, connection = json.dumps(one).encode(), connect(node.api)
+    body, connection = json.dumps(node.step(**one)).encode(), connect(node.api)
     answer = connection.makefile("rb")
-    connection.sendall(f"POST /v1/chain/blocks HTTP/1.1\r\nHost: {node.api}\r\nAuthorization: {node.chain_header()['Authorization']}\r\n"
+    connection.sendall(f"POST /v1/chain HTTP/1.1\r\nHost: {node.api}\r\nAuthorization: {node.chain_header()['Authorization']}\r\n"
                        f"Expect: 100-continue\r\nContent-Length: {len(body)}\r\n\r\n".encode())
     assert b" 100 " in answer.readline() + answer.readline()
 
@@ -184,15 +178,16 @@ def test_a_post_that_was_given_up_and_overtaken_does_not_undo_a_later_fork(lone,
     take(lone, block("a1", "a0"))
     end = begin_post(lone, block("a2", "a1", accounts=[wallet.account(1)]))
     take(lone, block("b2", "a1", accounts=[wallet.account(2)]))
-    assert end(closing=True) == 503
+    assert end(closing=True) == 409
     assert account(lone, wallet) == (2, 2, 0)
 
 
-def test_a_client_may_close_its_side_after_each_block_and_one_that_waits_may_be_overtaken(lone, wallet):
+def test_a_client_may_close_its_side_after_each_step_and_one_that_is_overtaken_is_told_to_read_again(lone, wallet):
     for one in block("a1", "a0"), block("a2", "a1"), block("b2", "a1"):
-        assert begin_post(lone, one)(closing=True) == 204
+        assert begin_post(lone, one)(closing=True) == 200
     for one, closing in (block("c2", "a1"), False), (block("c3", "c2", accounts=[wallet.account(3)]), True):
         end = begin_post(lone, one)
-        take(lone, block("a1", "a0"))
-        assert end(closing) == 204
+        lone.beat()
+        assert end(closing) == 409
+        assert begin_post(lone, one)(closing) == 200
     assert account(lone, wallet) == (3, 3, 0)

@@ -78,37 +78,6 @@ def test_a_watch_keeps_the_keys_of_the_newest_file_of_events_though_that_vanishe
     assert "is damaged" in lone.log.read_text()
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_snapshot_is_whole_though_a_part_was_damaged_while_it_waited(lone, wallet, restarts):
-    head = {"snapshot": True, "since": 0}
-    lone.take_block(9, accounts=[wallet.account(500)], more=True, **head)
-    largest(lone, "ledger-part-").write_bytes(b"")
-    if restarts:
-        lone.kill(), lone.start()
-    lone.take_block(9, **head)
-    assert lone.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
-
-
-@pytest.mark.parametrize("has_label", [False, True])
-def test_a_node_starts_though_a_part_of_a_snapshot_and_its_spare_are_damaged(lone, wallet, has_label):
-    head, accounts = {"snapshot": True, "since": 0}, [wallet.account(500)]
-    lone.take_block(9, accounts=accounts, more=True, **head)
-    lone.stop()
-    damage_both(lambda path: path.write_bytes(path.read_bytes()[:-9 * has_label]), largest(lone, "ledger-part-"))
-    for _ in range(2):
-        assert refusal(lone.start().post_block({"height": 9} | head)) == (409, "missing-part")
-        lone.stop()
-    assert "told to send its snapshot again" in lone.log.read_text()
-    first, last = ({}, {}) if has_label else ({"part": 1}, {"part": 2})
-    lone.start().take_block(9, accounts=accounts, more=True, **head, **first)
-    lone.take_block(9, **head, **last)
-    assert lone.get("/v1/accounts/" + wallet.account(0)["key"])["balance"] == 500
-    lone.stop()
-    for path in lone.data.glob(re.search(r"remove the (\S+) files", lone.log.read_text())[1]):
-        path.unlink()
-    lone.start().take_block(19, **head)
-
-
 def test_the_log_and_a_metric_show_that_the_spares_are_gone(network, tmp_path):
     node = network.public(env=troubled(tmp_path, "ledger-spare"))
     node.take_block(1)
@@ -177,8 +146,8 @@ def test_a_ledger_beyond_repair_is_reset_and_the_chain_wallets_and_shops_are_tol
     assert "The ledger is reset" in shop.start().log.read_text()
     assert "ledger-reset" in [event.get("reason") for event in read(shop)[0]]
     assert refusal(shop.submit(wallet.pay())) == (503, "ledger-behind")
-    following = {"height": 8, "hash": "a8".zfill(64), "parent": "a7".zfill(64)}
-    assert refusal(answer := shop.post_block(following)) == (409, "unknown-parent") and answer.body["height"] == 0
+    assert shop.chain()["needs_snapshot"] and shop.chain()["height"] == 0
+    assert refusal(shop.post_step(shop.step(8, hash="a8".zfill(64), parent="a7".zfill(64))))[0] == 409
 
     peer = network.home(shop, flags=CHAIN)
     for node in shop, peer:
@@ -219,38 +188,14 @@ def test_files_that_are_given_up_are_kept_under_other_names(shop):
     assert {path.name: path.read_bytes() for path in shop.start().data.glob("damaged-*")} == before
 
 
-def test_a_snapshot_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):
+def test_a_plain_step_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):
     damage_both(cut_short, shop.data / "ledger-accounts")
     shop.start()
     for since in 0, 7:
         shop.kill(), shop.start()
-        assert refusal(shop.post_block({"height": 7})) == (409, "height-gap")
-        answer = shop.post_block({"height": 9, "snapshot": True, "since": since})
-        assert refusal(answer) == (409, "unknown-parent") and answer.body["height"] == 0
-    shop.take_block(9, accounts=[wallet.account(10**6, 6)], snapshot=True, since=7, parent="0" * 64)
+        assert refusal(shop.post_step(shop.step(9, since=since))) == (409, "needs-snapshot")
+    shop.take_block(9, accounts=[wallet.account(10**6, 6)], snapshot=True, since=7)
     shop.accept([wallet.pay()])
-
-
-@pytest.mark.parametrize("files", ["ledger-accounts", "ledger-blocks-"])
-def test_such_a_snapshot_is_refused_until_the_ledger_is_back_at_its_height(shop, files):
-    damage_both(cut_short, largest(shop, files))
-    shop.start()
-    for height in range(1, 8):
-        assert refusal(shop.post_block({"height": 9, "snapshot": True, "since": 7})) == (409, "unknown-parent")
-        shop.take_block(height, **({"snapshot": True, "since": 0, "parent": "0" * 64} if height == 1 else {}))
-        if height == 3:
-            shop.kill(), shop.start()
-    shop.take_block(9, snapshot=True, since=7)
-    assert not (shop.data / "ledger-lost").exists()
-
-
-def test_a_new_block_ends_that_refusal_if_the_damage_has_hidden_the_height(shop):
-    for files in "ledger-accounts", "ledger-blocks-":
-        damage_both(cut_short, largest(shop, files))
-    shop.start().take_block(1, time=int(time.time()) - 30)
-    assert refusal(shop.post_block({"height": 9, "snapshot": True, "since": 1})) == (409, "unknown-parent")
-    shop.take_block(2, time=int(time.time()) + 1)
-    shop.take_block(9, snapshot=True, since=2)
 
 
 def test_accounts_that_were_copied_later_than_the_blocks_are_damage(shop, wallet, tmp_path):

@@ -38,13 +38,12 @@ class World:
         self.made += 1
         self.blocks.append({"height": len(self.blocks) + 1, "hash": f"{self.made:064x}", "time": int(time.time()),
                             "parent": self.blocks[-1]["hash"] if self.blocks else "0" * 64,
-                            "accounts": list(accounts), "confirmed": list(map(tx_id, confirmed))})
+                            "accounts": list(accounts), "confirmed": list(confirmed)})
         return self.blocks[-1]
 
     def post(self, block, nodes=None):
         for node in nodes or self.nodes:
-            answer = node.post_block(block)
-            assert answer.status == 204, answer.body
+            node.take_block(**block)
         return block
 
     def wallet(self):

@@ -61,7 +61,7 @@ def test_a_dropped_snapshot_leaves_an_expired_sale_confirmed_by_the_block_below_
         node.start()
     else:
         let_pass(clock, 1, 8)
-    node.take_block(12, sales, hash=hash_of(12), parent=hash_of(2), snapshot=True, since=0)
+    node.take_block(12, sales, hash=hash_of(12), parent=hash_of(2), since=0)
 
     def block(height):  # of the new branch, which differs in block 12 alone
         return {"height": height, "hash": hash_of("12b" if height == 12 else height), "parent": hash_of(height - 1)}
@@ -123,7 +123,7 @@ def test_a_reset_leaves_a_sale_of_a_month_ago_confirmed_and_confirms_a_recent_on
     for height in range(3, 200):
         node.take_block(height)
     recent = sell(200, month + 23, 2)
-    reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], snapshot=True, since=2)
+    reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], since=2)
     assert (last_word(node, recent), last_word(node, old)) == ("confirmed", "confirmed")
 
 
@@ -135,7 +135,7 @@ def test_a_reset_that_erases_the_record_of_a_missed_sale_is_a_gap(network, walle
     [first] = plant(node, [wallet.pay(first_payee)])
     node.take_block(2, [first, wallet.pay(SHOP)], [wallet.account(9_398, 2)])
     time.sleep(1)
-    reset_ledger(node).take_block(1000, accounts=[wallet.account(9_398, 2)], snapshot=True, since=500)
+    reset_ledger(node).take_block(1000, accounts=[wallet.account(9_398, 2)], since=500)
     reasons = wait_for(lambda: [event["reason"] for event in events(node) if event["type"] == "gap"], "a gap")
     assert reasons[0] == "ledger-reset"
 
@@ -160,7 +160,7 @@ def test_a_reset_beside_a_peer_drops_no_open_payment_and_misses_no_confirmed_one
     events(node)
     reset_ledger(node).wait_ready()
     time.sleep(1)
-    node.take_block(height, confirmed, list(accounts.values()), snapshot=True, since=0)
+    node.take_block(height, confirmed, list(accounts.values()), since=0)
     wait_for(lambda: ids(waiting) <= node.pool_ids() and not node.status()["missed_payments"], "all payments")
     assert [event["reason"] for event in events(node) if event["type"] == "gap"] == ["ledger-reset"]
 
@@ -189,6 +189,6 @@ def test_a_payment_that_a_peer_brought_before_the_wallet_reaches_a_new_node_afte
 
     node.take_block(height + 1, accounts=[wallet.account(10**6)])
     later = network.home(node, flags=flags)
-    later.take_block(height + 1, accounts=[wallet.account(10**6)], snapshot=True, since=0)
+    later.take_block(height + 1, accounts=[wallet.account(10**6)], since=0)
     later.wait_holds(payments)
     assert node.state(payments[1]) in ("relaying", "seen") and node.submit(payments[1]).status == 202

@@ -108,7 +108,7 @@ def test_a_token_is_the_same_however_it_is_saved(network, save):
     node.start()
     assert node.request("GET", "/livez", headers={"Authorization": f"Bearer api.token-{TOKEN}"}).status == 200
     chain = {"Authorization": f"Bearer chain.token-{TOKEN}"}
-    assert node.request("POST", "/v1/chain/blocks", '{"height": 1}', chain).status == 204
+    assert node.request("GET", "/v1/chain", headers=chain).status == 200
     assert larkspur("peers", "--api", node.api, "--token-file", node.data / "api.token").stdout == "No peers.\n"
 
 
@@ -139,8 +139,8 @@ def test_a_token_of_several_words_is_refused_and_not_cut_short_or_shown(tmp_path
         ("/v1/transactions/batch", '{"transactions": [], "replace": true}', "replace"),
         ("/v1/transactions/batch", '{"transactions": ["00"], "transactions": []}', "transactions"),
         ("/v1/transactions/batch", '{"transactions": []} {"transactions": ["00"]}', "transactions"),
-        ("/v1/chain/blocks", '{"height": 1, "h\\u0065ight": 2}', "height"),
-        ("/v1/chain/blocks", '{"height": 1, "accounts": [{"key": "%s", "balance": 1, "next_nonce": 0, "balance": 2}]}'
+        ("/v1/chain", '{"final": 1, "fin\\u0061l": 2}', "final"),
+        ("/v1/chain", '{"final": 1, "accounts": [{"key": "%s", "balance": 1, "next_nonce": 0, "balance": 2}]}'
          % ("0" * 64), "balance"),
     ],
 )
@@ -151,6 +151,6 @@ def test_nothing_in_a_requests_json_is_passed_over(lone, target, body, field):
 
 def test_json_may_have_a_byte_order_mark_and_one_name_in_two_objects(lone):
     accounts = [{"key": digit * 64, "balance": 7, "next_nonce": 0} for digit in "12"]
-    body = json.dumps({"height": 1, "accounts": accounts}, indent=1).replace("\n", "\r\n").encode("utf-8-sig")
-    assert lone.request("POST", "/v1/chain/blocks", body, lone.chain_header()).status == 204
+    body = json.dumps(lone.step(1, accounts=accounts), indent=1).replace("\n", "\r\n").encode("utf-8-sig")
+    assert lone.request("POST", "/v1/chain", body, lone.chain_header()).status == 200
     assert lone.get("/v1/accounts/" + "2" * 64)["balance"] == 7

@@ -153,12 +153,12 @@ def test_after_a_restart_a_node_is_not_watching_until_the_chains_newest_block_ha
     assert covered(shop, sale) and is_blind()
     shop.take_block(2, catching_up=True)
     assert is_blind()
-    shop.take_block(1, accounts=[wallet.account(10_000)])
-    assert is_blind(), "only a repeat of the newest block counts"
+    shop.beat(newest=False)
+    assert is_blind(), "only a step that says that it has the newest block counts"
     began = time.monotonic()
     shop.wait_watching(2)
     assert 0 < wait_for(lambda: about(shop, sale)["covered_for_ms"], "the wait") <= 1000 * (time.monotonic() - began)
-    assert shop.post_block({"height": 4}).status == 409
+    assert shop.offer_block(4, parent="3" * 64).status == 409
     assert is_blind(), "the chain has a block that the node lacks"
 
 
@@ -221,7 +221,7 @@ def test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing
     delivered = max(entry["seq"] for entry in shop.start().pool())
     source.stop()
     later = network.home(shop, flags=flags)
-    later.take_block(17, accounts=[filler.account(500)], snapshot=True, since=0)
+    later.take_block(17, accounts=[filler.account(500)], since=0)
     (sale,) = later.accept([filler.pay(SHOP, nonce=0, minutes=40)])
     shop.wait_holds([sale])
     assert covered(shop, sale) is False

@@ -86,7 +86,7 @@ def test_a_repeat_with_only_a_higher_fee_pays_twice_only_with_another_id(payer, 
     node = watching_node(network, payer)
     first = payer.pay(node, 25)["id"]
     if confirmed:
-        assert node.post_block({"height": 2, "confirmed": [first], "accounts": [payer.account(1)]}).status == 204
+        node.take_block(2, node.bodies([first]), [payer.account(1)])
     assert payer.pay(node, 25, "--fee", "5000")["id"] == first
     assert payer.pay(node, 25, "--fee", "5000", "--order=next")["nonce"] == 1
 

@@ -85,7 +85,7 @@ def test_the_last_confirmed_names_the_block_that_stands(lone, wallet, events):
     block(lone, "b2", "a1", paid)
     wait_for_blocks("a2", "unsettled", "b2")
     lone.kill()
-    block(lone.start(), "c9", "a1", paid, snapshot=True, since=0)
+    block(lone.start(), "c9", "a1", paid, since=0)
     wait_for_blocks("a2", "unsettled", "b2", "unsettled", "c9")
 
 

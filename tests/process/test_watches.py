@@ -143,7 +143,7 @@ def test_a_sale_that_one_reorganisation_moves_to_a_higher_block_is_found_from_be
     block(lone, "a1", "0")
     block(lone, "a2", "a1", paid)
     read(lone)
-    block(lone, "b3", "a1", paid, snapshot=True, since=0)
+    block(lone, "b3", "a1", paid, since=0)
     assert [event.get("height") for event in read(lone, "from_height=2")[0]] == [None, 2, None, 3]
 
 
@@ -153,7 +153,7 @@ def test_a_height_before_the_watch_or_an_incomplete_snapshot_begins_with_a_gap(l
     change(lone, add=[ONE])
     hears(lone, "from_height=0", "late-watch", ("seen", waiting))
     hears(lone, "from_height=1", ("seen", waiting))
-    lone.take_block(9, snapshot=True, since=5)
+    lone.take_block(9, since=5)
     hears(lone, "from_height=1", "skipped-blocks", ("seen", waiting), "skipped-blocks")
     assert read(lone, "from_height=0")[0][0].items() >= {"reason": "late-watch", "height": 9}.items()
     hears(lone, "from_height=9", ("seen", waiting))

@@ -72,7 +72,7 @@ def test_a_kill_just_after_the_third_block_keeps_the_chains_time(network, wallet
 def test_a_boot_with_a_fast_clock_disowns_no_live_entry_whose_nonce_is_spent(node, wallet, clock):
     [payment] = plant(node, [wallet.pay()])
     wait_for(lambda: lookup(node, payment) == "seen", "the entry")
-    node.take_block(9, accounts=[wallet.account(10**6, 1)], time=int(time.time()), snapshot=True, since=8)
+    node.take_block(9, accounts=[wallet.account(10**6, 1)], time=int(time.time()), since=8)
     assert lookup(node, payment) == "seen"
     assert lookup(boot_at(node, clock, 180), payment) == "ledger-behind"
 

@@ -5,6 +5,8 @@ import contextlib
 import json
 from dataclasses import dataclass
 
+from .steps import snapshot_lines
+
 BROKEN = (OSError, asyncio.IncompleteReadError)
 PENDING_TRIES = 10  # a shop asks again after `events-pending`, which a node says when it has waited 2 s for its disk
 
@@ -79,9 +81,15 @@ class Api:
     async def submit(self, raw):
         return await self.request("POST", "/v1/transactions", raw, {"Content-Type": "application/octet-stream"})
 
-    async def post_block(self, token, **block):
-        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
-        return await self.request("POST", "/v1/chain/blocks", json.dumps(block).encode(), headers)
+    async def chain(self, token):
+        return (await self.get("/v1/chain", {"Authorization": f"Bearer {token}"})).json
+
+    async def post_step(self, token, step, snapshot=False):
+        headers = {"Authorization": f"Bearer {token}"}
+        if snapshot:
+            return await self.request("PUT", "/v1/chain/snapshot", b"".join(snapshot_lines(step)), headers)
+        headers["Content-Type"] = "application/json"
+        return await self.request("POST", "/v1/chain", json.dumps(step).encode(), headers)
 
     async def status(self):
         return (await self.get("/v1/status")).json

@@ -4,17 +4,13 @@ import collections
 import time
 
 from .chain_record import CHEATS, Block
+from .steps import hash_of
 
 
 async def tell(node, height, wallet, balance, next_nonce=1, confirmed=(), **more):
-    """Posts a block that changes one account."""
+    """Posts a block that changes one account. `confirmed` are transactions."""
     account = {"key": wallet.key.hex(), "balance": balance, "next_nonce": next_nonce}
-    block = {"height": height, "confirmed": confirmed, "accounts": [account], **more}
-    assert (await node.api.post_block(node.chain_token(), **block)).status == 204
-
-
-def hash_of(number):
-    return f"{number:064x}"
+    await node.take_block(height, confirmed, [account], **more)
 
 
 class Chain:
@@ -62,15 +58,26 @@ class Chain:
             return tx if time.time() > spends[tx] + 2 * self.record.alert_seconds else None
         return self.economy.private_rivals.get(tx, tx)
 
-    def document(self, first, last):
-        """The best branch from one height to another, as one block."""
-        numbers = self.branch[first - 1 : last]
-        blocks = [self.record.blocks[number - 1] for number in numbers]
-        accounts = {key: account for block in blocks for key, account in block.accounts.items()}
+    def ancestors(self, number):
+        """That block's branch, from its first block on."""
+        numbers = []
+        while number:
+            numbers.append(number)
+            number = self.record.blocks[number - 1].parent
+        return numbers[::-1]
+
+    def described(self, number, height):
+        block = self.record.blocks[number - 1]
+        bodies = [self.economy.bodies[tx].hex() for tx in block.confirmed]
+        return {"height": height, "hash": hash_of(number), "time": int(block.made), "transactions": bodies, "failed": []}
+
+    def step(self, held, kept, height, whole):
+        """From the branch `held`, of which `kept` blocks stand, to that height of the best one."""
+        numbers, after = self.branch[kept:height], self.accounts[self.branch[height - 1]]
+        changed = {key for number in held[kept:] + numbers for key in self.record.blocks[number - 1].accounts}
         return {
-            "height": last,
-            "hash": hash_of(numbers[-1]),
-            "parent": hash_of(blocks[0].parent),
-            "confirmed": [tx for block in blocks for tx in block.confirmed],
-            "accounts": [{"key": key, "balance": one[0], "next_nonce": one[1]} for key, one in accounts.items()],
-        } | ({"snapshot": True, "since": first - 1} if last > first else {})
+            "keep": {"height": kept, "hash": hash_of(held[kept - 1] if kept else 0)},
+            "blocks": [self.described(number, at) for at, number in enumerate(numbers, kept + 1)],
+            "accounts": [dict(zip(("key", "balance", "next_nonce"), (key, *after.get(key, (0, 0)))))
+                         for key in (after if whole else changed)],
+        }

@@ -8,8 +8,8 @@ from .deadlines import EVERYWHERE, FAST, Deadlines
 from .record import Violation
 from .wallet import SMALLEST
 
-BLOCK_ANSWERS = {"next": 204, "snapshot": 204, "repeat": 204, "differs": 409,
-                 "orphan": 409, "gap": 409, "no-token": 401}
+BLOCK_ANSWERS = {"next": 200, "snapshot": 200, "repeat": 200, "stale": 409, "orphan": 409, "too-deep": 409,
+                 "malformed": 400, "no-token": 401}
 PUNISHMENTS = {"misbehaved"}
 
 
@@ -33,13 +33,16 @@ def block_answers(record, history):
             wrong = post.sent < record.end and not record.disturbed(post.node, post.sent, post.sent + FAST)
         else:
             wrong = post.status != BLOCK_ANSWERS[post.how] or (
-                post.status == 409 and post.said_height not in history.heights(post.node, post.sent, post.answered))
+                post.status == 200 and post.block and post.said_height not in (None, history.height[post.block]))
         if wrong:
             yield Violation("wrong-block-answer", post.node, "", post.sent, str(post))
 
 
 def ledgers(record, history):
-    """A block that got 204 outlasts any crash, one that was turned down changes nothing, and accounts follow."""
+    """A block that got 200 outlasts any crash, one that was turned down changes nothing, and accounts follow."""
+    for look in _looks(record, "head"):
+        if look.value not in (views := history.views(look.node, look.sent, look.answered)):
+            yield Violation("wrong-height", look.node, "", look.sent, f"block {look.value}, at blocks {views}")
     for look in (*_looks(record, "status"), *_looks(record, "account")):
         views = history.views(look.node, look.sent, look.answered)
         height = look.value.get("chain", look.value)["height"]
@@ -161,7 +164,7 @@ def shops(record, history):
 
 def _last_revived(history, node, tx, start):
     """When the node last took a block that dropped the payment's replacement, or else `start`."""
-    posts = [post for post in history.blocks_posted(node, start) if post.status == 204]
+    posts = [post for post in history.blocks_posted(node, start) if post.status == 200]
     revivals = (post for before, post in zip(posts, posts[1:]) if history.fate(tx, before.block) == "replaced")
     return max((post.answered for post in revivals), default=start)
 

@@ -10,7 +10,7 @@ import time
 
 from . import shipping_checker, shop_checker
 from .api import BROKEN
-from .chain import Chain, hash_of
+from .chain import Chain
 from .chain_checker import alert_seconds
 from .chain_record import CHEATS, Event, History, Look, Post, Sale
 from .cluster import Cluster
@@ -18,11 +18,12 @@ from .deadlines import EVERYWHERE
 from .economy import BLOCK_SECONDS, OTHER_SHOP, SHOP, Economy
 from .node import until
 from .peer import Peer
+from .steps import hash_of, heartbeat
 from .till import Till
 from .wallet import id_of
 
-BEHIND = 4  # Seconds behind the chain from which its software says `catching_up`.
-HEARTBEAT = 2  # Seconds without a block after which it repeats the newest.
+BEHIND = 4  # Seconds behind the chain from which its software denies `newest`.
+HEARTBEAT = 2  # Seconds without a block after which it posts a step with none.
 
 
 class ChainCluster(Cluster):
@@ -38,8 +39,8 @@ class ChainCluster(Cluster):
         self.notes.hostile, self.notes.block_lag = plan.hostile, plan.block_lag
         self.tills = {}
         self.tokens, self.cursors, self.latest_seq = {}, {}, collections.Counter()
-        self.taken = {}  # The blocks that each node has acknowledged and not dropped, as (number, document).
-        self.unanswered = {}  # The post that each node must get again.
+        self.taken = {}  # The block that each node has last acknowledged.
+        self.last_step = {}
         self.recent = collections.deque(maxlen=3000)
         self.keys = sorted({key for funds in self.economy.funds.values() for key in funds})
 
@@ -56,7 +57,7 @@ class ChainCluster(Cluster):
         await super()._start(name)
         if (name, self.wipes[name]) not in self.tokens:  # Read once for each disk, since it must outlast a power loss.
             self.tokens[name, self.wipes[name]] = self.nodes[name].chain_token()
-            self.taken[name], self.unanswered[name], self.notes.shops[name, "stream"] = [], None, []
+            self.taken[name], self.notes.shops[name, "stream"] = 0, []
             self.tills[name] = Till(name, self.notes)
         life, followers = self.nodes[name].api, []
         for payee in (SHOP.hex(), OTHER_SHOP.hex()):
@@ -106,61 +107,70 @@ class ChainCluster(Cluster):
 
     async def _feed(self, name, api):
         """Each node's feed is mostly prompt and now and then stalls. It also sends what must change nothing."""
-        self.unanswered[name] = self.unanswered[name] or await self._next_post(name, api)
-        how, number, parent, block = self.unanswered[name]
-        if await self._post(name, api, how, block, number, parent) != 204:
+        head = await self._head(name, api)
+        if int(head["hash"], 16) == self.taken[name] != 0:
+            await self._wait_for_a_block(name, api)
+            head = await self._head(name, api)
+        held, branch = self.chain.ancestors(int(head["hash"], 16)), self.chain.branch
+        kept = sum(ours == theirs for ours, theirs in zip(branch, held))
+        height = len(branch) if self.random.random() < 0.3 else min(kept + 1, len(branch))
+        how = "snapshot" if head["needs_snapshot"] or self.random.random() < 0.05 else "next"
+        number = branch[height - 1]
+        for whole in range(how == "snapshot", 2):  # A plain step can't drop a block that came in a snapshot.
+            step = heartbeat(head, **self.chain.step(held, kept, height, whole))
+            answer = await self._post(name, api, ("next", "snapshot")[whole], step, number, held[kept - 1] if kept else 0)
+            if answer.status != 409 or answer.outcome[1] != "needs-snapshot" or kept == len(held):
+                break
+            self.notes.posts[name][-1].how = "too-deep"
+        if answer.status != 200:
             await asyncio.sleep(0.5)
             return
-        self.taken[name] = [one for one in self.taken[name] if one[0] <= parent] + [(number, block)]
-        self.unanswered[name] = None
-        for node, raw in filter(None, map(self.economy.paid_late.get, block["confirmed"])):
+        self.taken[name], self.last_step[name] = number, step
+        confirmed = [id_of(bytes.fromhex(body)) for block in step["blocks"] for body in block["transactions"]]
+        for node, raw in filter(None, map(self.economy.paid_late.get, confirmed)):
             if node == name:
                 await super()._pay(name, raw, None)
-        await self._ask_states(name, api, self.random.sample(block["confirmed"], min(3, len(block["confirmed"]))))
+        await self._ask_states(name, api, self.random.sample(confirmed, min(3, len(confirmed))))
         await self._ask_page(name, api, "open")
         if self.random.random() < self.plan.mistakes:
-            await self._post(name, api, *self._mistake(name))
+            await self._post(name, api, *self._mistake(name, answer.json))
 
-    async def _next_post(self, name, api):
-        """What follows the newest block that the node shares with the best branch."""
-        taken, branch = self.taken[name], self.chain.branch
-        while taken and taken[-1][0] == branch[-1]:
+    async def _head(self, name, api):
+        sent = time.time()
+        head = await api.chain(self.tokens[name, self.wipes[name]])
+        self.notes.looks.append(Look(name, "head", sent, time.time(), int(head["hash"], 16)))
+        return head
+
+    async def _wait_for_a_block(self, name, api):
+        while self.taken[name] == self.chain.branch[-1]:
             await asyncio.sleep(0.02)
             if time.time() > self.notes.posts[name][-1].sent + HEARTBEAT:
-                await self._post(name, api, "repeat", taken[-1][1])
-        if taken:
-            due = next(number for number in branch if number > taken[-1][0])
-            lag = self.plan.block_lag * self.random.random() ** 4
-            await asyncio.sleep(self.notes.blocks[due - 1].made + lag - time.time())
-        parent = max((number for number, _ in taken if number in branch), default=0)
-        first = branch.index(parent) + 2 if parent else 1
-        if parent and len(branch) > first + 1 and self.random.random() < 0.3:
-            return "snapshot", branch[-1], parent, self.chain.document(first, len(branch))
-        return "next", branch[first - 1], parent, self.chain.document(first, first)
+                await self._post(name, api, "repeat", heartbeat(await self._head(name, api)))
+        due = next(number for number in self.chain.branch if number > self.taken[name])
+        lag = self.plan.block_lag * self.random.random() ** 4
+        await asyncio.sleep(self.notes.blocks[due - 1].made + lag - time.time())
 
-    def _mistake(self, name):
-        """A true repeat of any block that the node has, or else one that would ruin accounts if it were taken."""
-        height = self.taken[name][-1][1]["height"]
+    def _mistake(self, name, head):
+        """A heartbeat, or else a step that would ruin accounts if it were taken."""
         ruin = [{"key": key, "balance": 0, "next_nonce": 10**6} for key in self.random.sample(self.keys, 20)]
-        wrong = {"confirmed": list(self.recent)[-20:], "accounts": ruin}
+        block = {"height": head["height"] + 1, "hash": hash_of(2**200), "time": int(time.time()), "failed": []}
+        wrong = heartbeat(head, blocks=[block | {"transactions": []}], accounts=ruin)
         return self.random.choice([
-            ("repeat", self.random.choice(self.taken[name])[1]),
-            ("differs", wrong | {"height": height}),
-            ("orphan", wrong | {"height": height + 1, "hash": hash_of(2**200), "parent": hash_of(2**201)}),
-            ("gap", wrong | {"height": height + 2}),
-            ("no-token", wrong | {"height": height + 1}),
+            ("repeat", heartbeat(head)),
+            ("stale", wrong | {"version": self.last_step[name]["version"]}),
+            ("orphan", wrong | {"keep": {"height": head["height"], "hash": hash_of(2**201)}}),
+            ("malformed", wrong | {"blocks": [block | {"transactions": ["00"]}]}),
+            ("no-token", wrong),
         ])
 
-    async def _post(self, name, api, how, block, number=0, parent=0):
-        newest = number or self.taken[name][-1][0]
-        behind = any(later.made < time.time() - BEHIND for later in self.notes.blocks[newest:])
-        block = block | ({"catching_up": True} if behind else {})
+    async def _post(self, name, api, how, step, number=0, parent=0):
+        behind = any(later.made < time.time() - BEHIND for later in self.notes.blocks[number or self.taken[name]:])
         post = Post(name, how, number, time.time(), parent=parent, catching_up=behind)
         self.notes.posts[name].append(post)
-        answer = await api.post_block("0" * 64 if how == "no-token" else self.tokens[name, self.wipes[name]], **block)
-        post.answered, post.status = time.time(), answer.status
-        post.said_height = answer.json.get("height") if answer.body else None
-        return post.status
+        token = "0" * 64 if how == "no-token" else self.tokens[name, self.wipes[name]]
+        answer = await api.post_step(token, step | {"newest": not behind}, how == "snapshot")
+        post.answered, post.status, post.said_height = time.time(), answer.status, answer.json.get("height")
+        return answer
 
     async def _look(self, name, api, what, path, digest=lambda answer: answer, last=False):
         sent = time.time()

@@ -34,7 +34,7 @@ class Block(NamedTuple):
 @dataclass
 class Post:
     node: str
-    how: str  # "next", "snapshot", or what must change nothing: "repeat", "differs", "orphan", "gap", "no-token".
+    how: str  # "next", "snapshot", or what must change nothing: any other of chain_checker.BLOCK_ANSWERS.
     block: int
     sent: float
     answered: float = math.inf
@@ -45,8 +45,8 @@ class Post:
 
 
 class Look(NamedTuple):
-    """One question to a node. `what` is "status", "account", "states" (id to state), "open" (a plain page's ids)
-    or "covered" (id to whether it is)."""
+    """One question to a node. `what` is "status", "account", "head" (its newest block), "states" (id to state),
+    "open" (a plain page's ids) or "covered" (id to whether it is)."""
 
     node: str
     what: str
@@ -149,23 +149,20 @@ class History:
     def views(self, node, sent, answered):
         """The blocks that may have been the node's newest between a question and its answer.
 
-        While a block is being posted the node may be at its old one, at the new one, or at the parent between them.
+        While a block is being posted the node may be at its old one or at the new one, and never between them.
         """
         views = {0}
         for post in self.blocks_posted(node, sent):
-            if post.status == 204 and post.answered <= sent:
+            if post.status == 200 and post.answered <= sent:
                 views = {post.block}
             elif post.sent <= answered:
-                views |= {post.block, post.parent}
+                views.add(post.block)
         return views
-
-    def heights(self, node, sent, answered):
-        return {self.height[block] for block in self.views(node, sent, answered)}
 
     def heard(self, node, holds, time):
         """Since when `holds` has been true of the newest block, on the disk that the node had at that time."""
         since = None
-        for post in (post for post in self.blocks_posted(node, time) if post.status == 204):
+        for post in (post for post in self.blocks_posted(node, time) if post.status == 200):
             since = (since or post.answered) if holds(post.block) else None
         return since or time
 
@@ -176,7 +173,7 @@ class History:
         due, last, took = -math.inf, None, 0
         posts = self.blocks_posted(node, time)
         for before, post in zip([None, *posts], posts):
-            if post.status != 204 or post.answered >= time:
+            if post.status != 200 or post.answered >= time:
                 continue
             if before and before.block == post.block and before.status is None:
                 continue  # This is no news to the node, if the unanswered post got through.
@@ -201,13 +198,13 @@ class History:
         """Whether the node had had no block since its start or for a minute, or may have known of a newer one."""
         node = refusal.node
         taken = [post for post in self.blocks_posted(node, refusal.sent)
-                 if post.status == 204 and post.answered <= refusal.sent]
+                 if post.status == 200 and post.answered <= refusal.sent]
         if not taken or refusal.answered - taken[-1].sent >= BLOCK_TIMEOUT:
             return True
         since = taken[-1].sent
         restarted = any(fault.kind not in ("partition", "pause") and node in fault.nodes
                         and fault.start <= refusal.answered and since <= fault.end for fault in self.record.faults)
-        return restarted or any(post.catching_up or post.status == 409
+        return restarted or any(post.catching_up or post.status in (400, 409)
                                 for post in self.chain.posts[node] if since <= post.sent <= refusal.answered)
 
     def excuses(self, refusal):

@@ -143,7 +143,8 @@ def refusals(record):
 def _relayable(record):
     """After `queue-full` or no answer, docs/shops-and-wallets/api.md lets a payment be relayed all the same."""
     taken = {one.tx for one in record.submissions if not one.junk and one.code in (None, "queue-full")}
-    return taken | (record.chain.injected if record.chain else set())
+    blocks = record.chain.blocks if record.chain else ()
+    return taken.union(record.chain.injected if record.chain else (), *(block.confirmed for block in blocks))
 
 
 def provenance(record):

@@ -19,6 +19,7 @@ class Economy:
         self.record = ChainRecord(SHOP.hex(), posts={node: [] for node in self.nodes}, alert_seconds=plan.alert_seconds)
         self.funds = collections.defaultdict(collections.Counter)  # By height, then payer.
         self.first_nonces, self.private_rivals = {}, {}
+        self.bodies = {}  # By id.
         self.load, self.peer_spam = [], []
         self.pushes = []  # (time, public node, transactions that a stranger sends it unasked)
         self.listed = {}  # By height, the payments that the first block there lists before any node has them.
@@ -60,7 +61,7 @@ class Economy:
         raw = wallet.pay(size, payee=payee, **{"fee": size} | fields)
         amount, fee, nonce = HEAD.unpack_from(raw)[4:7]
         payment = Payment(wallet.key.hex(), nonce, payee.hex(), size, role, funded, amount + fee)
-        self.record.payments[id_of(raw)] = payment
+        self.record.payments[id_of(raw)], self.bodies[id_of(raw)] = payment, raw
         return raw
 
     def _fund(self, raw, height=1):

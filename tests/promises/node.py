@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .api import Api
 from .disk import Disk
+from .steps import Teller
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("LARKSPUR_BUILD", REPOSITORY / "build")).resolve() / "larkspur"
@@ -46,6 +47,7 @@ class Node:
         self.public = public
         self.clock_shift = clock_shift
         self.process = self.api = self.address = None
+        self.teller = Teller()
 
     async def start(self):
         serving = self.disk.folder / "api.address"
@@ -68,6 +70,14 @@ class Node:
 
     def chain_token(self):
         return (self.disk.folder / "chain.token").read_text().strip()
+
+    async def step(self, *block, **more):
+        """See `Teller.step`."""
+        return self.teller.step(await self.api.chain(self.chain_token()), *block, **{"time": int(time.time())} | more)
+
+    async def take_block(self, *block, **more):
+        answer = await self.api.post_step(self.chain_token(), await self.step(*block, **more), more.get("snapshot"))
+        assert answer.status == 200, answer.body
 
     def kill(self):
         if self.process:

@@ -154,7 +154,7 @@ def ready_in_silence(shops):
 def current_ledgers(shops):
     """A node watches only while it is ready, and after a block that came since and did not say `catching_up`."""
     for node in shops.record.nodes:
-        posts = [post for post in shops.chain.posts[node] if post.status in (204, None)]
+        posts = [post for post in shops.chain.posts[node] if post.status in (200, None)]
         unready = -math.inf
         for look in _statuses(shops, node):
             unready = unready if look.value["ready"] else _earliest(shops.record, look)

@@ -65,11 +65,6 @@ class Shops:
                 return since + EVERYWHERE
         return math.inf
 
-    def holders(self, node, tx, time):
-        """The node's honest outbound peers whose pools showed the payment, and when, on their disks of that time."""
-        shown = {peer: self.clocks.shown(tx, peer, time) for peer in self.chain.outbound[node]}
-        return {peer: since for peer, since in shown.items() if since < time}
-
 
 def _covered_spells(shops):
     """For each payer and payment, every (place, from, until) during which a shop believed it covered."""
@@ -128,7 +123,7 @@ def _confirmations(shops, node):
     what was confirmed after its first block."""
     history = shops.history
     posts = history.blocks_posted(node, math.inf)
-    born = min((post.answered for post in posts if post.status == 204), default=math.inf)
+    born = min((post.answered for post in posts if post.status == 200), default=math.inf)
     number = history.tip
     while number:
         block = shops.chain.blocks[number - 1]
@@ -138,32 +133,20 @@ def _confirmations(shops, node):
 
 
 def missed_sales(shops):
-    """A confirmed payment that a peer holds is shown within 30 s. One that nobody ever held is reported as a gap."""
-    end = shops.record.end
+    """Each sale of a block is shown within 30 s of the node's taking that block, whether or not a peer holds it."""
     for node in shops.record.nodes:
-        place = shops.last_place(node)
         for tx, heard in _confirmations(shops, node):
-            seen = shops.first(place, tx, "open")
-            if not shops.clocks.first_shown.get(tx):
-                for payee in shops.payees if shops.deadline(node, node, heard) < end else ():
-                    if not any(tx in gap.ids or gap.count > len(gap.ids) for gap in shops.gaps[*place, payee]):
-                        yield Violation("gap-unreported", node, tx, heard, "no pool ever held it")
-            elif shops.chain.payments[tx].payee in shops.payees and seen > heard + EVERYWHERE:
-                holders = shops.holders(node, tx, end)
-                deadline = min((shops.deadline(node, peer, max(heard, since)) for peer, since in holders.items()),
-                               default=math.inf)
-                if deadline < min(seen, end):
-                    yield Violation("missed-sale", node, tx, deadline, f"held by {sorted(holders)}")
+            seen = shops.first(shops.last_place(node), tx, "open")
+            if shops.chain.payments[tx].payee in shops.payees and seen > heard + EVERYWHERE:
+                if (deadline := shops.deadline(node, node, heard)) < min(seen, shops.record.end):
+                    yield Violation("missed-sale", node, tx, deadline)
 
 
 def gaps(shops):
-    """No gap names a payment that a connected peer has held for the last second."""
+    """The chain skips no block, so no shop has a gap."""
     for (node, _, payee), events in shops.gaps.items():
         for gap in events if payee == shops.chain.shop else ():
-            connected = shops.clocks.connected(node, gap.at - 1, gap.at)
-            for tx in gap.ids if node in connected else ():
-                if holders := connected & shops.holders(node, tx, gap.at - 1).keys():
-                    yield Violation("false-gap", node, tx, gap.at, f"held by {sorted(holders)}")
+            yield Violation("false-gap", node, "", gap.at)
 
 
 def _moments(shops, place):

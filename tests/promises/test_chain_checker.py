@@ -21,7 +21,7 @@ def chained():
                       REFUSED: Payment("r", 1, "", 300, "honest")}
     chain.blocks = [Block(50, [], {"a": (900, 1), "b": (900, 1)}, 0), Block(140, [RIVAL], {"b": (0, 2)}, 1)]
     for node in NODES:
-        chain.posts[node] = [Post(node, "next", 1, 50, 51, 204), Post(node, "next", 2, 140.5, 141, 204, parent=1)]
+        chain.posts[node] = [Post(node, "next", 1, 50, 51, 200), Post(node, "next", 2, 140.5, 141, 200, parent=1)]
         for how in ("stream", "pages"):
             chain.shops[node, how] = [Sale(2, B, [], 103.1), Sale(3, RIVAL, [B], 104.1)]
         chain.looks.append(Look(node, "open", 199, 199, [A], last=True))
@@ -69,7 +69,7 @@ def drop_block_2(record):
     """Every node hears at 146 s of another block 2, which settles nothing."""
     record.chain.blocks.append(Block(145, [], {}, 1))
     for node, last in zip(NODES, record.chain.looks):
-        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 204, parent=1))
+        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 200, parent=1))
         last.value.extend([B, RIVAL])
     return record
 
@@ -88,7 +88,7 @@ def behind(record, funded, announced=True):
 def hand_on(record, time, block):
     """The hub, which pools A at 102 s, also sent its body at that earlier time, and then took a block."""
     record.forwarded[0].sightings[0] = (time, "body", A)
-    record.chain.posts["hub"].insert(1, Post("hub", "next", 1, block, block, 204))
+    record.chain.posts["hub"].insert(1, Post("hub", "next", 1, block, block, 200))
 
 
 def settle_a(record, time):
@@ -151,7 +151,7 @@ def surplus(at, blocks=(100, 102), stops=(), nonces=(1, 2, 3), balance=10**9, no
     cheat(record, nonces, size=CAP // 2, balance=balance)
     last = next(one for one in record.readings if (one.node, one.how) == ("hub", "last"))
     last.entries = last.entries + [Entry(4, X, 100.5, 200), Entry(5, Y, 100.5, 200), Entry(6, Z, at, 200)]
-    record.chain.posts["hub"] = [Post("hub", "next", number, time, time + 0.1, 204, parent=number - 1)
+    record.chain.posts["hub"] = [Post("hub", "next", number, time, time + 0.1, 200, parent=number - 1)
                                  for number, time in enumerate(blocks, 1)]
     record.faults += [Fault(kind, [node], start, end) for kind, start, end in stops]
     return record
@@ -173,7 +173,7 @@ SURPLUS = {  # Whether the hub may take it.
     "one long wait does not set the pace": (lambda: surplus(127, (100, 102, 120)), True),
     "the wait before it does": (lambda: surplus(126.8, (100, 102, 120)), False),
     "two long waits do": (lambda: surplus(160, (100, 102, 120, 140)), False),
-    "a repeat is no block": (lambda: also_posted(surplus(109), "repeat", 108, 204), True),
+    "a repeat is no block": (lambda: also_posted(surplus(109), "repeat", 108, 200), True),
     "nor is one that was turned down": (lambda: also_posted(surplus(109), "next", 108, 409), True),
     "before the first block": (lambda: surplus(101, (102,)), True),
     "after a restart": (lambda: surplus(105, stops=[("crash", 103, 104)]), True),
@@ -209,9 +209,11 @@ CASES = {
     "but no longer": (lambda r: amend(late_at_relay(r, 152), A, funded=2), {"late"}),
     "a block is refused": (lambda r: post(r, "repeat", 2, 409), {"wrong-block-answer"}),
     "a block is not answered": (lambda r: post(r, "repeat", 2, None), {"wrong-block-answer"}),
-    "a block without the token": (lambda r: post(r, "no-token", 3, 204), {"wrong-block-answer"}),
-    "a gap is refused": (lambda r: post(r, "gap", 4, 409, 2), set()),
-    "with the wrong height": (lambda r: post(r, "gap", 4, 409, 1), {"wrong-block-answer"}),
+    "a block without the token": (lambda r: post(r, "no-token", 3, 200), {"wrong-block-answer"}),
+    "an orphan is refused": (lambda r: post(r, "orphan", 4, 409), set()),
+    "a step is taken at the wrong height": (lambda r: post(r, "next", 2, 200, 1), {"wrong-block-answer"}),
+    "the chain reads the node's newest block": (lambda r: look(r, "head", 2), set()),
+    "or an older one": (lambda r: look(r, "head", 1), {"wrong-height"}),
     "the right height": (status, set()),
     "a block is forgotten": (lambda r: status(r, height=1), {"wrong-height"}),
     "a block from nowhere": (lambda r: status(r, height=3), {"wrong-height"}),
@@ -280,7 +282,7 @@ CASES = {
         lambda r: look(drop_block_2(r), "account", {"key": "b", "balance": 0, "next_nonce": 2, "height": 2}),
         {"wrong-account"}),
     "not open again": (lambda r: drop_block_2(r).chain.looks[0].value.remove(B), {"evicted"}),
-    "another block is taken without hashes": (lambda r: post(r, "differs", 2, 204), {"wrong-block-answer"}),
+    "a step of an old version is taken": (lambda r: post(r, "stale", 2, 200), {"wrong-block-answer"}),
     "another's payment is relaying": (lambda r: look(r, "states", {A: "relaying"}), {"wrong-state"}),
     "a link ends for no fault": (lambda r: r.chain.broken_links.append(("home", "hub", "hung-up")), {"punished"}),
     "an honest peer is blamed": (

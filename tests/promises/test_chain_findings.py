@@ -7,7 +7,6 @@ import pytest
 from .chain import hash_of, tell
 from .node import until
 from .test_shops import link
-from .wallet import id_of
 
 SHOP = bytes([1] * 32)
 
@@ -17,25 +16,22 @@ async def test_a_repeat_gets_the_same_answer_after_the_chain_has_replaced_it(ben
     node, raw = await bench.node("--ledger", "chain", "--connect", swallower.address), wallet.pay()
     await tell(node, 1, wallet, 10**6)
     await bench.pay(node, raw)
-    await tell(node, 2, wallet, 10**5, 2, [id_of(wallet.spend_again(raw))])
+    await tell(node, 2, wallet, 10**5, 2, [wallet.spend_again(raw)])
     await asyncio.sleep(6)  # Until its timers have run out.
     await bench.pay(node, raw)
 
 
 async def test_a_shop_that_gets_a_snapshot_reads_a_payment_of_new_money(bench, wallet):
-    """Its node stays linked, declines the payment as unfunded, and then a snapshot funds and confirms it.
-
-    The node has had a block before. A brand-new node need not fetch what its first snapshot confirms.
-    """
+    """Its node stays linked, declines the payment as unfunded, and then a snapshot funds and confirms it."""
     hub, shop = await bench.pair("--ledger", "chain")
     for node in (hub, shop):
         await tell(node, 1, wallet, 0)
     await tell(hub, 2, wallet, 2001)
-    ids = await bench.pay(hub, wallet.pay(payee=SHOP))
+    ids = await bench.pay(hub, raw := wallet.pay(payee=SHOP))
     await hub.holds(ids)
     await asyncio.sleep(4)
-    await tell(hub, 3, wallet, 0, 2, ids)
-    await tell(shop, 3, wallet, 0, 2, ids, snapshot=True, since=1)
+    await tell(hub, 3, wallet, 0, 2, [raw])
+    await tell(shop, 3, wallet, 0, 2, [raw], snapshot=True, since=1)
     await until(lambda: shop.api.page(f"payee={SHOP.hex()}&settled=true"), 10, "the sale")
 
 
@@ -75,10 +71,9 @@ async def test_an_account_is_as_of_the_height_that_comes_with_it(bench):
     node, keys, answers = await bench.node("--ledger", "chain"), [hash_of(i) for i in range(20_000)], set()
     for height, block, parent in (1, 1, 0), (2, 2, 1), (3, 3, 2), (2, 4, 1):
         accounts = [{"key": key, "balance": height, "next_nonce": 1} for key in keys]
-        post = asyncio.create_task(node.api.post_block(
-            node.chain_token(), height=height, confirmed=[], accounts=accounts, **link(block, parent)))
+        post = asyncio.create_task(node.take_block(height, accounts=accounts, **link(block, parent)))
         while not post.done():
             account = (await node.api.get(f"/v1/accounts/{keys[0]}")).json
             answers.add((account["height"], account["balance"]))
-        assert post.result().status == 204
+        post.result()
     assert answers and all(height == balance for height, balance in answers), answers

@@ -16,7 +16,7 @@ async def test_a_payer_at_its_cap_waits_until_a_block_makes_room(bench, wallet):
     hub, home = await bench.pair("--ledger", "chain")
     for node in (hub, home):
         await tell(node, 1, wallet, 10**9)
-    ids = await bench.pay(home, *(wallet.pay(LARGEST) for _ in range(CAP // LARGEST)))
+    ids = await bench.pay(home, *(payments := [wallet.pay(LARGEST) for _ in range(CAP // LARGEST)]))
     await hub.holds(ids)
     extra = wallet.pay()
     for node in (hub, home):
@@ -24,7 +24,7 @@ async def test_a_payer_at_its_cap_waits_until_a_block_makes_room(bench, wallet):
         assert answer.outcome == (503, "queue-full") and "retry-after" in answer.headers
     await home.holds(ids)
     for node in (hub, home):
-        await tell(node, 2, wallet, 10**8, 2, ids[:1])
+        await tell(node, 2, wallet, 10**8, 2, payments[:1])
     await hub.holds(await bench.pay(home, extra))
 
 
@@ -68,7 +68,7 @@ async def test_a_clock_that_runs_ahead_and_is_put_right_brings_back_nothing_sett
     settled, unsettled = wallet.pay(), wallet.pay()
     await home.holds(await bench.pay(hub, settled, unsettled))
     before = {(entry["seq"], entry["id"]) for entry in await home.api.page()}
-    await tell(home, 2, wallet, 10**5, 2, [id_of(settled)])
+    await tell(home, 2, wallet, 10**5, 2, [settled])
     await home.restart(3 * 3600)
     await asyncio.sleep(3)
     await home.restart(0)

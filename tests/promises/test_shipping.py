@@ -104,7 +104,7 @@ async def test_a_rival_that_is_dated_too_far_ahead_for_the_pool_ends_the_cover(b
 async def test_a_payment_that_a_block_had_listed_outlasts_a_power_loss_and_that_block(bench, wallet, power_fails):
     """Its only peer swallows it, so nothing but the node's own disk can bring it to the hub."""
     node, raw = await chained(bench, wallet, 10**6, await bench.listener()), wallet.pay()
-    await tell(node, 2, wallet, 10**5, 2, [id_of(raw)], **link(2, 1))
+    await tell(node, 2, wallet, 10**5, 2, [raw], **link(2, 1))
     await bench.pay(node, raw)
     if power_fails == "before the drop":
         await lose_power(node)

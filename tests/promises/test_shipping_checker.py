@@ -38,7 +38,7 @@ def confirm_the_rival(record, dropped=False):
     record.chain.blocks.append(Block(145, [Y], {"c": (0, 3)}, 2))
     record.chain.blocks += [Block(148, [], {}, 2)] if dropped else []
     for node in ("hub", "relay"):
-        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 204, parent=2))
+        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 200, parent=2))
     return record
 
 
@@ -54,12 +54,12 @@ def unready(record, sent=160, answered=None):
 
 
 def watching_in_the_end(record):
-    record.chain.posts["home"].append(Post("home", "repeat", 0, 195, 195.1, 204))
+    record.chain.posts["home"].append(Post("home", "repeat", 0, 195, 195.1, 200))
     return status(record, 199)
 
 
 def repeat_the_block(record, time, catching_up=False):
-    record.chain.posts["home"].append(Post("home", "repeat", 0, time, time + 0.1, 204, catching_up=catching_up))
+    record.chain.posts["home"].append(Post("home", "repeat", 0, time, time + 0.1, 200, catching_up=catching_up))
     return record
 
 

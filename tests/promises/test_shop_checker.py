@@ -60,7 +60,7 @@ def sale(record, shown, gap=None, holder="hub"):
     record.chain.payments[X] = Payment("c", 1, "shop", 300, "honest")
     record.chain.blocks.append(Block(150, [X], {"c": (0, 2)}, 2))
     for node in NODES:
-        record.chain.posts[node].append(Post(node, "next", 3, 150.5, 151, 204, parent=2))
+        record.chain.posts[node].append(Post(node, "next", 3, 150.5, 151, 200, parent=2))
         if time := holder and (shown if node == "home" else 151):
             pool(record, node, X, time)
             tell(record, node, X, ("seen", time), ("confirmed", time))
@@ -112,15 +112,15 @@ CASES = {
     "but only for 30 s": (lambda r: fault(rivals(r, 191), "partition", "hub", 145, 160), {"silent-rival"}),
     "two nonces that cost too much": (lambda r: rivals(r, 161, nonce=2), {"silent-rival"}),
     "two that can both be confirmed": (lambda r: rivals(r, 161, nonce=2, costs=(400, 500)), set()),
-    "a sale is fetched": (lambda r: sale(r, 180), set()),
+    "a sale is shown": (lambda r: sale(r, 180), set()),
     "too late": (lambda r: sale(r, 182), {"missed-sale"}),
     "or never": (lambda r: sale(r, None), {"missed-sale"}),
     "30 s after the node's return": (lambda r: fault(sale(r, 189), "crash", "home", 152, 160), set()),
     "and no later": (lambda r: fault(sale(r, 191), "crash", "home", 152, 160), {"missed-sale"}),
     "a gap though a peer holds it": (lambda r: sale(r, 170, gap=160), {"false-gap"}),
-    "a gap while that peer is down": (lambda r: fault(sale(r, 170, gap=160), "crash", "hub", 155, 165), set()),
-    "a gap for what nobody holds": (lambda r: sale(r, None, gap=160, holder=None), set()),
-    "or no word of it": (lambda r: sale(r, None, holder=None), {"gap-unreported"}),
+    "a gap while that peer is down": (lambda r: fault(sale(r, 170, gap=160), "crash", "hub", 155, 165), {"false-gap"}),
+    "a gap for what nobody holds": (lambda r: sale(r, None, gap=160, holder=None), {"false-gap", "missed-sale"}),
+    "or no word of it": (lambda r: sale(r, None, holder=None), {"missed-sale"}),
     "a shop hears of a reorganisation": (reorganised, set()),
     "late": (lambda r: reorganised(r, 150), {"stale-answer"}),
     "never": (lambda r: reorganised(r, None), {"stale-answer"}),

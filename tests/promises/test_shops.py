@@ -169,7 +169,7 @@ async def confirmed_while_away(bench, wallet):
     shop.kill()
     await push(bench, hub, [raw])
     await hub.holds([id_of(raw)])
-    await tell(hub, 2, wallet, 10**5, 2, [id_of(raw)], **link(2, 1))
+    await tell(hub, 2, wallet, 10**5, 2, [raw], **link(2, 1))
     await asyncio.sleep(5)  # Until no tally covers it any more.
     return hub, shop, raw
 
@@ -180,35 +180,21 @@ async def test_a_sale_that_was_confirmed_while_the_shops_node_was_down_is_shown(
     if trouble:
         hub.kill()
     await shop.start()
-    await tell(shop, 2, wallet, 10**5, 2, [id_of(raw)], **link(2, 1))
+    await tell(shop, 2, wallet, 10**5, 2, [raw], **link(2, 1))
     if trouble:
         await (lose_power(shop) if trouble == "power loss" else asyncio.sleep(8))
         await hub.start()
     await told(shop, raw, "seen", "confirmed", seconds=30)
-    assert trouble or not await gaps(shop)
+    assert not await gaps(shop)
 
 
-async def test_a_gap_names_only_the_payment_that_no_peer_holds(bench, wallet):
+async def test_a_sale_that_no_peer_holds_is_shown_too(bench, wallet):
     _, shop, raw = await confirmed_while_away(bench, wallet)
-    private = id_of(wallet.pay(payee=SHOP))
+    private = wallet.pay(payee=SHOP)
     await shop.start()
-    await tell(shop, 2, wallet, 10**5, 3, [id_of(raw), private], **link(2, 1))
-    (gap,) = await until(lambda: gaps(shop), 30, "a gap")
-    assert (gap["reason"], gap["height"], gap["count"], gap["ids"]) == ("missed-payments", 2, 1, [private])
-    assert await story(shop, raw) == ["seen", "confirmed"] and "awaited" not in gap
-
-
-async def test_a_gap_that_a_peer_has_not_denied_says_so_also_after_a_restart(bench, wallet):
-    shop = await chained(bench, wallet, 10**6, public=True)
-    await gaps(shop)
-    peer = await bench.peer(shop, listens=True)
-    peer._answer = lambda *_: None
-    await bench.peer(shop, listens=True)  # No gap comes until some peer has denied it.
-    await tell(shop, 2, wallet, 10**5, 2, [id_of(wallet.pay(payee=SHOP))], **link(2, 1))
-    (gap,) = await until(lambda: gaps(shop), 30, "a gap")
-    shop.kill()
-    await shop.start()
-    assert gap["awaited"] and await gaps(shop) == [gap]
+    await tell(shop, 2, wallet, 10**5, 3, [raw, private], **link(2, 1))
+    assert [await story(shop, sale) for sale in (raw, private)] == [["seen", "confirmed"]] * 2
+    assert not await gaps(shop)
 
 
 @pytest.mark.parametrize("denies", [True, False])
@@ -217,7 +203,7 @@ async def test_hostile_peers_that_deny_a_sale_or_stall_cause_no_gap(bench, walle
     liars = [await bench.listener(on_peer=lambda peer: setattr(peer, "denies", denies)) for _ in range(7)]
     shop.flags[2:2] = [flag for liar in liars for flag in ("--connect", liar.address)]
     await shop.start()
-    await tell(shop, 2, wallet, 10**5, 2, [id_of(raw)], **link(2, 1))
+    await tell(shop, 2, wallet, 10**5, 2, [raw], **link(2, 1))
     await told(shop, raw, "seen", "confirmed", seconds=30)
     assert not await gaps(shop)
 
@@ -233,7 +219,7 @@ async def test_what_only_a_dropped_block_settled_is_unsettled_again(bench, walle
         await told(node, raw, "covered")
     entries = await node.api.page()
     for height in range(2, depth + 2):
-        await tell(node, height, wallet, 5, 3, [ids[0]] if height == 2 else [], **link(height, height - 1))
+        await tell(node, height, wallet, 5, 3, [confirmed] if height == 2 else [], **link(height, height - 1))
     await told(node, confirmed, "confirmed")
     await told(node, replaced, "replaced")
     await tell(node, 2, Wallet("another"), 1, **link(1000, 1))
@@ -248,9 +234,10 @@ async def test_what_only_a_dropped_block_settled_is_unsettled_again(bench, walle
 
 async def test_a_block_that_fits_no_branch_is_refused_and_changes_nothing(bench, wallet):
     node = await chained(bench, wallet, 10**6)
-    ruin = {"confirmed": [], "accounts": [{"key": wallet.key.hex(), "balance": 0, "next_nonce": 9}]}
-    for code, block in (("unknown-parent", {"height": 2, **link(7, 6)}), ("block-differs", {"height": 1})):
-        assert (await node.api.post_block(node.chain_token(), **block, **ruin)).outcome == (409, code)
+    ruin = [{"key": wallet.key.hex(), "balance": 0, "next_nonce": 9}]
+    for code, step in (("unknown-parent", await node.step(2, accounts=ruin, **link(7, 6))),
+                       ("missing-accounts", await node.step(1, **link(8, 0)) | {"accounts": []})):
+        assert (await node.api.post_step(node.chain_token(), step)).outcome == (409, code)
     account = (await node.api.get(f"/v1/accounts/{wallet.key.hex()}")).json
     assert (account["balance"], account["height"]) == (10**6, 1)
 
@@ -262,8 +249,8 @@ async def test_a_stream_that_nobody_reads_loses_no_change_through_power_losses(b
     await push(bench, node, [raw])
     await node.holds([id_of(raw)])
     await lose_power(node)
-    for block, (next_nonce, ids) in enumerate([(2, [id_of(raw)]), (1, []), (2, [])], 2):
-        await tell(node, 2, wallet, 10**6, next_nonce, ids, **link(block, 1))
+    for block, (next_nonce, confirmed) in enumerate([(2, [raw]), (1, []), (2, [])], 2):
+        await tell(node, 2, wallet, 10**6, next_nonce, confirmed, **link(block, 1))
         await lose_power(node)
         await asyncio.sleep(1)
     await told(node, raw, "seen", "covered", "confirmed", "unsettled", "covered", "replaced")

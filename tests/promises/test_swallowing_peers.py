@@ -22,8 +22,7 @@ def chatter(peer):
 
 async def fund(node, wallets, balance, height=1, next_nonce=1, confirmed=()):
     accounts = [{"key": one.key.hex(), "balance": balance, "next_nonce": next_nonce} for one in wallets]
-    block = {"height": height, "confirmed": confirmed, "accounts": accounts}
-    assert (await node.api.post_block(node.chain_token(), **block)).status == 204
+    await node.take_block(height, confirmed, accounts)
 
 
 def collision(first_payer, second_payer):
@@ -118,7 +117,7 @@ async def test_a_payment_that_is_confirmed_as_it_arrives_still_reaches_the_shop(
     await fund(watched.node, wallets, 2001)
     payments = [wallet.pay() for wallet in wallets]
     await watched.push(payments)
-    await fund(watched.node, wallets, 0, 2, 2, list(map(id_of, payments)))
+    await fund(watched.node, wallets, 0, 2, 2, payments)
 
     async def all_sales():
         return len(sales := await watched.node.api.page("settled=true")) >= len(payments) and sales

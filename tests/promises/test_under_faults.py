@@ -55,10 +55,10 @@ def test_the_promises_hold_with_a_chain():
     states = {state for look in chain.looks if look.what == "states" for state in look.value.values()}
     assert {"seen", "confirmed", "replaced"} <= states
     posted = {post.how for posts in chain.posts.values() for post in posts}
-    assert {"next", "repeat", "differs", "orphan", "gap", "no-token"} <= posted
+    assert {"next", "snapshot", "repeat", "stale", "orphan", "malformed", "no-token"} <= posted
     assert all(any(sale.conflicts for sale in sales) for sales in chain.shops.values())
     told = {event.type for events in chain.events.values() for event in events}
-    assert {*shop_checker.STEPS, "conflict", "gap"} <= told
+    assert {*shop_checker.STEPS, "conflict"} <= told
     assert shop_checker.contested(shop_checker.Shops(record))["overspender"]
     assert shipping_checker.shipments(shop_checker.Shops(record))
 

@@ -19,8 +19,9 @@ import struct
 import sys
 from pathlib import Path
 
+from . import feeding
 from .lib import BROKEN, PROGRAM, Key, Net, main, now, until
-from .verdicts.chain import Chain, Step
+from .verdicts.chain import Chain
 
 RESTARTS = ("crash", "power", "term", "index", "index")
 BEFORE_FAULTS = 100_000  # payments. The first go cold after 66,000.
@@ -156,13 +157,9 @@ class Run:
             async with node.still:
                 branch = self.chain.tip.branch
                 block = node.posting = node.posting or next(one for one in branch if one.hash not in node.hashes)
-                (body,) = Step(block.height - 1, block, block.height - 1).parts(1)
-                body |= {"catching_up": True} if block is not self.chain.tip else {}
-                token = (node.data / "chain.token").read_text().strip()
-                status, text = await node.call("/v1/chain/blocks", json.dumps(body).encode(), {
-                    "Content-Type": "application/json", "Authorization": f"Bearer {token}"})
-                self.expect(status in (204, 503), "a block is taken", node, text)
-                if status != 204:
+                status, answer = await feeding.bring(node, block, block is self.chain.tip)
+                self.expect(status in (200, 503), "a block is taken", node, answer)
+                if status != 200:
                     return
                 node.tip, node.posting, node.hashes = block, None, {one.hash for one in block.branch}
 

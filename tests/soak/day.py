@@ -17,12 +17,13 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import day_judge, lib
+from . import day_judge, feeding, lib
 from .day_judge import BLOCK_EVERY, HOUR, MINUTE, READ_EVERY
 
 FUNDS = 10**15
+DEEPEST = 40  # of a fork
 JSON, BYTES = {"Content-Type": "application/json"}, {"Content-Type": "application/octet-stream"}
-Block = collections.namedtuple("Block", "height hash time txs")
+Block = collections.namedtuple("Block", "height hash time txs parent accounts")
 
 
 def short(name):
@@ -57,7 +58,7 @@ class Chain:
     """A chain that forks. Only payers have accounts, so the ledger has no reason to grow."""
 
     def __init__(self, clock, payers):
-        self.clock, self.blocks = clock, [Block(0, "00" * 32, 0, [])]
+        self.clock, self.blocks = clock, [Block(0, "00" * 32, 0, [], None, {})]
         self.spends = {payer.hex: [] for payer in payers}  # by nonce
         self.waiting = {}  # a payment, and from when a block may take it
 
@@ -81,21 +82,16 @@ class Chain:
                 del self.waiting[tx]
                 self.spends[tx.payer].append(tx)
                 taken.append(tx)
-        self.blocks.append(Block(len(self.blocks), os.urandom(32).hex(), int(now), taken))
+        parent = self.blocks[-1] if self.blocks[1:] else None
+        changed = map(self.account, {tx.payer for tx in taken} if parent else self.spends)
+        accounts = {account["key"]: (account["balance"], account["next_nonce"]) for account in changed}
+        self.blocks.append(Block(len(self.blocks), os.urandom(32).hex(), int(now), taken, parent, accounts))
         return self.blocks[-1]
 
     def drop_newest(self):
         for tx in self.blocks.pop().txs:
             self.spends[tx.payer].pop()
             self.waiting[tx] = self.clock.now() + random.choice([0, 0, 0, MINUTE, 10 * MINUTE, 2 * HOUR])
-
-    def leap_from(self, base):
-        """What takes a node from `base` to the newest block: that block, or a complete snapshot."""
-        tip, txs = self.blocks[-1], [tx for block in self.blocks[base.height + 1:] for tx in block.txs]
-        changed = {tx.payer for tx in txs} if base.height else self.spends
-        post = {"height": tip.height, "hash": tip.hash, "parent": base.hash, "time": tip.time,
-                "confirmed": [tx.id for tx in txs], "accounts": [self.account(key) for key in changed]}
-        return post if tip.height == base.height + 1 else post | {"snapshot": True, "since": base.height}
 
 
 class Day:
@@ -107,7 +103,7 @@ class Day:
         self.mortal = [node for node in self.nodes if node not in (self.gateways[0], self.shops[0])]
         self.payers = [lib.Key() for _ in range(2000 * options.rate)]
         self.till, self.order_keys = lib.Key().hex, [lib.Key().hex for _ in range(500)]
-        self.chain, self.posts = Chain(self.clock, self.payers), {}
+        self.chain = Chain(self.clock, self.payers)
         self.signed = collections.defaultdict(list)  # each payer's payments that may still be live
         self.not_out = {}  # by id: the payment, and the node that it was sent to
         self.acknowledged = {node: [] for node in self.nodes}
@@ -142,31 +138,30 @@ class Day:
     async def make_block(self):
         if self.halted:
             return
-        depth = random.choice([1, 1, 2, 3, 6, 40]) if random.random() < 0.01 and len(self.chain.blocks) > 50 else 0
+        depth = random.choice([1, 1, 2, 3, 6, DEEPEST]) if random.random() < 0.01 and len(self.chain.blocks) > 50 else 0
         for _ in range(depth):
             self.chain.drop_newest()
         for _ in range(depth + 1):
             block = self.chain.grow()
-            self.posts[block.hash] = self.chain.leap_from(self.chain.blocks[-2])
             self.note("block", height=block.height, hash=short(block.hash), ids=[short(tx.id) for tx in block.txs])
 
     async def post_blocks(self, node, given):
         if node in self.unfed:
             return
-        headers = JSON | {"Authorization": "Bearer " + (node.data / "chain.token").read_text().strip()}
-        by_snapshot = random.random() < 0.5
+        leaps, by_snapshot = random.random() < 0.5, random.random() < 0.5
         while given[-1] is not (tip := self.chain.blocks[-1]):
             while not self.chain.has(given[-1]):
                 given.pop()
-            if by_snapshot and tip.height - given[-1].height > 20:
-                block, post = tip, self.chain.leap_from(given[-1])
-            else:
-                block = self.chain.blocks[given[-1].height + 1]
-                post = self.posts[block.hash] | {"catching_up": block is not tip}
-            status, answer = await self.ask(node, "/v1/chain/blocks", post, headers)
-            self.note("post", node, height=block.height, since=post.get("since"), status=status,
+            is_leap = leaps and tip.height - given[-1].height > 20
+            block = tip if is_leap else self.chain.blocks[given[-1].height + 1]
+            status, answer = 0, {}
+            with contextlib.suppress(*lib.BROKEN):
+                async with asyncio.timeout(2 * MINUTE / self.clock.speed):
+                    status, answer = await feeding.bring(node, block, block is tip, snapshot=is_leap and by_snapshot,
+                                                         final=max(0, block.height - DEEPEST))
+            self.note("post", node, height=block.height, since=given[-1].height if is_leap else None, status=status,
                       code=answer.get("code"), catching_up=block is not tip)
-            if status != 204:
+            if status != 200:
                 return
             given.append(block)
         await (self.look_back(node) if random.random() < 0.97 else self.try_best_block(node))

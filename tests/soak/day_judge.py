@@ -34,7 +34,7 @@ class Judge:
         self.read_faults()
         self.pools = {node: {id: at for page in self.lines["pool", node] for _, id, at in page.entries}
                       for node in self.nodes}
-        self.taken = {node: [post for post in self.lines["post", node] if post.status == 204] for node in self.nodes}
+        self.taken = {node: [post for post in self.lines["post", node] if post.status == 200] for node in self.nodes}
 
     def read_chain(self):
         branch, self.listings = [], collections.defaultdict(list)
@@ -114,7 +114,7 @@ class Judge:
         for line in self.lines["post"] + self.lines["unread"]:
             excused = line.status in (0, 410, 503) and self.is_excused(line.node, 503, line.at - self.slack, line.at)
             excused |= line.code == "events-pending"
-            self.demand(line.status == 204 or excused, f"C2, A8 refused: {line.code}", line.node, line.at, line)
+            self.demand(line.status == 200 or excused, f"C2, A8 refused: {line.code}", line.node, line.at, line)
 
     def check_looks(self):
         for look in self.lines["look"]:
@@ -207,8 +207,7 @@ class Judge:
         rivals = [self.payments[id] for id in self.spends[pay.spend] if id != pay.id]
         match event["type"]:
             case "confirmed":
-                return any((b.height, b.hash) == (event["height"], event["hash"]) for b in self.listings[pay.id]) or (
-                    bool(self.listings[pay.id]) and event["height"] in self.snapshots)
+                return any((b.height, b.hash) == (event["height"], event["hash"]) for b in self.listings[pay.id])
             case "replaced":
                 return any(block.at <= at + 1 for rival in rivals for block in self.listings[rival.id])
             case "expired":
@@ -241,10 +240,10 @@ class Judge:
 
     def check_shops(self):
         for node, stream in {(page.node, page.stream) for page in self.lines["events"]}:
-            self.snapshots = {post.height: post.since for post in self.lines["post", node] if post.since is not None}
             self.posted = collections.defaultdict(list)
             for post in self.lines["post", node]:
-                self.posted[post.height].append(post.at)
+                for height in range(post.height if post.since is None else post.since + 1, post.height + 1):
+                    self.posted[height].append(post.at)
             self.check_stream(node, stream)
 
     def check_gateways(self):

@@ -127,7 +127,7 @@ class Judge:
                     pass
                 elif code == "conflict" and id in r.rivals or code == "bad-expiry" and not 5 < r.txs[id].expiry - (answered + self.clock[n]) // 60 < 60:
                     pass
-                elif code == "ledger-behind" and not any(p[:2] == [n, life] and p[5] == 204 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
+                elif code == "ledger-behind" and not any(p[:2] == [n, life] and p[5] == 200 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
                     pass  # An empty ledger has been told of no account yet.
                 elif code != "no-answer" and not stopped and not self.excuses(n, code, asked, answered):
                     self.flag("R19", f"refused-{code}", n, asked)
@@ -187,7 +187,7 @@ class Judge:
             for line in (line for line in log.splitlines() if "it broke the protocol" in line):
                 self.flag("R30", "honest-peer-blamed", n, r.end, line)
         for n, _, _, asked, _, status, _ in r.posts:
-            if status not in (204, 503, None):
+            if status not in (200, 503, None):
                 self.flag("C2", "block-refused", n, asked, status)
         for n, final in enumerate(r.final):
             if not final:

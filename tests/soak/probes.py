@@ -74,7 +74,7 @@ async def damage(draw):
         txs += (batch := [key.pay(shop) for key in keys])
         assert not any(await node.submit(*batch[:30]) + await hub.submit(*batch[30:]))
         assert not await lacking(node, [tx.id for tx in txs], 20)
-        blocks.append(Block(blocks[-1], [tx.id for tx in batch[:10]], {tx.payer: (RICH // 2, nonce + 1) for tx in batch[:10]}))
+        blocks.append(Block(blocks[-1], batch[:10], {tx.payer: (RICH // 2, nonce + 1) for tx in batch[:10]}))
     await node.post(blocks[-1])
     await hub.stop()
     own = [key.pay(shop) for key in keys[10:]]  # These have not got out.
@@ -168,7 +168,7 @@ async def leaps(draw):
 
 
 async def snapshots(draw):
-    """C5, S8, S9, S22: a shop's node is away, and then gets a snapshot that is whole, or leaves out sales."""
+    """C5, S8, S9, S22: a shop's node is away, and then gets a step or a snapshot that is whole, or skips the sales."""
     net = Net(3, 4, CHAIN)
     keys, shop = [Key() for _ in range(60)], Key().hex
     await net.start()
@@ -185,38 +185,33 @@ async def snapshots(draw):
     assert not any(await net.public[1].submit(*late[:25]))  # Nobody gets the last five.
     assert not await lacking(net.public[2], [tx.id for tx in late[:25]], 15)
     sales = early + late
-    second = Block(first, [tx.id for tx in sales], {tx.payer: (RICH // 2, 1) for tx in sales})
+    second = Block(first, sales, {tx.payer: (RICH // 2, 1) for tx in sales})
     third = Block(second)
     for node in net.public:
         await node.post(second), await node.post(third)
 
-    async def returns(node, left_out):
+    async def returns(node, skips, snapshot):
         await node.start()
-        snapshot = Block(second, [tx.id for tx in sales if tx not in left_out], second.accounts)
-        members = {"snapshot": True, "hash": third.hash, "since": (second if left_out else first).height}
-        snapshot.json = json.dumps(json.loads(snapshot.json) | members).encode()
-        assert await node.post(snapshot) == 204
+        assert await node.post(third, since=second.height * skips, snapshot=snapshot) == 200
         if draw.random() < 0.7:
             await asyncio.sleep(draw.choice([0, 0.02, 0.3]))
             await node.stop()
             await node.start()
         for _ in range(20):
-            await node.post(snapshot)
+            await node.post(third)
             await asyncio.sleep(2)
         events = await node.events(shop)
         gaps = [e for e in events if e["type"] == "gap"]
-        named, skipped = {id for e in gaps for id in e.get("ids", ())}, any(e["reason"] == "skipped-blocks" for e in gaps)
+        reasons = [e["reason"] for e in gaps]
         counts.update(e["type"] for e in events)
         if any(e["type"] == "replaced" for e in events):
             flag("S22", f"{node.name} calls a paid sale replaced")
-        if skipped != bool(left_out):
-            flag("S9", f"{node.name} had {len(left_out)} left out, and its gaps are {[e['reason'] for e in gaps]}")
-        if missed := {tx.id for tx in sales[:55] if tx not in left_out} - {e["id"] for e in events if e["type"] == "confirmed"}:
+        if reasons != ["skipped-blocks"] * skips:
+            flag("S9", f"{node.name} had {skips:d} blocks skipped, and its gaps are {reasons}")
+        if not skips and (missed := {tx.id for tx in sales} - {e["id"] for e in events if e["type"] == "confirmed"}):
             flag("S8", f"{node.name} missed {len(missed)} sales")
-        if named != {tx.id for tx in sales[55:]}:
-            flag("S10", f"{node.name} names {len(named)} ids in its gaps, where five can't be had")
 
-    await asyncio.gather(*map(returns, net.home, [[], draw.sample(early, 1), draw.sample(late[:25], 3), draw.sample(sales[:55], 20)]))
+    await asyncio.gather(*map(returns, net.home, [False, False, True, True], [False, True] * 2))
 
 
 async def health(draw):

@@ -349,13 +349,14 @@ class Node:
 
     @contextmanager
     def _open(self, target, body=None, headers=None, seconds=ANSWER_SECONDS, method=None):
-        seconds += _upload_seconds(len(body or ""))
+        seconds += _upload_seconds(len(body)) if isinstance(body, str) else 0
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
             method = method or ("GET" if body is None else "POST")
             token = self._token
             headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
-            connection.request(method, self._url.path.rstrip("/") + target, body, headers)
+            with suppress(BrokenPipeError, ConnectionResetError):  # a refusal may come before a long body's end
+                connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
                 if response.status == 401:
                     self._token = self._read_token() or token

@@ -6,6 +6,7 @@ const ANSWER_MS = 5_000;
 const UPLOAD_MS = 60_000; // the most that the node allows a batch
 const SLOW_BYTES_PER_MS = 4;
 const STREAM_MS = 30_000; // a quiet stream has a comment every 10 s
+const SAVE_MS = 600_000; // for which a node may be silent while it saves a step
 const RETRY_MS = 1_000;
 
 export interface NodeOptions {
@@ -145,6 +146,33 @@ export class Transport {
     for await (const _ of this.#pieces(target, request, ANSWER_MS + uploadMs(body?.length ?? 0))) throw new Busy("the answer is not a node's");
   }
 
+  /** One attempt at a request whose body may be a stream of any length. It gives a whole JSON document, or the stream's own error. */
+  async upload(method: string, target: string, body: string | AsyncGenerator<string>, signal?: AbortSignal): Promise<string> {
+    const failures: unknown[] = [];
+    let [text, progressAt] = ["", performance.now()];
+    const streamOf = (pieces: AsyncGenerator<string>) => new ReadableStream({
+      async pull(controller) {
+        const piece = await pieces.next().catch((error) => Promise.reject((failures[0] = error)));
+        progressAt = performance.now();
+        if (piece.done) controller.close();
+        else controller.enqueue(new TextEncoder().encode(piece.value));
+      },
+    });
+    // To follow a redirection, `fetch` would keep a copy of the whole stream.
+    const request = typeof body === "string"
+      ? { method, body, headers: { "Content-Type": "application/json" } }
+      : { method, body: streamOf(body), headers: { "Content-Type": "application/x-ndjson" }, duplex: "half", redirect: "error" as const, window: null };
+    try {
+      for await (const piece of this.#pieces(target, request, SAVE_MS, signal, () => progressAt)) text += piece;
+    } catch (error) {
+      throw failures.length ? failures[0] : error;
+    } finally {
+      if (typeof body !== "string") body.return(undefined).catch(() => {});
+    }
+    documentIn(text, "version");
+    return text;
+  }
+
   /** The data of each server-sent event on one connection. It always ends by throwing. */
   async *stream(target: string, signal?: AbortSignal): AsyncGenerator<string> {
     let unfinished = "";
@@ -176,14 +204,19 @@ export class Transport {
     await sleep(error.pauseMs, signal);
   }
 
-  /** The body of a 200, as it comes. The node may be silent for `silenceMs` at a time. */
-  async *#pieces(target: string, request: RequestInit, silenceMs: number, signal?: AbortSignal): AsyncGenerator<string> {
+  /** The body of a 200, as it comes. The node may be silent for `silenceMs` at a time, from when it last read of the request. */
+  async *#pieces(target: string, request: RequestInit, silenceMs: number, signal?: AbortSignal, readAt = () => -Infinity): AsyncGenerator<string> {
     const headers = new Headers(request.headers);
     const connection = new AbortController();
     const hangUp = () => connection.abort();
     // Not every `fetch` notices an abort.
     const inTime = <T>(step: Promise<T>) => {
-      const timer = setTimeout(hangUp, silenceMs);
+      const unlessItReads = () => {
+        const leftMs = readAt() + silenceMs - performance.now();
+        if (leftMs > 0) timer = setTimeout(unlessItReads, leftMs);
+        else hangUp();
+      };
+      let timer = setTimeout(unlessItReads, silenceMs);
       return unlessAborted(step, connection.signal).finally(() => clearTimeout(timer));
     };
     let answer: Promise<Response> | undefined;

@@ -25,29 +25,16 @@ class Block:
 
 @dataclasses.dataclass(frozen=True)
 class Step:
-    """A block or snapshot that takes a node from the height `base` to `top`, and lists the ids above `since`."""
+    """A step or snapshot that takes a node from the height `base` to `top`, and has the blocks above `since`."""
     base: int
     top: Block
     since: int
     snapshot: bool = False
-    to_old_version: bool = False
 
-    @property
-    def complete(self):
-        """An older version did not keep what a snapshot covered."""
-        return self.since <= self.base and not (self.snapshot and self.to_old_version)
-
-    def parts(self, count):
-        """The bodies to post."""
-        branch = self.top.branch
-        changed = {key: account for block in branch[self.base:] for key, account in block.accounts.items()}
-        accounts = [{"key": key, "balance": one[0], "next_nonce": one[1]} for key, one in changed.items()]
-        ids = [tx.id for block in branch[self.since:] for tx in block.txs]
-        head = {"height": self.top.height, "hash": self.top.hash, "time": self.top.time,
-                "parent": branch[self.base - 1].hash if self.base else NO_BLOCK}
-        head |= {"snapshot": True, "since": self.since} if self.snapshot else {}
-        return [head | {"confirmed": ids[i::count], "accounts": accounts[i::count]}
-                | ({"more": True} if i < count - 1 else {}) for i in range(count)]
+    def shared_with(self, tip):
+        """As much of it as leads to that block, or nothing."""
+        kept = [block for block in self.top.branch[self.since:] if block.leads_to(tip)]
+        return dataclasses.replace(self, top=kept[-1]) if kept else None
 
 
 class View:
@@ -57,16 +44,12 @@ class View:
 
     @functools.cached_property
     def listed(self):
-        """The heights whose ids the node was told."""
+        """The heights whose blocks the node was told."""
         return {height for step in self.steps for height in range(step.since + 1, step.top.height + 1)}
 
-    @functools.cached_property
-    def complete(self):
-        """The heights at which a spent nonce that is not listed was spent on something else."""
-        return {height for step in self.steps if step.complete for height in range(step.base + 1, step.top.height + 1)}
-
     def shared_with(self, tip):
-        return View(tuple(step for step in self.steps if step.top.leads_to(tip)))
+        return View(tuple(filter(None, (step if step.top.leads_to(tip) else step.shared_with(tip)
+                                        for step in self.steps))))
 
 
 class Chain:
@@ -99,4 +82,4 @@ class Chain:
             return {"open"}
         if winner == tx.id:
             return {"confirmed"} if block.height in view.listed else {"confirmed", "open"}
-        return {"replaced"} if block.height in view.complete else {"replaced", "open"}
+        return {"replaced"} if block.height in view.listed else {"replaced", "open"}

@@ -91,8 +91,6 @@ class Judge:
                 allowed |= {"expired", "not-found"}
             if self.clock_error(asked) > 3600 and self.was_confirmed_before_a_reset(tx, asked):
                 allowed.add("unknown")  # By that clock, the confirmation is too old to be taken back.
-            if state == "relaying" and self.was_only_in_the_old_outbox(tx, listed, asked, answered):
-                allowed.add("open")
             if state in ("not-found", "queue-full"):
                 if state not in allowed and min(known.get(id, NEVER), listed.get(id, NEVER)) < asked:
                     self.flag(f"{state}-of-a-known-payment", asked, id)
@@ -100,24 +98,16 @@ class Judge:
                 self.flag(f"{state}-where-{'-or-'.join(sorted(allowed))}", asked, id)
             if covered and all(self.r.chain.spend(tx, view)[0] for view in self.held_views(asked, answered)):
                 self.flag("covered-with-a-spent-nonce", asked, id)
-            if height and not any(step.top.height == height and self.lists(view, step, tx)
-                                  for view in self.held_views(asked, answered) for step in view.steps):
+            if height and height not in [self.confirming_height(tx, view) for view in self.held_views(asked, answered)]:
                 self.flag("wrong-height", asked, id)
 
     def was_confirmed_before_a_reset(self, tx, t):
         return any(f.kind == "reset" and f.start < t and "confirmed" in self.verdicts(tx, f.start, f.start)
                    for f in self.node.faults)
 
-    def was_only_in_the_old_outbox(self, tx, listed, a, b):
-        """An upgrade takes back the `replaced` that a snapshot gave to an own payment which was in no pool."""
-        spends = [(view, *self.r.chain.spend(tx, view)) for view in self.held_views(a, b)]
-        return listed.get(tx.id, NEVER) > a and any(
-            step.to_old_version and step.snapshot and winner != tx.id and step.base < block.height <= step.top.height
-            for view, block, winner in spends if block for step in view.steps)
-
-    def lists(self, view, step, tx):
+    def confirming_height(self, tx, view):
         block, winner = self.r.chain.spend(tx, view)
-        return winner == tx.id and step.since < block.height <= step.top.height
+        return winner == tx.id and block.height
 
     def witnesses(self):
         """`seen` needs another pool. One that has stopped since may have lost the entry before it was read."""
@@ -144,7 +134,7 @@ class Judge:
         start = max(start for start, _ in self.node.starts if start < b)
         posts = [post for post in self.node.posts if post.asked < b and (post.status or post.asked > start)]
         posts = [post for post in posts if post.answered > start]
-        last = max((i for i, post in enumerate(posts) if post.answered < a and post.status == 204), default=None)
+        last = max((i for i, post in enumerate(posts) if post.answered < a and post.status == 200), default=None)
         return {post.behind for post in posts[last:]} | ({True} if last is None else set())
 
     def may_hold(self, id, t):
@@ -153,7 +143,7 @@ class Judge:
 
     def may_be_reorganising(self, a, b):
         """It has dropped a block, and has not since been given the whole of the new branch."""
-        whole = max((p.answered for p in self.node.posts if p.answered < a and p.status == 204 and not p.behind),
+        whole = max((p.answered for p in self.node.posts if p.answered < a and p.status == 200 and not p.behind),
                     default=0)
         views = self.held_views(whole + 0.001, b)
         return any(view.hashes - views[-1].hashes for view in views)
@@ -254,8 +244,8 @@ class Judge:
             allowed = self.may_say(tx, end, self.node.read) if tx.payee else ()
             if id in states and states[id].replace("covered", "open") not in allowed:
                 self.flag(f"stream-ends-{states[id]}-where-{'-or-'.join(sorted(allowed))}", end, id)
-            if allowed == {"confirmed"} and id not in states and not self.in_a_gap(tx):
-                self.flag("sale-neither-shown-nor-in-a-gap", end, id)
+            if allowed == {"confirmed"} and id not in states:
+                self.flag("sale-not-shown", end, id)
 
     def gaps(self):
         gaps = [[e for e in events if e["type"] == "gap"] for events in self.node.streams.values()]
@@ -263,41 +253,23 @@ class Judge:
         if any(one != told[0] for one in told):
             self.flag("keys-got-different-gaps", self.r.end)
         self.counts.update(f"gaps: {gap['reason']}" for gap in gaps[0])
-        steps = {step for view, _, _ in self.views for step in view.steps if step.snapshot}
-        partial = {step.top.height for step in steps if step.since > step.base and not step.to_old_version}
+        steps = {step for view, _, _ in self.views for step in view.steps}
+        partial = {step.top.height for step in steps if step.since > step.base}
         skipped = {height for reason, height in told[0] if reason == "skipped-blocks"}
-        self.counts["snapshots"] += len(steps)
+        self.counts["snapshots"] += sum(step.snapshot for step in steps)
         for height in partial - skipped - self.cut_short(partial):
             self.flag("no-gap-for-an-incomplete-snapshot", self.r.end, height)
-        for height in skipped - partial - {step.top.height for step in steps if step.to_old_version}:
+        for height in skipped - partial:
             self.flag("needless-skipped-blocks", self.r.end, height)
         if self.node.was_reset != any(reason == "ledger-reset" for reason, _ in told[0]):
             self.flag("no-gap-for-a-reset" if self.node.was_reset else "needless-ledger-reset", self.r.end)
-        self.named = {id for gap in gaps[0] for id in gap.get("ids", ())}
-        self.cut_off = {gap["height"] for gap in gaps[0] if gap.get("count", 0) > len(gap.get("ids", ()))}
-        for tx in map(self.r.txs.get, self.r.secret):
-            if self.verdicts(tx, self.r.end, self.r.end) == {"confirmed"} and not self.in_a_gap(tx):
-                self.flag("no-gap-for-a-payment-that-nobody-has", self.r.end, tx.id)
-        for gap in gaps[0] if not self.r.sleeps and not self.r.plan.wrong_clocks else ():
-            self.needless(gap, gap["at_ms"] / 1000)
-
-    def in_a_gap(self, tx):
-        """A gap names it, or counts more payments of its block than it names."""
-        view = self.views[-1][0]
-        return tx.id in self.named or any(step.top.height in self.cut_off and self.lists(view, step, tx)
-                                          for step in view.steps)
+        for gap in gaps[0]:
+            if gap["reason"] == "missed-payments" and gap["at_ms"] / 1000 > self.node.new_from:
+                self.flag("gap-for-what-a-block-brought", gap["at_ms"] / 1000, gap)
 
     def cut_short(self, heights):
         """Those snapshots that never got their answer."""
-        return heights - {post.height for post in self.node.posts if post.status == 204 and not post.behind}
-
-    def needless(self, gap, at):
-        if at < self.node.new_from or not (ids := set(gap.get("ids", ())) - self.r.secret):
-            return
-        for peer in self.r.nodes[:4]:
-            if peer is not self.node and not self.struck(at - 10, at, peer, but=()):
-                if held := ids & {id for read, _, id, _ in peer.entries if read < at - 5}:
-                    return self.flag("gap-for-what-a-peer-holds", at, f"{len(held)} at node {peer.index}: {min(held)}")
+        return heights - {post.height for post in self.node.posts if post.status == 200 and not post.behind}
 
     def ending(self):
         """Each open payment that any node acknowledged is in this pool, and none was delivered twice."""
@@ -316,14 +288,14 @@ class Judge:
             if code != "events-pending" and time > self.node.new_from and not self.struck(time, time):
                 self.flag(f"reader-got-{code}", time, path)
         for post in self.node.posts:
-            if post.status not in (204, None) and not (post.status == 503 and self.struck(post.asked, post.answered)):
+            if post.status not in (200, None) and not (post.status == 503 and self.struck(post.asked, post.answered)):
                 self.flag("block-refused", post.asked, post.text)
 
     def checks(self):
         return self.lookups, self.witnesses, self.submissions, self.copy, self.gaps, self.shops, self.ending
 
     def all(self):
-        self.counts.update(f"faults: {f.kind}{' between parts' * f.between_parts}" for f in self.node.faults)
+        self.counts.update(f"faults: {f.kind}" for f in self.node.faults)
         for time in self.node.died:
             self.flag("died", time, self.node.log[-300:])
         if self.node.streams and self.node.new_from < NEVER:

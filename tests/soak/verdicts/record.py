@@ -6,7 +6,6 @@ import contextlib
 import dataclasses
 import gc
 import hashlib
-import json
 import os
 import random
 import signal
@@ -14,6 +13,7 @@ import struct
 import types
 from pathlib import Path
 
+from .. import feeding
 from ..lib import BROKEN, GATEWAY, PROGRAM, Key, Net, Tx, now, until
 from .chain import RICH, Chain, Step, View
 from .readers import Readers
@@ -140,22 +140,16 @@ class Run:
         self.add_block(0.7 * (now() < self.calm + 5))
 
     def next_posts(self, node):
-        """Each is a body, and the views that a node may have once it is sent. The last of those is its result."""
+        """Each is a step, and the view that the node has once it has taken that."""
         tip, view, posts = self.chain.tip, node.view.shared_with(self.chain.tip), []
         base = view.steps[-1].top.height if view.steps else 0
-        if base == tip.height:
-            return []
-        if tip.height - base > 2 and (not base or self.draw.random() < 0.6):
-            whole = [0] if node.old else [base, base, max(0, base - 5)]
-            since = self.draw.choice(whole + [self.draw.randint(base + 1, tip.height)])
-            steps = [Step(base, tip, since, True, node.old)]
+        if tip.height - base > 2 and not node.old and (not base or self.draw.random() < 0.6):
+            since = self.draw.choice([base] * 3 + [self.draw.randrange(base, tip.height)])
+            steps = [Step(base, tip, since, not base or self.draw.random() < 0.5)]
         else:
-            steps = [Step(block.height - 1, block, block.height - 1, False, node.old) for block in tip.branch[base:]]
+            steps = [Step(block.height - 1, block, block.height - 1) for block in tip.branch[base:]]
         for step in steps:
-            *parts, last = step.parts(self.draw.randint(1, 4) if step.snapshot and not node.old else 1)
-            last |= {"catching_up": True} if step.top is not tip else {}
-            before, view = view, View(view.steps + (step,))
-            posts += [(part, []) for part in parts * self.draw.choice([1, 1, 2])] + [(last, [before, view])]
+            posts.append((step, view := View(view.steps + (step,))))
         return posts
 
     async def feed(self, node):
@@ -163,22 +157,20 @@ class Run:
             await asyncio.sleep(self.draw.uniform(2, 8))
         posts = node.posts = node.posts or self.next_posts(node)
         while posts and node.posts is posts and not node.down:
-            body, views = posts[0]
-            token = (node.data / "chain.token").read_text().strip()
-            post = types.SimpleNamespace(asked=now(), answered=NEVER, status=None, height=body["height"],
-                                         behind="more" in body or "catching_up" in body)
+            step, view = posts[0]
+            post = types.SimpleNamespace(asked=now(), answered=NEVER, status=None, height=step.top.height,
+                                         behind=len(posts) > 1)
             node.r.posts.append(post)
-            node.r.views += [[view, now(), NEVER] for view in views]
-            headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
-            post.status, post.text = await node.call("/v1/chain/blocks", json.dumps(body).encode(), headers)
+            node.r.views.append([view, now(), NEVER])
+            since = step.since if step.since > step.base else 0
+            post.status, post.text = await feeding.bring(node, step.top, not post.behind, since, step.snapshot)
             post.answered = now()
-            if post.status != 204 or node.posts is not posts:
+            if post.status != 200 or node.posts is not posts:
                 return
             posts.pop(0)
-            if views:
-                self.settle(node, views[-1])
-            if "snapshot" in body and now() < self.calm and self.draw.random() < 0.08:
-                await self.strike(node, self.draw.choice(["crash", "power"]), 0, "more" in body)
+            self.settle(node, view)
+            if step.snapshot and now() < self.calm and self.draw.random() < 0.08:
+                await self.strike(node, self.draw.choice(["crash", "power"]), 0)
 
     @staticmethod
     def settle(node, view):
@@ -206,7 +198,7 @@ class Run:
         await node.stop()
         await node.on_disk("lose_power(lambda: random.random() < 0.5)")
 
-    async def strike(self, node, kind, seconds, between_parts=False):
+    async def strike(self, node, kind, seconds):
         async with node.lock:
             start = now()
             if node.process.poll() is not None:
@@ -225,7 +217,7 @@ class Run:
                 node.process.send_signal(signal.SIGCONT)
             else:
                 await self.restart(node, kind, seconds)
-            node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now(), between_parts=between_parts))
+            node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now()))
 
     async def split(self, side, seconds):
         """Other faults may strike meanwhile."""
@@ -235,7 +227,7 @@ class Run:
         self.net.cut(side, False)
         kind = "split" if side[1:] else "cut"
         for node in self.net.nodes if side[1:] else side:
-            node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now(), between_parts=False))
+            node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now()))
 
     async def halve(self):
         await asyncio.sleep(self.draw.uniform(0.1, 0.6) * self.plan.seconds)
