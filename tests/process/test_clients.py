@@ -45,6 +45,7 @@ def install(folder):
     run("npm", "install", *NPM_QUIETLY, *folder.glob("typescript/*.tgz"), cwd=app)
     shutil.copy(DRIVERS / "drive.mts", app)
     shutil.copy(DRIVERS / "light.mjs", app)
+    shutil.copy(DRIVERS / "feed.mjs", app)
     shutil.copy(ROOT / "examples/shop.mjs", app)
     (app / "readme.mts").write_text("declare const process: any;\n" + readme_example("typescript"))
     run(folder / "typescript/node_modules/.bin/tsc", "--strict", "--module", "nodenext", "--target", "es2022",
