@@ -212,7 +212,7 @@ def main() -> int:
         hub = network.public(flags=flags)
         run = Run(options, hub, [network.home(hub, flags=flags).wait_ready() for _ in range(2)])
         for node in network.nodes:
-            node.wait_watching(**json.loads(run.blocks[0]))
+            node.wait_watching(*run.blocks[0])
         books = network.folder / "books.db"
         run.add_keys(books)
         with in_background(serve, [node.api for node in run.ours], books, options.orders):

@@ -17,7 +17,6 @@ from pathlib import Path
 
 from load import Load, parse_options, quantile, real_payment, started_network
 from node_cost import in_background
-from payments import tx_id
 
 SHOP, OTHERS = bytes([7]) * 32, bytes(32)
 BALANCE = 10**12

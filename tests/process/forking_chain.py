@@ -52,7 +52,7 @@ class ForkingChain:
         states = [*zip(self.blocks, self.states[1:])][self.pruned if self.keeps_states else -1:]
         self.file.with_suffix(".new").write_text(json.dumps({
             "tip": tip, "blocks": {block["height"]: block for block in self.blocks[self.pruned:]},
-            "states": {block["hash"]: {key: list(map(str, it)) for key, it in state.items()} for block, state in states},
+            "states": {block["hash"]: {key: [*map(str, it)] for key, it in state.items()} for block, state in states},
             "fillers": self.fillers, "breaks": self.breaks}))
         self.file.with_suffix(".new").replace(self.file)
         return self

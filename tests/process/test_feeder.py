@@ -190,7 +190,7 @@ def test_a_fork_that_no_step_can_make_takes_a_snapshot(node, feeders, chain, dep
     feeders.feed(node)
     chain.drop(depth).add().final = 0
     feeders.feed(node)
-    assert (node.state(kept), story(node, kept)[-1], story(node, dropped)[-1]) == ("confirmed", "confirmed", "unsettled")
+    assert (node.state(kept), story(node, kept)[-1]) == ("confirmed",) * 2 and story(node, dropped)[-1] == "unsettled"
 
 
 @pytest.mark.parametrize("keeps_states", [True, False])
@@ -263,4 +263,4 @@ def test_a_draft_is_made_on_the_chains_newest_block(network, feeders, chain):
     maker.wait_holds(payments)
     chain.add([paid], makers=makers_of(maker))
     draft = feeders.start(maker, "draft", parent=chain.blocks[-1]["hash"], time=int(time.time()), max_bytes=100_000)
-    assert ([entry["hex"] for entry in draft.result()["entries"]], draft.result()["complete"]) == ([waiting.hex()], True)
+    assert [entry["hex"] for entry in draft.result()["entries"]] == [waiting.hex()] and draft.result()["complete"]

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from nodes import OCTETS, wait_for
-from payments import Wallet, tx_id
+from payments import Wallet
 from raw_peer import plant
 from wiretap import Line, Tap
 

@@ -185,15 +185,6 @@ class History:
             due, last = post.sent + wait + OVERDUE, post
         return time >= due or self.record.disturbed(node, last.sent, time)
 
-    def held(self, refusal):
-        """Whether this may be another refusal, which waited out its second for the next block of a new branch."""
-        if refusal.code != "queue-full" or refusal.answered - refusal.sent < 0.8:
-            return False
-        posts = self.blocks_posted(refusal.node, refusal.sent)
-        posts = [post for post in posts if post.sent <= refusal.answered]
-        dropped = any(before.block not in (post.parent, post.block) for before, post in zip(posts, posts[1:]))
-        return dropped and refusal.sent <= (posts[-1].answered or math.inf) + (5 if posts[-1].catching_up else 0.5)
-
     def may_be_behind(self, refusal):
         """Whether the node had had no block since its start or for a minute, or may have known of a newer one."""
         node = refusal.node

@@ -119,9 +119,6 @@ def refusals(record):
     def excused(one):
         if history and history.excuses(one):
             return True
-        if history and history.held(one) and any(excused(dataclasses.replace(one, status=status, code=code))
-                                                 for status, code in ((409, "conflict"), (422, "unfunded"))):
-            return True
         if one.status == 409:
             shown = any(pooled.get((one.node, tx), math.inf) <= one.answered for tx in rivals.get(one.tx, ()))
             return shown or _rival_may_have_been_unsynced(record, one, rivals.get(one.tx, ()), pooled)

@@ -245,9 +245,10 @@ CASES = {
     "ledger-behind, though the ledger funds it": (lambda r: behind(r, funded=1), {"refused-needlessly"}),
     "ledger-behind, by a current ledger": (
         lambda r: behind(r, funded=3, announced=False), {"wrong-answer", "refused-needlessly"}),
-    "unfunded on both branches, and held between them": (lambda r: held_between_branches(r, funded=3), set()),
+    "unfunded on both branches, and held between them": (
+        lambda r: held_between_branches(r, funded=3), {"refused-needlessly"}),
     "funded on both branches but not at the fork, and held between them": (
-        lambda r: held_between_branches(r, funded=2), set()),
+        lambda r: held_between_branches(r, funded=2), {"refused-needlessly"}),
     "funded before the fork, and held between the branches": (
         lambda r: held_between_branches(r, funded=1), {"refused-needlessly"}),
     "unfunded, and busy with no block under way": (

@@ -4,7 +4,7 @@
 
 It needs what soak.py needs, and exits in the same way.
 """
-import asyncio, collections, contextlib, json, random, shutil, signal, socket, sys
+import asyncio, collections, contextlib, random, shutil, signal, socket, sys
 
 sys.dont_write_bytecode = True
 import lib
