@@ -125,6 +125,12 @@ class Node:
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
 
+    def reset_ledger(self):
+        """It must be stopped."""
+        shutil.rmtree(self.data / "tables", ignore_errors=True)
+        for file in *self.data.glob("ledger-*"), *self.data.glob("chain-head*"):
+            file.unlink()
+
     def private_mib(self):
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         return int(status.split("RssAnon:")[1].split()[0]) / 1024

@@ -103,8 +103,7 @@ def test_such_an_order_does_not_ship_on_a_word_from_before_a_reset(shop, network
     node.take_block(1, sales := plant(node, [clocks.pay(wallet, 20, payee=SHOP, memo=b"cake")]))
     wait_told(node, "confirmed", *sales)
     node.stop()
-    for file in node.data.glob("ledger-*"):
-        file.unlink()
+    node.reset_ledger()
     clock.set(clocks.minute + 90)
     node.start().take_block(500, since=100)
     for order in "tea=1", "cake=1":

@@ -63,8 +63,7 @@ def test_a_shop_does_not_ship_on_a_confirmation_from_before_a_reset_of_the_ledge
     node.take_block(1, plant(node, [clocks.pay(wallet, 20, payee=SHOP, memo=b"tea")]))
     wait_for(lambda: last_event(node)["type"] == "confirmed", "the event")
     node.stop()
-    for file in node.data.glob("ledger-*"):
-        file.unlink()
+    node.reset_ledger()
     clock.set(clocks.minute + 90)
     node.start().take_block(500, since=100)
     shop = example("shop", node, "tea=1")

@@ -102,8 +102,7 @@ def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet,
     wait_for(lambda: not shop.get("/v1/pool?settled=true")["entries"], "the sale to expire")
     shop.stop()
     if cause == "a reset of the ledger":
-        for file in shop.data.glob("ledger-*"):
-            file.unlink()
+        shop.reset_ledger()
     else:  # the ledger has taken the new branch, and the events of that never reached the disk
         before = shutil.copytree(shop.data, tmp_path / "before")
         shop.start().take_block(2, **branch("2b", "1a"))

@@ -37,8 +37,7 @@ def forget_the_first_blocks(node, clock):
 
 def reset_ledger(node):
     node.stop()
-    for file in node.data.glob("ledger-*"):
-        file.unlink()
+    node.reset_ledger()
     node.start()
 
 

@@ -51,8 +51,7 @@ def test_a_reset_of_the_ledger_drops_no_open_payment(network):
         accounts += [busy.account(0, 100), patient.account(1000)]
         node.take_block(height + 1, paid, accounts)
     node.stop()
-    for path in node.data.glob("ledger-*"):
-        path.unlink()
+    node.reset_ledger()
 
     node.start().take_block(24, confirmed, accounts, snapshot=True, since=0)
     assert node.pool_ids() == ids(waiting)

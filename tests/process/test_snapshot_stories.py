@@ -42,8 +42,7 @@ def let_pass(clock, first, last):
 
 def reset_ledger(node):
     node.stop()
-    for file in node.data.glob("ledger-*"):
-        file.unlink()
+    node.reset_ledger()
     return node.start()
 
 

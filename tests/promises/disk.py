@@ -60,12 +60,13 @@ class Disk:
     def lose_power(self, survives=lambda: False):
         """Keeps what was synced, and each other write if `survives()`. Returns how many writes were lost."""
         entries = list(self._entries())
-        covered, names = collections.Counter(), []
+        covered, listings = collections.Counter(), collections.defaultdict(list)
         for _, kind, inode, number, data in entries:
             if kind == FILE_SYNCED:
                 covered[inode] = max(covered[inode], number)
             elif kind == FOLDER_SYNCED:
-                names = [line.split(" ", 1) for line in data.decode().splitlines()]
+                folder, *lines = data.decode().splitlines()
+                listings[Path(folder)] = [line.split(" ", 1) for line in lines]
         files, lost = collections.defaultdict(bytearray), 0
         for end, kind, inode, number, data in entries:
             if kind not in (WRITE, RESIZE):
@@ -76,8 +77,17 @@ class Disk:
             content = files[inode]
             content.extend(bytes(max(0, number - len(content))))
             content[number : number + len(data) if kind == WRITE else None] = data
-        self._restore({name: files[int(inode)] for inode, name in names})
+
+        def listed(folder):
+            for inode, name in listings[folder]:
+                yield from listed(folder / name) if inode == "0" else [(folder / name, files[int(inode)])]
+
+        self.restore(dict(listed(Path())))
         return lost
+
+    def contents(self):
+        """Each file as it is now, by its path within the folder."""
+        return {path.relative_to(self.folder): path.read_bytes() for path in self.folder.rglob("*") if path.is_file()}
 
     def _entries(self):
         journal, start = self.journal.read_bytes(), 0
@@ -87,17 +97,24 @@ class Disk:
             if start <= len(journal):
                 yield start, kind, inode, number, journal[start - size : start]
 
-    def _restore(self, contents):
+    def restore(self, contents):
+        """The folder then has just these files, all synced."""
         self.wipe()
         self.folder.mkdir(mode=0o700)
-        journal, listing = bytearray(), b""
+        journal, listings = bytearray(), collections.defaultdict(set, {Path(): set()})
         for name, content in contents.items():
             path = self.folder / name
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             path.touch(mode=0o600)
             path.write_bytes(content)
             inode = path.stat().st_ino
             (self.recorder / f"inode-{inode}").hardlink_to(path)
             journal += ENTRY.pack(WRITE, inode, 0, len(content)) + content
             journal += ENTRY.pack(FILE_SYNCED, inode, len(journal), 0)
-            listing += f"{inode} {name}\n".encode()
-        self.journal.write_bytes(journal + ENTRY.pack(FOLDER_SYNCED, 0, 0, len(listing)) + listing)
+            listings[Path(name).parent].add(f"{inode} {path.name}\n")
+            for folder in Path(name).parents[:-1]:
+                listings[folder.parent].add(f"0 {folder.name}\n")
+        for folder, lines in listings.items():
+            listing = "".join([f"{folder}\n", *lines]).encode()
+            journal += ENTRY.pack(FOLDER_SYNCED, 0, 0, len(listing)) + listing
+        self.journal.write_bytes(journal)

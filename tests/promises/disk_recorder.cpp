@@ -64,20 +64,23 @@ void pin(const std::string& path, std::uint64_t inode) {
   linkat(AT_FDCWD, path.c_str(), AT_FDCWD, name.c_str(), AT_SYMLINK_FOLLOW);
 }
 
-bool is_recorded(int file, struct stat& status) {
+bool is_recorded(int file, struct stat& status, std::string* found = nullptr) {
   const std::string link = "/proc/self/fd/" + std::to_string(file);
   char path[4096] = {};
   if (readlink(link.c_str(), path, sizeof path - 1) < 0 || fstat(file, &status) != 0) return false;
   if (!std::string_view(path).starts_with(setting("RECORDED_FOLDER"))) return false;
   if (status.st_nlink == 1) pin(link, status.st_ino);
+  if (found != nullptr) *found = path;
   return true;
 }
 
-std::string list_folder() {
-  const std::string path = setting("RECORDED_FOLDER");
-  std::string listing;
+// Its own path within the recorded folder, and then a line for each file. A sub-folder has the inode 0.
+std::string list_folder(const std::string& path) {
+  std::string listing = "." + path.substr(setting("RECORDED_FOLDER").size()) + "\n";
   DIR* folder = opendir(path.c_str());
   while (const dirent* entry = readdir(folder)) {
+    if (entry->d_type == DT_DIR && entry->d_name[0] != '.')
+      listing += std::string("0 ") + entry->d_name + "\n";
     if (entry->d_type != DT_REG) continue;
     pin(path + "/" + entry->d_name, entry->d_ino);
     listing += std::to_string(entry->d_ino) + " " + entry->d_name + "\n";
@@ -89,9 +92,10 @@ std::string list_folder() {
 // A sync covers what was written before it began, and counts only once it has finished.
 int sync_slowly(int file) {
   struct stat status{};
-  if (!is_recorded(file, status)) return 0;
+  std::string path;
+  if (!is_recorded(file, status, &path)) return 0;
   const bool is_folder = S_ISDIR(status.st_mode);
-  const std::string listing = is_folder ? list_folder() : "";
+  const std::string listing = is_folder ? list_folder(path) : "";
   if (!is_folder) record(Kind::resize, status.st_ino, status.st_size);
   const off_t covered = lseek(journal(), 0, SEEK_END);
   do {

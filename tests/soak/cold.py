@@ -26,7 +26,7 @@ from .verdicts.chain import Chain
 RESTARTS = ("crash", "power", "term", "index", "index")
 BEFORE_FAULTS = 100_000  # payments. The first go cold after 66,000.
 STATES = {"seen": "open", "unsettled": "open", "confirmed": "confirmed", "replaced": "replaced", "expired": "expired"}
-RECORD_AFRESH = "_restore({f.name: f.read_bytes() for f in d.folder.iterdir()})"
+RECORD_AFRESH = "restore(d.contents())"
 
 
 @dataclasses.dataclass
