@@ -53,4 +53,4 @@ def code_blocks(document, language):
 
 def node_of(*command, base=GuardedNode):
     """A kind of node, for `Network`, that this command starts."""
-    return type("EmbeddedNode", (base,), {"program": command})
+    return type("EmbeddedNode", (base,), {"program": command, "charges": False})

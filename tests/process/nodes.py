@@ -19,7 +19,7 @@ from ports import lasting
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.append(str(ROOT / "tests"))
-from promises.steps import Teller, snapshot_lines  # noqa: E402
+from promises.steps import Teller, hash_of, snapshot_lines  # noqa: E402, F401
 
 BUILD = Path(os.environ.get("LARKSPUR_BUILD", ROOT / "build")).resolve()
 OCTETS = {"Content-Type": "application/octet-stream"}
@@ -71,6 +71,7 @@ def exchange(connection, method, target, body=None, headers=None):
 
 class Node:
     program = (BUILD / "larkspur", "node", "--network", "test")
+    charges = False  # whether its steps list each payer's account, whatever its flags
 
     def __init__(self, data, flags, listen, api, env, descriptors):
         self.data, self.flags, self.listen, self.env = data, list(flags), lasting(listen), env or {}
@@ -175,7 +176,7 @@ class Node:
             with self.connection() as connection:
                 for transaction in share:
                     answer = exchange(connection, "POST", "/v1/transactions", transaction, headers)
-                    assert (answer.status, answer.body) == (202, {"id": tx_id(transaction)})
+                    assert (answer.status, answer.body) == (202, {"id": tx_id(transaction)}), answer.body
 
         with ThreadPoolExecutor(16) as threads:
             list(threads.map(submit_share, [transactions[first::16] for first in range(16)]))
@@ -203,7 +204,7 @@ class Node:
 
     def step(self, *block, **more):
         """See `Teller.step`. The block's `time` is that of the node's own clock, unless it is given."""
-        usual = {"time": self.wall_seconds(), "charges": "chain" in self.flags or self.program == GuardedNode.program}
+        usual = {"time": self.wall_seconds(), "charges": self.charges or "chain" in self.flags}
         return self.teller.step(self.chain(), *block, **usual | more)
 
     def offer_block(self, *block, **more):
@@ -281,6 +282,7 @@ class GuardedNode(Node):
     """One whose network is not for tests, so that every request must bear a token."""
 
     program = (BUILD / "larkspur", "node")
+    charges = True
 
     def usual_headers(self):
         return self.api_header()

@@ -54,7 +54,7 @@ def test_a_shop_hears_of_a_second_spend_that_pays_somebody_else_once_and_whereve
     expected = [(paid, stolen), (early, too_late), (stolen, paid), (too_late, early), twins, twins[::-1], [last]]
     assert brief(page) == [flagged(*one) for one in expected]
     for index, entry in enumerate(page[:-1], 1):
-        with stream(lone, TO_SHOP, {"Last-Event-ID": str(entry["seq"])}) as events:
+        with stream(lone, f"{TO_SHOP}&{lone.after(0)}", {"Last-Event-ID": str(entry["seq"])}) as events:
             assert take(events, len(page) - index) == page[index:]
 
 

@@ -38,6 +38,8 @@ def forged(sent):
 
 
 class NoteNode(GuardedNode):
+    charges = False
+
     def start(self):
         address_file = self.data / "api.address"
         address_file.unlink(missing_ok=True)
@@ -211,7 +213,7 @@ def test_a_local_caller_needs_the_token_unless_the_program_says_that_the_network
 def test_every_chain_must_date_its_blocks(start, flags):
     node = start(*flags, env=FULL | {"NOTE_ACCOUNTS": "1"})
     del (step := node.step(1))["blocks"][0]["time"]
-    assert node.post_step(step).body["field"] == "time"
+    assert node.post_step(step).body["field"] == "blocks[0].time"
 
 
 def test_the_simplest_chain_shows_nothing_that_is_larkspurs_own(start):

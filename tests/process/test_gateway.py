@@ -197,12 +197,14 @@ def test_a_guests_payment_is_seen_once_a_peer_holds_it_and_no_sooner(network, wa
     wait_for(lambda: node.state(payment) == "seen", "a witness")
 
 
-def test_a_payee_is_told_of_a_gap_when_a_block_confirms_what_no_peer_holds(network, wallet):
+def test_a_payee_is_told_of_a_gap_when_the_chain_skips_blocks(network, wallet):
     node = gateway(network, network.public()).wait_ready()
     payments = "/v1/payments?payee_prefix=&after="
     before = ask(node, payments).body
-    node.take_block(1, [wallet.pay()])
-    assert "gap" not in before
+    node.take_block(1, [unheard := wallet.pay()])
+    shown = wait_for(lambda: (page := ask(node, payments + before["next_after"] + "&wait=5").body)["entries"] and page, "it")
+    assert "gap" not in before | shown and [entry["id"] for entry in shown["entries"]] == [tx_id(unheard)]
+    node.take_block(3)
     wait_for(lambda: ask(node, payments + before["next_after"] + "&wait=5").body.get("gap"), "the gap")
 
 

@@ -75,7 +75,7 @@ def test_a_confirmed_event_names_its_block_though_the_key_was_followed_later(pai
     assert [(event["type"], event["height"], event["hash"]) for event in events] == [("confirmed", 1, "1".zfill(64))]
 
 
-def test_a_late_block_causes_no_gap_for_payments_that_the_node_had(network, wallet, clocks):
+def test_a_late_block_causes_no_gap(network, wallet, clocks):
     clock = clocks(4)
     shop = network.public(env=clock.env)
     Shop(shop).hears("start")
@@ -84,7 +84,7 @@ def test_a_late_block_causes_no_gap_for_payments_that_the_node_had(network, wall
     clock.set(clocks.minute + 5)
     wait_for(lambda: "expired" in story(shop, sale), "the sale to expire")
     shop.take_block(1, [sale, other, unknown])
-    wait_for(lambda: story(shop, unknown) == ["gap"], "the one true gap")
+    wait_for(lambda: story(shop, unknown) == ["seen", "confirmed"], "the sale that only the block has")
     assert (story(shop, sale), story(shop, other)) == (["seen", "expired", "confirmed"], [])
 
 

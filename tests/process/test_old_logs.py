@@ -20,10 +20,11 @@ def paid(network, wallet):
     node = network.public(flags=CHAIN)
     block(node, "a1", "0", accounts=[wallet.account(10**6)])
     events(node)
-    node.own, node.sale, node.moved = wallet.pay(), wallet.pay(SHOP), wallet.pay(SHOP)
+    node.moved, node.own, node.sale = wallet.pay(SHOP), wallet.pay(), wallet.pay(SHOP)
+    node.spent = wallet.account(10**6, 1)
     plant(node, [node.own, node.sale, node.moved])
     node.accept([node.own])
-    block(node, "a2", "a1", node.own, node.sale, node.moved, accounts=[wallet.account(10**6, 3)])
+    block(node, "a2", "a1", node.moved, node.own, node.sale, accounts=[wallet.account(10**6, 3)])
     wait_for(lambda: told(node, node.moved)[-1] == "confirmed", "the events")
     node.stop()
     return node
@@ -41,7 +42,7 @@ def put_back(node, prefix, backup):
 
 
 def fork(node):
-    block(node.start(), "b2", "a1", node.moved)
+    block(node.start(), "b2", "a1", node.moved, accounts=[node.spent])
     wait_for(lambda: "unsettled" in told(node, node.sale), "the fork")
     node.stop()
 

@@ -74,6 +74,7 @@ def pay_and_settle(witness, network):
     witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(257 << 20)})
     for posted in {"height": 9}, {"height": "one"}, block:
         witness.post_block(node, posted)
+    node.take_block(1, accounts=block["accounts"], snapshot=True)
     witness.ask(node, "POST", BLOCKS, "{}")
 
     won, lost = plant(node, [payer.pay(nonce=0), payer.pay(nonce=0, amount=2)])

@@ -170,14 +170,14 @@ def test_events_beyond_repair_are_given_up_and_each_reader_is_told(shop, damage)
 
 @pytest.mark.parametrize("files", ["ledger-", "events-", "pool-segment-"])
 def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
-    before = shop.start().get("/v1/pool?settled=true")
+    before = shop.start().get("/v1/pool?settled=true")["entries"]
     shop.stop()
     for path in shop.data.glob(f"{files}*"):
         os.utime(path, (0, 0))
     (cue := tmp_path / "disk.unreadable").write_text(files)
     threading.Timer(0.5, cue.unlink).start()
     assert read(shop.start())[0] == shop.events and shop.status()["chain"]["height"] == 7
-    assert shop.get("/v1/pool?settled=true") == before
+    assert shop.get("/v1/pool?settled=true")["entries"] == before
 
 
 def test_files_that_are_given_up_are_kept_under_other_names(shop):

@@ -123,8 +123,8 @@ def test_a_dropped_sale_that_a_block_confirms_is_reported_and_is_no_gap(network,
 
     nobodys = Wallet().pay()
     shop.take_block(height := next(heights), [*paid, nobodys], [wallet.account(0, 2)])
-    wait_for(lambda: "gap" in {event["type"] for event in events(SHOP)}, "the gap for what nobody holds", seconds=60)
-    assert [event["ids"] for event in events(SHOP) if event["type"] == "gap"] == [[tx_id(nobodys)]]
+    wait_for(lambda: "confirmed" in {event["type"] for event in events(SHOP)}, "the sale")
+    assert "gap" not in {event["type"] for event in events(SHOP)}
     assert [event["height"] for event in events(SHOP) if event["type"] == "confirmed"] == [height]
 
 

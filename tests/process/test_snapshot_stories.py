@@ -1,5 +1,6 @@
 """What a shop is told when a snapshot meets a fork, a crash or a reset of the ledger."""
 
+import http.client
 import os
 import threading
 import time
@@ -7,11 +8,11 @@ from contextlib import suppress
 
 import pytest
 
-from nodes import wait_for
+from nodes import hash_of, wait_for
 from payments import Wallet, ids, tx_id
 from raw_peer import plant
 from test_clock_jumps import WallClock
-from test_snapshots import CHAIN, SHOP, hash_of
+from test_events import CHAIN, SHOP
 
 
 @pytest.fixture
@@ -40,6 +41,11 @@ def let_pass(clock, first, last):
         time.sleep(0.6)
 
 
+def written(node):
+    with open(f"/proc/{node.process.pid}/io") as counts:
+        return int(counts.read().split("wchar:")[1].split()[0])
+
+
 def reset_ledger(node):
     node.stop()
     node.reset_ledger()
@@ -60,13 +66,8 @@ def test_a_dropped_snapshot_leaves_an_expired_sale_confirmed_by_the_block_below_
         node.start()
     else:
         let_pass(clock, 1, 8)
-    node.take_block(12, sales, hash=hash_of(12), parent=hash_of(2), since=0)
-
-    def block(height):  # of the new branch, which differs in block 12 alone
-        return {"height": height, "hash": hash_of("12b" if height == 12 else height), "parent": hash_of(height - 1)}
-
-    assert [node.post_block(block(height)).status for height in range(12, 2, -1)] == [409] * 9 + [204]
-    assert {node.post_block(block(height)).status for height in range(4, 13)} == {204}
+    node.take_block(12, [], [one.account(9_699, 1), other.account(9_699, 1)], snapshot=True, since=2)
+    node.take_block(12, hash=hash_of("12b"), parent=hash_of(2), since=2)
     assert [(last_word(node, sale), node.state(sale)) for sale in sales] == [("confirmed", "confirmed")] * 2
 
 
@@ -85,18 +86,19 @@ def test_a_kill_during_a_snapshot_of_another_branch_still_unsettles_an_expired_s
     others = [{"key": os.urandom(32).hex(), "balance": 5, "next_nonce": 0} for _ in range(300_000)]
     snapshot = {"height": height, "snapshot": True, "since": since, "hash": hash_of("other"), "parent": hash_of(1),
                 "accounts": [wallet.account(10_000), *others]}
+    before = written(node)
 
     def post():
-        with suppress(OSError):
-            node.post_block(snapshot)
+        with suppress(OSError, http.client.HTTPException):
+            node.offer_block(**snapshot)
 
     poster = threading.Thread(target=post)
     poster.start()
-    while poster.is_alive() and (node.data / "ledger-accounts").stat().st_size < 48 * len(others):
+    while poster.is_alive() and written(node) < before + 32 * len(others):
         time.sleep(0.001)
     node.kill()
     poster.join()
-    assert node.start().post_block(snapshot).status == 204
+    node.start().take_block(**snapshot)
     assert last_word(node, sale) != "confirmed" and "unsettled" in story(node, sale)
 
 
@@ -122,19 +124,19 @@ def test_a_reset_leaves_a_sale_of_a_month_ago_confirmed_and_confirms_a_recent_on
     for height in range(3, 200):
         node.take_block(height)
     recent = sell(200, month + 23, 2)
-    reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], since=2)
+    reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], snapshot=True, since=2)
     assert (last_word(node, recent), last_word(node, old)) == ("confirmed", "confirmed")
 
 
 @pytest.mark.parametrize("first_payee", [SHOP, bytes(32)], ids=["had-a-sale", "had-none"])
-def test_a_reset_that_erases_the_record_of_a_missed_sale_is_a_gap(network, wallet, first_payee):
+def test_a_reset_after_a_sale_that_only_a_block_brought_is_a_gap(network, wallet, first_payee):
     node = network.public(flags=CHAIN)
     node.take_block(1, accounts=[wallet.account(10_000)])
     events(node)
     [first] = plant(node, [wallet.pay(first_payee)])
     node.take_block(2, [first, wallet.pay(SHOP)], [wallet.account(9_398, 2)])
     time.sleep(1)
-    reset_ledger(node).take_block(1000, accounts=[wallet.account(9_398, 2)], since=500)
+    reset_ledger(node).take_block(1000, accounts=[wallet.account(9_398, 2)], snapshot=True, since=500)
     reasons = wait_for(lambda: [event["reason"] for event in events(node) if event["type"] == "gap"], "a gap")
     assert reasons[0] == "ledger-reset"
 
@@ -159,8 +161,8 @@ def test_a_reset_beside_a_peer_drops_no_open_payment_and_misses_no_confirmed_one
     events(node)
     reset_ledger(node).wait_ready()
     time.sleep(1)
-    node.take_block(height, confirmed, list(accounts.values()), since=0)
-    wait_for(lambda: ids(waiting) <= node.pool_ids() and not node.status()["missed_payments"], "all payments")
+    node.take_block(height, confirmed, list(accounts.values()), snapshot=True, since=0)
+    wait_for(lambda: ids(waiting) <= node.pool_ids(), "all payments")
     assert [event["reason"] for event in events(node) if event["type"] == "gap"] == ["ledger-reset"]
 
 

@@ -29,12 +29,12 @@ def test_a_page_is_caught_up_only_if_no_event_is_left_out_or_waits_for_the_disk(
     assert (stale["events"], stale["caught_up"], "watching" in stale) == (page["events"], False, False)
 
 
-def test_a_page_is_complete_only_below_a_block_whose_payment_is_still_sought(lone, wallet):
+def test_a_page_is_complete_through_a_block_whose_sale_the_node_never_had(lone, wallet):
     change(lone, add=[ONE])
     for height, confirmed in enumerate([[], [wallet.pay(ONE)], []], 1):
         lone.take_block(height, confirmed)
     page = lone.get(f"{WATCH}/events?after={read(lone)[1]}")
-    assert (page["height"], page["complete_through"]) == (3, 1)
+    assert (page["height"], page["complete_through"]) == (3, 3) and read(lone)[0][-1]["type"] == "confirmed"
 
 
 def last_id_of_stream(node):

@@ -214,9 +214,9 @@ def test_a_block_that_names_an_expired_payment_is_a_gap_for_a_watch_that_got_a_k
     change(node, add=[ONE])
     place = hears(node, "from_height=4")
     node.take_block(5, [lost])
-    hears(node, place, "late-key")
+    hears(node, place, "late-key", ("seen", lost), ("confirmed", lost))
     perhaps_restart(node)
-    assert [(it["reason"], it["height"]) for it in read(node, "from_height=4")[0]] == [("late-key", 5)]
+    assert [(it["reason"], it["height"]) for it in read(node, "from_height=4")[0][:1]] == [("late-key", 5)]
     hears(node, "from_height=5")
     hears(node, "from_height=4", watch=early)
 
