@@ -46,6 +46,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [One rule decides what a pool takes](covered.md) | No payer can fill a pool to hide a rival. It replaced 500 lines and two messages. |
 | [A shop gets a yes only on fresh evidence](watching.md) | It closed six ways to make a shop ship unpaid goods. |
 | [A rival also travels as evidence](evidence.md) | One node that is 2 s fast let a shop count for over 90 s beside a rival. The count now stops within 2 s. |
+| [A shop ships on the makers' pledge](pledges.md) | No count of silence is safe. Signatures of all who may make the block are, and they replaced vouching and evidence. |
 | [Settled entries stay in the log](settlement.md) | Nodes agree on tallies without having heard of the same blocks. |
 | [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
 | [A fee is suggested by the bids to come](fees.md) | In a spike 92% or more get into three blocks. By what waits alone, as few as 7% did. |

@@ -204,6 +204,19 @@ class Policy {
     return best(bytes);
   }
 
+  // A maker of blocks needs `best`, and the next two. They suit a chain whose senders use their conflict keys
+  // in order, and on which only a sender's own transactions can make its later ones fail. The conflict key
+  // that a block would have to use next. Nothing if the policy can't tell.
+  virtual std::optional<std::uint64_t> next_key(const PolicyData& /*account*/) const { return std::nullopt; }
+  // The account once a block has confirmed this transaction. Nothing if the account can't have it next.
+  virtual std::optional<PolicyData> account_after(const Header& /*header*/,
+                                                  const PolicyData& /*account*/) const {
+    return std::nullopt;
+  }
+  // What it offers for its room in a block, and the least for which a maker pledges that room.
+  virtual double bid(const Header& /*header*/) const { return 0; }
+  virtual double going_rate() const { return 0; }
+
  protected:
   Now now() const { return now_; }
   // The wall clock shows another minute. It may have leapt, in either direction.

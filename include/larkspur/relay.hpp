@@ -8,6 +8,7 @@
 #include <tl/expected.hpp>
 
 #include "larkspur/chain.hpp"
+#include "larkspur/pledges.hpp"
 #include "larkspur/protocol/actions.hpp"
 #include "larkspur/protocol/endpoint.hpp"
 #include "larkspur/settings.hpp"
@@ -25,6 +26,7 @@ struct Recovered {
   RouteMemory routes;
   std::vector<MissedPayment> missed;  // in order of height
   std::vector<Transaction> guests{};  // the payments that were saved for guests alone
+  MakerMemory maker{};
 };
 
 struct PeerStatus {
@@ -146,6 +148,28 @@ class Relay final : public Endpoint {
   // The senders that the last of its `reports` concerned.
   std::span<const wire::SenderTag> last_reported() const;
   RelayStatus status(Now now) const;
+
+  // Until then the ledger counts as having the chain's newest block. Only so long does the node sign pledges,
+  // or come to call a payment pledged.
+  void ledger_current_until(Time until);
+  // A shop's node says so. It then fetches the makers' sheets, and must call `poll_pledged`.
+  void want_pledges(bool wanted);
+  // Since when it has known that every maker has signed this payment, or `kNever`. It may forget a settled
+  // one.
+  Time pledged_since(const TxId& id) const;
+  // Each payment that has become so, whomever it pays, and whether or not the pool has it yet.
+  std::optional<Fingerprint> poll_pledged();
+  WaitingFor waiting_for(Now now, const TxId& id) const;
+  // The makers whose sheets have named it so far.
+  std::vector<MakerKey> signed_by(const TxId& id) const;
+  PledgeStatus pledge_status(Now now) const;
+  // These four are for a maker, which has `Settings::block_bytes`. Poll after any input, and after `draft`.
+  std::optional<MarksToSave> poll_marks();
+  void marks_synced(Now now, std::uint64_t save);
+  bool marks_are_synced(std::uint64_t save) const;
+  // The payments for a block on `parent`, which will have this time.
+  tl::expected<BlockDraft, NoDraft> draft(Now now, const BlockHash& parent, std::chrono::sys_seconds time,
+                                          std::size_t max_bytes);
 
   // For a shell that calls `RawTx::verify_ahead` on other threads: whether `receive` would now check this
   // transaction in order to take it. It is only advice, since the relay checks whatever has no verdict.

@@ -295,6 +295,19 @@ std::optional<std::vector<Position>> AccountPolicy::best_at(std::size_t bytes, N
   return market_.best(payers_, bytes, std::max(soon, expired_through_), reviewed);
 }
 
+std::optional<PolicyData> AccountPolicy::account_after(const Header& header,
+                                                       const PolicyData& account) const {
+  const Terms terms = Terms::of(header);
+  const auto [balance, next_nonce] = Account::of(account);
+  const bool is_paid_for = !settings().chain_ledger || (terms.cost <= balance && !terms.underpaid);
+  if (terms.nonce != next_nonce || next_nonce == UINT64_MAX || !is_paid_for) return std::nullopt;
+  return Account{balance - std::min(balance, terms.cost), next_nonce + 1};
+}
+
+double AccountPolicy::bid(const Header& header) const {
+  return static_cast<double>(Terms::of(header).fee) / header.size;
+}
+
 std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) const {
   const Payer* payer = find(headers.front().sender);
   PendingSpends trial = payer != nullptr ? payer->pending : nothing_pending(headers.front().sender);

@@ -100,6 +100,13 @@ class AccountPolicy final : public Policy {
   std::optional<std::vector<Position>> best(std::size_t bytes) const override {
     return best_at(bytes, now());
   }
+  std::optional<std::uint64_t> next_key(const PolicyData& account) const override {
+    return Account::of(account).next_nonce;
+  }
+  std::optional<PolicyData> account_after(const Header& header, const PolicyData& account) const override;
+  // Both are fees for each byte. The second is the one that wallets are suggested.
+  double bid(const Header& header) const override;
+  double going_rate() const override { return static_cast<double>(market_.suggested()); }
 
   Verdict judge(const Header& header) const override;
   void prefetch(const Header& header) const override;

@@ -96,6 +96,7 @@ class Node {
             },
             config.settings.dated_blocks, config.settings.chain_ledger),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
+        drafts_(io, relay_, *config.chain, store.ledger(), [this] { save_marks(); }),
         api_{program,
              keeper_,
              store,
@@ -126,6 +127,11 @@ class Node {
     if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
     store.keep_blocks_from(relay_.lowest_sought());
     store.events().time_cover_by([this](const TxId& id) { return watch_.covered_for(read_clocks(), id); });
+    store.events().find_pledges_by([this](const TxId& id) { return relay_.pledged_since(id) != kNever; });
+    api_.drafts = &drafts_;
+    relay_.want_pledges(store.events().follows_any());
+    save_marks();
+    if (config.settings.block_bytes > 0) store.flush_marks();  // so that a new key is on disk before it shows
     remove_address_files();
   }
   ~Node() {
@@ -188,6 +194,8 @@ class Node {
     }
     for (const Transaction& payment : news.returned_for_guests) relay_.restore_for_guest(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
+    if (news.marks_synced) relay_.marks_synced(now, *news.marks_synced);
+    if (news.marks_synced) drafts_.advance();
     const bool may_seek_more = store_.keeps_missed();
     if (may_seek_more) relay_.seek(store_.take_missed(relay_.seeks_few()));
     if (!relay_.reviewing()) blocks_.store_changed();
@@ -315,10 +323,24 @@ class Node {
     while (auto action = keeper_.poll_action())
       std::visit([this](auto& asked) { carry_out(asked); }, *action);
     if (std::exchange(was_reviewing_, relay_.reviewing()) && !was_reviewing_) store_.wake();
+    save_marks();
     update_events();
+  }
+  void save_marks() {
+    while (auto save = relay_.poll_marks()) {
+      if (std::exchange(maker_secret_, save->secret).value_or(save->secret) != save->secret) {
+        log_event(
+            spdlog::level::err, "maker-disk-old", {},
+            "peers hold a sheet of this maker that its disk knows nothing of, so it takes a new key. The "
+            "chain must let that in as a newcomer's");
+      }
+      store_.save_marks(std::move(*save));
+    }
   }
   void update_events() {
     if (!store_.events().follows_any()) return;
+    relay_.want_pledges(true);
+    while (const auto id = relay_.poll_pledged()) store_.events().changed(*id);
     for (std::size_t count = 0; const auto position = relay_.policy().poll_coverage_change();) {
       const PoolEntry entry = entry_at(store_.pool(), *position);
       if (entry.present) store_.events().changed(entry.id);
@@ -364,6 +386,7 @@ class Node {
   Batches batches_;
   BlockIntake blocks_;
   PoolChanges changes_;
+  Drafts drafts_;
   Api api_;
   HttpServer server_;
   std::optional<LoopThread> api_thread_;
@@ -375,6 +398,7 @@ class Node {
   Alarm stop_alarm_;
   Outcome outcome_;
   Time polled_at_ = monotonic_time();
+  std::optional<RandomSeed> maker_secret_;
   bool was_reviewing_ = false;
 };
 
@@ -402,6 +426,7 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.pool_is_shown = config.settings.takes_guests;
   options.most_expired = config.settings.pool_bytes;
+  options.makes_blocks = config.settings.block_bytes > 0;
   options.needs_ledger = config.settings.chain_ledger;
   if (config.settings.chain_ledger && config.chain->accounts_show_spends())
     options.warm_segments = StoreOptions::kWarmSegments;

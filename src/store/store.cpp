@@ -9,6 +9,7 @@
 #include "store/ledger/lost_ledger.hpp"
 #include "store/ledger/missed_queue.hpp"
 #include "store/ledger/old_steps.hpp"
+#include "store/marks/mark_log.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/records/outbox.hpp"
 #include "store/repairs.hpp"
@@ -62,6 +63,8 @@ struct Store::Parts final : store::PoolListener {
                  [this](const store::ReadListed& read) { settlements.check_branches(events.branch(), read); },
              .is_needed = options.needs_ledger}) {
     if (options.pool_is_shown) pool.drop_own_too();
+    if (options.makes_blocks)
+      marks.emplace(chain, *folder, alarm, store::MarkLog::Options{wake, options.repaired});
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
@@ -120,6 +123,8 @@ struct Store::Parts final : store::PoolListener {
   std::function<void()> wake;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
+  std::optional<store::MarkLog> marks;
+  std::uint64_t reported_marks = 0;
   std::optional<store::Outbox> outbox;
   store::PaymentRecords records;
   store::ShopEvents events;
@@ -174,13 +179,16 @@ bool Store::has_confirmed(Fingerprint id) const {
 }
 Recovered Store::recovered() {
   return {parts_->outbox->payments(/*proxied=*/false), parts_->records.notes().routes,
-          parts_->ledger.take_missed(), parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true)};
+          parts_->ledger.take_missed(), parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true),
+          parts_->marks ? parts_->marks->take_memory() : MakerMemory{}};
 }
 std::vector<Transaction> Store::proxied_outbox() const { return parts_->outbox->payments(/*proxied=*/true); }
 std::vector<Minute> Store::needing_proxy() const { return parts_->outbox->needing_proxy(); }
 void Store::set_outbox_proxied(bool proxied) { parts_->outbox->set_proxied(proxied); }
 
 void Store::save(const Transaction& transaction) { parts_->outbox->save(transaction); }
+void Store::save_marks(MarksToSave save) { parts_->marks.value().save(std::move(save)); }
+void Store::flush_marks() { parts_->marks.value().flush(); }
 void Store::save_for_guest(const Transaction& transaction) { parts_->outbox->save_for_guest(transaction); }
 void Store::witness(const TxId& id) { parts_->outbox->witness(id); }
 void Store::retire(const action::Retire& retire) {
@@ -284,6 +292,8 @@ StoreNews Store::poll(bool reviewing) {
   news.given_up = std::move(kept.given_up);
   news.withheld = kept.withheld;
   news.failure = parts.alarm.take();
+  if (parts.marks && parts.marks->synced() > parts.reported_marks)
+    news.marks_synced = parts.reported_marks = parts.marks->synced();
   if (parts.reported_loss != parts.records.own_log().loss()) news.loss = parts.reported_loss = loss();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
   // After a piece, to look at what the relay sets aside for it.

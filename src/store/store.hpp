@@ -61,6 +61,7 @@ struct StoreOptions {
   std::size_t warm_segments = SIZE_MAX;
   // The node takes payments only once it has a ledger. So if it has none, it may have lost one.
   bool needs_ledger = false;
+  bool makes_blocks = false;  // and so keeps a key and marks
   // Called, on any thread, for what was found damaged, with an event and a sentence for the log: repairs.hpp.
   std::function<void(std::string_view, std::string_view)> repaired = [](std::string_view, std::string_view) {
   };
@@ -82,6 +83,7 @@ struct StoreNews {
   std::vector<TxId> given_up{};                    // for `Relay::give_up`
   std::optional<std::string> loss{};               // as `Store::loss`, if it has been found since
   std::size_t withheld = 0;  // payments that have come to need a send proxy, though the node has none
+  std::optional<std::uint64_t> marks_synced{};  // for `Relay::marks_synced`
 };
 
 class Store {
@@ -122,6 +124,9 @@ class Store {
   void save_for_guest(const Transaction& transaction);
   void retire(const action::Retire& retire);
   void remember_routes(RouteMemory routes);
+  // Only if it `makes_blocks`. The second waits for the disk.
+  void save_marks(MarksToSave save);
+  void flush_marks();
   void report_gap(const action::ReportGap& gap);
   // Whether it keeps missed payments for `Relay::seek`. If so, take some after each `poll`. Those that must
   // have expired become gaps, whether or not the relay has room.

@@ -28,6 +28,7 @@ class LedgerAge {
   bool is_recent(Time now, Time since = kLongAgo) const {
     return came_at_ && !trails_peers_ && *came_at_ >= since && now - *came_at_ < timeout_;
   }
+  Time recent_until() const { return has_newest() ? *came_at_ + timeout_ : kLongAgo; }
   // What a wallet is told.
   Refusal as_told(Time now, const Refusal& why) const {
     const auto* by_policy = std::get_if<PolicyRefusal>(&why);

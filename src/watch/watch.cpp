@@ -6,7 +6,7 @@
 
 namespace larkspur {
 
-Watch::Watch(const Relay& relay, const Settings& settings)
+Watch::Watch(Relay& relay, const Settings& settings)
     : relay_(relay), needs_blocks_(settings.chain_ledger), ledger_age_(settings) {}
 
 bool Watch::ledger_is_current(Time now) const {
@@ -17,6 +17,7 @@ void Watch::block_ended() { just_ended_ = std::min(just_ended_, std::exchange(ha
 
 void Watch::update(Now now) {
   ledger_age_.set_trails_peers(relay_.ledger_trails_peers());
+  relay_.ledger_current_until(ledger_age_.recent_until());
   if (const Time began = std::exchange(just_ended_, kNever); began < now.time) {
     applying_.erase(applying_.begin(), applying_.lower_bound(began - tuning::kLongestLifetime));
     applying_[began] = now.time;
@@ -34,6 +35,7 @@ void Watch::block_taken(Now now, Time came_at) {
 
 void Watch::ledger_behind() {
   ledger_age_.behind();
+  relay_.ledger_current_until(kLongAgo);
   if (needs_blocks_) watching_since_ = kNever;
 }
 

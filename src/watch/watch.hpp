@@ -32,7 +32,7 @@ class Watch {
   static constexpr Duration kLongestBlockWait = 5s;
 
   // The relay must outlive it.
-  Watch(const Relay& relay, const Settings& settings);
+  Watch(Relay& relay, const Settings& settings);
 
   // Call after every input to the relay, its ticks included, so that no break goes unnoticed.
   void update(Now now);
@@ -65,7 +65,7 @@ class Watch {
  private:
   bool ledger_is_current(Time now) const;
 
-  const Relay& relay_;
+  Relay& relay_;
   bool needs_blocks_;
   LedgerAge ledger_age_;
   Time ready_since_ = kNever;

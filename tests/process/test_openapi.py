@@ -133,6 +133,16 @@ def take_steps(witness, network):
     witness.ask(node, "GET", STEPS, None, token)
 
 
+def draft(witness, network):
+    node = network.public(flags=["--make-blocks", 9999])
+    asked = {"parent": ANY, "time": 1, "max_bytes": 999}
+    plant(node, [Wallet().pay()])
+    for body in asked, asked | {"parent": "1" * 64}, {}:
+        witness.ask(node, "POST", "/v1/chain/draft", json.dumps(body), node.chain_header())
+    witness.ask(node, "GET", "/v1/pool/best", query="?max_bytes=1")
+    assert witness.ask(node, "GET", "/v1/status").body["maker_key"]
+
+
 def watch(witness, network):
     node = network.public()
     node.take_block(1, plant(node, [Wallet().pay()]))
@@ -197,7 +207,7 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, take_steps, watch, exhaust, lose_the_proxy, intrude:
+    for provoke in pay_and_settle, take_steps, draft, watch, exhaust, lose_the_proxy, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 

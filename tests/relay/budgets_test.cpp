@@ -109,7 +109,8 @@ TEST_F(Repeats, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
                             Tally{},      Itemize{},   Inventory{},  Inventory{Inventory::Kind::kUnasked},
                             ResyncHint{}, Introduce{}, Addresses{},  LedgerStatus{},
                             Pulse{},      LeftOff{},   GetListing{}, Listing{},
-                            Declined{},   Height{},    Unknown{}}) {
+                            Declined{},   Height{},    WantSheets{}, SheetOffer{},
+                            GetSheet{},   Sheet{},     Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
     while (link.open && link.back.bytes < kMostSent) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();

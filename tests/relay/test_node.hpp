@@ -1,6 +1,7 @@
 // A relay with a pool, an outbox and a disk that a test can hold up.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "chain/account_policy.hpp"
@@ -45,6 +46,11 @@ inline RandomSeed seed_of(std::uint64_t number) {
 
 struct NaiveLedger final : Ledger {
   std::uint64_t height() const override { return blocks; }
+  ChainHead chain_head() const override {
+    ChainHead now = head;
+    now.height = blocks;
+    return now;
+  }
   PolicyData account(const PublicKey& key) const override {
     return accounts.contains(key) ? accounts.at(key) : PolicyData{};
   }
@@ -76,9 +82,29 @@ struct NaiveLedger final : Ledger {
   }
 
   std::uint64_t blocks = 0;
+  ChainHead head;
   std::map<PublicKey, PolicyData> accounts;
   std::set<TxId> ids;
   std::vector<Rollback> undos;  // of each block
+};
+
+// A maker's disk, which deletes all that it may.
+struct NaiveMarks {
+  MakerMemory read() const {
+    if (saves.empty()) return {};
+    MakerMemory memory{saves.back().secret, saves.back().save, saves.back().sheet, {}};
+    for (const MarksToSave& save : saves) std::ranges::copy(save.marks, std::back_inserter(memory.marks));
+    return memory;
+  }
+  std::optional<std::uint64_t> sync() {
+    if (unsynced.empty()) return std::nullopt;
+    std::ranges::move(std::exchange(unsynced, {}), std::back_inserter(saves));
+    while (saves.front().save < saves.back().keep_from) saves.pop_front();
+    return saves.back().save;
+  }
+
+  std::deque<MarksToSave> saves;
+  std::vector<MarksToSave> unsynced;
 };
 
 struct TestNode {
@@ -97,6 +123,8 @@ struct TestNode {
         if (!pool.find(id)) recovered.missed.push_back({block.height + 1, id, kToday + 70});
       }
     }
+    recovered.maker = marks.read();
+    marks.unsynced.clear();
     unsynced.clear();
     unsynced_guests.clear();
     relay = std::make_unique<Relay>(now, settings, pool, chain != nullptr ? *chain : signatures,
@@ -114,11 +142,13 @@ struct TestNode {
       guests.emplace(transaction.id(), transaction);
       relay->guest_synced(now, transaction.id());
     }
+    if (const auto save = marks.sync()) relay->marks_synced(now, *save);
     relay->pool_synced(pool.end());
     take_actions();
   }
 
   void take_actions() {
+    while (auto save = relay->poll_marks()) marks.unsynced.push_back(std::move(*save));
     while (const auto action = relay->poll_action()) {
       if (const auto* save = std::get_if<action::Save>(&*action))
         (save->for_guest ? unsynced_guests : unsynced).push_back(save->transaction);
@@ -148,6 +178,7 @@ struct TestNode {
   std::vector<Transaction> unsynced_guests;
   std::map<TxId, Transaction> guests;
   RouteMemory routes;
+  NaiveMarks marks;
   std::multiset<TxId> acknowledged;
   std::vector<action::ReportGap> gaps;
   std::vector<action::ReportGap> crowded_out;

@@ -29,6 +29,10 @@ struct Example {
 
 // Written out by hand: a round trip alone would pass with a field left out on both sides.
 std::vector<Example> examples() {
+  const auto sheet = std::make_shared<Sheet::Contents>();
+  sheet->outright = {{1, 2}};
+  sheet->followers = {{{3, 4}, 5, Sheet::kFirstFollower + 6}};
+  sheet->signature = {7};
   const ShortId one{0x04030201};
   const std::string two_bodies = to_hex(body(0).bytes()) + to_hex(body(861).bytes());
   const auto joined = [](std::string spaced) { return std::erase(spaced, ' '), spaced; };
@@ -64,6 +68,13 @@ std::vector<Example> examples() {
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
       {GetGateway{}, "28"},
+      {WantSheets{259, true}, joined("2c 03010000 01")},
+      {SheetOffer{3, {{1, 258, 9}}}, joined("2d 03000000 01 01 0201000000000000 09")},
+      {GetSheet{{3, 1, 258}}, joined("2e 03000000 01 0201000000000000")},
+      {Sheet{{3, 1, 258}, sheet},
+       joined("2f 03000000 01 0201000000000000 01 0100000000000000 0200000000000000 "
+              "01 0300000000000000 0400000000000000 05 0680 07" +
+              std::string(126, '0'))},
       {GatewayPort{7402}, joined("29 ea1c")},
       {GetDisputes{true}, joined("13 01")},
       {Disputes{{{{{9}, 5}, 7}}}, joined("14 01 09" + std::string(62, '0') + "0500000000000000 07000000")},

@@ -27,6 +27,10 @@ MessageType message_type(std::uint8_t byte) {
   if (byte == 134) return kTypeOf<wire::Clock>;
   if (byte == 131) return kTypeOf<GetListing>;
   if (byte == 130) return kTypeOf<Listing>;
+  if (byte == 132) return kTypeOf<WantSheets>;
+  if (byte == 133) return kTypeOf<SheetOffer>;
+  if (byte == 135) return kTypeOf<GetSheet>;
+  if (byte == 136) return kTypeOf<Sheet>;
   if (byte == 209) return kTypeOf<GetGateway>;
   if (byte == 193) return kTypeOf<GatewayPort>;
   if (byte == 177) return kTypeOf<LeftOff>;

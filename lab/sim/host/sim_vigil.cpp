@@ -12,7 +12,7 @@ std::uint64_t number_of(const wire::SenderTag& sender) {
 
 }  // namespace
 
-void SimVigil::started(const Relay& relay) {
+void SimVigil::started(Relay& relay) {
   watch_.emplace(relay, plan_.settings);
   relay_ = &relay;
   covered_.clear();

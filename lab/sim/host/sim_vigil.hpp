@@ -20,7 +20,7 @@ class SimVigil {
   SimVigil(const Plan& plan, const Catalogue& catalogue, const HostClock& clock)
       : plan_(plan), catalogue_(catalogue), clock_(clock) {}
 
-  void started(const Relay& relay);
+  void started(Relay& relay);
   // It was paused or killed, and answers nothing until the next `update`.
   void stopped() { close_all(); }
   // After any input to the relay.

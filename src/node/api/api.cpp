@@ -75,7 +75,7 @@ void page_of_the_chain(Api& api, const HttpRequest& request, HttpReply reply) {
 
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
   api.answers.follow_clock();
-  return transaction_state(last_segment(request.path), api.keeper, api.store,
+  return transaction_state(last_segment(request.path), api.keeper, api.store, api.health.relay,
                            api.health.settings.chain_ledger ? &api.health.watch : nullptr,
                            api.health.is_ledger_current().value_or(true));
 }
@@ -114,6 +114,9 @@ const std::vector<Route>& routes() {
       {.path = kSnapshot,
        .post = [](Api& api, Request request) { return api.blocks.steps().prepare_snapshot(request); },
        .posted_by = "PUT"},
+      {.path = "/v1/chain/draft",
+       .parameters = {"hex", "terms"},
+       .post = [](Api& api, Request request) { return api.drafts->prepare(request); }},
       {.path = "/v1/transactions/*", .get = one_transaction},
       {.path = "/v1/accounts/*", .get_later = account_state},
       {.path = "/v1/pool",

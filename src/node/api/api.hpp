@@ -4,6 +4,7 @@
 
 #include "node/api/batches.hpp"
 #include "node/api/block_intake.hpp"
+#include "node/api/drafts.hpp"
 #include "node/api/event_feed.hpp"
 #include "node/api/health.hpp"
 #include "node/api/policy_answers.hpp"
@@ -33,6 +34,7 @@ struct Api {
   FeedReaders readers{DescriptorShares::kMostReaders};
   Watches watches{store};
   std::function<std::string()> more_metrics = [] { return ""; };
+  Drafts* drafts = nullptr;
   bool suspects_proxy = false;  // and has said so
 
   void handle(const HttpRequest& request, HttpReply reply) {

@@ -38,6 +38,13 @@ tl::expected<std::vector<TxId>, HttpResponse> parse_lookup(std::string_view body
 
 }  // namespace
 
+void append_block_entry(const Chain& chain, const FeedQuery& shown, const RawTx& body, std::string& out) {
+  append_hex(body.id().bytes, out.append(R"({"id":")")) += '"';
+  if (shown.terms) append_terms(chain, body, out);
+  if (shown.hex) JsonFields(out).hex("hex", body.bytes());
+  out += '}';
+}
+
 // A JSON list with an item for each of some bodies, between a start and an end.
 class BodyLists::List : public BodySource {
  public:
@@ -149,10 +156,7 @@ class BodyLists::Entries final : public List {
  private:
   static void write(const Chain& chain, const FeedQuery& shown, std::size_t /*item*/, const RawTx& body,
                     std::string& out) {
-    append_hex(body.id().bytes, out.append(R"({"id":")")) += '"';
-    if (shown.terms) append_terms(chain, body, out);
-    if (shown.hex) JsonFields(out).hex("hex", body.bytes());
-    out += '}';
+    append_block_entry(chain, shown, body, out);
   }
   std::optional<Position> locate(std::size_t item) const override { return positions_[item]; }
   bool goes_on_without(std::size_t /*item*/) override { return false; }

@@ -13,6 +13,9 @@
 
 namespace larkspur {
 
+// One of the `entries` of a block, as JSON.
+void append_block_entry(const Chain& chain, const FeedQuery& shown, const RawTx& body, std::string& out);
+
 class BodyLists {
  public:
   static constexpr std::size_t kMostIds = 10'000;

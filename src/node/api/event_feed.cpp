@@ -10,9 +10,9 @@ namespace larkspur {
 namespace {
 
 std::string_view type_name(EventType type) {
-  constexpr std::array<std::string_view, 13> kNames{
+  constexpr std::array<std::string_view, 14> kNames{
       "start",   "seen",      "covered", "uncovered", "conflict", "confirmed", "replaced",
-      "expired", "unsettled", "gap",     "safe",      "gap",      "unknown"};
+      "expired", "unsettled", "gap",     "safe",      "gap",      "unknown",   "pledged"};
   return kNames.at(static_cast<std::size_t>(type));
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/api/drafts.hpp"
 #include "node/api/exposition.hpp"
 #include "program/version.hpp"
 #include "store/disk/own_files.hpp"
@@ -110,6 +111,7 @@ HttpResponse Health::status() const {
   if (clock.in_doubt) document["clock"].as_object()["in_doubt"] = true;
   if (clock.wall_ahead) document["clock"].as_object()["wall_ahead_seconds"] = *clock.wall_ahead / 1s;
   if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);
+  describe_makers(relay.pledge_status(read_clocks()), document);
   document["traffic"] = to_json(links.traffic());
   return HttpResponse::json(200, document);
 }

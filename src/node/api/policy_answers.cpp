@@ -92,6 +92,10 @@ void PolicyAnswers::page(const NodeProgram::Page& page, HttpReply reply) {
 }
 
 void PolicyAnswers::best(const HttpRequest& request, BodyLists& lists, HttpReply reply) {
+  if (parts_.settings.block_bytes > 0) {
+    return reply(HttpResponse::problem(
+        409, "use-draft", "A maker's blocks must keep its pledges, so use POST /v1/chain/draft."));
+  }
   const auto shown = FeedQuery::parse(request);
   if (!shown) return reply(shown.error().response());
   const auto bytes = parse_decimal<std::size_t>(request.parameter("max_bytes").value_or(""));

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/api/pool_feed.hpp"
+#include "store/events/shop_events.hpp"
 
 namespace larkspur {
 namespace {
@@ -10,8 +11,8 @@ namespace {
 using State = TxHistory::State;
 
 // `watch` is null on an open ledger.
-HttpResponse describe(const Store& store, const TxId& id, const TxHistory& history, Watch* watch,
-                      bool is_current) {
+HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const TxHistory& history,
+                      Watch* watch, bool is_current) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
@@ -21,6 +22,16 @@ HttpResponse describe(const Store& store, const TxId& id, const TxHistory& histo
   if (is_settled(history.fate)) body += fmt::format(R"(,"final":{})", store.is_final(id, history));
   if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);
+  const bool is_open = state == "relaying" || state == "seen";
+  const bool pledged = (is_open || history.fate == Fate::kConfirmed) &&
+                       (relay.pledged_since(id) != kNever || store.events().was_pledged(id));
+  body += fmt::format(R"(,"pledged":{})", pledged);
+  if (is_open && !pledged) {
+    body += fmt::format(R"(,"waiting_for":"{}")", code(relay.waiting_for(read_clocks(), id)));
+    std::vector<TxId> signers;
+    for (const MakerKey& key : relay.signed_by(id)) signers.push_back({key});
+    append_ids("signed_by", signers, body);
+  }
   if (watch != nullptr) {
     body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", watch->covered_since(id).has_value(),
                         watch->covered_for(read_clocks(), id) / 1ms);
@@ -63,21 +74,22 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
 // A stalled disk ends the wait, since the payment is in the pool all the same.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, const Store& store, Watch* watch, bool is_current)
-      : id_(id), store_(store), watch_(watch), is_current_(is_current) {}
+  OnceSynced(const TxId& id, Store& store, const Relay& relay, Watch* watch, bool is_current)
+      : id_(id), store_(store), relay_(relay), watch_(watch), is_current_(is_current) {}
 
   Next produce(std::string& out) override {
     history_ = store_.history(id_);
     if (why_no_state(history_)) return Next::kRefused;
     if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_, id_, history_, watch_, is_current_).body;
+    out += describe(store_, relay_, id_, history_, watch_, is_current_).body;
     return Next::kDone;
   }
   HttpResponse refusal() const override { return why_no_state(history_).value_or(BodySource::refusal()); }
 
  private:
   TxId id_;
-  const Store& store_;
+  Store& store_;
+  const Relay& relay_;
   Watch* watch_;
   bool is_current_;
   TxHistory history_;
@@ -86,8 +98,8 @@ class OnceSynced final : public BodySource {
 
 }  // namespace
 
-HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store, Watch* watch,
-                               bool is_current) {
+HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store,
+                               const Relay& relay, Watch* watch, bool is_current) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
@@ -99,9 +111,9 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   if (history.awaits_sync()) {
     store.hurry_pool();
     return {.content_type = "application/json",
-            .source = std::make_unique<OnceSynced>(*id, store, watch, is_current)};
+            .source = std::make_unique<OnceSynced>(*id, store, relay, watch, is_current)};
   }
-  return describe(store, *id, history, watch, is_current);
+  return describe(store, relay, *id, history, watch, is_current);
 }
 
 }  // namespace larkspur

@@ -11,7 +11,7 @@ namespace larkspur {
 
 // `watch` is null on an open ledger. The response must not outlive it, `keeper` or `store`.
 // `is_current` is of the ledger.
-HttpResponse transaction_state(std::string_view id, const PaymentKeeper& keeper, Store& store, Watch* watch,
-                               bool is_current = true);
+HttpResponse transaction_state(std::string_view id, const PaymentKeeper& keeper, Store& store,
+                               const Relay& relay, Watch* watch, bool is_current = true);
 
 }  // namespace larkspur

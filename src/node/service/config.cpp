@@ -76,6 +76,13 @@ Outcome set_block_timeout(NodeConfig& config, Text text) {
   return {};
 }
 
+Outcome set_make_blocks(NodeConfig& config, Text text) {
+  const auto bytes = parse_decimal<std::size_t>(text, 1, std::size_t{1} << 30);
+  if (!bytes) return tl::unexpected(fmt::format("'{}' is not a whole number from 1 to 1073741824", text));
+  config.settings.block_bytes = *bytes;
+  return {};
+}
+
 Outcome set_pool_mb(NodeConfig& config, Text text) {
   const auto mb = parse_decimal<double>(text, 0.01, 65'536);
   if (!mb) return tl::unexpected(fmt::format("'{}' is not a number from 0.01 to 65536", text));
@@ -159,6 +166,9 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
        set_pool_mb},
       {"block_timeout", Kind::kNumber, "SECONDS",
        "Stop watching for shops once no block has come for this long (default 60)", set_block_timeout},
+      {"make_blocks", Kind::kNumber, "BYTES",
+       "Be the node of a maker whose blocks have room for this many bytes of payments, and pledge them",
+       set_make_blocks},
       {"listen", Kind::kText, "HOST:PORT", "Accept peers here; without it, a home node",
        [](NodeConfig& config, Text text) { return set_address(config.listen, text); }},
       {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for backups",

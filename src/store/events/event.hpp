@@ -22,6 +22,7 @@ enum class EventType : std::uint8_t {
   kSafe,
   kLateKey,  // a gap in one watch
   kUnknown,
+  kPledged,
 };
 
 using store::StreamNumber;

@@ -565,6 +565,11 @@ bool ShopEvents::names_another_block(const Telling& telling, const PaymentRecord
   return !told || told->event.height != height || told->event.hash != ledger_.hash_at(height);
 }
 
+bool ShopEvents::was_pledged(const TxId& id) const {
+  const PaymentRecord* record = records_.active(id.fingerprint());
+  return record != nullptr && record->sale && std::ranges::any_of(record->sale->tellings, &Telling::pledged);
+}
+
 void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
   settlements_.review(id);
   const PaymentRecord* known = records_.active(id);
@@ -590,6 +595,10 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
       if (type == EventType::kConfirmed) event.height = record.settlement.height;
       if (type == EventType::kConfirmed) event.hash = ledger_.hash_at(event.height);
       tell(telling, std::move(event));
+    }
+    if (telling.is_open() && !telling.pledged && (is_pledged_(record.id) || was_pledged(record.id))) {
+      telling.pledged = true;
+      tell(telling, {.type = EventType::kPledged, .id = record.id});
     }
     // Shops that read a key's own stream take any event after `covered` for the end of that.
     if (log_.head(telling.stream).kind != EventLog::StreamHead::Kind::kWatch) continue;

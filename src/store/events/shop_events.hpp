@@ -114,6 +114,10 @@ class ShopEvents {
   void time_cover_by(std::function<Duration(const TxId&)> covered_for) {
     covered_for_ = std::move(covered_for);
   }
+  // Without this, none is ever `pledged`. Call `changed` when one becomes so.
+  void find_pledges_by(std::function<bool(const TxId&)> is_pledged) { is_pledged_ = std::move(is_pledged); }
+  // Whether a stream has been told so of this sale, in any run.
+  bool was_pledged(const TxId& id) const;
 
  private:
   bool idle() const { return queue_.empty() && missed_.empty() && settlements_.idle(); }
@@ -161,6 +165,7 @@ class ShopEvents {
   bool has_met_ledger_ = false;                      // between two blocks, while a key was followed
   std::map<StreamNumber, std::uint64_t> late_keys_;  // watches, each with the block of its last such gap
   std::function<Duration(const TxId&)> covered_for_;
+  std::function<bool(const TxId&)> is_pledged_ = [](const TxId&) { return false; };
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
   std::vector<MissedPayment> missed_;

@@ -46,8 +46,8 @@ struct Telling {
   Told told = Told::kOpen;
   bool safe = false;           // since its cover began, and in this run
   bool block_dropped = false;  // since it was told `confirmed`, though another block may list it by now
-  std::uint8_t unused = 0;
-  std::uint64_t rival = 0;  // the sum of the first bytes of those that it was last told of
+  bool pledged = false;        // it is told so once, and that is never taken back
+  std::uint64_t rival = 0;     // the sum of the first bytes of those that it was last told of
   // Only a watch needs these three. A key's own stream has `last` while that is a `confirmed` with a hash.
   std::uint64_t last = 0;     // the `seq` of the sale's last event
   std::uint64_t reached = 0;  // the ledger's highest block by then

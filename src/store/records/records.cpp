@@ -23,7 +23,8 @@ struct OwnValue {
   bool is_upper_bound : 1 = false;
   std::uint8_t unused : 6 = 0;
 };
-// It has the first `Telling`, which is enough for a key's own stream. If a watch is among them, all follow.
+// It has the first `Telling`, which is enough for a key's own stream. If a watch or a pledge needs more, all
+// follow.
 struct SaleValue {
   TxId id;
   Sender sender{};
@@ -346,7 +347,7 @@ void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
   const PaymentRecord::Sale& sale = record.sale.value();
   const Telling& first = sale.tellings.front();
   Bytes all;
-  if (sale.tellings.size() > 1 || first.last != 0) {
+  if (sale.tellings.size() > 1 || first.last != 0 || first.pledged) {
     for (const Telling& each : sale.tellings) std::ranges::copy(bytes_of(each), std::back_inserter(all));
   }
   const SaleValue value{record.id,
