@@ -32,7 +32,8 @@ create table if not exists payments (id text primary key, key text, last text);
 create index if not exists payments_by_last_event on payments (last);
 create table if not exists place as select '' as cursor;
 """
-CHANGES = "covered", "safe", "uncovered", "conflict", "confirmed", "replaced", "expired", "unknown", "unsettled"
+ENDS = "replaced", "expired", "unknown"  # only these undo a pledge
+CHANGES = "pledged", "confirmed", "unsettled", *ENDS
 Row = tuple[str, str, str]  # of the table `payments`
 
 
@@ -80,12 +81,9 @@ class Processor:
                         db.execute("update payments set last = 'gap'")
                     for event in page.events:
                         self.take(db, event)
-                    marked = self.mark(db, self.payments(db, "confirmed")) if page.caught_up else {}
+                    marked = self.mark(db, self.payments(db, "pledged"))
+                    marked |= self.mark(db, self.payments(db, "confirmed")) if page.caught_up else {}
                     db.execute("update place set cursor = :new where cursor != :new", {"new": page.cursor})
-                self.ship(marked)
-                still_safe = self.still_safe(self.payments(db, "safe")) if page.caught_up else []
-                with db:  # only now, since orders need the books while a node is slow to answer
-                    marked = self.mark(db, still_safe)
                 self.ship(marked)
 
     def take(self, db: sqlite3.Connection, event: dict[str, Any]) -> None:
@@ -97,23 +95,17 @@ class Processor:
                 event,
             )
         elif event["type"] in CHANGES:
-            db.execute("update payments set last = :type where id = :id", event)
+            update = "update payments set last = :type where id = :id and (last != 'pledged' or :ends)"
+            db.execute(update, event | {"ends": event["type"] in ENDS})
             if event["type"] == "unknown":
                 self.say(f"UNKNOWN: look up {event['id']} on the chain")
         elif event["type"] == "gap":
             self.say(f"GAP ({event['reason']}): look up the open orders on the chain")
             if event["reason"] not in ("missed-payments", "skipped-blocks", "late-key"):
-                db.execute("update payments set last = 'gap'")  # an `unsettled` may be lost
+                db.execute("update payments set last = 'gap' where last != 'pledged'")  # an `unsettled` may be lost
 
     def payments(self, db: sqlite3.Connection, last: str) -> list[Row]:
         return db.execute("select * from payments where last = ?", [last]).fetchall()
-
-    def still_safe(self, payments: list[Row]) -> list[Row]:
-        """`safe` may have been read late, so only a fresh answer counts. If the node fails, the watch finds another."""
-        node = self.watch.node
-        with suppress(LarkspurError):
-            return [row for row in payments if (node.transaction(row[0]) or {}).get("covered_for_ms", 0) >= 10_000]
-        return []
 
     def mark(self, db: sqlite3.Connection, payments: list[Row]) -> dict[str, str]:
         marked = {}

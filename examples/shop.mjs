@@ -13,7 +13,7 @@ const prices = new Map(orders.map(orderAndPrice));
 const token = process.env.LARKSPUR_TOKEN_FILE && (() => fs.readFileSync(process.env.LARKSPUR_TOKEN_FILE, "utf8"));
 const node = new LarkspurNode(process.env.LARKSPUR_API, { token, timeoutMs: Infinity });
 
-// For each payment's id, the books hold its order, its amount and its last event.
+// For each payment's id, the books hold its order, its amount, its last event, and whether it is pledged.
 const books = fs.existsSync("books.json") ? JSON.parse(fs.readFileSync("books.json", "utf8").trim()) : { payments: {}, shipped: [] };
 
 function orderAndPrice(text) {
@@ -40,7 +40,11 @@ function note(event, payments) {
   if (event.type === "seen" && event.id in books.payments) books.payments[event.id].amount = event.amount; // older books lack it
   const order = event.type === "seen" && new TextDecoder().decode(readPayment(event.hex).memo);
   if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) payments[event.id] = { order, amount: event.amount };
-  if (event.id in payments) payments[event.id].last = event.type;
+  if (event.id in payments) {
+    const payment = payments[event.id];
+    if (!["covered", "uncovered"].includes(event.type)) payment.last = event.type;
+    payment.pledged = event.type === "pledged" || (payment.pledged && !["replaced", "expired", "unknown"].includes(event.type));
+  }
   const outOfDate = event.type === "gap" && ["too-old", "unknown-cursor", "ledger-reset"].includes(event.reason);
   if (outOfDate) for (const payment of Object.values(payments)) payment.last = "gap";
 }
@@ -67,8 +71,10 @@ async function readEvents() {
   }
 }
 
-// The last event may be old, so this asks the node again.
+// A pledge holds however late it is read. A block may have been dropped since, so for that it asks the node.
 async function isSafe(id) {
+  if (books.payments[id].pledged) return true;
+  if (!["confirmed", "gap"].includes(books.payments[id].last)) return false;
   const now = await node.transaction(id);
   // This also checks that the node has the chain's newest block.
   if (now?.payee) return node.waitUntilSafe(id, { payee, amount: prices.get(books.payments[id].order), timeoutMs: 0 }).catch(() => false);
@@ -79,10 +85,10 @@ async function isSafe(id) {
 // This goes by the books, so after a restart it takes up the payments that were waiting.
 async function shipWhatIsSafe() {
   for (; ; await sleep(200)) {
-    for (const [id, { order, amount, last }] of Object.entries(books.payments)) {
-      const worthAsking = ["covered", "confirmed", "gap"].includes(last) && prices.has(order) && !books.shipped.includes(order);
+    for (const [id, { order, amount }] of Object.entries(books.payments)) {
+      const isOpen = prices.has(order) && !books.shipped.includes(order);
       const isShort = amount !== undefined && BigInt(amount) < prices.get(order); // the price has gone up since
-      if (worthAsking && !isShort && (await isSafe(id))) {
+      if (isOpen && !isShort && (await isSafe(id))) {
         books.shipped.push(order);
         save();
         console.log(`${order}: SHIPPED for ${id}`);

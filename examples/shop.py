@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A shop's checkout on the node's stream of events: it ships each order once a payment for it is safe.
+"""A shop's checkout on the node's stream of events: it ships each order once a payment is pledged or confirmed.
 
     examples/shop.py KEY order-17=25 order-18=40 --api 127.0.0.1:7401
 
@@ -14,6 +14,7 @@ import os
 import queue
 import sys
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -26,15 +27,13 @@ parser.add_argument("orders", nargs="+", metavar="ORDER=PRICE")
 parser.add_argument("--api", default="127.0.0.1:7401")
 parser.add_argument("--token-file", type=Path, help="the node's api.token")
 parser.add_argument("--books", type=Path, default="shop.json", help="where it keeps its cursor and its payments")
-parser.add_argument("--wait", type=float, default=10, help="seconds to listen for a double spend")
 parser.add_argument("--until", choices=["shipped", "confirmed"], default="shipped", help="when to stop")
 args = parser.parse_args()
 if len(args.key) != 32:
     parser.error("the key is 64 hex digits")
 
 NEWS = {
-    "covered": "covered:",
-    "uncovered": "no longer covered:",
+    "pledged": "pledged:",
     "conflict": "DOUBLE SPEND:",
     "confirmed": "confirmed:",
     "replaced": "NOT PAID, replaced:",
@@ -43,7 +42,8 @@ NEWS = {
     "unsettled": "unsettled again:",
 }
 OUT_OF_DATE = "too-old", "unknown-cursor", "ledger-reset"  # gaps that may hide an `unsettled`
-WORTH_ASKING = "covered", "confirmed", "gap"  # after any other event, a payment is not safe
+UNPAID = "replaced", "expired", "unknown"
+PATIENCE_SECONDS = 3  # after which it says why a sale is held, and between two such looks
 
 
 def take_earlier_payments(cursor):
@@ -115,17 +115,33 @@ def take(event):
     elif kind in NEWS and payment_id in payments:
         say(payments[payment_id]["order"], NEWS[kind], payment_id)
     if payment_id in payments and (kind == "seen" or kind in NEWS):
-        payments[payment_id]["last"] = kind
+        payment = payments[payment_id]
+        payment["last"] = kind
+        payment["pledged"] = kind == "pledged" or (payment.get("pledged", False) and kind not in UNPAID)
     books["cursor"] = event["cursor"]
 
 
 def safe_to_ship(payment_id, order):
-    """The last event may be old, so this asks the node again."""
+    """A pledge holds however late it is read. A block may have been dropped since, so for that it asks the node."""
+    if payments[payment_id].get("pledged"):
+        return True
+    if payments[payment_id]["last"] not in ("confirmed", "gap"):
+        return say_why_held(payment_id, order)
     with suppress(LarkspurError):
         if payments[payment_id]["last"] == "confirmed" and "payee" not in (node.transaction(payment_id) or {}):
             return node.is_up_to_date(args.key.hex(), books["cursor"])  # it has expired, and only events remain
-        return node.wait_until_safe(payment_id, payee=args.key.hex(), amount=prices[order],
-                                    covered_for_ms=int(args.wait * 1000), timeout=0)
+        return node.wait_until_safe(payment_id, payee=args.key.hex(), amount=prices[order], timeout=0)
+
+
+def say_why_held(payment_id, order):
+    looked, said = held.setdefault(payment_id, (time.monotonic(), None))
+    if payments[payment_id]["last"] not in UNPAID and time.monotonic() > looked + PATIENCE_SECONDS:
+        reason = said
+        with suppress(LarkspurError):
+            reason = (node.transaction(payment_id) or {}).get("waiting_for")
+        if reason and reason != said:
+            print(f"{order}: held, since {payment_id} waits for: {reason}", file=sys.stderr)
+        held[payment_id] = time.monotonic(), reason
 
 
 def is_done(order):
@@ -140,7 +156,8 @@ try:
 except BlockingIOError:
     sys.exit(f"{args.books} is in use by another shop, and both would ship")
 books = json.loads(args.books.read_bytes()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
-payments = books["payments"]  # by id: its order, its amount and its last event
+payments = books["payments"]  # by id: its order, its amount, its last event, and whether it is pledged
+held = {}  # by id: when it last asked why, and the answer
 node = Node(args.api, token=args.token_file and (lambda: args.token_file.read_text("utf-8")), timeout=0,
             on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
 new_orders = {order for order, price in prices.items() if books.get("prices", {}).get(order) != price}
@@ -160,7 +177,7 @@ while not all(map(is_done, prices)):
         save()
     for payment_id, payment in payments.items():
         order = payment["order"]
-        may_ship = order in prices and order not in books["shipped"] and payment["last"] in WORTH_ASKING
+        may_ship = order in prices and order not in books["shipped"]
         if may_ship and payment.get("amount", math.inf) >= prices[order] and safe_to_ship(payment_id, order):
             books["shipped"].append(order)
             save()

@@ -117,7 +117,7 @@ class Node:
         return answer
 
     def transaction(self, payment_id: str) -> dict | None:
-        """Its `state`, `covered_for_ms` and fields, or None if the node knows no such payment."""
+        """Its `state`, `pledged` and fields, or None if the node knows no such payment."""
         answer = self._lookup(payment_id, _deadline(self._timeout))
         return None if answer.get("code") == "not-found" else answer
 
@@ -203,9 +203,11 @@ class Node:
         deadline = _deadline(self._timeout)
         return self._holds_at_a_current_ledger(lambda: not self._get(f"/v1/events?{query}", deadline)["events"], deadline)
 
-    def wait_until_safe(self, payment_id: str, *, payee: str, amount: int, covered_for_ms: int = 10_000,
+    def wait_until_safe(self, payment_id: str, *, payee: str, amount: int, covered_for_ms: int = 0,
                         timeout: float | None = None) -> dict:
-        """Waits until a payment of at least `amount` to `payee` is confirmed, or has been covered for that long.
+        """Waits until a payment of at least `amount` to `payee` is pledged or confirmed.
+
+        With `covered_for_ms`, a pledge counts only once it is that old, and the node knows of no rival.
 
         Returns what `transaction` would. Raises NotPaid if it is replaced, expires unpaid, or is not such a payment.
         Raises Forgotten if it is too old for the node to tell.
@@ -236,8 +238,8 @@ class Node:
             if terms:
                 if terms["payee"] != payee.lower() or int(terms["amount"]) < amount:
                     raise NotPaid(f"payment {payment_id} pays {terms['amount']} to {terms['payee']}")
-                # 0 also means that it is not covered at all.
-                if payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
+                is_pledged = payment.get("pledged") and state not in ("replaced", "expired")
+                if is_pledged and payment.get("covered_for_ms", 0) >= covered_for_ms:
                     return terms | payment
                 if state == "confirmed" and is_surely(state):
                     return terms | payment
@@ -246,7 +248,8 @@ class Node:
             if not payment and (time.time() >= terms["expiry"] * 60 if terms else time.monotonic() >= expired_by):
                 raise Forgotten(f"the node has forgotten payment {payment_id}; go by its events")
             if time.monotonic() > deadline:
-                raise TimedOut(f"payment {payment_id} is not safe to ship yet")
+                reason = f"; it waits for: {payment['waiting_for']}" if payment.get("waiting_for") else ""
+                raise TimedOut(f"payment {payment_id} is not safe to ship yet{reason}")
             time.sleep(POLL_SECONDS)
 
     def request(self, method: str, target: str, body: dict | None = None, *, timeout: float | None = None) -> dict:

@@ -29,9 +29,12 @@ class Page:
     cursor: str
     """Save it with the events' effects. It is good at each of the nodes."""
     caught_up: bool
-    """Whether the node had no later event, was watching, and was behind no node that has been read. Ship only then."""
+    """The node had no later event, was watching, and was behind no node that has been read.
+
+    Ship on `confirmed` only then. `pledged` counts on any page.
+    """
     starts_over: bool = False
-    """The node or its disk has changed. Ship on no earlier event: all that still holds is told again."""
+    """The node or its disk has changed. Ship on no earlier `confirmed`: all that still holds is told again."""
 
 
 def _checked(keys: Iterable[str]) -> list[str]:
@@ -67,7 +70,7 @@ class Watch:
 
     @property
     def node(self) -> Node:
-        """The one that is being read. Ask it whether a payment is still safe."""
+        """The one that is being read. Ask it what a held sale waits for."""
         return self._current.node
 
     @property

@@ -64,6 +64,10 @@ export interface Transaction extends Partial<Terms> {
   /** Of the block that confirmed it. */
   height?: number;
   conflicts: string[];
+  /** Every maker of blocks has signed that its next block has this payment. */
+  pledged?: boolean;
+  /** Why an open payment is not pledged. */
+  waiting_for?: string;
   covered?: boolean;
   covered_for_ms?: number;
   /** False if it is confirmed or replaced by a ledger that may lack a fork. */
@@ -74,7 +78,7 @@ export interface Transaction extends Partial<Terms> {
 export type ShopEvent = { cursor: string; seq?: number; at_ms?: number } & (
   | { type: "start" }
   | ({ type: "seen"; id: string } & Terms)
-  | { type: "covered" | "safe" | "uncovered" | "replaced" | "expired" | "unknown" | "unsettled"; id: string }
+  | { type: "pledged" | "covered" | "safe" | "uncovered" | "replaced" | "expired" | "unknown" | "unsettled"; id: string }
   | { type: "conflict"; id: string; conflicts: string[] }
   | { type: "confirmed"; id: string; height: number; hash?: string }
   | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[]; awaited?: boolean }

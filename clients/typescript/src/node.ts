@@ -22,7 +22,7 @@ export interface Expected {
   payee: string;
   /** At least this much. */
   amount: bigint;
-  /** How long to listen for a double spend; 10,000 by default. */
+  /** With this, a pledge counts only once it is that old, and the node knows of no rival. */
   coveredForMs?: number;
   /** By default it waits for ever. */
   timeoutMs?: number;
@@ -186,14 +186,13 @@ export class LarkspurNode implements Backend {
   }
 
   /**
-   * Waits until the expected payment is confirmed, or has been covered for long enough.
+   * Waits until the expected payment is pledged or confirmed.
    * Throws NotPaid if it is replaced, expires unpaid, or is not the expected payment.
    * Throws Forgotten if it is too old for the node to tell.
    */
   async waitUntilSafe(id: string, expected: Expected): Promise<Transaction> {
     const until = patience(expected.timeoutMs ?? Infinity, expected.signal);
     const [payee, amount] = [expected.payee.toLowerCase(), BigInt(expected.amount)];
-    const longEnough = Math.max(1, expected.coveredForMs ?? 10_000); // 0 also means that it is not covered at all
     let terms: Terms | undefined;
     let watchedSince = Infinity;
     const expiredBy = performance.now() + LONGEST_LIFE_MS;
@@ -215,13 +214,15 @@ export class LarkspurNode implements Backend {
         if (terms.payee !== payee || BigInt(terms.amount) < amount) {
           throw new NotPaid(`payment ${id} pays ${terms.amount} to ${terms.payee}`);
         }
-        if (payment && (payment.covered_for_ms ?? 0) >= longEnough) return { ...terms, ...payment };
+        const isPledged = payment?.pledged && payment.state !== "replaced" && payment.state !== "expired";
+        if (isPledged && (payment.covered_for_ms ?? 0) >= (expected.coveredForMs ?? 0)) return { ...terms, ...payment };
         if (payment?.state === "confirmed" && (await isSurely("confirmed"))) return { ...terms, ...payment };
       }
       const hasExpired = terms ? Date.now() >= terms.expiry * 60_000 : performance.now() >= expiredBy;
       if (outcome === "unknown") throw await this.#endOfExpired(id, undefined, until);
       if (!payment && hasExpired) throw new Forgotten(`the node has forgotten payment ${id}; go by its events`);
-      if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet`);
+      const reason = payment?.waiting_for ? `; it waits for: ${payment.waiting_for}` : "";
+      if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet${reason}`);
     }
   }
 

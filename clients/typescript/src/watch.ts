@@ -65,7 +65,7 @@ export class Watch {
     this.#place = this.#placeAt("");
   }
 
-  /** The one that is being read. Ask it whether a payment is still safe. */
+  /** The one that is being read. Ask it what a held sale waits for. */
   get node(): LarkspurNode {
     return this.#current.node;
   }
