@@ -222,6 +222,8 @@ class Node:
             answer = self._lookup(payment_id, deadline)
             payment = answer if "state" in answer else {}  # one that is on its way is not found
             state = payment.get("state")
+            if payment.get("waiting_for") == "no-watch":  # a node fetches pledges only while it follows a key
+                self.follow(payee)
             status = self._get("/v1/status", deadline) if state == "expired" else None
             if state == "replaced" and is_surely(state):
                 raise NotPaid(f"payment {payment_id} is {state}")

@@ -199,6 +199,7 @@ export class LarkspurNode implements Backend {
     const isSurely = (state: State) => this.#holdsAtACurrentLedger(async () => firmState((await this.#lookUp(id, until)).payment) === state, until);
     for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
       const { payment, outcome } = await this.#lookUp(id, until); // one that is on its way is not found
+      if (payment?.waiting_for === "no-watch") await this.follow(payee); // a node fetches pledges only while it follows a key
       const status = payment?.state === "expired" ? JSON.parse(await this.#get("/v1/status", until)) : undefined;
       if (payment?.state === "replaced" && (await isSurely("replaced"))) throw new NotPaid(`payment ${id} is replaced`);
       // `confirmed` can follow `expired`, until the node has every block from before the expiry.

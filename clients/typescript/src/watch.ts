@@ -20,9 +20,9 @@ export interface Page {
   events: WatchEvent[];
   /** Save it with the events' effects. It is good at each of the nodes. */
   cursor: string;
-  /** Whether the node had no later event, was watching, and was behind no node that has been read. Ship only then. */
+  /** The node had no later event, was watching, and was behind no node that has been read. Ship on `confirmed` only then. `pledged` counts on any page. */
   caughtUp: boolean;
-  /** The node or its disk has changed. Ship on no earlier event: all that still holds is told again. */
+  /** The node or its disk has changed. Ship on no earlier `confirmed`: all that still holds is told again. */
   startsOver: boolean;
 }
 
