@@ -130,7 +130,7 @@ class Failover(ExitStack):
         self.played += 1
         self.wait_in_touch(spare)
         wallet, key, flags = self.funded_wallet(), self.processor.order(f"honest-{self.played}"), victim.node.flags
-        sale, rival = (self.sign(wallet, payee, nonce=0) for payee in (key, bytes(32)))  # so it is never `safe`
+        sale, rival = (self.sign(wallet, payee, nonce=0) for payee in (key, bytes(32)))
         self.spread([sale, rival])
         behind = victim if fault == "stuck" else spare
         behind.repeats = self.chain.blocks

@@ -23,6 +23,7 @@ from promises.steps import Teller, hash_of, snapshot_lines  # noqa: E402, F401
 
 BUILD = Path(os.environ.get("LARKSPUR_BUILD", ROOT / "build")).resolve()
 OCTETS = {"Content-Type": "application/octet-stream"}
+MAKER = ["--make-blocks", 2_000_000]
 CAUGHT = b"; please report this"
 
 Answer = namedtuple("Answer", "status headers body")
@@ -302,12 +303,16 @@ class Network:
     def public(self, *peers, listen="127.0.0.1:0", **options):
         return self.home(*peers, listen=listen, **options)
 
-    def watching_pair(self, *accounts):
-        """A public node and a home node that are both watching, on a chain whose first block has these accounts."""
+    def watching_pair(self, *accounts, maker=False):
+        """A public node and a home node that are both watching, on a chain whose first block has these accounts.
+
+        With `maker`, the chain names the public node as its only maker.
+        """
         flags = ["--ledger", "chain", "--block-timeout", 600]
-        hub = self.public(flags=flags)
+        hub = self.public(flags=[*flags, *MAKER] if maker else flags)
         home = self.home(hub, flags=flags)
-        return hub.wait_watching(1, accounts=accounts), home.wait_watching(1, accounts=accounts)
+        block = {"accounts": accounts, "makers": makers_of(hub) if maker else None}
+        return hub.wait_watching(1, **block), home.wait_watching(1, **block)
 
     def close(self):
         try:

@@ -23,6 +23,7 @@ import pytest
 from dev_chain import dev_chain
 from embedding import made_once, run
 from faulty_proxy import FaultyProxy, lose_answer, pass_on, plain, problem
+from makers_apart import join, two_makers_apart
 from nodes import ROOT, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
@@ -454,35 +455,41 @@ def test_it_yields_each_event_once_through_restarts_of_the_node_and_of_itself(cl
         assert client.ask(home.api, "up_to_date", payee=SHOP.hex(), cursor=cursor) is is_newest
 
 
-def test_a_payment_is_safe_once_it_has_been_covered_for_the_wait_if_it_is_what_the_shop_expects(client, network, wallet):
-    hub, home = network.watching_pair(wallet.account(2**64 - 1))
+def test_a_payment_is_safe_once_it_is_pledged_if_it_is_what_the_shop_expects(client, network, wallet):
+    hub, home = network.watching_pair(wallet.account(2**64 - 1), maker=True)
     assert client.ask(home.api, "balance", key=wallet.account(0)["key"]) == str(2**64 - 1)
     payment = wallet.pay(SHOP, amount=25)
-    waiting = client.wait(home, payment, amount=25, covered_for_ms=1500)  # before the node knows of it
+    waiting = client.wait(home, payment, amount=25)  # before the node knows of it, or follows any key
     hub.accept([payment])
     safe = waiting.result()
-    assert safe["state"] == "seen" and safe["covered_for_ms"] >= 1500
+    assert (safe["state"], safe["pledged"]) == ("seen", True) and safe["covered_for_ms"] < 10_000
+    longer = safe["covered_for_ms"] + 1500
+    assert client.wait(home, payment, amount=25, covered_for_ms=longer).result()["covered_for_ms"] >= longer
     for other in {"amount": 26}, {"payee": "0" * 64}:
-        assert client.wait(home, payment, covered_for_ms=1, **other).result() == error("NotPaid")
+        assert client.wait(home, payment, **other).result() == error("NotPaid")
 
 
 def test_a_double_spend_is_not_safe_until_the_chain_has_chosen(client, network, wallet):
-    hub, _ = network.watching_pair(wallet.account(10**6))
-    loser, winner = plant(hub, [wallet.pay(SHOP, nonce=0), wallet.pay(SHOP, nonce=0, amount=2)])
-    lost, won = (client.wait(hub, payment, covered_for_ms=0) for payment in (loser, winner))
-    assert client.wait(hub, winner, covered_for_ms=0, timeout=0.5).result()["error"] == "TimedOut"
+    loser, winner = wallet.pay(SHOP, nonce=0), wallet.pay(SHOP, nonce=0, amount=2)
+    hub, _, far_maker = two_makers_apart(network, winner, wallet.account(10**6))
+    plant(hub, [loser])
+    wait_for(lambda: hub.status()["pledged_bytes"], "the near maker to sign")
+    join(far_maker, hub)
+    hub.wait_holds([winner])
+    lost, won = (client.wait(hub, payment) for payment in (loser, winner))
+    assert client.wait(hub, winner, timeout=0.5).result()["error"] == "TimedOut"
     hub.take_block(2, [winner], [wallet.account(1000, next_nonce=1)])
     assert (lost.result(), won.result()["state"]) == (error("NotPaid"), "confirmed")
 
 
-def test_a_covered_payment_is_not_safe_at_a_node_that_is_cut_off(client, network, wallet):
-    hub, home = network.watching_pair(wallet.account(2**64 - 1))
+def test_a_covered_payment_is_not_safe_at_a_node_that_is_cut_off_from_the_maker(client, network, wallet):
+    hub, home = network.watching_pair(wallet.account(2**64 - 1), maker=True)
     [payment] = plant(hub, [wallet.pay(SHOP)])
     home.wait_holds([payment])
     hub.stop()
     wait_for(lambda: not home.status()["watching"], "the node to notice")
     assert home.get(f"/v1/transactions/{tx_id(payment)}")["covered"]
-    assert client.wait(home, payment, covered_for_ms=1, timeout=0.5).result()["error"] == "TimedOut"
+    assert client.wait(home, payment, timeout=0.5).result()["error"] == "TimedOut"
 
 
 def test_the_javascript_shop_ships_each_paid_order_once_through_its_own_crashes(installed, network, tmp_path):
@@ -503,11 +510,12 @@ def test_the_javascript_shop_ships_each_paid_order_once_through_its_own_crashes(
             shop.wait()
 
     honest, cheat = Wallet(), Wallet()
-    hub, _ = network.watching_pair(honest.account(10**6), cheat.account(10**6))
-    plant(hub, [cheat.pay(SHOP, amount=5, nonce=0, memo=b"cheated"), cheat.pay(nonce=0),
+    hub, _, far_maker = two_makers_apart(network, cheat.pay(nonce=0), honest.account(10**6), cheat.account(10**6))
+    plant(hub, [cheat.pay(SHOP, amount=5, nonce=0, memo=b"cheated"),
                 honest.pay(SHOP, amount=4, memo=b"short"), honest.pay(SHOP, amount=5, memo=b"waiting")])
     run_shop_until(lambda: books.exists() and "waiting" in books.read_text())
     plant(hub, [honest.pay(SHOP, amount=5, memo=memo) for memo in (b"waiting", b"away")])
+    join(far_maker, hub)
     run_shop_until(lambda: {"away", "waiting"} <= set(shipped()))
     hub.take_block(2, plant(hub, [honest.pay(SHOP, amount=5, memo=b"last")]))
     run_shop_until(lambda: "last" in shipped())

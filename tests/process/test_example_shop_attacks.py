@@ -74,13 +74,13 @@ def test_a_shop_does_not_ship_on_a_confirmation_from_before_a_reset_of_the_ledge
 
 
 def test_a_flood_of_events_does_not_hold_up_a_sale(example, network, wallet):
-    hub, home = network.watching_pair(wallet.account(10**9))
+    hub, home = network.watching_pair(wallet.account(10**9), maker=True)
     hub.get(f"/v1/events?payee={SHOP.hex()}")
     sale = wallet.pay(SHOP, 5, memo=b"tea")
-    for batch in [sale], wallet.pay_many(1500, payee=SHOP, memo=b"tea", size=166):
-        hub.wait_holds(home.accept(batch))
-    wait_for(lambda: hub.get(f"/v1/transactions/{tx_id(sale)}")["covered_for_ms"], "the peer to vouch for the sale")
-    *before, last = example("shop", hub, "tea=5", "--wait", 0).finish()
+    hub.wait_holds(home.accept([sale]))
+    wait_for(lambda: hub.get(f"/v1/transactions/{tx_id(sale)}")["pledged"], "the pledge")
+    hub.wait_holds(home.accept(wallet.pay_many(1500, payee=SHOP, memo=b"tea", size=166)))
+    *before, last = example("shop", hub, "tea=5").finish()
     assert "SHIPPED" in last and len(before) < 1500, "it read the whole flood first"
 
 

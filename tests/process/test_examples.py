@@ -14,7 +14,8 @@ from nacl.signing import SigningKey
 
 from dev_chain import ApiOnly, dev_chain
 from faulty_proxy import FaultyProxy, lose_answer, plain
-from nodes import OCTETS, ROOT, preloading, wait_for
+from makers_apart import join, two_makers_apart
+from nodes import MAKER, OCTETS, ROOT, makers_of, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
 
@@ -78,13 +79,13 @@ def test_the_wallet_pays_the_shop_on_the_dev_chain(example):
 
 
 def test_the_wallet_pays_the_shop_at_another_node(example, network, wallet):
-    hub, home = network.watching_pair(wallet.account(1000))
-    shop = example("shop", hub, "tea=25", "cake=40", "--wait", 1)
+    hub, home = network.watching_pair(wallet.account(1000), maker=True)
+    shop = example("shop", hub, "tea=25", "cake=40")
     paid = [
         example("wallet", home, amount, "--order", f"{amount} {memo}", "--memo", memo, "--seed", bytes(wallet.key).hex()).finish()[-1].removesuffix(" seen")
         for amount, memo in [(24, "tea"), (40, "nothing we sell"), (25, "tea"), (40, "cake")]
     ]
-    assert sorted(line for line in shop.finish() if "covered" not in line) == [
+    assert sorted(line for line in shop.finish() if "pledged" not in line) == [
         f"cake: SHIPPED for {paid[3]}",
         f"cake: arrived in {paid[3]}",
         f"tea: SHIPPED for {paid[2]}",
@@ -282,80 +283,78 @@ def test_the_wallet_waits_for_the_chain_and_a_shop_that_was_away_still_sees_the_
     for node in hub, home:
         node.take_block(3, [payment], [payer.account(1000 - 25 - 166, next_nonce=1)])
     assert paying.finish()[-1] == f"{tx_id(payment)} confirmed"
-    assert example("shop", hub, "tea=25", "--wait", 0).finish()[-1] == f"tea: SHIPPED for {tx_id(payment)}"
+    assert example("shop", hub, "tea=25").finish()[-1] == f"tea: SHIPPED for {tx_id(payment)}"
 
 
 @pytest.mark.parametrize("other_comes", ["first", "second"])
 def test_the_shop_keeps_the_goods_when_the_nonce_also_pays_somebody_else(example, network, wallet, other_comes):
     honest_payer = Wallet()
-    hub, home = network.watching_pair(wallet.account(1000), honest_payer.account(1000))
-    shop = example("shop", home, "tea=1", "--wait", 3)
     cheat, other = wallet.pay(SHOP, nonce=0, memo=b"tea"), wallet.pay(nonce=0, memo=b"tea")
+    hub, home, far_maker = two_makers_apart(network, other, wallet.account(1000), honest_payer.account(1000))
+    shop = example("shop", home, "tea=1")
     if other_comes == "second":
         plant(hub, [cheat])
         shop.wait_says("arrived")
     plant(hub, [other, cheat] if other_comes == "first" else [other])
     shop.wait_says(f"tea: DOUBLE SPEND: {tx_id(cheat)}")
+    shop.wait_says(f"tea: held, since {tx_id(cheat)} waits for: rival")
+    join(far_maker, hub)
     [honest] = plant(hub, [honest_payer.pay(SHOP, memo=b"tea")])
     assert [line for line in shop.finish() if "SHIPPED" in line] == [f"tea: SHIPPED for {tx_id(honest)}"]
     assert tx_id(other) not in shop.out.read_text()
 
 
 def test_the_shop_misses_nothing_and_repeats_nothing_when_its_node_restarts(example, network, wallet):
-    hub, home = network.watching_pair(wallet.account(1000))
-    shop = example("shop", home, "a=1", "b=1", "--wait", 2)
-    first, second = (wallet.pay(SHOP, memo=memo) for memo in (b"a", b"b"))
-    plant(hub, [first])
-    shop.wait_says("a: covered")
+    hub, home = network.watching_pair(wallet.account(1000), maker=True)
+    shop = example("shop", home, "a=1", "b=1")
+    earlier, first, second = (wallet.pay(SHOP, memo=memo) for memo in (b"", b"a", b"b"))
+    plant(hub, [first])  # which no maker signs without the earlier one
+    shop.wait_says("a: arrived")
     home.kill()
-    plant(hub, [second])
-    shop.wait_says("lost the node", times=3)  # longer than its wait
-    assert len(shop.lines()) == 2
+    plant(hub, [earlier, second])
+    shop.wait_says("lost the node", times=3)
+    assert len(shop.lines()) == 1
     home.restart().wait_holds([second])
     home.wait_watching(2)
-    assert shop.finish() == [
-        f"a: arrived in {tx_id(first)}",
-        f"a: covered: {tx_id(first)}",
-        f"b: arrived in {tx_id(second)}",
-        f"b: covered: {tx_id(second)}",
-        f"a: SHIPPED for {tx_id(first)}",
-        f"b: SHIPPED for {tx_id(second)}",
-    ]
+    lines = shop.finish()
+    for order, payment in ("a", first), ("b", second):
+        assert [line for line in lines if line.startswith(order)] == [
+            f"{order}: {news} {tx_id(payment)}" for news in ("arrived in", "pledged:", "SHIPPED for")
+        ]
 
 
 def test_the_shop_does_not_trust_the_silence_of_a_node_that_is_cut_off(example, network, wallet):
-    lone = network.public(flags=["--ledger", "chain"])
-    lone.take_block(1, accounts=[wallet.account(1000)])
+    lone, maker = network.public(flags=["--ledger", "chain"]), network.home(flags=["--ledger", "chain", *MAKER])
+    for node in lone, maker:
+        node.take_block(1, accounts=[wallet.account(1000)], makers=makers_of(maker))
     plant(lone, [wallet.pay(SHOP, memo=b"tea")])
     wait_for(lambda: not lone.peers(), "the link to end")
-    shop = example("shop", lone, "tea=1", "--wait", 0.2)
-    shop.wait_says("covered")
-    with pytest.raises(subprocess.TimeoutExpired):
-        shop.process.wait(1.5)
-    network.home(lone)
-    lone.wait_watching(2)
+    shop = example("shop", lone, "tea=1")
+    shop.wait_says("waits for: absent-maker")
+    assert "SHIPPED" not in shop.out.read_text()
+    join(maker, lone)
     assert "SHIPPED" in shop.finish()[-1]
 
 
-def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisation_and_a_gap(example, network, wallet):
+def test_the_shop_ships_on_a_pledge_and_keeps_its_books_through_kills_a_reorganisation_and_a_gap(example, network, wallet):
     def take_block(name, parent, *contents):
         for node in hub, home:
             node.take_block(int(name[0]), *contents, hash=name.ljust(64, "0"), parent=parent.ljust(64, "0"))
 
     def start_shop():
-        return example("shop", home, "tea=1", "cake=1", "--wait", 0.5, "--until", "confirmed")
+        return example("shop", home, "tea=1", "cake=1", "--until", "confirmed")
 
-    hub = network.public(flags=["--ledger", "chain"])
+    hub = network.public(flags=["--ledger", "chain", *MAKER])
     home = network.home(hub, flags=["--ledger", "chain"]).wait_ready()
-    home.wait_watching(1, [], [wallet.account(1000)], hash="1a".ljust(64, "0"), parent="0a".ljust(64, "0"))
-    take_block("1a", "0a", [], [wallet.account(1000)])
+    for node in hub, home:
+        node.wait_watching(1, [], [wallet.account(1000)], hash="1a".ljust(64, "0"), makers=makers_of(hub))
     shop = start_shop()
     tea, cake = wallet.pay(SHOP, memo=b"tea"), wallet.pay(SHOP, memo=b"cake")
     plant(hub, [tea])
     shop.wait_says("tea: SHIPPED")
     shop.process.kill()
     shop.process.wait()
-    assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("arrived in", "covered:", "SHIPPED for")]
+    assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("arrived in", "pledged:", "SHIPPED for")]
 
     take_block("2a", "1a", [tea], [wallet.account(699, next_nonce=1)])
     wait_for(lambda: "confirmed" in str(home.get(f"/v1/events?payee={SHOP.hex()}")), "the event")
@@ -363,8 +362,8 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
     home.kill()
     home.restart()
     shop = start_shop()
-    shop.wait_says("covered")
-    assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("confirmed:", "unsettled again:", "covered:")]
+    shop.wait_says("unsettled")
+    assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("confirmed:", "unsettled again:")]
 
     home.stop()
     for file in home.data.glob("events-*"):
@@ -378,14 +377,15 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
     ]
 
 
-def test_the_shop_keeps_the_goods_while_a_payment_is_not_covered(example, network, wallet):
-    hub, peer = network.watching_pair(wallet.account(1000))
+def test_the_shop_keeps_the_goods_while_an_earlier_payment_is_in_doubt(example, network, wallet):
+    hub, peer, far_maker = two_makers_apart(network, wallet.pay(nonce=0, amount=2), wallet.account(1000))
     earlier, tea = wallet.pay(nonce=0), wallet.pay(SHOP, nonce=1, memo=b"tea")
-    plant(hub, [earlier, tea, wallet.pay(nonce=0, amount=2)])
-    shop = example("shop", hub, "tea=1", "--wait", 0.2)
-    shop.wait_says("arrived")
-    with pytest.raises(subprocess.TimeoutExpired):
-        shop.process.wait(1.5)
-    for node in hub, peer:  # without the block, the peer could not vouch for this payer
+    plant(hub, [earlier, tea])
+    wait_for(lambda: hub.status()["pledged_bytes"], "the near maker to sign")
+    shop = example("shop", hub, "tea=1")
+    join(far_maker, hub)
+    shop.wait_says("waits for: earlier-payment")
+    assert "SHIPPED" not in shop.out.read_text()
+    for node in hub, peer, far_maker:
         node.take_block(2, [earlier], [wallet.account(699, next_nonce=1)])
-    assert shop.finish()[-2:] == [f"tea: {news} {tx_id(tea)}" for news in ("covered:", "SHIPPED for")]
+    assert shop.finish()[-2:] == [f"tea: {news} {tx_id(tea)}" for news in ("pledged:", "SHIPPED for")]

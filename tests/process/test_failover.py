@@ -6,7 +6,6 @@ FAILOVER_SEEDS=1..200 plays other seeds. To try another commit, give its tree as
 import os
 import runpy
 import shutil
-import sqlite3
 import subprocess
 import sys
 import time
@@ -26,7 +25,6 @@ from test_clients import DRIVERS, NPM_QUIETLY
 
 TREE = Path(os.environ.get("FAILOVER_TREE", ROOT))
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("FAILOVER_SEEDS", "1..2").split(".."))
-SAFE_SALE = "seen", "covered", "safe"
 
 
 def build_typescript(folder):
@@ -153,22 +151,20 @@ def test_the_processor_tells_of_a_failed_node_and_takes_the_token_that_it_makes_
         processor.wait()
 
 
-def test_the_processor_asks_a_failed_node_once_and_outside_its_transaction(tmp_path):
-    example = runpy.run_path(TREE / "examples/processor.py")
-    processor, asked = example["Processor"](["127.0.0.1:1"], tmp_path / "books", print), []
-
-    def transaction(payment_id):
-        with closing(sqlite3.connect(tmp_path / "books", timeout=0)) as db:
-            db.execute("begin immediate")
-        asked.append(payment_id)
-        raise example["LarkspurError"]()
-
-    page = SimpleNamespace(events=[], cursor="next", caught_up=True, starts_over=False)
-    processor.watch = Mock(pages=lambda _: [page], node=Mock(transaction=transaction))
-    for name in "tea", "cake":
-        page.events += [{"type": it, "id": name, "payee": processor.order(name, 1), "amount": "1"} for it in SAFE_SALE]
+@pytest.mark.parametrize("later, ships", [
+    ([], True), (["conflict", "uncovered"], True), (["gap"], True), (["confirmed", "unsettled"], True),
+    (["replaced"], False), (["expired"], False), (["unknown"], False),
+])
+def test_the_processor_ships_on_a_pledge_at_once_and_asks_no_node(tmp_path, later, ships):
+    example, said = runpy.run_path(TREE / "examples/processor.py"), []
+    processor = example["Processor"](["127.0.0.1:1"], tmp_path / "books", said.append)
+    page = SimpleNamespace(events=[], cursor="next", caught_up=False, starts_over=False)
+    processor.watch = Mock(pages=lambda _: [page, page], node=None)
+    for name, kinds in ("tea", ["seen", "pledged", *later]), ("cake", ["seen", "covered"]):
+        sale = {"id": name, "payee": processor.order(name, 1), "amount": "1", "reason": "too-old"}
+        page.events += [sale | {"type": kind} for kind in kinds]
     processor.run()
-    assert len(asked) == 1
+    assert [line for line in said if "SHIPPED" in line] == ["tea: SHIPPED for tea, which is pledged"] * ships
 
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))

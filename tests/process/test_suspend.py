@@ -5,7 +5,7 @@ import os
 import time
 from pathlib import Path
 
-from nodes import wait_for
+from nodes import MAKER, makers_of, wait_for
 from old_folders import CHAIN, clock_at
 from raw_peer import plant
 
@@ -16,12 +16,12 @@ def cpu_seconds(node):
 
 
 def test_a_sale_that_waits_to_be_safe_costs_no_cpu_on_a_machine_that_has_slept(network, wallet, tmp_path):
-    node = network.public(flags=CHAIN, env=clock_at(tmp_path / "clock", int(time.time())) | {"SLEPT_AN_HOUR": "1"})
+    node = network.public(flags=[*CHAIN, *MAKER], env=clock_at(tmp_path / "clock", int(time.time())) | {"SLEPT_AN_HOUR": "1"})
     shop = bytes([1]) * 32
     assert node.request("POST", "/v1/watches/orders/keys", json.dumps({"add": [shop.hex()]})).status == 204
-    node.take_block(1, accounts=[wallet.account(10**9)])
+    node.take_block(1, accounts=[wallet.account(10**9)], makers=makers_of(node))
     plant(node, [wallet.pay(shop)])
-    wait_for(lambda: node.get("/v1/watches/orders/events")["events"][-1]["type"] == "covered", "the sale")
+    wait_for(lambda: "pledged" in str(node.get("/v1/watches/orders/events")["events"]), "the sale")
     before = cpu_seconds(node)
     time.sleep(3)
     assert cpu_seconds(node) - before < 0.5

@@ -141,7 +141,8 @@ def test_a_rival_counts_while_it_is_set_aside(network, wallet, shops_node):
 
 
 def test_after_a_restart_a_node_is_not_watching_until_the_chains_newest_block_has_come(network, wallet):
-    hub, shop = network.watching_pair(wallet.account(10_000))
+    hub, shop = network.watching_pair(wallet.account(10_000), maker=True)
+    Shop(shop).hears("start")
     (sale,) = hub.accept([wallet.pay(SHOP)])
     wait_for(lambda: about(shop, sale).get("covered_for_ms"), "cover")
     shop.kill()

@@ -1,4 +1,4 @@
-"""Watches, `from_height` and `safe`, on real nodes."""
+"""Watches and `from_height`, on real nodes."""
 
 import json
 import time

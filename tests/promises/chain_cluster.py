@@ -41,8 +41,12 @@ class ChainCluster(Cluster):
         self.tokens, self.cursors, self.latest_seq = {}, {}, collections.Counter()
         self.taken = {}  # The block that each node has last acknowledged.
         self.last_step = {}
+        self.makers = {"epoch": 0, "keys": []}  # The first public node is the only one.
         self.recent = collections.deque(maxlen=3000)
         self.keys = sorted({key for funds in self.economy.funds.values() for key in funds})
+
+    async def _own_flags(self, name):
+        return await super()._own_flags(name) + ["--make-blocks", 10**8] * (name == self.plan.public[0])
 
     def _load(self):
         return self.economy.load
@@ -60,6 +64,8 @@ class ChainCluster(Cluster):
             self.taken[name], self.notes.shops[name, "stream"] = 0, []
             self.tills[name] = Till(name, self.notes)
         life, followers = self.nodes[name].api, []
+        if (key := (await life.status()).get("maker_key")) and [key] != self.makers["keys"]:
+            self.makers = {"epoch": self.makers["epoch"] + 1, "keys": [key]}
         for payee in (SHOP.hex(), OTHER_SHOP.hex()):
             await life.get(f"/v1/events?payee={payee}&limit=1")  # A shop asks once before it takes payments.
             followers.append(functools.partial(self._follow_events, payee))
@@ -168,7 +174,8 @@ class ChainCluster(Cluster):
         post = Post(name, how, number, time.time(), parent=parent, catching_up=behind)
         self.notes.posts[name].append(post)
         token = "0" * 64 if how == "no-token" else self.tokens[name, self.wipes[name]]
-        answer = await api.post_step(token, step | {"newest": not behind}, how == "snapshot")
+        members = {"newest": not behind, "makers": self.makers if self.makers["keys"] else None}
+        answer = await api.post_step(token, step | members, how == "snapshot")
         post.answered, post.status, post.said_height = time.time(), answer.status, answer.json.get("height")
         return answer
 

@@ -65,6 +65,7 @@ class Quote(NamedTuple):
     answered: float
     covered: bool
     seconds: float  # Its `covered_for_ms`.
+    pledged: bool = True
 
 
 class Sale(NamedTuple):

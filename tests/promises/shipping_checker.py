@@ -1,4 +1,7 @@
-"""When a shop may ship: the fourth promise to shops, `covered_for_ms`, `watching` and `ready`."""
+"""When a shop may ship: pledges, `covered_for_ms`, `watching` and `ready`.
+
+This folder's chain builds from no draft, so whether a pledged sale is paid is left to the pledges' own recorder.
+"""
 
 import bisect
 import collections
@@ -9,7 +12,6 @@ from .record import Violation
 from .shop_checker import Shops
 
 SHIP = 10  # Seconds of cover after which a shop ships.
-CHAIN_LAG = 5  # The promise takes the chain's software to be this near the chain.
 PEER_LAG = 5  # A node that is watching is at most this far behind most of its outbound peers.
 SILENCE = 3  # `ready` ends within this time of most outbound peers falling silent.
 FREEZE = 3  # The shortest pause that is taken for a freeze. The promise names none.
@@ -19,7 +21,7 @@ SHOWING = 1  # A reader may see an entry this much later than the node took it.
 
 def check(record):
     shops = Shops(record)
-    checks = (unpaid_sales, unbroken_cover, ready_after_freezes, ready_in_silence, current_ledgers, keeping_up, at_rest)
+    checks = (pledged_rivals, unbroken_cover, ready_after_freezes, ready_in_silence, current_ledgers, keeping_up, at_rest)
     return [violation for one in checks for violation in one(shops)]
 
 
@@ -40,21 +42,8 @@ def _earliest(record, question):
     return max([question.sent, *ends])
 
 
-def _side(record, node, start, end):
-    cuts = [f for f in record.faults if f.kind == "partition" and f.start <= end and start <= f.end + EVERYWHERE]
-    return [other for other in record.nodes if all((other in cut.nodes) == (node in cut.nodes) for cut in cuts)]
-
-
-def _holds(shops, node, tx, time):
-    """It had the payment open or set aside, or confirmed by a block that the chain had not dropped."""
-    fates = {shops.history.fate(tx, block) for block in shops.history.views(node, time, time)}
-    if fates == {"confirmed"}:
-        return tx in shops.history.confirmed_by[sum(block.made <= time for block in shops.chain.blocks)]
-    return "replaced" not in fates and shops.clocks.shown(tx, node, time) < time
-
-
 def shipments(shops):
-    return [quote for quote in shops.chain.quotes if quote.seconds >= SHIP and shops.chain.block_lag <= CHAIN_LAG]
+    return [quote for quote in shops.chain.quotes if quote.seconds >= SHIP]
 
 
 def _contested_nonces(shops):
@@ -68,25 +57,15 @@ def _contested_nonces(shops):
     return contested
 
 
-def unpaid_sales(shops):
-    """Ten seconds before an answer that says to ship, most nodes on that side held no rival to it or before it."""
-    contested, reported = _contested_nonces(shops), set()
-    for quote in shipments(shops):
-        node, sale = quote.node, shops.chain.payments[quote.tx]
-        for nonce, spends in contested[sale.payer].items() if (node, quote.tx) not in reported else ():
-            views = shops.history.views(node, quote.sent, quote.answered)
-            if not max(shops.history.account(sale.payer, block)[1] for block in views) <= nonce <= sale.nonce:
-                continue
-            then = _earliest(shops.record, quote) - SHIP
-            side = _side(shops.record, node, then, quote.answered)
-            held = [{tx for tx in spends if _holds(shops, other, tx, then)} for other in side]
-            pooled = {tx for tx in spends if shops.clocks.shown(tx, node, quote.sent) < quote.answered}
-            relied_on = {quote.tx} if nonce == sale.nonce else pooled or spends
-            holders = min(sum(bool(ids - {own}) for ids in held) for own in relied_on)
-            if holders > len(side) / 2:
-                reported.add((node, quote.tx))
-                detail = f"covered for {quote.seconds} s; {holders} of {len(side)} held a rival of nonce {nonce}"
-                yield Violation("unpaid-sale", node, quote.tx, quote.answered, detail)
+def pledged_rivals(shops):
+    """No two spends of a nonce are both pledged, unless the maker has lost its disk. Only a pledge starts a count."""
+    maker, first = shops.record.public[0], {}
+    wiped = any(fault.kind == "wipe" and maker in fault.nodes for fault in shops.record.faults)
+    for quote in shops.chain.quotes:
+        if quote.seconds and not quote.pledged:
+            yield Violation("count-without-pledge", quote.node, quote.tx, quote.answered)
+        if quote.pledged and not wiped and first.setdefault(shops.chain.payments[quote.tx].spend, quote.tx) != quote.tx:
+            yield Violation("rivals-pledged", quote.node, quote.tx, quote.answered)
 
 
 def unbroken_cover(shops):

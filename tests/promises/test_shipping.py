@@ -19,22 +19,25 @@ async def covered_for_ms(node, raw):
     return (await node.api.transaction(id_of(raw))).json["covered_for_ms"]
 
 
-async def repeat_until_watching(node, wallet):
+async def repeat_until_watching(node, wallet, **members):
     async def repeat():
-        await tell(node, 1, wallet, 10**6, **link(1, 0))
+        await tell(node, 1, wallet, 10**6, **link(1, 0), **members)
         return await watching(node)
 
     await until(repeat, what="the node to watch")
 
 
 async def a_covered_sale(bench, wallet, *flags):
-    hub, raw = await chained(bench, wallet, 10**6, public=True), wallet.pay(payee=SHOP)
+    hub, raw = await bench.node("--ledger", "chain", "--make-blocks", 10**6, public=True), wallet.pay(payee=SHOP)
+    makers = {"epoch": 1, "keys": [(await hub.api.status())["maker_key"]]}
     shop = await bench.node("--ledger", "chain", "--connect", hub.address, *flags)
-    await repeat_until_watching(shop, wallet)
+    await shop.api.events(SHOP.hex())
+    for node in hub, shop:
+        await repeat_until_watching(node, wallet, makers=makers)
     await push(bench, hub, [raw])
     await shop.holds([id_of(raw)])
 
-    async def counts():  # Peers may take longer to vouch than a short block timeout lasts.
+    async def counts():  # The pledge may take longer than a short block timeout lasts.
         await repeat_until_watching(shop, wallet)
         return await covered_for_ms(shop, raw)
 
@@ -70,7 +73,7 @@ async def test_a_node_stops_watching_once_blocks_have_stopped_for_the_block_time
     assert (await covered(shop, raw), await watching(shop), await covered_for_ms(shop, raw)) == (True, False, 0)
 
 
-async def test_the_count_does_not_begin_while_most_peers_lack_the_payment(bench, wallet):
+async def test_the_count_does_not_begin_without_a_pledge(bench, wallet):
     """These peers keep up, in that they answer every round. Their pools are empty."""
     listeners, raw = [await bench.listener() for _ in range(3)], wallet.pay(payee=SHOP)
     shop = await chained(bench, wallet, 10**6, *listeners, public=True)

@@ -3,9 +3,9 @@
 import pytest
 
 from . import shipping_checker
-from .chain_record import Block, Look, Payment, Post, Quote
+from .chain_record import Look, Payment, Post, Quote
 from .test_chain_checker import X, Y, Z
-from .test_checker import NODES, change, fault
+from .test_checker import NODES, fault
 from .test_shop_checker import followed, pool, tell
 
 
@@ -21,8 +21,8 @@ def selling():
     return record
 
 
-def quote(record, seconds=10, sent=160, answered=None, covered=True):
-    record.chain.quotes.append(Quote("home", X, sent, answered or sent + 0.1, covered, seconds))
+def quote(record, seconds=10, sent=160, answered=None, covered=True, tx=X, pledged=True):
+    record.chain.quotes.append(Quote("home", tx, sent, answered or sent + 0.1, covered, seconds, pledged))
     return record
 
 
@@ -30,15 +30,6 @@ def rival(record, time, nodes=("hub", "relay"), nonce=2):
     record.chain.payments[Y] = record.chain.payments[Y]._replace(nonce=nonce)
     for node in nodes:
         pool(record, node, Y, time)
-    return record
-
-
-def confirm_the_rival(record, dropped=False):
-    """The other nodes hear at 146 s that Y is confirmed, though no pool had it."""
-    record.chain.blocks.append(Block(145, [Y], {"c": (0, 3)}, 2))
-    record.chain.blocks += [Block(148, [], {}, 2)] if dropped else []
-    for node in ("hub", "relay"):
-        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 200, parent=2))
     return record
 
 
@@ -86,25 +77,18 @@ def frozen(record):
 
 CASES = {
     "a sale with no rival": (quote, set()),
-    "most nodes had a rival 10 s earlier": (lambda r: quote(rival(r, 149)), {"unpaid-sale"}),
-    "or a rival to an earlier spend": (lambda r: quote(rival(r, 149, nonce=1)), {"unpaid-sale"}),
-    "or had heard it confirmed": (lambda r: quote(confirm_the_rival(r)), {"unpaid-sale"}),
-    "by a block that the chain had dropped": (lambda r: quote(confirm_the_rival(r, dropped=True)), set()),
-    "a rival to a later spend": (lambda r: quote(rival(r, 149, nonce=3)), set()),
-    "the rival came since": (lambda r: quote(rival(r, 151)), set()),
-    "few nodes had it": (lambda r: quote(rival(r, 149, ["hub"])), set()),
-    "the shop was not yet told to ship": (lambda r: quote(rival(r, 149), 9.9), set()),
-    "they were beyond a cut that healed lately": (
-        lambda r: quote(fault(rival(r, 115), "partition", "home", 110, 121)), set()),
-    "or long ago": (lambda r: quote(fault(rival(r, 115), "partition", "home", 110, 119)), {"unpaid-sale"}),
-    "the chain's software is too slow": (lambda r: change(r.chain, block_lag=12) or quote(rival(r, 149)), set()),
-    "a frozen node says to ship": (
-        lambda r: quote(frozen(rival(r, 150)), 45, 146, 165.1), {"unpaid-sale", "overstated-cover"}),
+    "a pledge outlasts a rival": (lambda r: quote(rival(r, 149)), set()),
+    "the rival is pledged too": (lambda r: quote(quote(r), tx=Y), {"rivals-pledged"}),
+    "by a maker that was wiped": (lambda r: quote(quote(fault(r, "wipe", "hub", 110, 111)), tx=Y), set()),
+    "beside another node that was": (lambda r: quote(quote(fault(r, "wipe", "relay", 110, 111)), tx=Y), {"rivals-pledged"}),
+    "the rival is held": (lambda r: quote(quote(r), 0, tx=Y, pledged=False), set()),
+    "a count with no pledge": (lambda r: quote(r, 1, pledged=False), {"count-without-pledge"}),
+    "a frozen node counts on": (lambda r: quote(frozen(rival(r, 150)), 45, 146, 165.1), {"overstated-cover"}),
     "the count starts again after a freeze": (lambda r: quote(frozen(r), 4, 170), set()),
     "or goes on": (lambda r: quote(frozen(r), 6, 170), {"overstated-cover"}),
     "through a loss of cover": (lambda r: quote(tell(r, "home", X, ("uncovered", 155))), {"overstated-cover"}),
     "through an answer of 0": (lambda r: quote(quote(r, 0, 155)), {"overstated-cover"}),
-    "even one that only waited for peers to vouch": (lambda r: quote(quote(r, 0, 155), 8), {"overstated-cover"}),
+    "even one that only waited for its pledge": (lambda r: quote(quote(r, 0, 155), 8), {"overstated-cover"}),
     "or that came without cover": (lambda r: quote(quote(r, 0, 155, covered=False), 8), {"overstated-cover"}),
     "from before the cover began": (lambda r: quote(tell(r, "home", X, ("covered", 155)), 8), {"overstated-cover"}),
     "while the node was not watching": (

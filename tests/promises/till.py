@@ -35,4 +35,5 @@ class Till:
         sent = time.time()
         answer = (await api.transaction(tx)).json
         seconds = answer.get("covered_for_ms", 0) / 1000
-        self.record.quotes.append(Quote(self.node, tx, sent, time.time(), answer.get("covered", False), seconds))
+        self.record.quotes.append(Quote(self.node, tx, sent, time.time(), answer.get("covered", False), seconds,
+                                        answer.get("pledged", False)))

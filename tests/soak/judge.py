@@ -243,13 +243,8 @@ class Judge:
             if covered and self.when(n, rival, asked) < asked - 0.5:
                 self.flag("S3", "covered-beside-rival", n, asked, id)
 
-    def most_peers_can_hold(self, n, run):
-        """A count may wait until most peers hold the run. They never will if it has expired by their clocks."""
-        peers, expiry = self.peer_lists[n][-1][1], min(spend.expiry for spend in run) * 60
-        return 2 * sum(expiry > self.r.final[n]["read"] + self.clock[m] for m in peers) > len(peers)
-
     def cover(self):
-        """Once all is quiet, an honest sale is covered just if its whole run is in the pool, and then its count runs."""
+        """Once all is quiet, an honest sale is covered just if its whole run is in the pool. With no makers, no count runs."""
         r = self.r
         for n, final in enumerate(r.final):
             if not final or not r.plan.chain:
@@ -266,8 +261,8 @@ class Judge:
                 if quote := final["quotes"].get(tx.id):
                     if quote["covered"] != all(run):
                         self.flag("S1", "wrong-cover", n, r.end, f"{tx.id}: covered is {quote['covered']}")
-                    elif all(run) and quote["covered_for_ms"] < 10000 and self.most_peers_can_hold(n, run):
-                        self.flag("S6", "count-does-not-run", n, r.end, f"{tx.id}: {quote['covered_for_ms']} ms")
+                    elif quote["covered_for_ms"]:
+                        self.flag("S6", "count-without-makers", n, r.end, f"{tx.id}: {quote['covered_for_ms']} ms")
 
     def shops(self):
         r = self.r
