@@ -89,14 +89,6 @@ const Rollback* LedgerView::go_back() {
   return next.rollback ? &*next.rollback : nullptr;
 }
 
-std::vector<const Block*> LedgerView::blocks() const {
-  std::vector<const Block*> chain;
-  for (BlockNumber block = tip_; block != 0; block = history_[block].parent)
-    chain.push_back(&history_[block].settled);
-  std::ranges::reverse(chain);
-  return chain;
-}
-
 const Block& LedgerView::advance() { return history_[tip_ = ++taken_].settled; }
 
 }  // namespace larkspur::lab

@@ -62,8 +62,6 @@ class LedgerView final : public ChainView {
   // Without telling a relay.
   void move_to(BlockNumber block) { taken_ = tip_ = block; }
   BlockNumber taken() const { return taken_; }
-  // Its chain, in order of height.
-  std::vector<const Block*> blocks() const;
 
   std::uint64_t height() const override { return tip_ == 0 ? 0 : history_[tip_].block.height; }
   ChainHead chain_head() const override;

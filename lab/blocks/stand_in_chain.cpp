@@ -121,7 +121,7 @@ void StandInChain::drafted(NodeIndex maker, std::span<const TxIndex> draft, bool
   draft_ = Draft{asked_at};
   std::vector<RawTx> bodies;
   for (const TxIndex tx : draft) {
-    if (tx >= plan_.transactions() || !cheats_shops(spend_of(plan_, tx).payer)) continue;
+    if (tx >= plan_.transactions() || !spend_of(plan_, tx).payer.cheats_shops()) continue;
     saw(tx, asked_at);
     if (!seen_.contains(tx)) continue;
     draft_->payments.insert(tx);
@@ -153,7 +153,7 @@ MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start) {
     while (const auto tx =
                payer.honest() ? next_in_turn(holder, now, watched) : next_of_cheat(payer, holder, now))
       confirm(*tx, block);
-    if (draft_ && cheats_shops(payer)) note_turned_down(holder, draft_->asked_at);
+    if (draft_ && payer.cheats_shops()) note_turned_down(holder, draft_->asked_at);
   }
   draft_.reset();
   if (dice_.chance(chain.unrelayed) && blocks() > 1) add_unrelayed(block);
@@ -247,7 +247,7 @@ std::optional<TxIndex> StandInChain::next_in_turn(const Holder& holder, Duration
 
 bool StandInChain::may_take(const Holder& holder, TxIndex tx) const {
   const Spend spend = spend_of(plan_, tx);
-  if (!plan_.makers.empty() && cheats_shops(spend.payer) && !(draft_ && draft_->payments.contains(tx)))
+  if (!plan_.makers.empty() && spend.payer.cheats_shops() && !(draft_ && draft_->payments.contains(tx)))
     return false;
   return standing_.back().time < expiry_time(seen_.at(tx).body) && spend.cost() <= holder.account.balance;
 }

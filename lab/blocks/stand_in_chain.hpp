@@ -27,11 +27,6 @@
 
 namespace larkspur::lab {
 
-// Whether its payer may have signed rivals to pay a shop with.
-inline bool cheats_shops(Payer payer) {
-  return payer.kind == Payer::Kind::kDoubleSpender || payer.kind == Payer::Kind::kOverspender;
-}
-
 class StandInChain {
  public:
   // How long a payment is waited for while its sender and two followed nodes are in touch with the chain.

@@ -15,7 +15,7 @@ namespace {
 
 struct DevCommand {
   DevNetwork::Options network;
-  // Delays confirmations, so that a payment can be covered for 10 s first. That gain was not measured. Off,
+  // Delays confirmations, so that a payment stays pledged for a while. That gain was not measured. Off,
   // so that a developer need not wait. Turn it on to try a shop that ships early.
   // journal/building-on-the-node.md
   double confirm_after = 0;
@@ -105,6 +105,12 @@ void add_dev_command(CLI::App& app, ExitStatus& status) {
                   "The most that a block takes (default 8 MiB); small blocks make fees rise")
       ->type_name("BYTES")
       ->check(CLI::Range(0, 8 << 20).description(""));
+  command
+      .add_option("--makers", options->network.blocks.makers,
+                  "How many of the public nodes make blocks and pledge payments (default 3); with 0, nothing "
+                  "is pledged")
+      ->type_name("COUNT")
+      ->check(CLI::Range(std::size_t{0}, DevNetwork::kPublicNodes).description(""));
   command
       .add_option("--confirm-after", options->confirm_after,
                   "Keep each payment out of blocks for this long, to try shipping before it is confirmed")

@@ -100,12 +100,11 @@ void add_counts(const Result& run, Result& total) {
 }
 
 void add_counts(const ShopFigures& run, ShopFigures& total) {
-  for (const auto count : {&ShopFigures::nodes, &ShopFigures::rivals_covered, &ShopFigures::sales,
-                           &ShopFigures::sales_after_block, &ShopFigures::gaps, &ShopFigures::unsettled_again,
-                           &ShopFigures::waited_out, &ShopFigures::waited_out_beside_rival})
+  for (const auto count :
+       {&ShopFigures::nodes, &ShopFigures::rivals_covered, &ShopFigures::sales,
+        &ShopFigures::sales_after_block, &ShopFigures::unsettled_again, &ShopFigures::pledged,
+        &ShopFigures::pledged_to_cheats, &ShopFigures::unpaid_after_fork})
     total.*count += run.*count;
-  total.running += run.running;
-  total.watching += run.watching;
 }
 
 ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
@@ -137,8 +136,8 @@ ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
   print_text(options.run, fmt::format("{} of {} seeds broke a promise.\nNo deadline applied to {}.\n",
                                       found.failures.size(), found.seeds, excuses(found.total)));
   print_text(options.run, fmt::format("Shops saw: {}.\n", summary(found.shops)));
-  if (found.shops.running > Duration{})
-    print_text(options.run, fmt::format("At their nodes, {}.\n", caution(found.shops)));
+  if (found.shops.pledged > 0)
+    print_text(options.run, fmt::format("Makers pledged {}.\n", pledges(found.shops)));
   boost::json::array failures;
   for (const auto& [seed, result] : found.failures) failures.push_back(to_json(result));
   boost::json::object json{{"seeds", found.seeds}, {"acknowledged", found.total.acknowledged}};

@@ -48,7 +48,9 @@ DevNetwork::DevNetwork(const Options& options)
   };
   for (std::size_t count = 0; count < kPublicNodes; ++count) {
     const std::string gateway = count < options.gateways.size() ? options.gateways[count] : "127.0.0.1:0";
-    start_node(options, with_links({"--api=127.0.0.1:0", "--listen=127.0.0.1:0", "--public-api=" + gateway}));
+    std::vector<std::string> flags{"--api=127.0.0.1:0", "--listen=127.0.0.1:0", "--public-api=" + gateway};
+    if (count < options.blocks.makers) flags.push_back(fmt::format("--make-blocks={}", options.blocks.bytes));
+    start_node(options, with_links(std::move(flags)));
     gateways_.push_back(read_line(nodes_.back().folder / kPublicApiAddressFile).value());
     links.push_back("--connect=" + read_line(nodes_.back().folder / kListenAddressFile).value());
   }

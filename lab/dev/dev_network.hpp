@@ -1,5 +1,6 @@
-// A chain to develop against: three gateways, a home node that serves the developer, funded accounts, and
-// blocks. The nodes are the real program, on loopback, in a folder that goes when the lab does.
+// A chain to develop against: three gateways that make the blocks, a home node that serves the developer,
+// funded accounts, and blocks. The nodes are the real program, on loopback, in a folder that goes when the
+// lab does.
 //
 // It belongs to the main thread, and throws when a node fails.
 #pragma once
@@ -22,7 +23,7 @@ class DevNetwork {
     // The node's own switch, which node/service/config.hpp explains.
     std::vector<std::string> allowed_origins;
     Duration confirm_after{};
-    BlockPace blocks{};
+    BlockPace blocks{.makers = kPublicNodes};
   };
   // The same in every run, so that a tutorial or a test can name them.
   struct FundedAccount {
@@ -36,7 +37,7 @@ class DevNetwork {
 
   // Runs the chain for a few milliseconds.
   void step();
-  // Whether every node has a block, and would hear of a double spend.
+  // Whether every node keeps up with its peers, and has the newest block.
   bool watching() const;
 
   const std::vector<FundedAccount>& accounts() const { return accounts_; }

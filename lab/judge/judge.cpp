@@ -10,7 +10,6 @@
 #include "lab/judge/plain_times.hpp"
 #include "lab/judge/privacy_verdict.hpp"
 #include "lab/judge/record/limits.hpp"
-#include "lab/judge/shops/caution.hpp"
 #include "lab/judge/shops/cover_times.hpp"
 #include "lab/judge/shops/false_covers.hpp"
 #include "lab/judge/shops/honest_sales.hpp"
@@ -118,7 +117,8 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
 ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
   const Settlements& settlements = record.settlements;
   ChainFigures figures{.blocks = settlements.made.size(),
-                       .reorganisations = settlements.reorganisations.size()};
+                       .reorganisations = settlements.reorganisations.size(),
+                       .roster_changes = settlements.roster_changes.size()};
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     figures.skipped += record.answers[tx].sent == kForever ? 1 : 0;
@@ -134,18 +134,16 @@ ShopFigures judge_shops(const Evidence& evidence, Violations& violations) {
   std::vector<ShopLog> logs;
   for (const auto& [node, events] : evidence.record.shops.events) logs.emplace_back(evidence, node);
   ShopFigures figures{.nodes = logs.size()};
-  time_coverage(evidence, logs, figures);
+  time_sales(evidence, logs, figures);
   judge_rivals(evidence, logs, figures, violations);
   judge_sales(evidence, logs, figures, violations);
   const SpendBook book(evidence);
-  const OverCap over_cap(evidence);
   for (const ShopLog& shop : logs) {
     judge_covers(evidence, book, shop, violations);
     judge_staleness(evidence, shop, figures, violations);
-    judge_honest_sales(evidence, over_cap, shop, violations);
   }
-  judge_waits(evidence, book, figures, violations);
-  time_watching(evidence, figures);
+  judge_honest_sales(evidence, logs, violations);
+  judge_pledges(evidence, logs, figures, violations);
   return figures;
 }
 
@@ -168,7 +166,6 @@ Result judge(const Plan& plan, const Record& record) {
   if (!record.settlements.made.empty()) result.chain = find_chain_figures(plan, record);
   if (!record.shops.events.empty()) result.shops = judge_shops(evidence, result.violations);
   result.double_spends = time_double_spends(evidence);
-  if (result.double_spends) count_slips(evidence, *result.double_spends);
   if (!plan.spam.empty()) result.spam = judge_spam(evidence, result.violations);
   result.overhead = find_overhead(plan, record, findings);
   result.work = record.work;

@@ -88,21 +88,19 @@ json::object to_json(const DiscoveryFigures& discovery) {
 }
 
 json::object to_json(const ChainFigures& chain) {
-  return {{"blocks", chain.blocks},           {"reorganisations", chain.reorganisations},
-          {"confirmed", chain.confirmed},     {"passed_over", chain.passed_over},
-          {"fresh_funds", chain.fresh_funds}, {"skipped", chain.skipped}};
+  return {{"blocks", chain.blocks},
+          {"reorganisations", chain.reorganisations},
+          {"roster_changes", chain.roster_changes},
+          {"confirmed", chain.confirmed},
+          {"passed_over", chain.passed_over},
+          {"fresh_funds", chain.fresh_funds},
+          {"skipped", chain.skipped}};
 }
 
 json::object to_json(const DoubleSpendFigures& pairs) {
   json::object out{{"sent", pairs.sent}, {"both_acknowledged", pairs.both_acknowledged}};
   if (pairs.alert_seconds) out["alert_seconds"] = to_json(*pairs.alert_seconds);
   if (pairs.shop_alert_seconds) out["shop_alert_seconds"] = to_json(*pairs.shop_alert_seconds);
-  if (pairs.slipped.empty()) return out;
-  json::array& slipped = out["slipped"].emplace_array();
-  for (const Slips& slips : pairs.slipped)
-    slipped.push_back({{"wait_seconds", slips.wait_seconds},
-                       {"share", pairs.share(slips)},
-                       {"at_any_shop", slips.at_any_shop}});
   return out;
 }
 
@@ -183,15 +181,14 @@ json::object to_json(const ShopFigures& shops) {
                    {"sales", shops.sales},
                    {"sales_after_block", shops.sales_after_block},
                    {"longest_after_block_seconds", to_seconds(shops.longest_after_block)},
-                   {"gaps", shops.gaps},
+                   {"pledged", shops.pledged},
+                   {"pledged_to_cheats", shops.pledged_to_cheats},
+                   {"unpaid_after_fork", shops.unpaid_after_fork},
                    {"unsettled_again", shops.unsettled_again}};
   if (shops.covered_seconds) out["covered_seconds"] = to_json(*shops.covered_seconds);
-  if (shops.running == Duration{}) return out;
-  if (shops.waited_out_seconds) out["waited_out_seconds"] = to_json(*shops.waited_out_seconds);
-  out["waited_out"] = shops.waited_out;
-  out["waited_out_beside_rival"] = shops.waited_out_beside_rival;
-  out["watching_share"] = to_seconds(shops.watching) / to_seconds(shops.running);
-  if (shops.watching_again_seconds) out["watching_again_seconds"] = to_json(*shops.watching_again_seconds);
+  if (!shops.pledged_seconds) return out;
+  out["pledged_seconds"] = to_json(*shops.pledged_seconds);
+  out["pledged_share"] = shops.pledged_share;
   return out;
 }
 

@@ -39,17 +39,6 @@ std::string by_message_line(std::string_view label, const std::map<std::string, 
   return parts.empty() ? "" : line(label, fmt::to_string(fmt::join(parts, ", ")));
 }
 
-std::string slip_lines(const DoubleSpendFigures& pairs) {
-  std::string text;
-  for (const Slips& slips : pairs.slipped) {
-    text += line(
-        fmt::format("  past {} s", slips.wait_seconds),
-        fmt::format("{:.3f}% of halves slip at one shop; {} of {} at any of {} shops",
-                    100 * pairs.share(slips), slips.at_any_shop, 2 * pairs.both_acknowledged, pairs.shops));
-  }
-  return text;
-}
-
 std::string chain_lines(const Result& result) {
   std::string text;
   if (const auto& chain = result.chain) {
@@ -58,17 +47,20 @@ std::string chain_lines(const Result& result) {
         fmt::format("{} blocks confirmed {} and passed over {}; {} spent fresh funds; {} turns skipped",
                     chain->blocks, chain->confirmed, chain->passed_over, chain->fresh_funds, chain->skipped));
     if (chain->reorganisations > 0) text += line("  reorganisations", fmt::to_string(chain->reorganisations));
+    if (chain->roster_changes > 0) text += line("  changes of roster", fmt::to_string(chain->roster_changes));
   }
   if (const auto& shops = result.shops) {
     text += line("shops", summary(*shops)) + times_line("  covered in", shops->covered_seconds);
-    if (shops->running > Duration{}) text += line("  caution", caution(*shops));
-    text += times_line("  watching again", shops->watching_again_seconds);
+    if (shops->pledged > 0) text += line("  pledges", pledges(*shops));
+    text += times_line("  pledged in", shops->pledged_seconds);
+    if (shops->pledged_seconds)
+      text += line("  pledged", fmt::format("{:.2f}% of honest sales", 100 * shops->pledged_share));
   }
   if (const auto& pairs = result.double_spends) {
     text += line("double spends",
                  fmt::format("{} sent, {} acknowledged twice", pairs->sent, pairs->both_acknowledged)) +
             times_line("  a node knew in", pairs->alert_seconds) +
-            times_line("  a shop knew in", pairs->shop_alert_seconds) + slip_lines(*pairs);
+            times_line("  a shop knew in", pairs->shop_alert_seconds);
   }
   if (const auto& spam = result.spam) {
     std::string answers = fmt::format("{} acknowledged", spam->acknowledged);
@@ -161,16 +153,13 @@ std::string excuses(const Result& result) {
 }
 
 std::string summary(const ShopFigures& shops) {
-  return fmt::format(
-      "{} covered beside a rival; {} sales, {} shown after their block; {} gaps; {} unsettled again",
-      shops.rivals_covered, shops.sales, shops.sales_after_block, shops.gaps, shops.unsettled_again);
+  return fmt::format("{} covered beside a rival; {} sales, {} shown after their block; {} unsettled again",
+                     shops.rivals_covered, shops.sales, shops.sales_after_block, shops.unsettled_again);
 }
 
-std::string caution(const ShopFigures& shops) {
-  return fmt::format(
-      "{} payments reached 10,000 ms, {} of them with a rival signed; watching {:.2f}% of the time",
-      shops.waited_out, shops.waited_out_beside_rival,
-      100 * to_seconds(shops.watching) / to_seconds(shops.running));
+std::string pledges(const ShopFigures& shops) {
+  return fmt::format("{} payments, {} of them cheats'; {} unpaid since a fork took back an earlier nonce",
+                     shops.pledged, shops.pledged_to_cheats, shops.unpaid_after_fork);
 }
 
 std::string made_by() { return fmt::format("larkspur-lab {}\n", release_and_commit()); }

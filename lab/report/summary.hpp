@@ -13,8 +13,8 @@ std::string summary(const Result& result);
 // How many payments had no deadline, and why.
 std::string excuses(const Result& result);
 std::string summary(const ShopFigures& shops);
-// How often the fourth promise applied. Some shop must have been running.
-std::string caution(const ShopFigures& shops);
+// How often the fourth promise applied.
+std::string pledges(const ShopFigures& shops);
 // That every promise was kept; or which were not, with examples and the command that replays the run.
 std::string verdict(const Result& result);
 // The mean, least and greatest of each figure over several runs.

@@ -289,6 +289,8 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
     scenario.faults.push_back(draw_fault(dice, load_seconds));
   scenario.discovery = draw_discovery(scenario);
   if (cheats != Cheats::kNever) draw_chain_and_cheats(scenario, load_seconds, cheats == Cheats::kAlways);
+  if (scenario.chain.exists())
+    scenario.chain.makers = Dice(seed, "swarm makers").pick<std::uint32_t>({0, 1, 2, 3, 3, 3, 3, 5});
   draw_searcher(scenario);
   if (cheats != Cheats::kNever) draw_send_proxy(scenario);
   if (cheats != Cheats::kNever) draw_censor(scenario);

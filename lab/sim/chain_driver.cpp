@@ -5,7 +5,9 @@ namespace larkspur::lab {
 void ChainDriver::advance(Duration now, Duration until) {
   if (!stage_.chain) return;
   read_streams(now);
+  hear_makers(now);
   StandInChain& chain = *stage_.chain;
+  if (now < Duration{} && !chain.knows_all_makers()) return;
   while (chain.next_block_at() < until)
     stage_.blocks.add(
         chain.make_block(std::max(now, chain.next_block_at()), stage_.record.unix_time_at_start));
@@ -19,6 +21,19 @@ void ChainDriver::read_streams(Duration now) {
     const Position synced = pool.synced_by(now);
     for (const TxIndex tx : pool.logged(std::exchange(stream.read, synced), synced))
       stage_.chain->saw(tx, now);
+  }
+}
+
+void ChainDriver::hear_makers(Duration now) {
+  for (const NodeIndex node : stage_.plan.makers) {
+    SimMaker& maker = *hosts_[node]->maker();
+    if (const auto key = maker.poll_key()) stage_.chain->maker_has_key(node, *key, now);
+    const auto answer = maker.poll_draft();
+    if (!answer || answer->parent != stage_.chain->blocks()) continue;
+    std::vector<TxIndex> payments;
+    for (const RawTx& payment : answer->draft.payments)
+      payments.push_back(stage_.catalogue.find(payment.id()));
+    stage_.chain->drafted(node, payments, answer->draft.complete, answer->asked_at);
   }
 }
 

@@ -21,6 +21,7 @@ class ChainDriver {
   };
 
   void read_streams(Duration now);
+  void hear_makers(Duration now);
 
   Stage& stage_;
   std::span<const std::unique_ptr<Host>> hosts_;

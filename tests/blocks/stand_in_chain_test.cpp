@@ -16,7 +16,7 @@ using ::testing::IsEmpty;
 Plan plan_with(const Overrides& overrides) {
   constexpr std::string_view kScenario = R"(
     network = {public = 3, home = 3}
-    chain = {interval = 1, confirms_after = 2, fresh_funds = 0}
+    chain = {interval = 1, confirms_after = 2, fresh_funds = 0, makers = 0}
     load = [{seconds = 10, rate = 0}])";
   return make_plan(parse_scenario(kScenario, "", overrides).value());
 }
@@ -133,6 +133,26 @@ TEST(StandInChain, OfADoubleSpendTheHalfThatItSawFirstWins) {
   EXPECT_THAT(run.confirmed_by(20), ElementsAre(first->rival));
   EXPECT_TRUE(run.chain.settlements().replaced(first->tx));
   EXPECT_EQ(run.account_of(first->tx, run.chain.blocks()).balance, 0);
+}
+
+TEST(StandInChain, WithMakersOnlyTheDraftedHalfOfADoubleSpendCanWin) {
+  ChainRun run(plan_with({"load.rate=1", "load.double_spend=1", "chain.makers=2"}));
+  for (const NodeIndex node : run.plan.makers)
+    run.chain.maker_has_key(node, {static_cast<std::uint8_t>(1 + node)}, 0s);
+  const auto first =
+      std::ranges::find_if(run.plan.submissions, [](auto& one) { return one.rival != kUnknownTx; });
+  run.confirmed_by(10);
+  EXPECT_EQ(run.chain.drafter(10s), kNoNode);
+  run.show(first->rival, 10.1);
+  run.show(first->tx, 10.2);
+  const auto draft = [&](double at) {
+    run.chain.drafted(run.chain.drafter(from_seconds(at)), std::array{first->tx}, true, from_seconds(at));
+  };
+  draft(10.5);
+  EXPECT_THAT(run.confirmed_by(20), IsEmpty());
+  EXPECT_THAT(run.chain.settlements().turned_down, ElementsAre(std::pair(first->rival, 10500ms)));
+  draft(20.5);
+  EXPECT_THAT(run.confirmed_by(21), ElementsAre(first->tx));
 }
 
 TEST(StandInChain, ItConfirmsNoSpamThatIsUnfundedOrUnderpaid) {

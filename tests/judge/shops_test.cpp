@@ -103,8 +103,8 @@ TEST(SilentRival, OnlyABlockThatChoosesBetweenThePayersSpendsEndsTheClock) {
   }
 }
 
-TEST(MissedSale, AConfirmedPaymentMustShowWithinThirtySecondsOfItsBlock) {
-  for (const auto& [shown, missed] : {std::pair(34.9, 0), {35.1, 1}}) {
+TEST(MissedSale, AConfirmedPaymentMustShowWithinTenSecondsOfItsBlock) {
+  for (const auto& [shown, missed] : {std::pair(14.9, 0), {15.1, 1}}) {
     ShopRun run;
     run.tell(5, shown, run.sale(), kConfirmed);
     EXPECT_EQ(run.count(Broken::kMissedSale), missed) << shown;
@@ -113,9 +113,9 @@ TEST(MissedSale, AConfirmedPaymentMustShowWithinThirtySecondsOfItsBlock) {
   }
 }
 
-TEST(MissedSale, ANodeThatWasAwayHasThirtySecondsFromItsReturn) {
-  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause, FaultKind::kPartition}) {
-    for (const auto& [shown, missed] : {std::pair(79.9, 0), {80.1, 1}}) {
+TEST(MissedSale, ANodeThatWasStoppedHasTenSecondsFromItsReturn) {
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause}) {
+    for (const auto& [shown, missed] : {std::pair(59.9, 0), {60.1, 1}}) {
       ShopRun run;
       run.fault(kind, 6, 50, {1, 5});
       run.tell(5, shown, run.sale(), kConfirmed);
@@ -124,21 +124,14 @@ TEST(MissedSale, ANodeThatWasAwayHasThirtySecondsFromItsReturn) {
   }
 }
 
-TEST(MissedSale, TheClockStartsAgainOnceMostOutboundPeersAreHonest) {
-  struct Case {
-    Duration second_honest_link;
-    double shown;
-    std::size_t missed;
-  };
-  for (const auto& [second_honest_link, shown, missed] :
-       {Case{4s, 35.1, 1}, {20s, 49.9, 0}, {20s, 50.1, 1}}) {
-    ShopRun run;
-    run.plan.nodes[0].behaviour.role = Role::kTraitor;
-    run.record.outbound.resize(run.plan.nodes.size());
-    run.record.outbound[5] = {{0, {0s, kForever}}, {1, {0s, kForever}}, {3, {second_honest_link, kForever}}};
-    run.tell(5, shown, run.sale(), kConfirmed);
-    EXPECT_EQ(run.count(Broken::kMissedSale), missed) << shown;
-  }
+TEST(MissedSale, NoPartitionOrHostilePeerIsAnExcuse) {
+  ShopRun run;
+  run.fault(FaultKind::kPartition, 6, 50, {1, 5});
+  run.plan.nodes[0].behaviour.role = Role::kTraitor;
+  run.record.outbound.resize(run.plan.nodes.size());
+  run.record.outbound[5] = {{0, {0s, kForever}}};
+  run.tell(5, 15.1, run.sale(), kConfirmed);
+  EXPECT_EQ(run.count(Broken::kMissedSale), 1);
 }
 
 TEST(MissedSale, AWipedNodeOwesOnlyTheBlocksThatAreMadeAfterItsReturn) {
@@ -153,72 +146,22 @@ TEST(MissedSale, AWipedNodeOwesOnlyTheBlocksThatAreMadeAfterItsReturn) {
 }
 
 TEST(MissedSale, NothingIsOwedForABlockThatIsDroppedFirst) {
-  for (const auto& [dropped, violations] : {std::pair(34.9, 0), {35.1, 1}}) {
+  for (const auto& [dropped, violations] : {std::pair(14.9, 0), {15.1, 1}}) {
     ShopRun run;
     run.drop(dropped, {run.sale()});
     EXPECT_EQ(run.count(Broken::kMissedSale), violations) << dropped;
   }
 }
 
-TEST(MissedSale, ANewNodesThirtySecondsCountFromItsFirstPeer) {
-  for (const auto& [told, violations] : {std::pair(49.9, 0), {50.1, 1}}) {
-    ShopRun run;
-    run.block(4, {});
-    run.record.settlements.unrelayed[1] = 0;
-    run.record.shops.first_peers[5] = {20s};
-    run.tell(5, told, 1, kGap);
-    EXPECT_EQ(run.count(Broken::kMissedSale), violations) << told;
-  }
-}
-
-TEST(MissedSale, APaymentThatNobodyHoldsMustBeReportedAsAGap) {
+TEST(MissedSale, APaymentThatOnlyABlockBroughtIsOwedToo) {
   ShopRun run;
   run.block(4, {});
   run.record.settlements.unrelayed[1] = 0;
+  run.record.settlements.first_unrelayed = 0;
   run.record.shops.events.try_emplace(5);
   EXPECT_EQ(run.broken(), "missed_sale");
-  run.tell(5, 20, 1, kGap);
+  run.tell(5, 6, 1, kConfirmed);
   EXPECT_EQ(run.broken(), "");
-}
-
-TEST(MissedSale, AGapIsWrongOnlyWhileAConnectedNodeHoldsThePayment) {
-  for (const auto& [back, needless] : {std::pair(9.9, 1), {10.1, 0}}) {
-    ShopRun run;
-    run.fault(FaultKind::kCrash, 3, back, {0});
-    const TxIndex tx = run.acknowledge(0, 1);
-    run.deliver(tx, 2, {0});
-    run.block(2.5, {tx});
-    run.tell(5, 20, tx, kGap);
-    EXPECT_EQ(run.result().violations.by_rule().count("needless_gap"), needless) << back;
-  }
-}
-
-TEST(MissedSale, AGapIsRightOnlyWhileASlowClockKeepsThePaymentFromTheShop) {
-  const auto rules = [](double reported, NodeIndex slow, NodeIndex shops_peer) {
-    ShopRun run;
-    run.plan.scenario.network.clock_skew = 60;
-    run.plan.nodes[slow].clock_skew = -30s;
-    run.record.outbound.resize(run.plan.nodes.size());
-    run.record.outbound[5] = {{shops_peer, {0s, kForever}}};
-    const TxIndex tx = run.overspend(0, 2000);
-    run.record.spam_expiries[0] = 71;
-    run.deliver(tx, 2, {0});
-    run.block(80, {tx});
-    run.tell(5, reported, tx, kGap);
-    return run.rules();
-  };
-  EXPECT_EQ(rules(99.9, 5, 0), "");
-  EXPECT_EQ(rules(100.1, 5, 0), "needless_gap 1");
-  EXPECT_EQ(rules(99.9, 1, 1), "");
-  EXPECT_EQ(rules(100.1, 1, 1), "needless_gap 1");
-  EXPECT_EQ(rules(99.9, 1, 0), "needless_gap 1");
-}
-
-TEST(MissedSale, ANodeThatHasJustReturnedMayNotGiveUpAtOnce) {
-  ShopRun run;
-  run.fault(FaultKind::kCrash, 6, 50, {5});
-  run.tell(5, 50.1, run.sale(), kGap);
-  EXPECT_EQ(run.result().violations.by_rule().at("needless_gap"), 1);
 }
 
 TEST(StaleAnswer, WhatADroppedBlockSettledMustBeTakenBackWithinASecond) {

@@ -1,4 +1,4 @@
-// What `covered` and `covered_for_ms` must mean, from both sides of each line.
+// What `covered` and `pledged` must mean, from both sides of each line.
 #include <gmock/gmock.h>
 
 #include "tests/judge/shop_run.hpp"
@@ -17,41 +17,87 @@ class Purchase : public ShopRun {
     record.shops.events.try_emplace(5);
   }
 
-  void covered(double since, double until) {
-    record.shops.vigils[5].readings.push_back(
-        {payment, from_seconds(since), {from_seconds(since), from_seconds(until)}});
-  }
   std::size_t unpaid() { return count(Broken::kUnpaidSale); }
 
   TxIndex rival, payment;
 };
 
-TEST(UnpaidSale, ACoverMayOutlastARivalThatMostNodesHoldByTenSecondsAtMost) {
-  for (const bool follows : {false, true}) {
-    for (const auto& [until, unpaid] : {std::pair(29.9, 0), {30.1, 1}}) {
-      Purchase run(follows);
-      run.deliver(run.rival, 20, {0, 1, 2});
-      run.covered(2, until);
-      EXPECT_EQ(run.unpaid(), unpaid) << until;
-      EXPECT_EQ(run.result().shops->waited_out_beside_rival, 1);
-    }
+TEST(UnpaidSale, APledgedPaymentMayWaitForItsBlockButNotBeReplaced) {
+  Purchase run;
+  run.tell(5, 2, run.payment, Purchase::kPledged);
+  run.block(10, {});
+  EXPECT_EQ(run.unpaid(), 0);
+  run.block(20, {run.rival}, {run.payment});
+  EXPECT_EQ(run.unpaid(), 1);
+  EXPECT_EQ(run.result().shops->pledged_to_cheats, 1);
+}
+
+TEST(UnpaidSale, NothingIsPromisedOfAPaymentThatIsOnlyCovered) {
+  Purchase run;
+  run.tell(5, 2, run.payment, Purchase::kCovered);
+  run.block(20, {run.rival}, {run.payment});
+  EXPECT_EQ(run.unpaid(), 0);
+}
+
+TEST(UnpaidSale, ADraftMayLackAPaymentOnlyBeforeItIsPledged) {
+  for (const auto& [drafted, unpaid] : {std::pair(1.9, 0), {2.1, 1}}) {
+    Purchase run;
+    run.tell(5, 2, run.payment, Purchase::kPledged);
+    run.record.settlements.turned_down[run.payment] = from_seconds(drafted);
+    EXPECT_EQ(run.unpaid(), unpaid) << drafted;
   }
 }
 
-TEST(HonestSale, MustBeCoveredAndCountedWhileTheShopWatchesInCalmTimes) {
+TEST(UnpaidSale, APledgedPaymentMustNotExpire) {
+  for (const auto& [last_block, unpaid] : {std::pair(179.9, 0), {180.0, 1}}) {
+    Purchase run;
+    run.record.spam_expiries[1] = 3;
+    run.tell(5, 2, run.payment, Purchase::kPledged);
+    run.block(last_block, {});
+    EXPECT_EQ(run.unpaid(), unpaid) << last_block;
+  }
+}
+
+TEST(UnpaidSale, NoPartitionClockOrHostilePeerIsAnExcuse) {
+  Purchase run;
+  run.fault(FaultKind::kPartition, 0, 100, {1, 5});
+  run.plan.nodes[5].clock_skew = 1h;
+  run.plan.nodes[1].behaviour.role = Role::kTraitor;
+  run.record.outbound.resize(run.plan.nodes.size());
+  run.record.outbound[5] = {{1, {0s, kForever}}};
+  run.tell(5, 2, run.payment, Purchase::kPledged);
+  run.block(20, {run.rival}, {run.payment});
+  EXPECT_EQ(run.unpaid(), 1);
+}
+
+TEST(UnpaidSale, AForkIsAnExcuseOnlyIfItTookBackAnEarlierNonce) {
+  for (const bool follows : {false, true}) {
+    Purchase run(follows);
+    const TxIndex first = run.rival + 1;
+    run.block(10, {first});
+    run.tell(5, 2, run.payment, Purchase::kPledged);
+    run.drop(20, {first});
+    run.block(30, {run.rival}, {first});
+    run.record.settlements.turned_down[run.payment] = 29s;
+    EXPECT_EQ(run.unpaid(), follows ? 0 : 1);
+    EXPECT_EQ(run.result().shops->unpaid_after_fork, follows ? 1 : 0);
+  }
+}
+
+TEST(HonestSale, MustBeCoveredAndPledgedInCalmTimes) {
   ShopRun run;
   const TxIndex tx = run.acknowledge(2, 1);
   run.deliver_to_all_but(tx, 2, {});
   run.record.shops.events.try_emplace(5);
-  Vigil& vigil = run.record.shops.vigils[5];
-  EXPECT_EQ(run.rules(), "");
-  vigil.watching = {{0s, kForever}};
   EXPECT_EQ(run.rules(), "never_covered 1");
   run.tell(5, 2, tx, ShopRun::kCovered);
-  EXPECT_EQ(run.rules(), "count_stalled 1");
-  vigil.readings = {{tx, 13s, {13s, kForever}}};
-  EXPECT_EQ(run.rules(), "count_stalled 1");
-  vigil.readings = {{tx, 12s, {12s, kForever}}};
+  EXPECT_EQ(run.rules(), "never_pledged 1");
+  run.tell(5, 31.1, tx, ShopRun::kPledged);
+  EXPECT_EQ(run.rules(), "never_pledged 1");
+  run.record.shops.events[5].back().at = 30900ms;
+  EXPECT_EQ(run.rules(), "");
+  run.record.shops.events[5].pop_back();
+  run.plan.makers.clear();
   EXPECT_EQ(run.rules(), "");
 }
 
@@ -59,78 +105,20 @@ TEST(HonestSale, OnlyTheSurplusOfAPayerOverTheCapNeedsNoCover) {
   ShopRun run;
   for (int count = 0; count < 12; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2, {});
   run.record.shops.events.try_emplace(5);
-  run.record.shops.vigils[5].watching = {{0s, kForever}};
   EXPECT_EQ(run.rules(), "never_covered 10");
 }
 
-TEST(UnpaidSale, NothingIsPromisedBeforeTenThousandMilliseconds) {
-  for (const auto& [until, unpaid] : {std::pair(39.9, 0), {40.1, 1}}) {
-    Purchase run;
-    run.deliver(run.rival, 2, {0, 1, 2, 3, 4});
-    run.covered(30, until);
-    EXPECT_EQ(run.unpaid(), unpaid) << until;
-    EXPECT_EQ(run.result().shops->waited_out, unpaid);
-  }
-}
-
-TEST(UnpaidSale, ARivalThatFewerThanHalfOfTheRunningNodesHoldIsNoViolation) {
-  Purchase run;
-  run.deliver(run.rival, 2, {0, 1});
-  run.covered(2, 100);
-  EXPECT_EQ(run.unpaid(), 0);
-  run.fault(FaultKind::kCrash, 50, 60, {2, 3});
-  EXPECT_EQ(run.unpaid(), 1);
-}
-
-TEST(UnpaidSale, TheShopsOwnEarlierSpendIsNoRival) {
-  Purchase run(true);
-  run.deliver_to_all_but(run.rival + 1, 2, {5});
-  run.covered(2, 100);
-  EXPECT_EQ(run.unpaid(), 0);
-}
-
-TEST(UnpaidSale, ARivalCountsIfOtherNodesHaveItConfirmedAndTheShopLacksThatBlock) {
-  for (const auto& [until, unpaid] : {std::pair(30.9, 0), {31.1, 1}}) {
-    Purchase run;
-    run.block(20, {run.rival}, {run.payment});
-    run.record.settlements.heard[5][0].clear();
-    run.covered(2, until);
-    EXPECT_EQ(run.unpaid(), unpaid) << until;
-  }
-}
-
-TEST(UnpaidSale, ARivalThatTheChainHasReplacedIsNone) {
-  Purchase run(true);
-  run.deliver_to_all_but(run.rival, 2);
-  run.block(20, {run.rival + 1}, {run.rival});
-  run.covered(21, 100);
-  EXPECT_EQ(run.unpaid(), 0);
-}
-
-TEST(UnpaidSale, APartitionLastsUntilThirtySecondsAfterItsHeal) {
-  for (const auto& [until, unpaid] : {std::pair(59.9, 0), {60.1, 1}}) {
-    Purchase run;
-    run.fault(FaultKind::kPartition, 0, 20, {1, 5});
-    run.deliver(run.rival, 2, {0, 2, 3, 4});
-    run.covered(2, until);
-    EXPECT_EQ(run.unpaid(), unpaid) << until;
-  }
-}
-
-TEST(UnpaidSale, ThePromiseNeedsAClockWithinAMinuteAndMostlyHonestPeers) {
-  const auto unpaid = [](Duration skew, Duration honest_peer_leaves) {
-    Purchase run;
-    run.deliver(run.rival, 2, {0, 2, 3});
-    run.covered(2, 12.5);
-    run.plan.nodes[5].clock_skew = skew;
-    run.plan.nodes[1].behaviour.role = Role::kSpy;
-    run.record.outbound.resize(run.plan.nodes.size());
-    run.record.outbound[5] = {{0, {0s, kForever}}, {1, {0s, kForever}}, {2, {0s, honest_peer_leaves}}};
-    return run.unpaid();
-  };
-  EXPECT_EQ(unpaid(-60s, 13s), 1);
-  EXPECT_EQ(unpaid(-61s, 13s), 0);
-  EXPECT_EQ(unpaid(-60s, 11s), 0);
+TEST(HonestSale, ItsPledgeIsTimedFromTheWalletsFirstTryAndAnUnpledgedOneIsInfinite) {
+  ShopRun run;
+  const TxIndex tx = run.submit(2, 3, 3.5);
+  run.record.answers[tx].earlier = {{1s, 1s, "queue-full"}};
+  run.tell(3, 4, tx, ShopRun::kPledged);
+  run.tell(4, 5, tx, ShopRun::kPledged);
+  run.tell(5, 6, tx, ShopRun::kConfirmed);
+  const ShopFigures figures = run.result().shops.value();
+  EXPECT_EQ(figures.pledged_seconds->p50, 4);
+  EXPECT_TRUE(std::isinf(figures.pledged_seconds->max));
+  EXPECT_DOUBLE_EQ(figures.pledged_share, 2.0 / 3);
 }
 
 TEST(FalseCover, ANodeThatHasTakenARivalHasASecondToSaySo) {
@@ -185,32 +173,6 @@ TEST(FalseCover, EachSpendMustExpireInTwoToSixtyFiveMinutes) {
   EXPECT_EQ(rules(3, 2, 62.1), "covered_despite_expiry 1");
   EXPECT_EQ(rules(66, 59, 100), "");
   EXPECT_EQ(rules(66, 58.9, 100), "covered_despite_expiry 1");
-}
-
-TEST(Caution, WatchingIsAShareOfTheRunningTimeAndARestartIsTimedUntilItResumes) {
-  ShopRun run;
-  run.fault(FaultKind::kCrash, 100, 188, {5});
-  run.record.shops.events.try_emplace(5);
-  run.record.shops.vigils[5].watching = {{0s, 100s}, {192s, kForever}};
-  const ShopFigures figures = run.result().shops.value();
-  EXPECT_EQ(figures.running, 200s);  // from 12 s, when the second block is due everywhere
-  EXPECT_EQ(figures.watching, 196s);
-  EXPECT_EQ(figures.watching_again_seconds->max, 4);
-}
-
-TEST(Caution, ADoubleSpendSlipsPastEachWaitThatEitherHalfOutlasts) {
-  ShopRun run;
-  const TxIndex first = run.acknowledge(2, 1), second = run.acknowledge(3, 1), honest = run.acknowledge(3, 1);
-  run.make_rivals(first, second);
-  run.record.shops.vigils[3].readings = {{second, 1s, {1s, 2500ms}}, {honest, 1s, {1s, 20s}}};
-  run.record.shops.vigils[4].readings = {{first, 1s, {1s, 2500ms}}};
-  run.record.shops.vigils[5].readings = {{first, 1s, {1s, 3500ms}}};
-  const DoubleSpendFigures figures = run.result().double_spends.value();
-  using testing::FieldsAre;
-  EXPECT_THAT(figures.slipped,
-              testing::ElementsAre(FieldsAre(1, 3, 2), FieldsAre(2, 1, 1), FieldsAre(3, 0, 0),
-                                   FieldsAre(5, 0, 0), FieldsAre(10, 0, 0)));
-  EXPECT_EQ(figures.share(figures.slipped[0]), 0.5);
 }
 
 }  // namespace

@@ -29,12 +29,12 @@ TEST(Bridge, IsRefusedBesideWhatWouldJoinOrPartTheSides) {
 
 class BridgedSwarm : public ::testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(BridgedSwarm, KeepsEveryPromiseAndHasAnUnpaidSaleWithoutEvidence) {
-  Plan plan = make_plan(scenario_with_a_bridge(GetParam()));
-  EXPECT_EQ(simulate(plan, {.threads = 1, .estimators = false}).value().violations.total(), 0);
-  plan.settings.features &= ~wire::kEvidence;
-  EXPECT_GT(simulate(plan, {.threads = 1, .estimators = false}).value().violations.count(Broken::kUnpaidSale),
-            0);
+TEST_P(BridgedSwarm, KeepsEveryPromiseWithMakersOnEitherSide) {
+  Scenario scenario = scenario_with_a_bridge(GetParam());
+  scenario.chain.makers = 3;
+  const Result result = simulate(make_plan(scenario), {.threads = 1, .estimators = false}).value();
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.shops->pledged_to_cheats, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, BridgedSwarm, ::testing::Values(6, 10, 21, 28));

@@ -68,23 +68,40 @@ TEST(SimulatedShops, EachOfTheirPromisesIsPutToTheTestAndKept) {
   const Result result = shop_scenario("shops.toml");
   EXPECT_EQ(result.violations.total(), 0);
   EXPECT_GT(result.shops->rivals_covered, 0);
-  EXPECT_EQ(result.shops->gaps, 0);
+  EXPECT_GT(result.shops->pledged_to_cheats, 0);
+  EXPECT_GT(result.chain->roster_changes, 0);
+  EXPECT_EQ(result.shops->sales_after_block, 0);
   EXPECT_GT(result.shops->unsettled_again, 0);
 }
 
 TEST(SimulatedShops, NoTrickGetsUnpaidGoodsThoughNodesFreezeAndBlocksAreLate) {
   const Result result = shop_scenario("tricks.toml");
   EXPECT_EQ(result.violations.total(), 0);
-  EXPECT_GT(result.shops->waited_out_beside_rival, 0);
+  EXPECT_GT(result.shops->pledged_to_cheats, 0);
 }
 
-TEST(SimulatedShops, TheirNodesWatchWithoutABreakAndAgainSoonAfterARestart) {
+TEST(SimulatedShops, EverySaleIsPledgedWithinTwoSecondsAndNoneWithoutMakers) {
   Overrides small{"network.public=10", "network.home=20", "load.rate=50", "load.seconds=5"};
   const ShopFigures calm = shop_scenario("watching.toml", small).shops.value();
-  EXPECT_GT(calm.watching, calm.running * 99 / 100);
-  EXPECT_GT(calm.waited_out, 0);
-  small.insert(small.end(), {"fault.0.kind=crash", "fault.0.at=4", "fault.0.seconds=3"});
-  EXPECT_LT(shop_scenario("watching.toml", small).shops->watching_again_seconds->max, 5);
+  EXPECT_EQ(calm.pledged_share, 1);
+  EXPECT_LT(calm.pledged_seconds->p99, 2);
+  small.emplace_back("chain.makers=0");
+  const Result without = shop_scenario("watching.toml", small);
+  EXPECT_EQ(without.shops->pledged, 0);
+  EXPECT_EQ(without.chain->confirmed, without.acknowledged);
+}
+
+TEST(SimulatedShops, AnAbsentMakerIsDroppedSoThatPledgesGoOnAndIsThenTakenBack) {
+  for (const FaultKind kind : {FaultKind::kPowerLoss, FaultKind::kWipe, FaultKind::kPartition}) {
+    Plan plan = chained_plan({"network.public=10", "network.home=10", "load.rate=10", "load.seconds=40"});
+    plan.faults = FaultSchedule({{kind, {2s, 30s}, {plan.makers[1]}}}, plan.nodes.size());
+    const Result result = result_of(plan);
+    EXPECT_EQ(result.violations.total(), 0);
+    EXPECT_EQ(result.chain->roster_changes, 2);
+    EXPECT_EQ(result.shops->pledged_share, 1);
+    EXPECT_LT(result.shops->pledged_seconds->p50, 2);
+    EXPECT_LT(result.shops->pledged_seconds->max, 12);
+  }
 }
 
 TEST(SimulatedShops, ABurstThroughTwoNodesIsCoveredEverywhereWithinThreeSeconds) {

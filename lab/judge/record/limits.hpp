@@ -17,9 +17,6 @@ inline constexpr double kSpare = 1.5;
 // Of the deliveries to nodes that have no planned fault or shortage.
 inline constexpr double kMostByBlockOnly = 0.01;
 
-inline constexpr Duration kShopsWait = std::chrono::seconds(10);
-inline constexpr Duration kShopsClockError = std::chrono::minutes(1);
-inline constexpr Duration kChainsLag = std::chrono::seconds(5);
 // A covered spend expires within this stretch from now, and a rival counts for a while after its expiry.
 inline constexpr Span kCoveredExpiry{std::chrono::minutes(2), std::chrono::minutes(65)};
 inline constexpr Duration kRivalLingers = std::chrono::minutes(2);

@@ -96,6 +96,7 @@ struct Cost {
 struct ChainFigures {
   std::size_t blocks = 0;
   std::size_t reorganisations = 0;
+  std::size_t roster_changes = 0;
   // Of the wallets' payments, spam aside.
   std::size_t confirmed = 0;
   std::size_t passed_over = 0;  // acknowledged, and replaced though nothing conflicted with it
@@ -105,28 +106,19 @@ struct ChainFigures {
 
 // The counts say how often each of a shop's promises was put to the test.
 struct ShopFigures {
-  std::size_t nodes = 0;                          // that a shop watched
-  std::optional<Percentiles> covered_seconds;     // from the acknowledgement of an honest payer's payment
-  std::optional<Percentiles> waited_out_seconds;  // from then until its count is 10,000, or it is confirmed
-  std::size_t rivals_covered = 0;  // payments that were covered somewhere while a rival was too
+  std::size_t nodes = 0;                       // that a shop watched
+  std::optional<Percentiles> covered_seconds;  // from the acknowledgement of an honest payer's payment
+  std::optional<Percentiles> pledged_seconds;  // from its wallet's first try; infinite if it never was
+  double pledged_share = 0;                    // of the sales that those time
+  std::size_t pledged = 0;                     // payments that were pledged at any shop
+  std::size_t pledged_to_cheats = 0;           // of those, the double spenders' and overspenders'
+  std::size_t unpaid_after_fork = 0;           // of those, the ones whose earlier nonce a fork took back
+  std::size_t rivals_covered = 0;              // payments that were covered somewhere while a rival was too
   // The rest are summed over those nodes.
   std::size_t sales = 0;              // payments confirmed by a block that the node took
   std::size_t sales_after_block = 0;  // of those, shown over a second after it had taken the block
   Duration longest_after_block{};     // the longest of those delays
-  std::size_t gaps = 0;
-  std::size_t unsettled_again = 0;          // answers that were taken back after a reorganisation
-  std::size_t waited_out = 0;               // payments whose `covered_for_ms` reached 10,000
-  std::size_t waited_out_beside_rival = 0;  // of those, the ones to which their payer had signed a rival
-  Duration running{};                       // from when the first block of the run is due at every node
-  Duration watching{};                      // of that
-  std::optional<Percentiles> watching_again_seconds;  // after a restart
-};
-
-// The halves of double spends that a shop with this wait would have shipped for.
-struct Slips {
-  int wait_seconds = 0;
-  std::size_t at_shops = 0;  // summed over the shops
-  std::size_t at_any_shop = 0;
+  std::size_t unsettled_again = 0;    // answers that were taken back after a reorganisation
 };
 
 struct DoubleSpendFigures {
@@ -135,12 +127,6 @@ struct DoubleSpendFigures {
   // From the submissions of those, for each honest node that stayed connected to both senders.
   std::optional<Percentiles> alert_seconds;       // until its pool held both
   std::optional<Percentiles> shop_alert_seconds;  // until its stream of the shop's payments said so
-  std::size_t shops = 0;                          // that were watched for each half
-  std::vector<Slips> slipped;
-
-  double share(const Slips& slips) const {
-    return static_cast<double>(slips.at_shops) / static_cast<double>(2 * both_acknowledged * shops);
-  }
 };
 
 struct SpamFigures {

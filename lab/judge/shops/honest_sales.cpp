@@ -2,106 +2,89 @@
 
 #include <fmt/format.h>
 
+#include "lab/judge/deadlines/over_cap.hpp"
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
-#include "lab/judge/shops/hostile_majority.hpp"
-#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 namespace {
 
-// The payment's spread, and then the shop's wait.
-constexpr Duration kTimeToCount = kReach99Limit + kShopsWait;
-
-class HonestSales {
- public:
-  HonestSales(const Evidence& evidence, const OverCap& over_cap, const ShopLog& shop, const Vigil& vigil)
-      : evidence_(evidence),
-        over_cap_(over_cap),
-        shop_(shop),
-        vigil_(vigil),
-        hostile_(hostile_majorities(evidence, shop.node)) {
-    for (const CoverReading& reading : vigil.readings) readings_.emplace(reading.tx, &reading);
-  }
-
-  std::optional<Violation> judge_cover(TxIndex tx) const;
-  std::optional<Violation> judge_count(TxIndex tx) const;
-
- private:
-  bool is_calm(TxIndex tx, Duration from, Duration to) const;
-
-  const Evidence& evidence_;
-  const OverCap& over_cap_;
-  const ShopLog& shop_;
-  const Vigil& vigil_;
-  std::vector<Span> hostile_;
-  std::multimap<TxIndex, const CoverReading*> readings_;
-};
-
-bool HonestSales::is_calm(TxIndex tx, Duration from, Duration to) const {
-  const Duration first = from - kReachAllLimit;
-  const auto in_force = [&](const Fault& fault) { return fault.span.touches(first, to); };
-  const auto includes = [&](const Span& span) { return span.begin <= from && to < span.end; };
-  const auto shakes = [&](Duration at) { return from - kReach99Limit <= at && at <= to; };
-  return std::ranges::none_of(evidence_.record.settlements.reorganisations, shakes) &&
-         to < judged_until(evidence_, tx) && std::ranges::any_of(vigil_.watching, includes) &&
-         std::ranges::none_of(evidence_.cohorts.faults().all(), in_force) &&
-         !any_touches(hostile_, from, to) && !any_touches(shop_.cohort.too_slow, first, to);
-}
-
-std::optional<Violation> HonestSales::judge_cover(TxIndex tx) const {
-  const Duration acknowledged = evidence_.record.answers[tx].answered, due = acknowledged + kReachAllLimit;
-  const auto in_time = [&](const ShopLog::Shown& shown) { return shown.span.begin <= due; };
-  const Cohort& sender = evidence_.cohorts.of(evidence_.plan.submissions[tx].node);
-  if (std::ranges::any_of(shop_.of(tx), in_time) || !is_calm(tx, acknowledged, due) ||
-      sender.away_from(acknowledged) <= due || over_cap_.during(tx, acknowledged, due))
-    return std::nullopt;
-  return Violation{
-      Broken::kLate, tx, shop_.node,
-      fmt::format("acknowledged at {:.3f} s, and not covered 30 s later", to_seconds(acknowledged)),
-      "never_covered"};
-}
-
-std::optional<Violation> HonestSales::judge_count(TxIndex tx) const {
-  const auto [first, last] = readings_.equal_range(tx);
-  for (const ShopLog::Shown& shown : shop_.of(tx)) {
-    if (shown.what != ShopEvent::What::kCovered) continue;
-    const Duration end = std::min(shown.span.end, judged_until(evidence_, tx));
-    for (Duration due = shown.span.begin + kTimeToCount; due < end; due += kShopsWait) {
-      const auto says_yes = [&](const auto& each) {
-        const CoverReading& reading = *each.second;
-        return reading.shown.begin <= due && reading.since + kShopsWait <= std::min(due, reading.shown.end);
-      };
-      if (std::any_of(first, last, says_yes)) return std::nullopt;
-      if (!is_calm(tx, due - kTimeToCount, due)) continue;
-      return Violation{Broken::kLate, tx, shop_.node,
-                       fmt::format("covered from {:.3f} s, and its count was under 10,000 ms at {:.3f} s",
-                                   to_seconds(shown.span.begin), to_seconds(due)),
-                       "count_stalled"};
+// When at least half of the node's outbound links led to adversaries, in order.
+std::vector<Span> hostile_majorities(const Evidence& evidence, NodeIndex node) {
+  struct Change {
+    int links = 0, hostile = 0;
+  };
+  std::map<Duration, Change> changes;
+  for (const auto& [peer, span, reserve] : evidence.record.links_of(evidence.plan, node)) {
+    for (const auto& [at, step] : {std::pair(span.begin, 1), {span.end, -1}}) {
+      changes[at].links += step;
+      changes[at].hostile += evidence.plan.nodes[peer].honest() ? 0 : step;
     }
   }
-  return std::nullopt;
+  std::vector<Span> spans;
+  int links = 0, hostile = 0;
+  bool was_most = false;
+  for (const auto& [at, change] : changes) {
+    links += change.links;
+    hostile += change.hostile;
+    const bool is_most = hostile > 0 && 2 * hostile >= links;
+    if (is_most && !was_most) spans.push_back({at, kForever});
+    if (was_most && !is_most) spans.back().end = at;
+    was_most = is_most;
+  }
+  return spans;
+}
+
+struct Listener {
+  Listener(const Evidence& evidence, NodeIndex node)
+      : cohort(&evidence.cohorts.of(node)), hostile(hostile_majorities(evidence, node)) {}
+  bool hears_well(Duration from, Duration to) const {
+    return !any_touches(hostile, from, to) && !any_touches(cohort->too_slow, from - kReachAllLimit, to);
+  }
+
+  const Cohort* cohort;
+  std::vector<Span> hostile;
+};
+
+bool is_calm(const Evidence& evidence, TxIndex tx, Duration from, Duration to) {
+  const auto in_force = [&](const Fault& fault) { return fault.span.touches(from - kReachAllLimit, to); };
+  const auto shakes = [&](Duration at) { return from - kReach99Limit <= at && at <= to; };
+  return to < judged_until(evidence, tx) &&
+         std::ranges::none_of(evidence.record.settlements.reorganisations, shakes) &&
+         std::ranges::none_of(evidence.cohorts.faults().all(), in_force);
 }
 
 }  // namespace
 
-void judge_honest_sales(const Evidence& evidence, const OverCap& over_cap, const ShopLog& shop,
-                        Violations& violations) {
-  const Plan& plan = evidence.plan;
-  const auto vigil = evidence.record.shops.vigils.find(shop.node);
-  if (vigil == evidence.record.shops.vigils.end() || evidence.record.shops.sales_only) return;
-  const HonestSales sales(evidence, over_cap, shop, vigil->second);
-  std::map<Payer, Duration> gap_until;  // an earlier nonce was skipped or refused
-  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
-    const Submission& submission = plan.submissions[tx];
-    const Payer payer = spend_of(plan, tx).payer;
-    if (submission.tx != tx || !submission.valid() || !payer.honest()) continue;
-    const Answer& answer = evidence.record.answers[tx];
-    Duration& gap = gap_until.try_emplace(payer, Duration::min()).first->second;
-    if (!answer.acknowledged()) gap = std::max(gap, evidence.record.settlements.finally_settled_at(tx));
-    if (gap > answer.sent || !answer.acknowledged() || !is_watched(evidence, tx)) continue;
-    for (auto violation : {sales.judge_cover(tx), sales.judge_count(tx)}) {
-      if (violation) violations.add(std::move(*violation));
+void judge_honest_sales(const Evidence& evidence, std::span<const ShopLog> logs, Violations& violations) {
+  using enum ShopEvent::What;
+  if (!evidence.plan.settings.chain_ledger) return;
+  const OverCap over_cap(evidence);
+  std::vector<Listener> makers, shops;
+  for (const NodeIndex node : evidence.plan.makers) makers.emplace_back(evidence, node);
+  for (const ShopLog& shop : logs) shops.emplace_back(evidence, shop.node);
+  for (const TxIndex tx : honest_sales(evidence)) {
+    const Duration from = evidence.record.answers[tx].answered, due = from + kReachAllLimit;
+    if (!is_calm(evidence, tx, from, due) || over_cap.during(tx, from, due)) continue;
+    const bool needs_pledge = !makers.empty() && std::ranges::all_of(makers, [&](const Listener& maker) {
+      return maker.hears_well(from, due);
+    }) && std::ranges::none_of(evidence.record.settlements.roster_changes, [&](Duration at) {
+      return from - kReach99Limit <= at && at <= due;
+    });
+    for (std::size_t index = 0; index < logs.size(); ++index) {
+      const auto lacks = [&](ShopEvent::What wanted) {
+        return std::ranges::none_of(logs[index].of(tx), [&](const ShopLog::Shown& shown) {
+          return shown.span.begin <= due &&
+                 (shown.what == wanted || shown.what == kConfirmed || shown.what == kReplaced);
+        });
+      };
+      const bool is_uncovered = lacks(kCovered);
+      if (!(is_uncovered || (needs_pledge && lacks(kPledged))) || !shops[index].hears_well(from, due))
+        continue;
+      violations.add({Broken::kLate, tx, logs[index].node,
+                      fmt::format("acknowledged at {:.3f} s, and not {} 30 s later", to_seconds(from),
+                                  is_uncovered ? "covered" : "pledged"),
+                      is_uncovered ? "never_covered" : "never_pledged"});
     }
   }
 }

@@ -4,7 +4,6 @@
 
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
-#include "lab/judge/shops/hostile_majority.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -30,36 +29,17 @@ std::vector<Sale> find_sales(const Evidence& evidence) {
   return sales;
 }
 
-Duration first_peer_at(const Shops& shops, NodeIndex node, std::size_t disk) {
-  const auto known = shops.first_peers.find(node);
-  return known != shops.first_peers.end() && disk < known->second.size() ? known->second[disk]
-                                                                         : Duration::min();
-}
-
 // The deadline by which the shop had been told nothing of this sale, if there is one.
 std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog& shop, const Sale& sale,
-                                        Duration heard, const std::vector<Span>& hostile) {
+                                        Duration heard) {
   const Duration ends = std::min(judged_until(evidence, sale.tx),
                                  evidence.record.settlements.made_at(sale.settling.dropped_by));
-  std::vector<Duration> starts = clock_starts(evidence, heard);
-  for (const Span& span : hostile) {
-    if (span.end > heard && span.end != kForever) starts.push_back(span.end);
-  }
-  std::ranges::sort(starts);
-  for (const Duration start : starts) {
-    const Duration deadline = start + kReachAllLimit;
+  for (const Duration start : clock_starts(evidence, heard)) {
+    const Duration deadline = start + kReach99Limit;
     if (deadline > ends || shop.cohort.disk_at(deadline) != shop.cohort.disk_at(heard)) break;
-    const auto cuts_off = [&](const Fault& partition) {
-      return partition.span.touches(start, deadline) &&
-             std::ranges::binary_search(partition.nodes, shop.node);
-    };
-    if (shop.shows(sale.tx, kConfirmed, deadline) || shop.shows(sale.tx, kGap, deadline)) continue;
-    if (shop.cohort.away_from(start) > deadline && !any_touches(shop.cohort.too_slow, start, deadline) &&
-        !any_touches(shop.cohort.too_slow_for_confirmed, start, deadline) &&
-        !any_touches(hostile, start, deadline) &&
-        std::ranges::none_of(evidence.cohorts.partitions(), cuts_off)) {
+    if (!shop.shows(sale.tx, kConfirmed, deadline) &&
+        !any_touches(shop.cohort.stopped, start + Duration{1}, deadline))
       return deadline;
-    }
   }
   return std::nullopt;
 }
@@ -67,10 +47,8 @@ std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog&
 void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vector<Sale>& sales,
                  ShopFigures& figures, Violations& violations) {
   const Settlements& settlements = evidence.record.settlements;
-  const std::vector<Span> hostile = hostile_majorities(evidence, shop.node);
   for (std::size_t disk = 0; disk < shop.cohort.disks(); ++disk) {
     const Duration born = shop.cohort.born(disk);
-    const Duration first_peer = first_peer_at(evidence.record.shops, shop.node, disk);
     for (const Sale& sale : sales) {
       const Duration heard = settlements.heard_of(shop.node, disk, sale.settling.in).end;
       if (heard == kForever || settlements.made_at(sale.settling.in) < born) continue;
@@ -84,84 +62,13 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
         ++figures.sales_after_block;
         figures.longest_after_block = std::max(figures.longest_after_block, later->span.begin - heard);
       }
-      if (first_peer == kForever || shop.cohort.disk_at(std::max(heard, first_peer)) != disk) continue;
-      if (const auto deadline = missed_deadline(evidence, shop, sale, std::max(heard, first_peer), hostile)) {
-        violations.add(
-            {Broken::kMissedSale, sale.tx, shop.node,
-             fmt::format(
-                 "it took block {} at {:.3f} s, and had shown neither this sale nor a gap by {:.3f} s",
-                 sale.settling.in, to_seconds(heard), to_seconds(*deadline))});
+      if (shop.cohort.disk_at(heard) != disk) continue;
+      if (const auto deadline = missed_deadline(evidence, shop, sale, heard)) {
+        violations.add({Broken::kMissedSale, sale.tx, shop.node,
+                        fmt::format("it took block {} at {:.3f} s, and had not shown this sale by {:.3f} s",
+                                    sale.settling.in, to_seconds(heard), to_seconds(*deadline))});
       }
     }
-  }
-}
-
-struct Holding {
-  NodeIndex node = 0;
-  Delivery delivery;
-};
-
-// For each transaction that some shop was told is a gap.
-std::map<TxIndex, std::vector<Holding>> find_holdings(const Evidence& evidence,
-                                                      std::span<const ShopLog> logs) {
-  std::map<TxIndex, std::vector<Holding>> holdings;
-  for (const ShopLog& shop : logs) {
-    for (const ShopLog::Shown& shown : shop.all()) {
-      if (shown.what == kGap && shown.tx < evidence.plan.transactions()) holdings[shown.tx];
-    }
-  }
-  for (NodeIndex node = 0; node < evidence.plan.nodes.size() && !holdings.empty(); ++node) {
-    std::vector<Delivery> stream;
-    if (evidence.plan.nodes[node].honest()) evidence.record.deliveries(node, stream);
-    for (const Delivery& delivery : stream) {
-      if (const auto found = holdings.find(delivery.tx); found != holdings.end())
-        found->second.push_back({node, delivery});
-    }
-  }
-  return holdings;
-}
-
-void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Shown& gap,
-               const std::vector<Holding>& holdings, Violations& violations) {
-  const Settlements& settlements = evidence.record.settlements;
-  const Duration at = gap.span.begin;
-  if (at > judged_until(evidence, gap.tx)) return;
-  const auto is_too_far_ahead = [&](Duration skew) {
-    return at < expiry_of(evidence, gap.tx) - skew - kFurthestExpiry + kReach99Limit;
-  };
-  const Duration skew = evidence.plan.nodes[shop.node].clock_skew;
-  const bool goes_by_blocks =
-      skew > tuning::kClocksAgree &&
-      settlements.heard_of(shop.node, gap.disk, (tuning::kDatingBlocks / 2) + 1).begin <= at;
-  if (is_too_far_ahead(goes_by_blocks ? Duration{} : skew)) return;
-  const bool travels = std::ranges::none_of(evidence.plan.nodes, [&](const NodePlan& node) {
-    return node.honest() && is_too_far_ahead(node.clock_skew);
-  });
-  Duration since = at - kReach99Limit;
-  for (const Settling& settling : settlements.history(gap.tx)) {
-    const Duration heard = settlements.heard_of(shop.node, gap.disk, settling.in).begin;
-    if (settling.confirmed && heard <= at) since = std::max(since, heard);
-  }
-  // A node that has only just returned has no excuse, since it could have waited.
-  for (const Span& span : shop.cohort.stopped) {
-    if (span.end <= at) since = std::max(since, span.end);
-  }
-  const auto dials = [&](NodeIndex from, NodeIndex to) {
-    return std::ranges::any_of(evidence.record.links_of(evidence.plan, from), [&](const OutboundLink& link) {
-      return link.peer == to && link.span.contains(at);
-    });
-  };
-  for (const auto& [node, delivery] : holdings) {
-    if (!travels && !dials(shop.node, node) && !dials(node, shop.node)) continue;
-    const Cohort& holder = evidence.cohorts.of(node);
-    if (delivery.at > since || holder.disk_at(at) != delivery.disk ||
-        !evidence.cohorts.connected(holder, shop.cohort, since, at)) {
-      continue;
-    }
-    return violations.add(
-        {Broken::kMissedSale, gap.tx, shop.node,
-         fmt::format("it reported a gap at {:.3f} s, while node {} held the payment", to_seconds(at), node),
-         "needless_gap"});
   }
 }
 
@@ -170,16 +77,7 @@ void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Sho
 void judge_sales(const Evidence& evidence, std::span<const ShopLog> logs, ShopFigures& figures,
                  Violations& violations) {
   const std::vector<Sale> sales = find_sales(evidence);
-  const auto holdings = find_holdings(evidence, logs);
-  for (const ShopLog& shop : logs) {
-    judge_shown(evidence, shop, sales, figures, violations);
-    for (const ShopLog::Shown& shown : shop.all()) {
-      if (shown.what != kGap) continue;
-      ++figures.gaps;
-      if (const auto held = holdings.find(shown.tx); held != holdings.end())
-        judge_gap(evidence, shop, shown, held->second, violations);
-    }
-  }
+  for (const ShopLog& shop : logs) judge_shown(evidence, shop, sales, figures, violations);
 }
 
 }  // namespace larkspur::lab

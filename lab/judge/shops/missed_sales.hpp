@@ -1,15 +1,8 @@
-// A shop's second promise: it is shown every confirmed payment that can still be had, and told of any other.
+// A shop's second promise: it gets every sale of each block that its node is given.
 //
-// The clock starts when the node has taken the block, and again whenever a fault or a hostile majority of its
-// outbound peers ends. It binds a node that is running, on the chain's side and without such a majority for
-// 30 s, while the block stands. By then the payment must show as confirmed, or a gap must have been reported
-// for it. A wiped node is brand-new, and owes nothing for earlier blocks. No clock starts before the first
-// peer of a new or wiped node.
-//
-// A gap is wrong if another honest node held the payment and was connected for the last 10 s, or for as long
-// as the node had had the block if that is less. If another honest node's clock called the payment too far
-// ahead in those 10 s, it may not have passed it on, so only the shop's own peers count. If the shop's own
-// clock did, the payment was not valid there, and a gap is right.
+// The payment must show as confirmed once the node has run for 10 s after taking the block, if that still
+// stands. No peer has a part in this, so no partition or enemy is an excuse. A wiped node has forgotten its
+// shops, and owes nothing for the blocks that were made before it returned.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"

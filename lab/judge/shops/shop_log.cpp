@@ -12,9 +12,9 @@ ShopLog::ShopLog(const Evidence& evidence, NodeIndex at_node)
     if (event->what == ShopEvent::What::kOpen) continue;
     Duration end = event->disk < cohort.wipes.size() ? cohort.wipes[event->disk] : kForever;
     const auto next = std::find_if(std::next(event), events.end(), [&](const ShopEvent& later) {
-      return later.tx != event->tx || later.what != ShopEvent::What::kGap;
+      return later.tx != event->tx || later.what != ShopEvent::What::kPledged;
     });
-    if (event->what != ShopEvent::What::kGap && next != events.end() && next->tx == event->tx)
+    if (event->what != ShopEvent::What::kPledged && next != events.end() && next->tx == event->tx)
       end = std::min(end, next->at);
     shown_.push_back({event->tx, event->what, event->disk, {event->at, end}});
   }
@@ -33,6 +33,22 @@ bool is_watched(const Evidence& evidence, TxIndex tx) {
   return evidence.record.shops.sales_only
              ? shop_paid_by(evidence.plan, tx).has_value()
              : spend_of(evidence.plan, tx).payer.kind != Payer::Kind::kPoolFiller;
+}
+
+std::vector<TxIndex> honest_sales(const Evidence& evidence) {
+  const Plan& plan = evidence.plan;
+  std::vector<TxIndex> sales;
+  std::map<Payer, Duration> gap_until;
+  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
+    const Submission& submission = plan.submissions[tx];
+    const Payer payer = spend_of(plan, tx).payer;
+    if (submission.tx != tx || !submission.valid() || !payer.honest()) continue;
+    const Answer& answer = evidence.record.answers[tx];
+    Duration& gap = gap_until.try_emplace(payer, Duration::min()).first->second;
+    if (!answer.acknowledged()) gap = std::max(gap, evidence.record.settlements.finally_settled_at(tx));
+    if (gap <= answer.sent && answer.acknowledged() && is_watched(evidence, tx)) sales.push_back(tx);
+  }
+  return sales;
 }
 
 Duration judged_until(const Evidence& evidence, TxIndex tx) {

@@ -7,7 +7,7 @@ namespace larkspur::lab {
 
 class ShopLog {
  public:
-  // A state lasts until the next one, or until the disk is wiped. So does a gap, once it is reported.
+  // A state lasts until the next one, or until the disk is wiped. A pledge lasts until that wipe.
   struct Shown {
     TxIndex tx = 0;
     ShopEvent::What what = ShopEvent::What::kOpen;
@@ -31,6 +31,9 @@ class ShopLog {
 
 // Whether shops were told of this transaction's states.
 bool is_watched(const Evidence& evidence, TxIndex tx);
+// The watched payments of honest payers that were acknowledged, and that follow no nonce which was skipped or
+// refused and is still unspent.
+std::vector<TxIndex> honest_sales(const Evidence& evidence);
 // No answer is judged after the shops have stopped watching, or after the payment may have expired.
 Duration judged_until(const Evidence& evidence, TxIndex tx);
 // `first`, and each later moment at which a fault ends. A clock that a fault has stopped starts again there.

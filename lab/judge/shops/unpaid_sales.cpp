@@ -2,124 +2,74 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
-#include "lab/judge/deadlines/overload.hpp"
-#include "lab/judge/record/limits.hpp"
-#include "lab/judge/shops/hostile_majority.hpp"
+#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 namespace {
 
-constexpr Duration kBetweenLooks = std::chrono::milliseconds(500);
-
-// One moment at which a shop could have shipped.
-class Shipment {
- public:
-  Shipment(const Evidence& evidence, const SpendBook& book, NodeIndex shop, TxIndex payment, Duration at)
-      : evidence_(evidence),
-        book_(book),
-        shop_(shop),
-        payment_(payment),
-        at_(at),
-        then_(at - kShopsWait),
-        shops_block_(book.last_sent(shop, at)) {}
-
-  std::optional<Violation> judge() const;
-
- private:
-  std::optional<Settling> fate(TxIndex tx, BlockNumber block) const {
-    return evidence_.record.settlements.as_of(tx, block);
-  }
-  bool is_rival(TxIndex spend) const;
-  bool holds(NodeIndex node, TxIndex rival) const;
-  bool is_on_its_side(NodeIndex node) const;
-
-  const Evidence& evidence_;
-  const SpendBook& book_;
-  NodeIndex shop_;
-  TxIndex payment_;
-  Duration at_, then_;
-  BlockNumber shops_block_;
+struct FirstPledge {
+  Duration at = kForever;
+  NodeIndex node = kNoNode;
 };
 
-bool Shipment::is_rival(TxIndex spend) const {
-  if (spend == payment_ || fate(spend, shops_block_)) return false;
-  const auto is_its_own = [&](TxIndex other) {
-    return other == payment_ ||
-           (other != spend && book_.arrival(shop_, other, at_) <= at_ && at_ < expiry_of(evidence_, other));
-  };
-  return std::ranges::any_of(book_.alike(spend), is_its_own);
-}
-
-bool Shipment::holds(NodeIndex node, TxIndex rival) const {
-  const BlockNumber block = book_.last_taken(node, then_);
-  const auto settling = fate(rival, block);
-  // Nothing is promised of a block if the chain's software beside the shop may lag by more than it should.
-  const bool blocks_count = from_seconds(evidence_.plan.scenario.chain.spread) <= kChainsLag;
-  if (settling && !settling->confirmed) return false;
-  if (settling && blocks_count && block > shops_block_) return true;
-  return book_.arrival(node, rival, then_) <= then_ && then_ < expiry_of(evidence_, rival);
-}
-
-bool Shipment::is_on_its_side(NodeIndex node) const {
-  const auto parts_them = [&](const Fault& partition) {
-    return partition.span.touches(then_ - kReachAllLimit, then_) &&
-           std::ranges::binary_search(partition.nodes, node) !=
-               std::ranges::binary_search(partition.nodes, shop_);
-  };
-  return evidence_.plan.nodes[node].honest() && evidence_.cohorts.faults().running(node, then_) &&
-         std::ranges::none_of(evidence_.cohorts.partitions(), parts_them);
-}
-
-std::optional<Violation> Shipment::judge() const {
-  std::vector<TxIndex> rivals;
-  std::ranges::copy_if(book_.up_to(payment_), std::back_inserter(rivals),
-                       std::bind_front(&Shipment::is_rival, this));
-  std::size_t side = 0, holders = 0;
-  TxIndex example = kUnknownTx;
-  for (NodeIndex node = 0; node < evidence_.plan.nodes.size() && !rivals.empty(); ++node) {
-    if (!is_on_its_side(node)) continue;
-    ++side;
-    const auto held = std::ranges::find_if(rivals, std::bind_front(&Shipment::holds, this, node));
-    if (held == rivals.end()) continue;
-    ++holders;
-    example = *held;
+std::vector<FirstPledge> find_first_pledges(const Plan& plan, std::span<const ShopLog> logs) {
+  std::vector<FirstPledge> pledges(plan.transactions());
+  for (const ShopLog& shop : logs) {
+    for (const ShopLog::Shown& shown : shop.all()) {
+      if (shown.what == ShopEvent::What::kPledged && shown.tx < pledges.size() &&
+          shown.span.begin < pledges[shown.tx].at)
+        pledges[shown.tx] = {shown.span.begin, shop.node};
+    }
   }
-  if (holders == 0 || 2 * holders < side || any_touches(hostile_majorities(evidence_, shop_), then_, at_))
-    return std::nullopt;
-  return Violation{Broken::kUnpaidSale, payment_, shop_,
-                   fmt::format("covered for 10 s or more at {:.3f} s, though 10 s earlier {} of {} honest "
-                               "nodes held a rival, such as {}",
-                               to_seconds(at_), holders, side, example)};
+  return pledges;
+}
+
+// Of each payer, the lowest nonce that a dropped block had confirmed.
+std::map<Payer, std::uint64_t> find_dropped_nonces(const Evidence& evidence) {
+  std::map<Payer, std::uint64_t> lowest;
+  for (const auto& [tx, settling] : evidence.record.settlements.undone) {
+    if (!settling.confirmed) continue;
+    const Spend spend = spend_of(evidence.plan, tx);
+    std::uint64_t& nonce = lowest.try_emplace(spend.payer, spend.nonce).first->second;
+    nonce = std::min(nonce, spend.nonce);
+  }
+  return lowest;
+}
+
+std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Duration pledged_at) {
+  const Settlements& settlements = evidence.record.settlements;
+  if (settlements.confirmed[tx]) return std::nullopt;
+  if (settlements.settled_in[tx] != 0) return fmt::format("block {} replaced it", settlements.settled_in[tx]);
+  if (const auto found = settlements.turned_down.find(tx);
+      found != settlements.turned_down.end() && found->second > pledged_at)
+    return fmt::format("the block that was drafted at {:.3f} s could not take it", to_seconds(found->second));
+  if (const Duration expiry = expiry_of(evidence, tx);
+      !settlements.made.empty() && expiry <= settlements.made.back())
+    return fmt::format("it expired at {:.3f} s", to_seconds(expiry));
+  return std::nullopt;
 }
 
 }  // namespace
 
-void judge_waits(const Evidence& evidence, const SpendBook& book, ShopFigures& figures,
-                 Violations& violations) {
-  const Plan& plan = evidence.plan;
-  for (const auto& [node, vigil] : evidence.record.shops.vigils) {
-    if (std::chrono::abs(plan.nodes[node].clock_skew) > kShopsClockError) continue;
-    std::set<TxIndex> counted, reported;
-    for (const auto& [tx, since, shown] : vigil.readings) {
-      const Duration first = std::max(shown.begin, since + kShopsWait),
-                     last = std::min(shown.end, evidence.record.end) - Duration{1};
-      if (first > last || plan.is_unrelayed(tx)) continue;
-      const bool contested = std::ranges::any_of(
-          book.up_to(tx), [&](TxIndex spend) { return spend_of(plan, spend).contest != kUnknownTx; });
-      if (counted.insert(tx).second) {
-        ++figures.waited_out;
-        figures.waited_out_beside_rival += contested ? 1 : 0;
-      }
-      for (Duration at = first; contested && at < last + kBetweenLooks && !reported.contains(tx);
-           at += kBetweenLooks) {
-        auto violation = Shipment(evidence, book, node, tx, std::min(at, last)).judge();
-        if (!violation) continue;
-        violations.add(std::move(*violation));
-        reported.insert(tx);
-      }
+void judge_pledges(const Evidence& evidence, std::span<const ShopLog> logs, ShopFigures& figures,
+                   Violations& violations) {
+  const std::vector<FirstPledge> pledges = find_first_pledges(evidence.plan, logs);
+  const std::map<Payer, std::uint64_t> dropped = find_dropped_nonces(evidence);
+  for (TxIndex tx = 0; tx < pledges.size(); ++tx) {
+    const auto [at, node] = pledges[tx];
+    if (at == kForever) continue;
+    const Spend spend = spend_of(evidence.plan, tx);
+    if (!spend.payer.honest() && !spend.payer.cheats_shops()) continue;
+    ++figures.pledged;
+    figures.pledged_to_cheats += spend.payer.cheats_shops() ? 1 : 0;
+    const auto why = why_unpaid(evidence, tx, at);
+    if (!why) continue;
+    if (const auto found = dropped.find(spend.payer); found != dropped.end() && found->second < spend.nonce) {
+      ++figures.unpaid_after_fork;
+      continue;
     }
+    violations.add(
+        {Broken::kUnpaidSale, tx, node, fmt::format("pledged at {:.3f} s, but {}", to_seconds(at), *why)});
   }
 }
 

@@ -1,20 +1,19 @@
-// A shop's fourth promise: while a payment's `covered_for_ms` is 10,000 or more, most honest nodes on the
-// shop's side held no rival to it 10 s earlier.
+// A shop's fourth promise: a pledged payment is confirmed before it expires.
 //
-// A rival is another spend of the payment's nonce. It is also a spend of a lower nonce, unless that is the
-// one that the shop's node has itself. A node holds it if its pool has taken it and it has not expired, or if
-// its chain has confirmed it. A rival that a block has replaced, there or at the shop, is none.
+// A sale is *unpaid* if any shop was told that it is pledged, and at the end of the run no standing block has
+// confirmed it and none can. Another spend has its nonce, or it has expired, or a maker's block that was
+// drafted after the pledge could not take it. One that only waits out `confirms_after` is not unpaid.
 //
-// The side is the honest nodes that were running then, the shop's own included, with every partition lasting
-// 30 s beyond its heal. The promise is not made to a node whose clock is over a minute off, nor while half of
-// its outbound peers are hostile.
+// There is one excuse, and it is counted: a dropped block had confirmed an earlier nonce of its payer.
+// Partitions, clocks, full pools, wipes and hostile peers are none. A spammer buys nothing, and the stand-in
+// chain settles its payments with no maker, so those are no sales.
 #pragma once
 
-#include "lab/judge/shops/spend_book.hpp"
+#include "lab/judge/shops/shop_log.hpp"
 
 namespace larkspur::lab {
 
-void judge_waits(const Evidence& evidence, const SpendBook& book, ShopFigures& figures,
-                 Violations& violations);
+void judge_pledges(const Evidence& evidence, std::span<const ShopLog> logs, ShopFigures& figures,
+                   Violations& violations);
 
 }  // namespace larkspur::lab

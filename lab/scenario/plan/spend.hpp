@@ -22,6 +22,7 @@ struct Payer {
   std::uint32_t number = 0;
 
   bool honest() const { return kind == Kind::kWallet || kind == Kind::kHandToMouth; }
+  bool cheats_shops() const { return kind == Kind::kDoubleSpender || kind == Kind::kOverspender; }
   auto operator<=>(const Payer&) const = default;
 };
 

@@ -13,13 +13,14 @@ struct Chore {
     kOutboxSynced,
     kGuestSynced,
     kPoolSynced,
+    kMarksSynced,
     kDialTimeout,
     kWritable,
     kReceipt,
     kBlock
   };
   Kind kind;
-  std::uint32_t subject = 0;  // a fault, a submission or a socket
+  std::uint32_t subject = 0;  // a fault, a submission, a save of marks or a socket
   std::uint32_t tag = 0;      // the process or the connection that it is meant for
   std::uint32_t took_us = 0;  // of a receipt
 };

@@ -9,6 +9,7 @@
 #include "lab/sim/host/host_links.hpp"
 #include "lab/sim/host/self_audit.hpp"
 #include "lab/sim/host/sim_ledger.hpp"
+#include "lab/sim/host/sim_maker.hpp"
 #include "lab/sim/host/sim_shop.hpp"
 #include "lab/sim/host/sim_tor.hpp"
 #include "lab/sim/host/sim_wallet.hpp"
@@ -48,6 +49,7 @@ class Host {
     return links_.outbound_history(quiet);
   }
   const Settlements::Hearings& heard() const { return ledger_.heard(); }
+  SimMaker* maker() { return maker_.get(); }
   SimShop* shop() { return shop_.get(); }
   // Testifies against itself for each open entry that a block which it has taken has settled.
   void audit_pool();
@@ -90,6 +92,7 @@ class Host {
   HostProcess process_;
   Chores chores_;
   std::unique_ptr<SimShop> shop_;
+  std::unique_ptr<SimMaker> maker_;
   std::unique_ptr<SimTor> tor_;  // if it has a send proxy
   SimPool pool_;
   Line line_;

@@ -23,7 +23,9 @@ std::optional<Duration> SimLedger::start_waiting() {
 }
 
 bool SimLedger::finish_waiting() {
-  return view_.taken() < stage_.timetable->due(index_, std::exchange(awaited_at_, kForever));
+  // The first block waits for the makers' keys.
+  return view_.taken() <
+         std::min(stage_.blocks.size(), stage_.timetable->due(index_, std::exchange(awaited_at_, kForever)));
 }
 
 void SimLedger::process_started() {
@@ -36,20 +38,7 @@ void SimLedger::take_block(Relay& relay) {
                         view_.taken() + 1 >= stage_.timetable->due(index_, clock_.time()));
   heard_.back().push_back({clock_.time(), clock_.time()});
   is_catching_up() ? age_.behind() : age_.block_taken(clock_.now().time);
-}
-
-std::vector<MissedPayment> SimLedger::missed_payments(const SimPool& pool) const {
-  if (view_.height() == 0) return {};
-  std::vector<bool> delivered(stage_.catalogue.size());
-  for (const TxIndex tx : pool.logged(0, pool.end())) delivered[tx] = true;
-  std::vector<MissedPayment> missed;
-  for (const Block* block : view_.blocks()) {
-    for (const TxId& id : block->confirmed) {
-      if (const TxIndex tx = stage_.catalogue.find(id); tx == kUnknownTx || !delivered[tx])
-        missed.push_back({block->height, id, ExpiryRange::from_peer(clock_.now().minute).latest});
-    }
-  }
-  return missed;
+  relay.ledger_current_until(age_.recent_until());
 }
 
 void SimLedger::wipe() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "lab/sim/host/host_clock.hpp"
-#include "lab/sim/host/sim_pool.hpp"
 #include "larkspur/relay.hpp"
 #include "watch/ledger_age.hpp"
 
@@ -29,8 +28,6 @@ class SimLedger {
   // Whether the chain's software has more blocks for it.
   bool is_catching_up() const { return view_.taken() < stage_.timetable->due(index_, clock_.time()); }
 
-  // What a real ledger would recover from its disk.
-  std::vector<MissedPayment> missed_payments(const SimPool& pool) const;
   void wipe();
 
  private:

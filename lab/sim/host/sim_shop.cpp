@@ -7,17 +7,18 @@ namespace larkspur::lab {
 
 using enum ShopEvent::What;
 
-SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool, const HostClock& clock)
-    : plan_(plan), catalogue_(catalogue), pool_(pool), clock_(clock), vigil_(plan, catalogue, clock) {
+SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool, const Ledger& ledger)
+    : plan_(plan), catalogue_(catalogue), pool_(pool), ledger_(ledger) {
   pool.note_fate_changes();
 }
 
 void SimShop::restarted(Duration now, Relay& relay) {
-  vigil_.started(relay);
+  relay.want_pledges(true);
   // A real stream would not have shown what a power loss could take from the pool. And it ends the cover of
   // what a fast clock has expired at this start.
-  for (const auto& [tx, what] : shown_) {
-    if (!pool_.holds(tx) && (what == kCovered || catalogue_.expiry(tx) > pool_.expired_through()))
+  for (const auto& [tx, told] : told_) {
+    if (!pool_.holds(tx) && told.state != kConfirmed &&
+        (told.state == kCovered || catalogue_.expiry(tx) > pool_.expired_through()))
       show(now, tx, kOpen);
   }
   next_ = pool_.begin();
@@ -25,28 +26,27 @@ void SimShop::restarted(Duration now, Relay& relay) {
 }
 
 void SimShop::update(Duration now, Relay& relay) {
-  vigil_.update();
-  if (first_peers_.back() == kForever && !relay.status(clock_.now()).peers.empty()) first_peers_.back() = now;
   for (; next_ < pool_.end(); ++next_) look_at(now, relay, next_);
   for (const Position position : pool_.take_fate_changes()) look_at(now, relay, position);
   while (const auto position = AccountPolicy::of(relay.policy()).poll_coverage_change())
     look_at(now, relay, *position);
+  while (const auto id = relay.poll_pledged()) {
+    for (const Position position : pool_.find_all(id->short_id())) look_at(now, relay, position);
+  }
 }
 
-void SimShop::gap(Duration now, const TxId& id) {
-  events_.push_back({now, catalogue_.find(id), disk_, kGap});
+void SimShop::block_taken(Duration now, const BlockHistory::Entry& block) {
+  if (block.rollback) {
+    for (const TxId& id : block.rollback->unconfirmed) {
+      if (!ledger_.confirmed(id)) show(now, catalogue_.find(id), kOpen);
+    }
+  }
+  for (const RawTx& payment : block.block.transactions) show(now, catalogue_.find(payment.id()), kConfirmed);
 }
 
 void SimShop::wiped() {
-  shown_.clear();
+  told_.clear();
   ++disk_;
-  first_peers_.push_back(kForever);
-}
-
-void SimShop::add_to(Shops& shops, NodeIndex node) {
-  shops.events[node] = std::move(events_);
-  shops.first_peers[node] = first_peers_;
-  if (plan_.settings.chain_ledger) shops.vigils[node] = vigil_.take();
 }
 
 void SimShop::look_at(Duration now, const Relay& relay, Position position) {
@@ -54,14 +54,19 @@ void SimShop::look_at(Duration now, const Relay& relay, Position position) {
   const PoolEntry entry = entry_at(pool_, position);
   if (!entry.present || (plan_.is_spam(tx) && spend_of(plan_, tx).payer.kind == Payer::Kind::kPoolFiller))
     return;
-  if (entry.fate == Fate::kConfirmed) return show(now, tx, kConfirmed);
+  Told& told = told_[tx];
+  if (told.state == kConfirmed || entry.fate == Fate::kConfirmed) return;
   if (entry.fate == Fate::kReplaced) return show(now, tx, kReplaced);
-  show(now, tx, AccountPolicy::of(relay.policy()).covered(catalogue_.raw(tx).id()) ? kCovered : kOpen);
+  const TxId& id = catalogue_.raw(tx).id();
+  if (!told.pledged && relay.pledged_since(id) != kNever) {
+    told.pledged = true;
+    events_.push_back({now, tx, disk_, kPledged});
+  }
+  show(now, tx, AccountPolicy::of(relay.policy()).covered(id) ? kCovered : kOpen);
 }
 
-void SimShop::show(Duration now, TxIndex tx, ShopEvent::What what) {
-  vigil_.look_at(tx, what == kCovered);
-  if (std::exchange(shown_[tx], what) != what) events_.push_back({now, tx, disk_, what});
+void SimShop::show(Duration now, TxIndex tx, ShopEvent::What state) {
+  if (std::exchange(told_[tx].state, state) != state) events_.push_back({now, tx, disk_, state});
 }
 
 }  // namespace larkspur::lab

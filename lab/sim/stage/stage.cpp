@@ -47,7 +47,7 @@ void Stage::find_hostile_neighbours(const Plan& linked) {
 
 bool Stage::has_shop(HostIndex host) const {
   constexpr std::size_t kMostDeliveriesWatched = 4'000'000;
-  return chain && plan.nodes[host].honest() &&
+  return chain && plan.has_shop(host) &&
          host % (nodes() * plan.submissions.size() / kMostDeliveriesWatched + 1) == 0;
 }
 

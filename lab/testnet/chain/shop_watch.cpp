@@ -12,7 +12,8 @@ namespace {
 
 using enum ShopEvent::What;
 
-std::optional<ShopEvent::What> state_after(std::string_view type) {
+std::optional<ShopEvent::What> event_of(std::string_view type) {
+  if (type == "pledged") return kPledged;
   if (type == "covered") return kCovered;
   if (type == "confirmed") return kConfirmed;
   if (type == "replaced") return kReplaced;
@@ -32,11 +33,10 @@ bool ShopWatch::is_needed(const Plan& plan) {
 ShopWatch::ShopWatch(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network)
     : plan_(plan), stopwatch_(stopwatch), network_(network) {
   for (const HonestNode* node : network.honest()) {
+    if (!plan.has_shop(node->index())) continue;
     for (std::uint32_t shop = 0; shop < kShops; ++shop) watches_.push_back({node, shop});
     shops_.events[node->index()] = {};
     alerts_[node->index()] = {};
-    if (plan.settings.chain_ledger)
-      pollers_.try_emplace(node->index(), plan, stopwatch, node->index(), client_.loop());
   }
   asio::post(client_.loop(), [this] { take_turn(); });
 }
@@ -49,7 +49,6 @@ void ShopWatch::stop() {
 void ShopWatch::add_to(Record& record) const {
   record.shop_alerts = alerts_;
   if (plan_.scenario.chain.exists()) record.shops = shops_;
-  for (const auto& [node, poller] : pollers_) record.shops.vigils[node] = poller.vigil();
 }
 
 void ShopWatch::take_turn() {
@@ -57,7 +56,6 @@ void ShopWatch::take_turn() {
     const std::uint16_t port = network_.wallets().port(watch.node->index());
     if (port != 0 && !watch.following) follow(watch, port);
   }
-  for (auto& [node, poller] : pollers_) poller.step(network_.wallets().port(node));
   timer_.expires_after(std::chrono::milliseconds(50));
   timer_.async_wait([this](ErrorCode) { take_turn(); });
 }
@@ -77,31 +75,19 @@ void ShopWatch::follow(Watch& watch, std::uint16_t port) {
       [&watch] { watch.following = false; });
 }
 
-TxIndex ShopWatch::find(std::string_view hex_id) const {
-  return network_.sent().find(TxId::parse(hex_id).value());
-}
-
 // An event that the shop can't read tells it nothing, and the judge will miss it.
 void ShopWatch::take_event(Watch& watch, std::string_view data) try {
   const boost::json::value event = boost::json::parse(data);
   const NodeIndex node = watch.node->index();
-  const auto note = [&](TxIndex tx, ShopEvent::What what) {
-    if (tx != kUnknownTx)
-      shops_.events[node].push_back({stopwatch_.now(), tx, static_cast<std::uint16_t>(watch.disk), what});
-  };
   watch.cursor = event.at("cursor").as_string();
   const std::string_view type = event.at("type").as_string();
-  if (const auto state = state_after(type)) {
-    const std::string_view id = event.at("id").as_string();
-    const TxIndex tx = find(id);
-    note(tx, *state);
-    if (const auto poller = pollers_.find(node); poller != pollers_.end() && tx < plan_.transactions())
-      *state == kCovered ? poller->second.covered(tx, id) : poller->second.uncovered(tx);
-  } else if (type == "conflict") {
-    alerts_[node].try_emplace(find(event.at("id").as_string()), stopwatch_.now());
-  } else if (type == "gap" && watch.shop == 0) {  // every shop is told of the same gaps
-    for (const boost::json::value& id : event.at("ids").as_array()) note(find(id.as_string()), kGap);
-  }
+  const auto what = event_of(type);
+  if (!what && type != "conflict") return;
+  const TxIndex tx = network_.sent().find(TxId::parse(event.at("id").as_string()).value());
+  if (tx == kUnknownTx) return;
+  if (what)
+    shops_.events[node].push_back({stopwatch_.now(), tx, static_cast<std::uint16_t>(watch.disk), *what});
+  if (!what) alerts_[node].try_emplace(tx, stopwatch_.now());
 } catch (const std::exception&) {
   return;
 }

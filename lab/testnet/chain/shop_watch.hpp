@@ -1,9 +1,8 @@
 // The plan's shops, watching their own payments at every honest node as a checkout would: by the live stream
-// of docs/shops.md, resumed from its cursor. It notes when each event arrives, and has a `CoverPoller` ask
-// about the payments that are covered.
+// of docs/shops.md, resumed from its cursor. It notes when each event arrives.
 #pragma once
 
-#include "lab/testnet/chain/cover_poller.hpp"
+#include "lab/testnet/nodes/local_network.hpp"
 
 namespace larkspur::lab {
 
@@ -29,7 +28,6 @@ class ShopWatch {
   void take_turn();
   void follow(Watch& watch, std::uint16_t port);
   void take_event(Watch& watch, std::string_view data);
-  TxIndex find(std::string_view hex_id) const;
 
   const Plan& plan_;
   const Stopwatch& stopwatch_;
@@ -38,7 +36,6 @@ class ShopWatch {
   ApiClient client_{worker_.next()};
   asio::steady_timer timer_{client_.loop()};
   std::vector<Watch> watches_;
-  std::map<NodeIndex, CoverPoller> pollers_;  // only with the chain's ledger
   Shops shops_{.sales_only = true};
   std::map<NodeIndex, std::map<TxIndex, Duration>> alerts_;
 };

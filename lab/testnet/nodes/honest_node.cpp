@@ -70,6 +70,7 @@ ChildProcess::Command HonestNode::command() const {
   flag("--pool-mb", fmt::format("{}", network.pool_mb));
   flag("--outbound", std::to_string(site_.plan.discovers() ? network.outbound : plan.links));
   if (site_.plan.settings.chain_ledger) flag("--ledger", "chain");
+  if (site_.plan.is_maker(node_)) flag("--make-blocks", std::to_string(site_.plan.maker_bytes()));
   if (plan.kind == NodeKind::kPublic) {
     flag("--listen", site_.links.listen_address(node_).text());
     flag("--max-inbound", std::to_string(network.max_inbound));
