@@ -37,7 +37,9 @@ class RosterKeeper {
               const std::function<bool(const RawTx&)>& is_over);
 
   std::optional<Roster> roster() const;
-  bool is_listed(std::size_t seat) const { return seats_[seat].role != Role::kOut; }
+  std::optional<MakerKey> listed_key(std::size_t seat) const {
+    return seats_[seat].role == Role::kOut ? std::nullopt : std::optional(seats_[seat].listed);
+  }
   bool may_build(std::size_t seat) const {
     return seats_[seat].role == Role::kBuilder && seats_[seat].has_key();
   }

@@ -28,6 +28,16 @@ void check_wall_clock(const Stopwatch& stopwatch) {
         "this machine has slept or its clock was set, so the demo can't go on; start it again");
 }
 
+// The last public nodes, since those stay with the chain in a split.
+Plan plan_with_makers(const Scenario& scenario) {
+  Plan plan = make_plan(scenario);
+  for (NodeIndex node = scenario.network.public_nodes;
+       node-- > 0 && plan.makers.size() < scenario.chain.makers;) {
+    if (plan.nodes[node].honest()) plan.makers.insert(plan.makers.begin(), node);
+  }
+  return plan;
+}
+
 Plan plan_without_stem(Scenario scenario) {
   scenario.protocol["design"] = "no-stem";
   return make_plan(scenario);
@@ -45,20 +55,23 @@ LiveNetwork::LiveNetwork(const Scenario& scenario, const LocalNetwork::Options& 
                          asio::io_context& loop)
     : loop_(loop),
       programs_(options.programs),
-      with_stem_(make_plan(scenario), options, stopwatch_, loop),
+      with_stem_(plan_with_makers(scenario), options, stopwatch_, loop),
       without_stem_(plan_without_stem(scenario), {.programs = programs_}, stopwatch_, loop),
       payers_(with_stem_, without_stem_, loop, stopwatch_),
+      till_(with_stem_, loop, stopwatch_),
       scorekeeper_(with_stem_.logbook),
       wallet_key_(make_wallet(with_stem_.nodes.folder() / kWallet)),
-      chain_(loop, first_balances()) {
+      chain_(loop, first_balances(), {}, {.bytes = plan().maker_bytes(), .makers = plan().makers.size()}) {
   chain_.on_block = [this](const MadeBlock& block) {
     for (const RawTx& payment : block.transactions) with_stem_.logbook.confirmed(payment.id(), block.height);
+    till_.block_made(block);
   };
 }
 
 Balances LiveNetwork::first_balances() const {
   Balances balances{{wallet_key_, kOpeningBalance}};
   for (const PublicKey& key : payers_.keys()) balances[key] = kOpeningBalance;
+  for (const PublicKey& key : till_.customers()) balances[key] = kOpeningBalance;
   return balances;
 }
 
@@ -77,6 +90,7 @@ void LiveNetwork::step() {
   without_stem_.fault_panel.imitate(with_stem_.fault_panel);
   payers_.step();
   step_chain();
+  till_.step(listed_makers());
   const Duration now = stopwatch_.now();
   if (now >= next_mark_) {
     mark(now);
@@ -92,11 +106,22 @@ void LiveNetwork::step() {
 // The chain is on one side of a split, and a node that is cut off hears of no blocks.
 void LiveNetwork::step_chain() {
   std::vector<LiveChain::Node> nodes;
-  for (const HonestNode* node : with_stem_.nodes.honest()) {
+  std::vector<HonestNode*> makers_first = with_stem_.nodes.honest();
+  std::ranges::stable_partition(makers_first,
+                                [&](const HonestNode* node) { return plan().is_maker(node->index()); });
+  for (const HonestNode* node : makers_first) {
     const bool in_touch = fault_panel().side(node->index()) == 0;
     nodes.push_back({{in_touch ? fault_panel().api_port(node->index()) : std::uint16_t{0}, node->folder()}});
   }
   chain_.step(nodes);
+}
+
+std::map<MakerKey, NodeIndex> LiveNetwork::listed_makers() const {
+  std::map<MakerKey, NodeIndex> makers;
+  for (std::size_t seat = 0; seat < plan().makers.size(); ++seat) {
+    if (const auto key = chain_.listed_key(seat)) makers[*key] = plan().makers[seat];
+  }
+  return makers;
 }
 
 void LiveNetwork::mark(Duration at) {

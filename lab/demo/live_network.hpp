@@ -10,6 +10,7 @@
 
 #include "lab/demo/payers.hpp"
 #include "lab/demo/scorekeeper.hpp"
+#include "lab/demo/till.hpp"
 #include "lab/dev/live_chain.hpp"
 #include "lab/testnet/machine/conditions.hpp"
 
@@ -39,6 +40,10 @@ class LiveNetwork {
   const FaultPanel& fault_panel() const { return with_stem_.fault_panel; }
   Payers& payers() { return payers_; }
   const Payers& payers() const { return payers_; }
+  const Till& till() const { return till_; }
+  tl::expected<TxId, std::string> buy(Till::Trick trick) { return till_.buy(trick, chain_.ledger()); }
+  // The node of each key on the roster.
+  std::map<MakerKey, NodeIndex> listed_makers() const;
   std::uint64_t height() const { return chain_.height(); }
   const Standing& standing() const { return scorekeeper_.standing(); }
   // The share of all the machine's cores that was in use over the last few seconds.
@@ -61,6 +66,7 @@ class LiveNetwork {
   Stopwatch stopwatch_;
   WatchedNetwork with_stem_, without_stem_;
   Payers payers_;
+  Till till_;
   Scorekeeper scorekeeper_;
   PublicKey wallet_key_;
   LiveChain chain_;

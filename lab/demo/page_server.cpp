@@ -90,6 +90,9 @@ HttpResponse PageServer::obey(const HttpRequest& request) {
   const std::string_view path = request.path;
   FaultPanel& fault_panel = network_.fault_panel();
   if (path == "/pay") return outcome(network_.payers().pay(std::nullopt, Origin::kPage));
+  if (path == "/till/pay") return outcome(network_.buy(Till::Trick::kNone));
+  if (path == "/till/race") return outcome(network_.buy(Till::Trick::kRace));
+  if (path == "/till/cancel") return outcome(network_.buy(Till::Trick::kCancel));
   if (path == "/split") return outcome(fault_panel.split());
   if (path == "/heal" || path == "/restore") {
     fault_panel.heal();

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "lab/report/result_json.hpp"
 
 namespace larkspur::lab {
@@ -23,6 +25,7 @@ json::array nodes_of(const LiveNetwork& network) {
     nodes.push_back(
         {{"kind", plan.kind == NodeKind::kHome ? "home" : "public"},
          {"spy", !plan.honest()},
+         {"maker", network.plan().is_maker(node)},
          {"dials", json::array(plan.linked().begin(), plan.linked().end())},
          {"condition", name(fault_panel.condition(node))},
          {"side", fault_panel.side(node)},
@@ -61,6 +64,34 @@ json::array payments_of(const LiveNetwork& network, const Logbook::Traces& trace
   return payments;
 }
 
+json::object attempt_of(const Till::Attempt& attempt) {
+  return {{"id", attempt.payment.id().hex()},
+          {"node", node_or_null(attempt.node)},
+          {"sent_ms", milliseconds(attempt.sent_at)},
+          {"refusal", attempt.refusal ? json::value(*attempt.refusal) : json::value()},
+          {"block", attempt.block == 0 ? json::value() : json::value(attempt.block)}};
+}
+
+json::object till_of(const LiveNetwork& network) {
+  constexpr auto kTricks = std::to_array<std::string_view>({"none", "race", "cancel"});
+  json::array makers, sales;
+  for (const NodeIndex node : network.plan().makers) {
+    const auto listed = network.listed_makers();
+    makers.push_back({{"node", node}, {"listed", std::ranges::count(listed | std::views::values, node) > 0}});
+  }
+  for (const Till::Sale& sale : network.till().sales()) {
+    sales.push_back({{"trick", kTricks.at(static_cast<std::size_t>(sale.trick))},
+                     {"purchase", attempt_of(sale.purchase)},
+                     {"rival", attempt_of(sale.rival)},
+                     {"seen_ms", milliseconds(sale.seen_at)},
+                     {"signers", json::array(sale.signers.begin(), sale.signers.end())},
+                     {"waiting_for", sale.waiting_for},
+                     {"pledged_ms", milliseconds(sale.pledged_at)},
+                     {"shipped_ms", milliseconds(sale.shipped_at)}});
+  }
+  return {{"node", network.till().node()}, {"makers", std::move(makers)}, {"sales", std::move(sales)}};
+}
+
 json::object score_of(const WatchedNetwork& network) {
   const auto [guesses, right] = network.spies.score();
   return {{"guesses", guesses}, {"right", right}};
@@ -86,6 +117,7 @@ json::object snapshot(const LiveNetwork& network) {
       {"spies",
        {{"with_stem", score_of(network.with_stem())}, {"without_stem", score_of(network.without_stem())}}},
       {"nodes", nodes_of(network)},
+      {"till", till_of(network)},
       {"yours", payments_of(network, network.logbook().yours())},
       {"background", payments_of(network, network.logbook().background())},
       {"whole", figures_of(network.standing().whole)},

@@ -35,8 +35,9 @@ class LiveChain {
   // makers have told their keys. Throws if a node refuses the chain for good.
   void step(std::span<const Node> nodes);
   std::uint64_t height() const { return maker_.height(); }
-  // Whether the roster names the maker at this place in the list of nodes.
-  bool is_listed(std::size_t node) const { return roster_.is_listed(node); }
+  const Ledger& ledger() const { return maker_; }
+  // What the roster has for the maker at this place in the list of nodes.
+  std::optional<MakerKey> listed_key(std::size_t node) const { return roster_.listed_key(node); }
 
   // If set, it is shown each block as that is made.
   std::function<void(const MadeBlock&)> on_block;

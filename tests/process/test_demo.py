@@ -124,6 +124,45 @@ def test_a_block_confirms_a_payment_from_the_page_and_one_from_the_printed_walle
     wait_for(lambda: all(states(node) == ["confirmed"] * 2 for node in demo.state()["nodes"]), "every node to hear of them")
 
 
+def buy(demo, browser, trick):
+    """Presses one of the till's buttons, and gives the sale once a block has decided it."""
+    before = [sale["purchase"]["id"] for sale in demo.state()["till"]["sales"]]
+    browser.find(f"#till [value={trick}]").click()
+
+    def decided():
+        new = [sale for sale in demo.state()["till"]["sales"] if sale["purchase"]["id"] not in before]
+        return next((sale for sale in new if sale["rival"]["block"] or (sale["purchase"]["block"] and sale["shipped_ms"])), None)
+
+    return browser.wait_for(decided, seconds=60)
+
+
+def test_the_till_ships_on_the_makers_pledges_and_no_cheat_gets_unpaid_goods(demo, browser):
+    open_page(demo.start("--set", "load.rate=0"), browser)
+    # A block may come before the last pledge does, and the shop then ships on that.
+    assert any(buy(demo, browser, "pay")["pledged_ms"] for _ in range(10))
+    browser.wait_for(lambda: len(browser.find_all("#till-steps .done")) == 6)
+    assert "Every maker signed" in browser.text("#till-story") and len(browser.find_all(".node.maker")) == 3
+
+    assert buy(demo, browser, "cancel")["purchase"]["block"]
+    browser.wait_for(lambda: "sent a cancellation" in browser.text("#till-story"))
+    for _ in range(3):
+        sale = buy(demo, browser, "race")
+        assert (sale["shipped_ms"] is None) == (sale["rival"]["block"] is not None)
+    browser.wait_for(lambda: "paid the same money to itself" in browser.text("#till-story"))
+    assert "never paid" not in browser.text("#till-sales") and browser.errors() == []
+
+
+def test_the_till_ships_on_pledges_again_once_the_chain_has_dropped_a_killed_maker(demo, browser):
+    open_page(demo.start("--set", "load.rate=0"), browser)
+    wait_for(lambda: all(maker["listed"] for maker in demo.state()["till"]["makers"]), "the first roster")
+    demo.ask("POST", "/nodes/3/kill")
+    browser.wait_for(lambda: "dropped" in browser.text("#maker-3"))
+    assert any(sale["pledged_ms"] and sorted(sale["signers"]) == [4, 5] for sale in (buy(demo, browser, "pay") for _ in range(10)))
+    demo.ask("POST", "/nodes/3/restore")
+    browser.wait_for(lambda: "dropped" not in browser.text("#maker-3"))
+    assert any(sale["pledged_ms"] and len(sale["signers"]) == 3 for sale in (buy(demo, browser, "pay") for _ in range(10)))
+
+
 def test_a_wallet_whose_node_is_killed_before_it_answers_still_has_its_later_payments_confirmed(demo):
     demo.start("--set", "load.rate=0")
     node = NODES - 1

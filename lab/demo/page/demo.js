@@ -5,7 +5,7 @@ const NOTICE_MS = 4000;
 // How long a finished payment stays on the map before one of the others takes its place.
 const LINGER_MS = 1800;
 
-let state, map, playback, followed, noticeTimer;
+let state, map, playback, till, followed, noticeTimer;
 let newestOfYours = null;
 let playedUntil = 0;
 const verdicts = new Verdicts();
@@ -80,7 +80,9 @@ function show(snapshot) {
   state = snapshot;
   map ??= new NetworkMap(state.nodes, clickNode);
   playback ??= new Playback(map);
+  till ??= new Till(state.till, order);
   map.show(state);
+  till.show(state.till);
   chooseWhatToFollow();
   list.show(state, followed);
   spyPanel.show(state.spies, followed);

@@ -22,6 +22,7 @@ class NetworkMap {
   // The map is one stop for the Tab key, and the arrows move within it.
   addButton(index, onClick) {
     const button = make("button", `node ${this.nodes[index].kind}${this.nodes[index].spy ? " spy" : ""}`, byId("map"));
+    button.classList.toggle("maker", this.nodes[index].maker);
     Object.assign(button, { id: `node-${index}`, textContent: index, tabIndex: index === 0 ? 0 : -1 });
     button.onclick = () => onClick(index);
     button.onpointerenter = () => this.point(index);
@@ -94,9 +95,9 @@ class NetworkMap {
   }
 
   describe(index) {
-    const { kind, condition, behind, spy } = this.nodes[index];
+    const { kind, condition, behind, spy, maker } = this.nodes[index];
     const lacks = behind > 0 ? `, and ${counted(behind, "payment")} behind` : "";
-    return `${kind === "home" ? "Home" : "Public"} node ${index}${spy ? ", a spy," : ""} is ${condition}${lacks}.`;
+    return `${kind === "home" ? "Home" : "Public"} node ${index}${spy ? ", a spy," : maker ? ", a maker of blocks," : ""} is ${condition}${lacks}.`;
   }
 
   caption() {
