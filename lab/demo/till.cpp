@@ -150,6 +150,7 @@ void Till::look_up(Sale& sale, std::uint16_t port) {
     if (!state.contains("waiting_for")) return;
     still->waiting_for = state.at("waiting_for").as_string();
     still->signers.clear();
+    if (!state.contains("signed_by")) return;
     for (const boost::json::value& key : state.at("signed_by").as_array()) {
       if (const auto maker = makers_.find(TxId::parse(key.as_string()).value().bytes); maker != makers_.end())
         still->signers.push_back(maker->second);

@@ -219,7 +219,7 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, const std:
   };
 
   const bool is_usual = has_a_usual_line(plan, cohorts_, node);
-  std::vector<Payload> fresh, unsettled, owed;
+  std::vector<Payload> fresh, unsettled;
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     const Answer& answer = record.answers[tx];
@@ -230,13 +230,8 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, const std:
     // Once, and again after each wipe, for as long as it is owed.
     const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);
     const Duration settled = record.settlements.finally_settled_at(tx);
-    const auto is_owed = [&] {
-      return at < settled || (settled != kForever && record.settlements.confirmed[tx] &&
-                              cohort.born(cohort.disk_at(at)) <= settled);
-    };
-    while (at < expires && is_owed()) {
-      owed.push_back({at, submission.size});
-      if (at < settled) unsettled.push_back(owed.back());
+    while (at < std::min(expires, settled)) {
+      unsettled.push_back({at, submission.size});
       const std::size_t disk = cohort.disk_at(at);
       at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;
     }
@@ -247,7 +242,6 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, const std:
   cohort.too_slow = beyond_download(std::move(fresh), kToleratedQueue);
   const Duration allowed = kReachAllLimit - time_to_ask(plan, cohort);
   for (const Span span : beyond_download(std::move(unsettled), allowed)) cohort.too_slow.push_back(span);
-  cohort.too_slow_for_confirmed = beyond_download(std::move(owed), allowed);
 }
 
 }  // namespace larkspur::lab

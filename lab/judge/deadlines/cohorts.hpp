@@ -18,8 +18,6 @@ struct Cohort {
   std::vector<Span> away;  // any of those, or with no honest public node running on its side; in order, apart
   std::vector<Span> too_slow;   // its link can't carry the payload, or a backlog of unsettled payments
   std::vector<Duration> wipes;  // when each began, in order
-  // The same with the confirmed payments that it missed. They excuse no unsettled one, which can go first.
-  std::vector<Span> too_slow_for_confirmed;
   // On an empty disk before the chain's software has started. It knows of no funded payer, so may take
   // nothing.
   std::vector<Span> without_ledger;

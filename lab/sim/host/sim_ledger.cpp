@@ -38,6 +38,10 @@ void SimLedger::take_block(Relay& relay) {
                         view_.taken() + 1 >= stage_.timetable->due(index_, clock_.time()));
   heard_.back().push_back({clock_.time(), clock_.time()});
   is_catching_up() ? age_.behind() : age_.block_taken(clock_.now().time);
+}
+
+void SimLedger::update(Relay& relay) {
+  age_.set_trails_peers(relay.ledger_trails_peers());
   relay.ledger_current_until(age_.recent_until());
 }
 

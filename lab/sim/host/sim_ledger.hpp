@@ -25,6 +25,8 @@ class SimLedger {
   // A new process awaits no block yet, and has had none.
   void process_started();
   void take_block(Relay& relay);
+  // After any input to the relay.
+  void update(Relay& relay);
   // Whether the chain's software has more blocks for it.
   bool is_catching_up() const { return view_.taken() < stage_.timetable->due(index_, clock_.time()); }
 
