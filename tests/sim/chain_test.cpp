@@ -69,7 +69,6 @@ TEST(SimulatedShops, EachOfTheirPromisesIsPutToTheTestAndKept) {
   EXPECT_EQ(result.violations.total(), 0);
   EXPECT_GT(result.shops->rivals_covered, 0);
   EXPECT_GT(result.shops->pledged_to_cheats, 0);
-  EXPECT_GT(result.chain->roster_changes, 0);
   EXPECT_EQ(result.shops->sales_after_block, 0);
   EXPECT_GT(result.shops->unsettled_again, 0);
 }

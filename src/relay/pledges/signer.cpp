@@ -70,9 +70,11 @@ void Signer::fill(Time now, const ChainHead& head, MakerIndex own, wire::Sheet::
   sign_all(again_, head, sheet);
 }
 
-// A wallet chose its bid some seconds ago, at another node.
+// A wallet chose its bid some seconds ago, at another node. While one block would take all that waits, no
+// bid is too low, and nobody has reason to bump one.
 void Signer::follow_going_rate(Time now) {
-  const double rate = spendable_.policy.going_rate();
+  const bool is_crowded = spendable_.pool.bytes() > spendable_.settings.block_bytes;
+  const double rate = is_crowded ? spendable_.policy.going_rate() : 0;
   while (!rates_.empty() && rates_.back().second >= rate) rates_.pop_back();
   rates_.emplace_back(now, rate);
   while (rates_.front().first < now - tuning::kPromisedSpread) rates_.pop_front();
