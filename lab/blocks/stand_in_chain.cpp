@@ -9,6 +9,8 @@ namespace {
 
 // More than the longest run can spend.
 constexpr std::uint64_t kFortune = 1'000'000'000'000;
+// A maker that is back may have a new one.
+constexpr Duration kTimeToTellItsKey = std::chrono::seconds(1);
 
 BlockHash hash_of(BlockNumber block) {
   return TxId::of(std::bit_cast<std::array<std::uint8_t, 4>>(block)).bytes;
@@ -165,7 +167,7 @@ MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start) {
 void StandInChain::update_roster(Duration now) {
   for (std::size_t seat = 0; seat < maker_keys_.size(); ++seat) {
     const std::optional<MakerKey>& key = maker_keys_[seat];
-    if (key && timetable_.in_touch_since(plan_.makers[seat], now) != kForever)
+    if (key && timetable_.in_touch_since(plan_.makers[seat], now) <= now - kTimeToTellItsKey)
       roster_.heard_from(seat, *key, now);
   }
   const std::optional<Roster> before = roster_.roster();
