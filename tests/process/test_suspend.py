@@ -16,7 +16,8 @@ def cpu_seconds(node):
 
 
 def test_a_sale_that_waits_to_be_safe_costs_no_cpu_on_a_machine_that_has_slept(network, wallet, tmp_path):
-    node = network.public(flags=[*CHAIN, *MAKER], env=clock_at(tmp_path / "clock", int(time.time())) | {"SLEPT_AN_HOUR": "1"})
+    slept = clock_at(tmp_path / "clock", int(time.time())) | {"SLEPT_AN_HOUR": "1"}
+    node = network.public(flags=[*CHAIN, *MAKER], env=slept)
     shop = bytes([1]) * 32
     assert node.request("POST", "/v1/watches/orders/keys", json.dumps({"add": [shop.hex()]})).status == 204
     node.take_block(1, accounts=[wallet.account(10**9)], makers=makers_of(node))
