@@ -13,7 +13,8 @@ target_compile_features(library INTERFACE cxx_std_20)
 # LarkspurConfig.cmake must find each of these. libsodium is public because most chains want it for their signatures.
 target_link_libraries(library
   PUBLIC PkgConfig::sodium
-  PRIVATE Boost::json fmt::fmt spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::xxhash Threads::Threads)
+  PRIVATE Boost::json fmt::fmt spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::rocksdb PkgConfig::xxhash
+          Threads::Threads)
 if(LARKSPUR_SANITIZE)
   target_link_options(library INTERFACE -fsanitize=${LARKSPUR_SANITIZE})
 endif()

@@ -1,0 +1,33 @@
+// The file `COMMITS`, which says how many commits the database beside it must at least have.
+//
+// It is overwritten in place, within one sector, and only after the commit that it counts is on disk.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "store/disk/disk.hpp"
+
+namespace larkspur::store {
+
+class CommitCount {
+ public:
+  static constexpr const char* kName = "COMMITS";
+
+  explicit CommitCount(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  // Nothing if there is no such file. It throws `DamagedTables`.
+  std::optional<std::uint64_t> read();
+  // Makes the file, all at once, with a count of 0.
+  void create();
+  // After `read` or `create`.
+  void write(std::uint64_t commits);
+  // From now on `read` finds damage, if the disk still takes a change.
+  void spoil() noexcept;
+
+ private:
+  std::filesystem::path folder_;
+  std::unique_ptr<File> file_;
+};
+
+}  // namespace larkspur::store

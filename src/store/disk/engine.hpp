@@ -1,0 +1,98 @@
+// Sorted tables that change together: the few things that the store asks of a database.
+//
+// A commit is whole or absent, and is on disk when it returns. A crash keeps a prefix of the commits. Damage
+// is never silent: opening or reading throws `DamagedTables`, or else the answer is right. Any other failure
+// is a `DiskError`. The node has RocksDB behind this, and the store's model has a map.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "store/disk/disk.hpp"
+
+namespace larkspur::store {
+
+// ledger/ledger_rows.hpp has each one's keys and values. These numbers are on disk.
+enum class Table : std::uint8_t {
+  kHead,
+  kBranch,
+  kBlocks,
+  kSpends,  // its keys begin with a hash of `kSpendHashSize` bytes, and a scan stays within one hash
+  kAccounts,
+};
+inline constexpr std::size_t kSpendHashSize = 16;
+
+class DamagedTables : public Damage {
+ public:
+  explicit DamagedTables(const std::string& what) : Damage("ledger-tables", what) {}
+};
+
+// Changes, in order.
+class Batch {
+ public:
+  using Visitor = std::function<void(Table, ByteView key, std::optional<ByteView> value)>;
+
+  void put(Table table, ByteView key, ByteView value) { add(table, key, value, /*erases=*/false); }
+  void erase(Table table, ByteView key) { add(table, key, {}, /*erases=*/true); }
+  void visit(const Visitor& visitor) const {
+    ByteView rest = bytes_;
+    for (const Change& each : changes_) {
+      const ByteView value = rest.subspan(each.key_size, each.value_size);
+      visitor(each.table, rest.first(each.key_size), each.erases ? std::nullopt : std::optional(value));
+      rest = rest.subspan(each.key_size + each.value_size);
+    }
+  }
+  bool empty() const { return changes_.empty(); }
+  // About what it takes in a log.
+  std::size_t size() const { return bytes_.size() + (changes_.size() * sizeof(std::uint32_t)); }
+
+ private:
+  struct Change {
+    std::size_t value_size = 0;
+    std::uint32_t key_size = 0;
+    Table table = Table::kHead;
+    bool erases = false;
+  };
+
+  void add(Table table, ByteView key, ByteView value, bool erases) {
+    changes_.push_back({value.size(), static_cast<std::uint32_t>(key.size()), table, erases});
+    bytes_.insert(bytes_.end(), key.begin(), key.end());
+    bytes_.insert(bytes_.end(), value.begin(), value.end());
+  }
+
+  std::vector<Change> changes_;
+  Bytes bytes_;
+};
+
+// The tables as of one commit, whatever follows it. Any thread may read it. It must not outlive its engine.
+class TableView {
+ public:
+  using Visitor = std::function<bool(ByteView key, ByteView value)>;
+
+  virtual ~TableView() = default;
+  virtual std::optional<Bytes> get(Table table, ByteView key) const = 0;
+  // Visits the rows whose keys begin with `prefix`, by rising key, for as long as `visit` returns true.
+  virtual void scan(Table table, ByteView prefix, const Visitor& visit) const = 0;
+};
+
+// A table of accounts that nobody sees yet. It may be larger than memory, and goes if it is given up.
+class AccountsDraft {
+ public:
+  virtual ~AccountsDraft() = default;
+  // By rising key.
+  virtual void add(ByteView key, ByteView value) = 0;
+};
+
+// Safe to use from several threads.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  virtual std::shared_ptr<const TableView> view() = 0;
+  virtual void commit(const Batch& batch) = 0;
+  virtual std::unique_ptr<AccountsDraft> draft_accounts() = 0;
+  // One commit, in which the draft takes the place of all accounts, and the batch follows.
+  virtual void replace_accounts(std::unique_ptr<AccountsDraft> draft, const Batch& batch) = 0;
+};
+
+}  // namespace larkspur::store

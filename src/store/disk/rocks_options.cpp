@@ -1,0 +1,87 @@
+#include "store/disk/rocks_options.hpp"
+
+#include <rocksdb/env.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/slice_transform.h>
+#include <rocksdb/table.h>
+
+#include "store/disk/rocks_engine.hpp"
+
+namespace larkspur::store {
+namespace {
+
+// Each failure reaches the node's own log, as an error.
+class NoRocksLog final : public rocksdb::Logger {
+ public:
+  NoRocksLog() : Logger(rocksdb::InfoLogLevel::NUM_INFO_LOG_LEVELS) {}
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::ColumnFamilyOptions rocks_options_of_table(rocksdb::BlockBasedTableOptions files) {
+  files.no_block_cache = true;
+  files.checksum = rocksdb::kXXH3;
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(files));
+  options.compression = rocksdb::kNoCompression;  // keys and hashes are random
+  options.level_compaction_dynamic_level_bytes = true;
+  options.write_buffer_size = kMostMemtableBytes;
+  options.arena_block_size = std::size_t{64} << 10;
+  options.target_file_size_base = kTableFileBytes;
+  options.max_compaction_bytes = kMostCompactedBytes;
+  options.ttl = 0;
+  return options;
+}
+
+rocksdb::BlockBasedTableOptions rocks_files_with_filters() {
+  constexpr double kBitsPerKey = 10;
+  rocksdb::BlockBasedTableOptions files;
+  files.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBitsPerKey));
+  return files;
+}
+
+}  // namespace
+
+rocksdb::DBOptions rocks_options(bool bypasses_kernel) {
+  rocksdb::DBOptions options;
+  options.info_log = std::make_shared<NoRocksLog>();
+  options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
+  // The default takes a damaged record of the log for its end.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
+  options.track_and_verify_wals_in_manifest = true;
+  options.max_bgerror_resume_count = 0;                 // the first error is final: alarm.hpp
+  options.max_total_wal_size = 2 * kMostMemtableBytes;  // which a start reads again
+  options.max_manifest_file_size = std::size_t{1} << 20;
+  options.avoid_flush_during_recovery = true;  // so a start needs next to no room
+  options.allow_fallocate = false;
+  options.use_direct_reads = bypasses_kernel;
+  options.compaction_readahead_size = std::size_t{256} << 10;
+  options.max_open_files = kMostEngineFiles;
+  options.table_cache_numshardbits = 0;
+  options.max_file_opening_threads = 1;
+  options.max_background_jobs = 2;
+  options.allow_concurrent_memtable_write = false;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions rocks_options_of_blocks() {
+  rocksdb::ColumnFamilyOptions options = rocks_options_of_table({});
+  options.compaction_pri = rocksdb::kOldestSmallestSeqFirst;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions rocks_options_of_spends() {
+  rocksdb::BlockBasedTableOptions files = rocks_files_with_filters();
+  files.whole_key_filtering = false;
+  rocksdb::ColumnFamilyOptions options = rocks_options_of_table(files);
+  options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1 + kSpendHashSize));
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions rocks_options_of_accounts() {
+  rocksdb::ColumnFamilyOptions options = rocks_options_of_table(rocks_files_with_filters());
+  options.optimize_filters_for_hits = true;  // filters for all 200 million would take 250 MB
+  return options;
+}
+
+}  // namespace larkspur::store

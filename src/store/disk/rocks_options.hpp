@@ -1,0 +1,23 @@
+// How RocksDB is set up, so that a ledger of a thousand accounts is small and one of 200 million is quick.
+#pragma once
+
+#include <rocksdb/options.h>
+
+namespace larkspur::store {
+
+// A table's newest rows stay in memory until they take this much, or until `kCommitsPerFlush`.
+inline constexpr std::size_t kMostMemtableBytes = std::size_t{32} << 20;
+// So memory and the log hold what the traffic of this many commits needs, or `kLeastFlushedBytes`.
+inline constexpr std::uint64_t kCommitsPerFlush = 32;
+inline constexpr std::size_t kLeastFlushedBytes = std::size_t{256} << 10;
+// Each file takes a descriptor.
+inline constexpr std::size_t kTableFileBytes = std::size_t{128} << 20;
+inline constexpr std::size_t kMostCompactedBytes = std::size_t{1} << 30;  // at once
+
+rocksdb::DBOptions rocks_options(bool bypasses_kernel);
+// The head, the branch and the blocks. Their keys rise with time, and their values are large.
+rocksdb::ColumnFamilyOptions rocks_options_of_blocks();
+rocksdb::ColumnFamilyOptions rocks_options_of_spends();
+rocksdb::ColumnFamilyOptions rocks_options_of_accounts();
+
+}  // namespace larkspur::store

@@ -1,0 +1,179 @@
+// Holds RocksDB to the map that the store's model runs on, and both to what engine.hpp promises.
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "store/disk/rocks_engine.hpp"
+#include "tests/store/fragile_folder.hpp"
+#include "tests/store/map_engine.hpp"
+#include "tests/store/scratch_folder.hpp"
+
+namespace larkspur::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kAllTables{Table::kHead, Table::kBranch, Table::kBlocks, Table::kSpends,
+                                Table::kAccounts};
+constexpr std::uint8_t kKeyBytes = 6;  // so that keys meet again
+
+using Rows = std::vector<std::tuple<Table, Bytes, Bytes>>;
+
+Bytes prefix_in(Table table, std::uint8_t first) {
+  return Bytes(table == Table::kSpends ? kSpendHashSize : 1, first);
+}
+
+Bytes random_key(Table table, std::mt19937_64& random) {
+  Bytes key = prefix_in(table, random() % kKeyBytes);
+  for (std::size_t more = random() % 3; more > 0; --more) key.push_back(random() % kKeyBytes * 51);
+  return key;
+}
+
+Batch random_batch(std::mt19937_64& random, std::size_t largest_value) {
+  Batch batch;
+  for (std::size_t changes = random() % 20; changes > 0; --changes) {
+    const Table table = kAllTables.at(random() % kAllTables.size());
+    const Bytes key = random_key(table, random);
+    const Bytes value(random() % largest_value, static_cast<std::uint8_t>(random()));
+    random() % 4 == 0 ? batch.erase(table, key) : batch.put(table, key, value);
+  }
+  return batch;
+}
+
+// The same seed makes the same change.
+void change_at_random(Engine& engine, std::uint64_t seed, std::size_t largest_value = 5000) {
+  std::mt19937_64 random(seed);
+  if (random() % 25 != 0) return engine.commit(random_batch(random, largest_value));
+  auto draft = engine.draft_accounts();
+  for (std::uint8_t first = random() % (kKeyBytes + 1); first < kKeyBytes; ++first)
+    draft->add(Bytes(1, first), bytes_of(seed));
+  if (random() % 4 != 0) engine.replace_accounts(std::move(draft), random_batch(random, largest_value));
+}
+
+Rows all_rows(const TableView& view) {
+  Rows rows;
+  for (const Table table : kAllTables) {
+    for (std::uint8_t first = 0; first < kKeyBytes; ++first) {
+      view.scan(table, prefix_in(table, first), [&](ByteView key, ByteView value) {
+        rows.emplace_back(table, Bytes(key.begin(), key.end()), Bytes(value.begin(), value.end()));
+        return true;
+      });
+    }
+  }
+  return rows;
+}
+
+TEST(Engine, RocksDbAnswersAsTheMapDoesThroughCommitsNewAccountsOldViewsAndRestarts) {
+  const ScratchFolder scratch;
+  FragileFolder folder;
+  std::mt19937_64 random(1);
+  for (int life = 0; life < 3; ++life) {
+    const auto rocks = open_rocks_engine(scratch.path / "tables");
+    MapEngine map(folder);
+    std::array<std::array<std::shared_ptr<const TableView>, 2>, 3> views;
+    views.fill({rocks->view(), map.view()});
+    for (int step = 0; step < 80; ++step) {
+      const auto& [of_rocks, of_map] = views.at(random() % views.size());
+      ASSERT_TRUE(step % 8 != 0 || all_rows(*of_rocks) == all_rows(*of_map)) << life << " " << step;
+      for (const Table table : kAllTables) {
+        const Bytes key = random_key(table, random);
+        ASSERT_EQ(of_rocks->get(table, key), of_map->get(table, key));
+      }
+      const std::uint64_t seed = random();
+      change_at_random(*rocks, seed);
+      change_at_random(map, seed);
+      views.at(random() % views.size()) = {rocks->view(), map.view()};
+    }
+    ASSERT_GT(all_rows(*map.view()).size(), 50);
+  }
+}
+
+TEST(Engine, ACrashOfTheMapKeepsEachCommitThatReturnedAndNoPartOfAnother) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    FragileFolder folder;
+    FragileFolder safe;
+    MapEngine twin(safe);
+    std::uint64_t change = seed << 16;
+    folder.fail_after(random() % 150);
+    try {
+      for (MapEngine map(folder);; change_at_random(twin, change++, 500)) change_at_random(map, change, 500);
+    } catch (const DiskError&) {
+      folder.lose_power(random);
+      folder.repair();
+    }
+    const Rows found = all_rows(*MapEngine(folder).view());
+    if (found != all_rows(*twin.view())) change_at_random(twin, change, 500);
+    ASSERT_EQ(found, all_rows(*twin.view())) << seed;
+  }
+}
+
+// It has flushed files, a snapshot's file and a log that is not empty.
+class DamagedEngine : public testing::Test {
+ protected:
+  DamagedEngine() {
+    for (std::uint64_t life = 0; life < 2; ++life) {
+      const auto engine = open_rocks_engine(sound_);
+      for (std::uint64_t seed = 0; seed < 20; ++seed) change_at_random(*engine, (life * 20) + seed, 100);
+      rows_ = all_rows(*engine->view());
+    }
+  }
+
+  // Harms each file in a copy of its own, and returns how often that was noticed.
+  int harm_each_file(const std::function<void(const fs::path&)>& harm, std::string_view prefix = "") {
+    int noticed = 0;
+    for (const fs::directory_entry& file : fs::directory_iterator(sound_)) {
+      if (file.file_size() == 0 || !file.path().filename().string().starts_with(prefix)) continue;
+      const fs::path copy = scratch_.path / "copy";
+      fs::remove_all(copy);
+      fs::copy(sound_, copy);
+      harm(copy / file.path().filename());
+      try {
+        const auto engine = open_rocks_engine(copy);
+        EXPECT_TRUE(all_rows(*engine->view()) == rows_) << file.path();
+      } catch (const DamagedTables&) {
+        EXPECT_THROW(open_rocks_engine(copy), DamagedTables) << "the next start passed " << file.path();
+        ++noticed;
+      }
+    }
+    return noticed;
+  }
+
+  ScratchFolder scratch_;
+  fs::path sound_ = scratch_.path / "sound";
+  Rows rows_;
+  std::mt19937_64 random_{1};
+};
+
+TEST_F(DamagedEngine, AFlippedBitIsNoticedOrHarmless) {
+  for (int round = 0; round < 4; ++round) {
+    EXPECT_GE(harm_each_file([&](const fs::path& path) {
+                const auto at = static_cast<std::streamoff>(random_() % fs::file_size(path));
+                std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+                const int byte = file.seekg(at).get();
+                file.seekp(at).put(static_cast<char>(byte ^ (1 << (random_() % 8))));
+              }),
+              4);
+  }
+}
+
+TEST_F(DamagedEngine, AFileThatIsCutShortIsNoticedOrHarmless) {
+  EXPECT_GE(harm_each_file([](const fs::path& path) { fs::resize_file(path, fs::file_size(path) - 1); }), 4);
+  EXPECT_GE(harm_each_file([](const fs::path& path) { fs::resize_file(path, fs::file_size(path) / 2); }), 4);
+  EXPECT_GE(harm_each_file([](const fs::path& path) { fs::resize_file(path, 0); }), 4);
+}
+
+// The manifest says which files there are, and the later commits are in a log that it need not name.
+TEST_F(DamagedEngine, SoIsAManifestThatIsCutAnywhere) {
+  for (std::uintmax_t part = 1; part < 24; ++part) {
+    harm_each_file([&](const fs::path& path) { fs::resize_file(path, fs::file_size(path) * part / 24); },
+                   "MANIFEST");
+  }
+}
+
+TEST_F(DamagedEngine, AMissingFileIsNoticedOrHarmless) {
+  EXPECT_GE(harm_each_file([](const fs::path& path) { fs::remove(path); }), 4);
+}
+
+}  // namespace
+}  // namespace larkspur::store
