@@ -22,7 +22,8 @@ constexpr std::uint64_t kAccounts = 100'000;
 Transaction numbered(std::uint64_t serial) {
   return make({.serial = serial,
                .expiry = static_cast<Minute>(1 + serial / kPerMinute),
-               .payee = static_cast<std::uint8_t>(serial)});
+               .payee = static_cast<std::uint8_t>(serial),
+               .is_noted = false});
 }
 
 double private_bytes() {
@@ -63,21 +64,24 @@ struct Scratch {
   // Posts a block that confirms these entries and names as many accounts, and does the relay's part. Returns
   // the longest that a call took.
   Milliseconds confirm(Position from, Position to, std::uint64_t accounts) const {
-    Block block{.height = store->ledger().height() + 1};
+    const ChainState state = store->steps().chain_state();
+    Step step{state.version, state.newest, {{state.newest.height + 1}}};
+    step.blocks[0].time = std::chrono::sys_seconds(std::chrono::minutes(to / kPerMinute));
     for (Position position = from; position < to; ++position)
-      block.confirmed.push_back(numbered(position).id());
+      step.blocks[0].transactions.push_back(numbered(position).raw());
     for (std::uint64_t number = 0; number < accounts; ++number)
-      block.accounts.push_back({numbered((from + number) % kAccounts).id().bytes});
-    const std::uint64_t height = block.height;
+      step.accounts.push_back({numbered((from + number) % kAccounts).id().bytes, {1, 1}});
+    std::ranges::sort(step.accounts, {}, &AccountUpdate::key);
+    bool is_done = false;
     auto start = Clock::now();
-    store->save_block(std::move(block));
+    store->steps().take(std::move(step), [&](const StepOutcome& outcome) { is_done = outcome.has_value(); });
     Milliseconds longest = Clock::now() - start;
     eventually([&] {
       start = Clock::now();
       for (const TxId& id : store->poll().taken.value_or(Block{}).confirmed)
         store->pool().settle(store->pool().find(id).value(), Fate::kConfirmed);
       longest = std::max<Milliseconds>(longest, Clock::now() - start);
-      return store->ledger().height() == height;
+      return is_done;
     });
     return longest;
   }
@@ -85,9 +89,9 @@ struct Scratch {
   double disk_bytes(std::string_view prefix) const {
     std::uintmax_t total = 0;
     std::error_code gone;
-    for (const auto& file : std::filesystem::directory_iterator(options.folder)) {
+    for (const auto& file : std::filesystem::recursive_directory_iterator(options.folder)) {
       const std::uintmax_t size = file.file_size(gone);
-      if (!gone && file.path().filename().string().starts_with(prefix)) total += size;
+      if (!gone && file.path().lexically_relative(options.folder).string().starts_with(prefix)) total += size;
     }
     return static_cast<double>(total);
   }

@@ -85,8 +85,18 @@ class Node final : FateSink {
       policy_.appended(pool().end() - 1, payment.header());
     }
   }
-  void take(Block block) {
-    store_->save_block(std::move(block));
+  // It has one block, whose time this sets.
+  void take(Step step) {
+    const ChainState state = store_->steps().chain_state();
+    step.version = state.version;
+    step.keep = state.newest;
+    step.blocks.at(0).time = std::chrono::sys_seconds(std::chrono::minutes(now().minute));
+    std::ranges::sort(step.accounts, {}, &AccountUpdate::key);
+    is_taking_ = true;
+    store_->steps().take(std::move(step), [this](const StepOutcome& outcome) {
+      if (!outcome) throw std::runtime_error("a step was refused");
+      is_taking_ = false;
+    });
     work();
   }
   void pass(std::chrono::seconds time) {
@@ -101,16 +111,17 @@ class Node final : FateSink {
   Pool& pool() { return store_->pool(); }
   void set_fate(Position position, Fate fate) override { pool().settle(position, fate); }
   void work() {
-    while (store_->ledger_busy() || policy_.has_work()) {
+    while (is_taking_ || policy_.has_work()) {
       const StoreNews news = store_->poll();
       if (news.failure) throw std::runtime_error(*news.failure);
       if (news.taken) policy_.block_added(*news.taken);
-      if (!news.taken && store_->ledger_busy()) std::this_thread::sleep_for(1ms);
+      if (!news.taken && is_taking_) std::this_thread::sleep_for(1ms);
       policy_.work();
     }
   }
 
   std::chrono::seconds age_;
+  bool is_taking_ = false;
   // The busiest payer would pass the default cap at 30,000 a second.
   Settings settings_{.chain_ledger = true, .sender_cap = 8 * tuning::kSenderCap};
   std::unique_ptr<Store> store_;
@@ -119,8 +130,8 @@ class Node final : FateSink {
 
 class Payers {
  public:
-  static Block genesis() {
-    Block block{.height = 1};
+  static Step genesis() {
+    Step block{.blocks = {{1}}};
     for (std::size_t payer = 0; payer < kAccounts; ++payer)
       block.accounts.push_back({scrambled(payer), kRich});
     return block;
@@ -140,18 +151,18 @@ class Payers {
     put(layout::kExpiry, expiry);
     put(layout::kMemoLength, static_cast<std::uint16_t>(bytes.size() - layout::kMinSize));
     auto payment = Transaction::checked_earlier(larkspur_tx(bytes));
-    block_.confirmed.push_back(payment.id());
+    block_.blocks[0].transactions.push_back(payment.raw());
     changed_.insert(changed_.end(), {payer, random_() % kAccounts});
     return payment;
   }
 
   // Of all that has been paid since the last.
-  Block block() {
+  Step block() {
     std::ranges::sort(changed_);
     changed_.erase(std::ranges::unique(changed_).begin(), changed_.end());
     for (const std::size_t key : std::exchange(changed_, {}))
       block_.accounts.push_back({scrambled(key), Account{kRich.balance, nonces_[key]}});
-    return std::exchange(block_, {.height = block_.height + 1});
+    return std::exchange(block_, {.blocks = {{block_.blocks[0].height + 1}}});
   }
 
  private:
@@ -161,14 +172,14 @@ class Payers {
   std::uint64_t serial_ = 0;
   std::vector<std::uint32_t> nonces_ = std::vector<std::uint32_t>(kAccounts);
   std::vector<std::size_t> changed_;
-  Block block_{.height = 2};
+  Step block_{.blocks = {{2}}};
 };
 
 void carry_load(const Plan& plan) {
   Node node(plan, 0s);
   node.take(Payers::genesis());
   Payers payers;
-  std::optional<Block> due;
+  std::optional<Step> due;
   std::ofstream samples(plan.folder / "samples");
   fmt::print("minute  admitting us  confirming us  memory MiB\n");
   for (Minute minute = 1; minute <= plan.minutes; ++minute) {
@@ -183,9 +194,10 @@ void carry_load(const Plan& plan) {
         node.admit(message);
         admitting += seconds_on(CLOCK_THREAD_CPUTIME_ID);
       }
-      std::optional<Block> posted = std::exchange(due, payers.block());
+      std::optional<Step> posted = std::exchange(due, payers.block());
       if (minute + plan.life > plan.minutes + 1)
-        samples << due.value().confirmed.back().hex() << ' ' << due.value().height << '\n';
+        samples << due.value().blocks[0].transactions.back().id().hex() << ' ' << due.value().blocks[0].height
+                << '\n';
       confirming -= seconds_on(CLOCK_THREAD_CPUTIME_ID);
       node.pass(2s);
       if (posted) node.take(std::move(*posted));

@@ -106,7 +106,8 @@ double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC
 Transaction payment(std::uint64_t serial) {
   return make({.serial = serial,
                .expiry = static_cast<Minute>(30 + serial / kRate / 60),
-               .payer = static_cast<std::uint8_t>(serial)});
+               .payer = static_cast<std::uint8_t>(serial),
+               .is_noted = false});
 }
 
 void acknowledge(Folder& folder) {

@@ -45,7 +45,7 @@ struct Node {
     std::string body = dated(request.body);
     request.body = body;
     request.movable_body = &body;
-    const bool is_block = request.path == "/v1/chain/blocks";
+    const bool is_block = request.path.starts_with("/v1/chain");
     const bool bears_token = request.authorization.ends_with(is_block ? kChainToken : kToken);
     const bool unwelcome = !request.origin.empty() || ((is_block || api.token) && !bears_token);
     const auto check = [unwelcome](HttpResponse response) {
@@ -79,7 +79,8 @@ struct Node {
   LinkLog link_log;
   Discovery discovery{Time{}, relay, {.discovers = false}, std::nullopt, RandomSeed{}};
   Batches batches{io, store->chain(), submissions, workers};
-  BlockIntake blocks{io, larkspur_node(), *store, watch};
+  ChainIntake blocks{io, StepJson(larkspur_node(), store->chain(), false), *store, watch,
+                     [](auto, bool, bool) {}};
   PoolChanges changes{io, relay, store->pool(), store->chain(), [this] { server.resume_bodies(); }};
   Api api{larkspur_node(),
           keeper,

@@ -27,6 +27,15 @@ struct Opened {
     store.update_events([](const TxId&) { return false; });
     std::this_thread::yield();
   }
+  // Returns whether it was taken. `first` is in place of every block so far.
+  bool take(StepBlock first, AccountUpdate account) {
+    std::optional<StepOutcome> outcome;
+    store.steps().take(
+        {.version = store.steps().chain_state().version, .blocks = {std::move(first)}, .accounts = {account}},
+        [&](StepOutcome found) { outcome = std::move(found); });
+    while (!outcome && !failed) poll();
+    return outcome && *outcome;
+  }
 
   Store store;
   DurablePool& pool = dynamic_cast<DurablePool&>(store.pool());
@@ -48,12 +57,8 @@ std::map<std::string, Bytes> sound_files() {
     opened.store.save(sample(8));
     opened.store.save(sample(9));
     opened.store.retire({sample(9).id()});
-    opened.store.save_block({.height = 1,
-                             .confirmed = {sample(1).id(), sample(10).id()},
-                             .accounts = {{PublicKey{1}, {5, 6}}},
-                             .hash = BlockHash{1},
-                             .parent = BlockHash{}});
-    opened.pool.settle(2, Fate::kReplaced);
+    opened.take({1, BlockHash{1}, {}, {sample(1).raw(), sample(10).raw()}, {sample(2).raw()}},
+                {PublicKey{1}, {5, 6}});
     opened.store.remember_routes({.secret = {1}, .first_hops = {AddressKey{1}}});
   }
   std::map<std::string, Bytes> files;
@@ -96,16 +101,11 @@ bool alter(Input& input, FragileFolder& folder) {
   return how >= 3;
 }
 
-// Reads the undo data, which a start only checks.
+// Reads the block's keys, which a start leaves alone.
 void reorganise(Opened& opened, bool forged) {
   const Ledger& ledger = opened.ledger;
-  const Block block{.height = 1, .confirmed = {sample(4).id()}, .hash = BlockHash{2}, .parent = BlockHash{}};
-  const Placement placement = opened.store.place_block(block);
-  require(forged || placement.kind == Placement::Kind::kNew, "the first block can be dropped");
-  if (placement.kind != Placement::Kind::kNew) return;
-  placement.after == ledger.height() ? opened.store.save_block(block)
-                                     : opened.store.reorganise(placement.after, block);
-  while (opened.store.ledger_busy() && !opened.failed) opened.poll();
+  const bool is_taken = opened.take({1, BlockHash{2}, {}, {sample(4).raw()}}, {PublicKey{1}});
+  require(forged || is_taken || opened.failed, "the first block can be dropped");
   require(forged || opened.failed ||
               (!ledger.confirmed(sample(10).id()) && ledger.account(PublicKey{1}) == PolicyData{}),
           "nothing is left of a dropped block");

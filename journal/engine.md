@@ -61,4 +61,4 @@ Peers refill a pool and the chain refills a ledger. Only followed keys can't be 
 - Debian builds RocksDB with its assertions on. One of them stopped our first key that was shorter than the filter's prefix. They also slow it by an amount that we did not measure.
 - Loading the shared library adds about 9 MiB of shared pages to a node. An open database adds 2 MiB of its own, three threads and a dozen descriptors, and opens in about 30 ms.
 - Left alone, a table's memory fills to its limit however light the traffic. So the engine flushes after 32 commits.
-- We aged a block by its own date, and then by that of any later one. The store's model showed that one block dated hours back then made a shallow fork need a snapshot. Now two blocks in a row must be old.
+- We aged a block by its own date, and then by that of any later one. The store's model showed that one block dated hours back then made a shallow fork need a snapshot. Now the block before it must be old too, or the node must have had it that long.

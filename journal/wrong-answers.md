@@ -28,21 +28,21 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W18 | So is a complete snapshot after an incomplete one. | A snapshot is one request, taken whole or not at all. | | open |
 | W19 | **Loss.** After a wipe between parts, the rest pass for the whole. | A snapshot is one request, taken whole or not at all. | | open |
 | W20 | **Loss.** A short disk drops parts that it has acknowledged. | A snapshot is one request, taken whole or not at all. | | open |
-| W21 | An upgrade keeps the `confirmed` of a missed fork. | An imported ledger is not current until a snapshot has checked it. | | open |
-| W22 | A sale from the first format never gets `replaced`. | An imported ledger is not current until a snapshot has checked it. | | open |
+| W21 | An upgrade keeps the `confirmed` of a missed fork. | An imported ledger is not current until a snapshot has checked it. | `ItsSnapshotTakesBackWhatAMissedFork…`, `ASnapshotThatBeginsWithAnImportedBlock…` | cured, unless that block is older than the snapshot and the nonce is spent on both branches |
+| W22 | A sale from the first format never gets `replaced`. | An imported ledger is not current until a snapshot has checked it. | `ASaleOfTheFirstRelease…` | open: its record has no sender, so no spend names it |
 | W23 | A very slow holder of a confirmed payment causes a gap. | A block brings its transactions. | | open |
-| W24 | So do expired payments on a full disk. | A block brings its transactions. | | open |
-| W25 | So do they after a reset of the ledger. | A block brings its transactions. | | open |
+| W24 | So do expired payments on a full disk. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
+| W25 | So do they after a reset of the ledger. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
 | W26 | **Loss.** After a boot in a halt, a slow clock acknowledges an expired payment. | Only a block's time expires a payment. | | open |
 | W27 | **Loss.** With undated blocks, a node acknowledges what no peer takes. | Only a block's time expires a payment. | | open |
 | W28 | One peer vetoes the time. | Only a block's time expires a payment. | | open |
 | W29 | An overloaded node shows entries long after their `at_ms`. | Only a block's time expires a payment. | | open |
-| W30 | A paid payment is plainly `expired`. | A step and all its verdicts are one commit. | | open |
-| W31 | A kill just after a fork takes back a right `replaced`. | A step and all its verdicts are one commit. | | open |
-| W32 | Six seeds of the store's model failed in ways that nobody recorded. | A step and all its verdicts are one commit. | | open |
-| W33 | A lookup gives a confirmed payment another block's `height`. | A step and all its verdicts are one commit. | | open |
-| W34 | **Loss.** A short disk drops the spares without checking their files. | What can't be replaced has two copies, and damage is never silent. | | open |
-| W35 | **Loss.** Damage to both copies costs the outbox, the ledger or the events. | What can't be replaced has two copies, and damage is never silent. | | open |
+| W30 | A paid payment is plainly `expired`. | A step is one commit, and a start finds each verdict again from its spends. | The store's model | not seen since; it was never reproduced |
+| W31 | A kill just after a fork takes back a right `replaced`. | A step is one commit, and a start finds each verdict again from its spends. | `AnswerAsANaiveChainDoes…`, the store's model | cured |
+| W32 | Six seeds of the store's model failed in ways that nobody recorded. | A step is one commit, and a start finds each verdict again from its spends. | The store's model | unknown: nobody has those seeds |
+| W33 | A lookup gives a confirmed payment another block's `height`. | A step is one commit, and a start finds each verdict again from its spends. | The store's model | cured: each block lists only its own payments |
+| W34 | **Loss.** A short disk drops the spares without checking their files. | What can't be replaced has two copies, and damage is never silent. | `NoDamageToOneFileAfterAnotherCostsAFollowedKey` | cured: there are no spares, and the keys always have two copies |
+| W35 | **Loss.** Damage to both copies costs the outbox, the ledger or the events. | What can't be replaced has two copies, and damage is never silent. | `AfterAnyDamageAndAPowerCutInTheRepair…`, `DamagedEngine.*` | explicit: the node tells the chain and the shops |
 | W36 | After a failed write, an old cursor passes for one of a new pool. | A cursor names its log. A node that can neither replace nor remove its list of names does not start. | `test_a_node_that_can_neither_replace_nor_remove…`, `test_a_reader_that_goes_on_must_name_its_log` | cured |
 | W37 | A wiped or restored node delivers an id again. | A cursor names its log. | `test_a_reader_notices_a_wiped_or_restored_pool…` | explicit: every reader is told |
 | W38 | After a vast flood, `/v1/pool` leaves out some of a cheat's spends. | A cursor names its log. A flood begins a new one, at most once a minute. | `test_after_a_vast_flood_a_new_log…` | explicit: the new log has them |
@@ -64,6 +64,6 @@ W is from the known issues and a review of them, U from trying each job as a new
 | U7 | Two peers are on different forks, and nothing shows it. | The status has the newest block's hash. | | open |
 | C1 | **Loss.** After a snapshot, `complete_through` passes a sale that is not fetched yet, and the processor never ships it. | A block brings its transactions. | | open |
 | C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | A step and all its verdicts are one commit. | | open |
-| C3 | The documented way to forget shops' keys does nothing. | A step and all its verdicts are one commit. | | open |
-| C4 | A watch's page pairs one block's `height` with another's `hash`. | A step and all its verdicts are one commit. | | open |
-| C5 | A copy of a running node that spans a fork has wrong accounts. | A step and all its verdicts are one commit. | | open |
+| C3 | The documented way to forget shops' keys does nothing. | The second copy of the keys is named like the other files of events. | `test_the_guides_way_to_make_a_node_forget…` | cured |
+| C4 | A watch's page pairs one block's `height` with another's `hash`. | The ledger shows its height and hash together. |  | cured by construction, with no test of its own |
+| C5 | A copy of a running node that spans a fork has wrong accounts. | The accounts and the blocks are in one database. | `DamagedEngine.*` | cured: a copy that lacks part of a commit is damage |

@@ -23,17 +23,10 @@ struct Block {
   std::uint64_t height = 0;  // from 1 to `kMaxHeight`
   std::vector<TxId> confirmed;
   std::vector<AccountUpdate> accounts;
-  bool history = false;  // the snapshot that a brand-new node starts from, whose payments are not fetched
-  bool partial = false;  // this is a piece of a large block, and more pieces follow
-  // The shell uses these to find where the chain has branched. The relay does not read them.
+  bool partial = false;  // this is a piece of a step, and more pieces follow
   std::optional<BlockHash> hash;
-  std::optional<BlockHash> parent;
   std::optional<std::chrono::sys_seconds> time;  // that consensus gave it
-  // Only a snapshot has this. It lists every id that was confirmed above this height.
-  std::optional<std::uint64_t> since;
-  // It lists every id that was confirmed since the block that it builds on. The ledger sets this.
-  bool complete = true;
-  std::uint64_t part = 0;  // its number among its snapshot's parts, from 1, if the chain gives one
+  bool complete = true;                          // false in the last piece of a step that has skipped blocks
   // The bodies of `confirmed`. The pool takes those that it lacks, already settled.
   std::vector<RawTx> transactions{};
   std::vector<RawTx> failed{};  // they used their conflict keys and paid nobody, so they are replaced
@@ -43,20 +36,11 @@ struct Block {
 struct Rollback {
   std::uint64_t height = 0;
   std::vector<TxId> unconfirmed;        // only the dropped blocks confirmed these
-  std::vector<AccountUpdate> accounts;  // those that they changed, as they were before
+  std::vector<AccountUpdate> accounts;  // those that they changed, at least
   bool partial = false;                 // as in `Block`
   // Those that were replaced while the dropped blocks stood, if the shell knows. What replaced them may have
   // expired. They come last.
   std::vector<Fingerprint> replaced;
-};
-
-// A payment that a block confirmed and that has not reached the pool.
-struct MissedPayment {
-  std::uint64_t height = 0;
-  TxId id;
-  Minute expired_by = 0;  // no pool holds it from this minute on
-
-  bool operator==(const MissedPayment&) const = default;
 };
 
 using MakerKey = std::array<std::uint8_t, 32>;  // Ed25519
@@ -75,11 +59,11 @@ struct Roster {
 struct ChainHead {
   std::uint64_t height = 0;
   BlockHash hash{};
-  std::optional<std::chrono::sys_seconds> time;  // of the newest block
-  std::uint64_t final_height = 0;                // no fork can drop the blocks up to here
+  std::optional<std::chrono::sys_seconds> time{};  // of the newest block
+  std::uint64_t final_height = 0;                  // no fork can drop the blocks up to here
   // Of the newest block at or below `final_height`, if the node has had one.
-  std::optional<std::chrono::sys_seconds> final_time;
-  std::optional<Roster> makers;
+  std::optional<std::chrono::sys_seconds> final_time{};
+  std::optional<Roster> makers{};
 
   bool operator==(const ChainHead&) const = default;
 };
@@ -96,14 +80,15 @@ class Ledger {
   virtual std::uint64_t height() const { return 0; }
   virtual ChainHead chain_head() const { return {.height = height()}; }
   // Zeros for a key that no block has named. This and `confirmed` are asked for every transaction from
-  // anybody, so they answer from memory.
+  // anybody, so they should answer from memory. A node with many accounts fetches each sender's first. For
+  // any other key it reads the disk, and throws if that fails.
   virtual PolicyData account(const Sender& /*key*/) const { return {}; }
   // `account` is about to be asked for this key. Announcing a few dozen at a time makes each far cheaper.
   virtual void prefetch(const Sender& /*key*/) const {}
   // Whether a block has confirmed it. It may forget one that has expired, or that the pool has as settled.
   virtual bool confirmed(const TxId& /*id*/) const { return false; }
-  // Whether a snapshot that was not complete has spent its conflict key. It may then be confirmed, though no
-  // block lists it. So only a confirmed rival shows that it is replaced. Unless
+  // Whether a block that the ledger has skipped may have spent its conflict key. It may then be confirmed,
+  // though no block lists it. So only a confirmed rival shows that it is replaced. Unless
   // `Chain::accounts_show_spends`, this holds for all that the skipped blocks could have taken.
   virtual bool spent_unlisted(const Header& /*header*/) const { return false; }
 };

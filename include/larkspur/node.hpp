@@ -23,8 +23,8 @@ struct NodeProgram {
   // A value of `--network`.
   struct Network {
     std::string name;
-    // Lets a whole network run on one machine: a send proxy's user then believes private addresses, local
-    // callers of the API need no token, and blocks need no `time`. That gain was not measured. Off, since it
+    // Lets a whole network run on one machine: a send proxy's user then believes private addresses, and local
+    // callers of the API need no token. That gain was not measured. Off, since it
     // weakens a real node. Turn it on only for a test network. journal/bugs/api-open-on-loopback.md
     bool for_tests = false;  // it allows `--dial-as-inbound`
   };
@@ -82,8 +82,8 @@ struct NodeProgram {
   // were not measured. They are off, since only the chain can supply them. Give each that your wallets or
   // operators need. journal/node-for-any-chain.md
 
-  // The names of an account's two numbers (`PolicyData`), in posted blocks and at /v1/accounts/KEY. Without
-  // them the node keeps no accounts.
+  // The names of an account's two numbers (`PolicyData`), in the chain's steps and at /v1/accounts/KEY.
+  // Without them the node keeps no accounts.
   std::optional<std::array<std::string, 2>> account_fields;
   // The names of the same two in `Policy::pending_account`. Without them /v1/accounts/KEY leaves that out.
   std::optional<std::array<std::string, 2>> pending_fields{};
@@ -95,11 +95,6 @@ struct NodeProgram {
       explain;
   // Served at /openapi.json, unless it is empty.
   std::string openapi;
-
-  // Lets blocks leave out `time` though the node checks accounts, for a chain whose times are too loose to
-  // use. That gain was not measured. Off, since one wrong clock can then lose payments and mislead shops.
-  // Turn it on only if blocks often reach nodes over 30 s from their time. journal/bugs/undated-blocks.md
-  bool blocks_lack_time = false;
 
   // For a chain with one network and no flags of its own. The chain must outlive `run_node`.
   static NodeProgram of(const Chain& chain);

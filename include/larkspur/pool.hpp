@@ -121,8 +121,6 @@ class Pool {
   virtual bool takes_more() const { return true; }
   // False once those have taken half of the room that was left. Then what a block confirms must wait too.
   virtual bool takes_confirmed() const { return true; }
-  // False once there is no room even to tell shops of those. They are then not sought.
-  virtual bool shows_confirmed() const { return true; }
   // True some way before the pool takes no more. Wallets are then refused.
   virtual bool short_of_disk() const { return false; }
   // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation
@@ -157,14 +155,11 @@ class Pool {
   // Damage has taken entries that may expire as late as this minute, or 0. Nothing says which they were, so
   // nothing that expires by then may be appended. Until then the relay acts as if the pool were full.
   virtual Minute lost_through() const { return 0; }
-  // A block has confirmed a transaction that may have been lost, or expired too soon, and a peer has
-  // brought it. Shops may still need to hear of it.
+  // A block has confirmed a transaction that may have been lost, or has expired. Shops may still need to hear
+  // of it.
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
   // The same, while `takes_confirmed` is false. It may be appended later.
   virtual void confirmed_without_room(const Transaction& /*transaction*/) {}
-  // The block at this height confirmed what peers are about to be asked for, and the ledger has forgotten
-  // that.
-  virtual void remind_ledger(const TxId& /*id*/, std::uint64_t /*height*/) {}
 };
 
 // Hears what the relay does to its pool, in the midst of that. It must call neither.

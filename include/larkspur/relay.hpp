@@ -24,7 +24,6 @@ enum class Accepted : std::uint8_t {
 struct Recovered {
   std::vector<Transaction> outbox;
   RouteMemory routes;
-  std::vector<MissedPayment> missed;  // in order of height
   std::vector<Transaction> guests{};  // the payments that were saved for guests alone
   MakerMemory maker{};
 };
@@ -45,7 +44,6 @@ struct RelayStatus {
   // It has shown that it holds all that half of its peers held this long ago. Or it started then.
   Duration behind_by{};
   std::vector<PeerStatus> peers;
-  std::size_t missed = 0;  // confirmed payments that are still being fetched
   std::size_t declined =
       0;  // peers' transactions that are known and were not taken: relay/admission/recent_rejects.hpp
 };
@@ -101,12 +99,6 @@ class Relay final : public Endpoint {
   ClockStatus clock(Now now) const;
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
-  // Takes back payments that it had no memory for: see `action::ReportGap`. It has room while it `seeks_few`.
-  void seek(std::span<const MissedPayment> missed);
-  bool seeks_few() const;
-  // The lowest block with a payment that is neither fetched nor a gap yet, or `UINT64_MAX`. Keep the blocks
-  // from there on, or a restart would forget that payment.
-  std::uint64_t lowest_sought() const;
   // Whether the policy is still working through a block, a rollback or an expiry. `tick` takes the steps. Let
   // one block's work end before the next block comes.
   bool reviewing() const;

@@ -603,7 +603,7 @@ void AccountPolicy::block_added(const Block& block) {
     payers_.erase(*payer);
   }
   if (!settings().chain_ledger) review_payers_of(block);
-  confirmed_in_block_ += block.since ? 0 : block.confirmed.size();
+  confirmed_in_block_ += block.confirmed.size();
   block_is_whole_ = !block.partial;
   if (!block.partial) work();
 }

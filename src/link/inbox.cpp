@@ -24,18 +24,27 @@ Inbox::~Inbox() {
 
 void Inbox::push(Now now, wire::Message message) {
   Letter letter{std::move(message)};
-  const bool stem = std::holds_alternative<wire::Stem>(letter.message);
   const std::span<RawTx> transactions = transactions_in(letter.message);
   std::size_t bytes = transactions.empty() ? wire::encoded_size(letter.message) : 0;
-  std::vector<RawTx> to_check;
+  std::vector<Sender> accounts;
   shared_.prefetch(transactions);
-  for (RawTx& raw : transactions) {
+  for (const RawTx& raw : transactions) {
     bytes += raw.size() + kMemoryPerTransaction;
+    queue_.note_sender(raw, accounts);
+  }
+  queue_.push(std::move(letter), bytes, std::move(accounts),
+              [this, now](Letter& waiting) { return choose(now, waiting); });
+}
+
+std::vector<RawTx> Inbox::choose(Now now, Letter& letter) {
+  const bool stem = std::holds_alternative<wire::Stem>(letter.message);
+  std::vector<RawTx> to_check;
+  for (RawTx& raw : transactions_in(letter.message)) {
     if (!shared_.would_check(now, peer_, raw, stem)) continue;
     if (!stem) share_check(raw, letter);
     to_check.push_back(raw);
   }
-  queue_.push(std::move(letter), bytes, std::move(to_check));
+  return to_check;
 }
 
 // On some chains a forgery can have a real transaction's id, so the bytes are compared.

@@ -61,6 +61,7 @@ class Inbox {
     std::vector<TxId> first_copies;  // those of `Shared` that came in it
   };
 
+  std::vector<RawTx> choose(Now now, Letter& letter);
   void share_check(RawTx& raw, Letter& letter);
   void withdraw(const Letter& letter);
 

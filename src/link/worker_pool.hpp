@@ -22,6 +22,7 @@
 #include <thread>
 
 #include "larkspur/chain.hpp"
+#include "link/account_reads.hpp"
 #include "link/clock.hpp"
 #include "link/party_queue.hpp"
 #include "relay/containers/token_bucket.hpp"
@@ -65,6 +66,8 @@ class WorkerPool {
   // Forgets the client's jobs that have not begun. Its `job_done` is not called again.
   void dismiss(const ClientPtr& client);
   bool idle() const { return unfinished_ == 0; }
+  // They wait for the disk, so they have threads of their own.
+  AccountReads& account_reads() { return account_reads_; }
 
  private:
   using JobPtr = std::shared_ptr<Job>;
@@ -89,6 +92,7 @@ class WorkerPool {
 
   boost::asio::io_context& io_;
   const Chain& chain_;
+  AccountReads account_reads_;
   std::size_t most_threads_;
   std::size_t unfinished_ = 0;  // jobs
   TokenBucket load_;

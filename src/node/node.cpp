@@ -88,13 +88,11 @@ class Node {
         links_(io, discovery_, link_options()),
         submissions_(io, program, keeper_, store, watch_.ledger_age(), workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
-        blocks_(
-            io, program, store, watch_,
-            [this](std::optional<std::chrono::sys_seconds> time, bool fresh, bool newest) {
-              relay_.hear_time(read_clocks(), time, fresh, newest);
-              relay_changed();
-            },
-            config.settings.dated_blocks, config.settings.chain_ledger),
+        chain_(io, StepJson(program, *config.chain, config.settings.chain_ledger), store, watch_,
+               [this](std::optional<std::chrono::sys_seconds> time, bool fresh, bool newest) {
+                 relay_.hear_time(read_clocks(), time, fresh, newest);
+                 relay_changed();
+               }),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
         drafts_(io, relay_, *config.chain, store.ledger(), [this] { save_marks(); }),
         api_{program,
@@ -102,11 +100,11 @@ class Node {
              store,
              submissions_,
              batches_,
-             blocks_,
+             chain_,
              PoolFeed(store, relay_),
              changes_,
              PolicyAnswers(
-                 {io, program, config.settings, relay_, keeper_, store, blocks_, watch_, submissions_.run()}),
+                 {io, program, config.settings, relay_, keeper_, store, chain_, watch_, submissions_.run()}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_, send_proxy_.get()},
@@ -125,7 +123,14 @@ class Node {
     api_.more_metrics = [this] { return Gateway::metrics(gateway_.get()); };
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
-    store.keep_blocks_from(relay_.lowest_sought());
+    workers_.account_reads() = {
+        [&store](const RawTx& raw) {
+          return store.has_accounts_on_disk() && raw.readable() && !store.pool().find(raw.id());
+        },
+        [&io, &store](std::vector<Sender> keys, bool for_stranger, std::function<void()> done) {
+          store.fetch_accounts(std::move(keys), for_stranger,
+                               [&io, done = std::move(done)] { asio::post(io, done); });
+        }};
     store.events().time_cover_by([this](const TxId& id) { return watch_.covered_for(read_clocks(), id); });
     store.events().find_pledges_by([this](const TxId& id) { return relay_.pledged_since(id) != kNever; });
     api_.drafts = &drafts_;
@@ -196,14 +201,9 @@ class Node {
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     if (news.marks_synced) relay_.marks_synced(now, *news.marks_synced);
     if (news.marks_synced) drafts_.advance();
-    const bool may_seek_more = store_.keeps_missed();
-    if (may_seek_more) relay_.seek(store_.take_missed(relay_.seeks_few()));
-    if (!relay_.reviewing()) blocks_.store_changed();
-    if (!watch_.half_applied())
-      tell_submissions(&Submissions::reorganisation_ended, blocks_.branch_goes_on_until());
+    if (!relay_.reviewing()) chain_.store_changed();
+    if (!watch_.half_applied()) tell_submissions(&Submissions::reorganisation_ended);
     relay_changed();
-    if (may_seek_more || (news.taken && !news.taken->partial))
-      store_.keep_blocks_from(relay_.lowest_sought());
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     api_.watches.store_changed();
     if (news.withheld > 0) log_withheld(news.withheld);
@@ -214,14 +214,14 @@ class Node {
     keeper_.disk_failed();
     api_.health.disk_failed = true;
     tell_submissions(&Submissions::refuse_waiting, Busy::kDiskFailed);
-    blocks_.disk_failed();
+    chain_.disk_failed();
     stop_alarm_.ring_by(now.time + kStopAfterDiskFailure);
     return false;
   }
 
   // Wallets that wait for the disk get their answers first. So do batches, whose rest is refused.
   void stop() {
-    blocks_.stop();
+    chain_.stop();
     const auto stop_api = [this] { submissions_.stop([this] { server_.stop([this] { io_.stop(); }); }); };
     gateway_ ? gateway_->stop(stop_api) : stop_api();
   }
@@ -357,10 +357,6 @@ class Node {
   }
   void carry_out(const action::Retire& retire) { store_.retire(retire); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
-  void carry_out(const action::ReportGap& gap) {
-    store_.report_gap(gap);
-    if (gateway_) gateway_->missed_a_payment();
-  }
   void carry_out(const action::RememberRoutes& action) {
     store_.remember_routes(action.routes);
     discovery_.keep_first_hop(action.routes.first_hops);
@@ -384,7 +380,7 @@ class Node {
   PeerLinks links_;
   Submissions submissions_;
   Batches batches_;
-  BlockIntake blocks_;
+  ChainIntake chain_;
   PoolChanges changes_;
   Drafts drafts_;
   Api api_;
@@ -432,13 +428,6 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
     options.warm_segments = StoreOptions::kWarmSegments;
   options.repaired = [](std::string_view event, std::string_view sentence) {
     log_event(spdlog::level::err, event, {}, sentence);
-  };
-  options.spares_kept = [](bool kept) {
-    kept ? log_event(spdlog::level::info, "spares-renewed", {}, "the disk has room for spare files again")
-         : log_event(spdlog::level::warn, "spares-dropped", {},
-                     "the disk has no room for spare files, or has failed to write one. Without them, damage "
-                     "can cost "
-                     "the ledger or the shops' events");
   };
   const RoomyHeap heap;
   auto store = Store::open(*config.chain, options);

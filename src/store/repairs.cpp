@@ -4,10 +4,8 @@
 
 #include "store/disk/own_files.hpp"
 #include "store/disk/patient_folder.hpp"
-#include "store/disk/spared_folder.hpp"
-#include "store/ledger/ledger_files.hpp"
-#include "store/ledger/lost_ledger.hpp"
-#include "store/ledger/snapshot_parts.hpp"
+#include "store/events/key_copy.hpp"
+#include "store/ledger/ledger_tables.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/records/records.hpp"
 #include "tx/validity.hpp"
@@ -20,7 +18,6 @@ constexpr int kMostAttempts = 12;
 // Acknowledged payments wait meanwhile.
 constexpr std::chrono::seconds kLongestReadError{10};
 constexpr NumberedName kEventsName{"events-", 10};
-constexpr std::string_view kPartPrefix = "ledger-part-";
 
 // Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
 void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
@@ -64,7 +61,7 @@ struct FileGroup {
     if (!folder.open(under_way)) return;
     folder.sync();
     for (const std::string& name : data_files(folder, prefix)) {
-      if (!name.starts_with(kPartPrefix)) folder.rename(name, kMovedMark + name);
+      if (name != KeyCopy::kName) folder.rename(name, kMovedMark + name);
     }
     folder.sync();
     folder.remove(under_way);
@@ -74,7 +71,6 @@ struct FileGroup {
   std::string_view prefix;
   const char* under_way;
 };
-constexpr FileGroup kLedgerGroup{"ledger-", "ledger-moving"};
 constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving"};
 
 // The operator may have files that are named just like those of the events, by a date for example. One is
@@ -94,8 +90,8 @@ struct Repairs {
   // Call it while the error is being handled. It throws that again if no repair can help.
   void mend(const DiskError& error) const try { throw; } catch (const DamagedPool&) {
     mend_pool(error);
-  } catch (const DamagedLedger& ledger) {
-    mend_ledger(ledger);
+  } catch (const DamagedTables&) {
+    mend_ledger(error);
   } catch (const DamagedLog&) {
     mend_events(error);
   }
@@ -113,21 +109,11 @@ struct Repairs {
               : "This repair has lost nothing");
   }
 
-  void mend_ledger(const DamagedLedger& error) const {
-    if (correct_any(folder, "ledger-")) return tell("ledger-repaired", error.cause.what(), "Nothing is lost");
-    if (!lasts) return;
-    if (std::string_view(error.cause.what()).find(kPartPrefix) != std::string_view::npos) {
-      SnapshotParts::give_up_damaged(folder);
-      return tell(
-          "snapshot-part-lost", error.cause.what(),
-          "The chain is told to send its snapshot again. If snapshots with no `part` keep being refused, "
-          "stop the node and the chain's software, remove the ledger-*part-* files, and start both");
-    }
-    tell("ledger-lost", error.cause.what(),
-         "The ledger is reset, so the chain must post a snapshot of every account. Shops are told of a gap. "
-         "The files are now called damaged-ledger-*");
-    LostLedger::leave_note(folder);
-    kLedgerGroup.move_aside(folder);
+  void mend_ledger(const DiskError& error) const {
+    tell("ledger-lost", error.what(),
+         "The ledger is reset, and asks the chain for a snapshot. Shops are told of a gap");
+    LedgerTables::note_blocks(folder);
+    folder.remove_tables();
   }
 
   void mend_events(const DiskError& error) const {
@@ -135,10 +121,10 @@ struct Repairs {
       return tell("events-repaired", error.what(), "Nothing is lost");
     if (!lasts) return;
     demand_own_events(folder, data_files(folder, kEventsName.prefix));
-    tell(
-        "events-lost", error.what(),
-        "The shops' events and watches are given up. Shops are told of a gap, and must add their keys again. "
-        "The files are now called damaged-events-*");
+    tell("events-lost", error.what(),
+         "The shops' events are given up, and shops are told of a gap. Their keys come back from the second "
+         "copy. "
+         "The files are now called damaged-events-*");
     kEventsGroup.move_aside(folder);
   }
 
@@ -148,23 +134,12 @@ struct Repairs {
   bool lasts;  // the attempt before this one met the same error
 };
 
-std::unique_ptr<Folder> with_spares(std::unique_ptr<Folder> folder, const StoreOptions& options) {
-  return std::make_unique<SparedFolder>(
-      std::move(folder),
-      [tell = options.repaired](const std::string& name) {
-        tell(name.substr(0, name.find('-')) + "-repaired",
-             name + " is damaged, and has been mended from its spare. Nothing is lost. Suspect the disk");
-      },
-      options.spares_kept);
-}
-
 }  // namespace
 
 std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
                                           const std::function<std::unique_ptr<Folder>()>& reopen,
                                           const StoreOptions& options) {
-  folder = with_spares(std::move(folder), options);
-  for (const FileGroup& group : {kLedgerGroup, kEventsGroup}) group.finish_moving(*folder);
+  kEventsGroup.finish_moving(*folder);
   const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / PatientFolder::kPause);
   std::string last_error;
   for (int attempt = 1;; ++attempt) {
@@ -174,7 +149,7 @@ std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Fo
       return store;
     } catch (const DiskError& error) {
       if (attempt == kMostAttempts) throw;
-      folder = with_spares(std::make_unique<PatientFolder>(reopen(), patience), options);
+      folder = std::make_unique<PatientFolder>(reopen(), patience);
       Repairs{chain, *folder, options, std::exchange(last_error, error.what()) == error.what()}.mend(error);
     }
   }

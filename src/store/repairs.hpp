@@ -1,17 +1,16 @@
 // Starts a store on files that may be damaged. A node that won't start would keep its acknowledged payments
 // from the network, and nothing else in its folder is worth that.
 //
-// A file is mended from its spare: spared_folder.hpp. A record of up to 4 KiB with one
-// wrong byte is put right, wherever it is. Any other damage costs:
+// In the pool or the events, a record of up to 4 KiB with one wrong byte is put right. Any other damage
+// costs:
 //
 //   the pool     the entries that it hit: pool_repair.hpp.
 //   the ledger   all its blocks and accounts, since any that were left would give wrong verdicts. That is a
-//                reset: the next block is refused, the chain posts a snapshot, and shops get a gap.
-//   a part       of a snapshot, which the chain must send again: snapshot_parts.hpp.
-//   the events   all streams and watches. Nothing says what a lost record was, and a watch that lacked a key
-//                would miss sales in silence. Each cursor is then unknown, which is a gap too.
+//                reset: the node asks the chain for a snapshot, and shops get a gap.
+//   the events   all of them, so each cursor is unknown, which is a gap too. The streams and watches begin
+//                again from the second copy of their keys: events/key_copy.hpp.
 //
-// The files of the ledger and the events are renamed, and stay until the next such loss. A read error may
+// The files of the events are renamed, and stay until the next such loss. A read error may
 // pass, so once a start has failed, reads are tried again for 10 s in all. After a crash in a repair, the
 // next start ends it.
 #pragma once

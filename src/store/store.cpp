@@ -4,11 +4,7 @@
 
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
-#include "store/events/unsaved_gaps.hpp"
 #include "store/ledger/durable_ledger.hpp"
-#include "store/ledger/lost_ledger.hpp"
-#include "store/ledger/missed_queue.hpp"
-#include "store/ledger/old_steps.hpp"
 #include "store/marks/mark_log.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/records/outbox.hpp"
@@ -39,7 +35,7 @@ struct Store::Parts final : store::PoolListener {
                 {options.wake, options.monotonic,
                  std::min(options.kept_event_bytes / store::EventLog::kFilesKept,
                           store::RecordsOptions{}.shop_file_bytes)}),
-        events(chain, records, settlements, pool, ledger,
+        events(chain, *folder, records, settlements, pool, ledger,
                {options.wake, wall_ms, stamp_ms, options.kept_event_bytes, options.monotonic}),
         settlements(
             chain, records, pool, ledger, [this] { return wall_minute(); },
@@ -53,23 +49,22 @@ struct Store::Parts final : store::PoolListener {
               .most_expired = options.most_expired,
               .warm_segments = options.warm_segments},
              wall_ms, this, stamp_ms),
-        ledger(
-            *folder, pool, alarm, options.wake,
-            {.most_strays = options.most_strays,
-             .crowded_out = std::bind_front(&Parts::keep_recovered, this),
-             .lowest_unread =
-                 [this] { return std::min({missed.lowest_needed(), gaps.lowest(), records.notes().fork}); },
-             .recovered =
-                 [this](const store::ReadListed& read) { settlements.check_branches(events.branch(), read); },
-             .is_needed = options.needs_ledger}) {
+        ledger(*folder, pool, alarm, options.wake,
+               {options.most_strays, options.most_accounts, options.needs_ledger,
+                [this](const RawTx& raw) { return events.follows(raw); }, [this] { return has_room(); }}) {
+    ledger.restore_pool();
     if (options.pool_is_shown) pool.drop_own_too();
     if (options.makes_blocks)
       marks.emplace(chain, *folder, alarm, store::MarkLog::Options{wake, options.repaired});
+    settlements.check_branches(events.branch());
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
     records.own_log().flush();
-    // This ends any note of a fork, before the ledger can forget the blocks that came after it.
+    // An older release's note of a rollback has served.
+    if (auto notes = records.notes();
+        std::exchange(notes.fork, store::PaymentRecords::kNoFork) != store::PaymentRecords::kNoFork)
+      records.set_notes(std::move(notes));
     settlements.work(/*reviewing=*/false);
     records.own_log().flush();
   }
@@ -79,12 +74,14 @@ struct Store::Parts final : store::PoolListener {
     events.changed(id);
     if (outbox) outbox->look_again(id);
   }
-  void report_gap(std::uint64_t height, const TxId& id, bool awaited = false) {
-    if (events.follows_any()) gaps.add(height);
-    events.missed(height, id, awaited);
-  }
-  void keep_recovered(const MissedPayment& payment) {
-    if (events.follows_any()) missed.push(payment);
+  // Tells the ledger once the pool and both logs have on disk what its blocks have brought.
+  void note_heard() {
+    if (hearing && pool.synced() >= hearing->pool && records.own_log().is_synced_up_to(hearing->own) &&
+        records.shop_log().is_synced_up_to(hearing->shops))
+      ledger.heard(std::exchange(hearing, std::nullopt)->block);
+    if (!hearing && !ledger.busy() && settlements.idle() &&
+        (!events.follows_any() || events.branch() == ledger.newest_mark()))
+      hearing = {ledger.newest_mark(), pool.end(), records.own_log().end(), records.shop_log().end()};
   }
 
   void recovered(Position position, const Transaction& transaction, store::PoolLog::Age age) override {
@@ -93,29 +90,19 @@ struct Store::Parts final : store::PoolListener {
   bool needs_bodies(Position end, bool some_expired) const override {
     return events.needs_bodies(end, some_expired);
   }
-  void recovered_all(Position end) override { events.pool_recovered(end); }
-  void appended(const Transaction& transaction) override {
-    settlements.appended(transaction.header());
-    events.appended(transaction);
-  }
-  void left_unconfirmed(Fingerprint id, Minute expiry) override { events.note_passed(id, expiry); }
+  void appended(const Transaction& transaction) override { events.appended(transaction); }
   void changed(Fingerprint id) override {
     settlements.entry_changed(id);
     record_changed(id);
   }
   void confirmed(Fingerprint id, std::uint64_t height) override { settlements.confirmed(id, height); }
-  bool follows(const Transaction& transaction) const override { return events.follows(transaction); }
-  bool may_have_missed(Fingerprint id, Minute expiry) const override {
-    return events.may_have_missed(id, expiry);
-  }
-  void missed_by_shops(const MissedPayment& payment) override { report_gap(payment.height, payment.id); }
   void confirmed_after_drop(const Transaction& transaction) override {
-    events.confirmed_after_drop(transaction);
+    events.confirmed_outside_pool(transaction.id());
   }
   void confirmed_without_room(const Transaction& transaction) override {
-    events.confirmed_without_room(transaction);
+    events.confirmed_outside_pool(transaction.id());
   }
-  bool has_room() const override { return !events.follows_any() || events.log().has_room_for_sales(); }
+  bool has_room() { return !events.follows_any() || records.shop_log().has_room(); }
 
   const Chain& chain;
   std::function<std::int64_t()> wall_ms;
@@ -130,20 +117,16 @@ struct Store::Parts final : store::PoolListener {
   store::ShopEvents events;
   store::Settlements settlements;
   store::DurablePool pool;
-  store::MissedQueue missed;
-  store::UnsavedGaps gaps;
   store::DurableLedger ledger;
-  store::LostLedger lost_ledger{*folder, ledger, wall_ms()};
-  store::OldSteps steps{*folder,
-                        ledger,
-                        {[this](std::uint64_t after, Block block) {
-                           if (events.follows_any()) ledger.stop_being_new();
-                           after == ledger.height() ? ledger.save(std::move(block))
-                                                    : ledger.reorganise(after, std::move(block));
-                         },
-                         [this](std::uint64_t height) { events.announce_reset(height); }, wake}};
-  // Until the relay has reviewed the next block. What is set aside meanwhile may be funded on both branches.
-  std::optional<std::uint64_t> rolled_back_to;
+  struct Hearing {
+    store::BlockMark block;
+    Position pool = 0;
+    store::Place own, shops;
+  };
+  std::optional<Hearing> hearing;
+  // Until the relay has reviewed the rest of the step. What is set aside meanwhile may be funded on both
+  // branches.
+  bool has_rolled_back = false;
   Position reported_synced = pool.synced();
   std::optional<std::string> reported_loss = records.own_log().loss();
 };
@@ -178,9 +161,10 @@ bool Store::has_confirmed(Fingerprint id) const {
   return parts_->pool.has_confirmed(id) || parts_->ledger.height_of(id) != 0;
 }
 Recovered Store::recovered() {
-  return {parts_->outbox->payments(/*proxied=*/false), parts_->records.notes().routes,
-          parts_->ledger.take_missed(), parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true),
-          parts_->marks ? parts_->marks->take_memory() : MakerMemory{}};
+  return {.outbox = parts_->outbox->payments(/*proxied=*/false),
+          .routes = parts_->records.notes().routes,
+          .guests = parts_->outbox->payments(/*proxied=*/false, /*for_guests=*/true),
+          .maker = parts_->marks ? parts_->marks->take_memory() : MakerMemory{}};
 }
 std::vector<Transaction> Store::proxied_outbox() const { return parts_->outbox->payments(/*proxied=*/true); }
 std::vector<Minute> Store::needing_proxy() const { return parts_->outbox->needing_proxy(); }
@@ -207,57 +191,18 @@ void Store::prefetch_own(const Header& header) const {
   parts_->ledger.prefetch(header.sender);
 }
 
-void Store::report_gap(const action::ReportGap& gap) {
-  if (!parts_->events.follows_any()) return;
-  gap.may_be_held_until ? parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until})
-                        : parts_->report_gap(gap.height, gap.id, gap.awaited);
-}
-
-void Store::keep_blocks_from(std::uint64_t height) { parts_->missed.relay_seeks_from(height); }
-
-bool Store::keeps_missed() const { return !parts_->missed.empty(); }
-
-std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
-  const Minute now = parts_->pool.minute();
-  std::vector<MissedPayment> taken = parts_->missed.take(parts_->ledger, relay_has_room ? ~Minute{0} : now);
-  if (!taken.empty()) wake();
-  std::erase_if(taken, [&](const MissedPayment& each) {
-    if (parts_->pool.find(each.id) || parts_->ledger.came_late(each.id.fingerprint())) return true;
-    if (each.expired_by <= now) parts_->report_gap(each.height, each.id);
-    return each.expired_by <= now;
-  });
-  return taken;
-}
-
 void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_routes(std::move(routes)); }
 
-StepTaker& Store::steps() { return parts_->steps; }
-bool Store::ledger_busy() const { return parts_->ledger.busy() || parts_->steps.busy(); }
-store::Placement Store::place_block(const Block& block) {
-  using enum store::Placement::Kind;
-  if (parts_->lost_ledger.may_build_on_it(block)) return {kUnknownParent};
-  const store::Placement placement = parts_->ledger.place(block);
-  if (placement.kind != kNew && (placement.kind != kRepeat || !block.partial)) return placement;
-  const std::size_t bytes = parts_->ledger.bytes_to_save(block, placement.after);
-  const std::size_t lacking = parts_->folder->space().lacking_for(bytes);
-  if (lacking == 0) return placement;
-  parts_->ledger.make_room(block, lacking);
-  return {kNoRoom};
+StepTaker& Store::steps() { return parts_->ledger; }
+bool Store::ledger_busy() const { return parts_->ledger.busy(); }
+std::optional<BlockHash> Store::tip() const {
+  const BlockHash hash = parts_->ledger.chain_head().hash;
+  return hash != BlockHash{} ? std::optional(hash) : std::nullopt;
 }
-std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
-void Store::reorganise(std::uint64_t height, Block block) {
-  if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
-  parts_->lost_ledger.note_coming(block);
-  parts_->ledger.reorganise(height, std::move(block));
+bool Store::has_accounts_on_disk() const { return !parts_->ledger.accounts().is_resident(); }
+void Store::fetch_accounts(std::vector<Sender> keys, bool for_stranger, std::function<void()> done) const {
+  parts_->ledger.accounts().fetch(std::move(keys), for_stranger, std::move(done));
 }
-void Store::save_part(Block part) { parts_->ledger.save_part(std::move(part)); }
-void Store::save_block(Block block) {
-  if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
-  parts_->lost_ledger.note_coming(block);
-  parts_->ledger.save(std::move(block));
-}
-std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
-std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }
 bool Store::is_saving_clock() const { return parts_->pool.is_saving_clock(); }
 
 void Store::hurry_pool() { parts_->pool.hurry(); }
@@ -270,19 +215,16 @@ StoreNews Store::poll(bool reviewing) {
   const bool sweeping = parts.pool.sweep();
   const Position synced = parts.pool.synced();
   const bool judging = parts.settlements.work(reviewing);
-  if (!reviewing && !parts.settlements.undoing() && parts.ledger.height() > parts.rolled_back_to)
-    parts.rolled_back_to.reset();
-  if (!parts.rolled_back_to) parts.pool.limit_set_aside();
-  if (!reviewing) parts.steps.advance();
-  StoreNews news{.undone = parts.ledger.take_undone(!reviewing && !sweeping && !parts.settlements.undoing()),
-                 .taken = parts.ledger.take_piece()};
-  if (news.undone) parts.missed.forget_above(news.undone->height);
-  if (news.undone) parts.rolled_back_to = news.undone->height;
+  parts.has_rolled_back &= reviewing || parts.ledger.busy();
+  if (!parts.has_rolled_back) parts.pool.limit_set_aside();
+  parts.note_heard();
+  auto [undone, taken] = parts.ledger.poll(!reviewing && !sweeping && !parts.settlements.undoing());
+  StoreNews news{.undone = std::move(undone), .taken = std::move(taken)};
+  parts.has_rolled_back |= news.undone.has_value();
   if (news.undone) parts.settlements.undone(*news.undone);
   if (news.undone) parts.events.rolled_back(news.undone->height);
-  if (news.taken) parts.settlements.taken(*news.taken);
   if (news.taken) parts.events.taken(*news.taken);
-  if (news.taken) parts.lost_ledger.end_if_made_up();
+  if (news.taken) parts.settlements.taken(*news.taken);
   store::Outbox::News kept = parts.outbox->poll();
   news.saved = std::move(kept.saved);
   news.claimed = std::move(kept.claimed);
@@ -306,7 +248,6 @@ store::ShopEvents& Store::events() { return parts_->events; }
 void Store::update_events(const std::function<bool(const TxId&)>& covered) {
   if (ledger_busy()) return;
   parts_->events.update(covered);
-  parts_->gaps.logged_in(parts_->events.log());
 }
 
 store::DetachedBodies Store::detach(std::span<const Position> positions) const {
@@ -324,7 +265,11 @@ std::optional<Position> Store::seems_expired(const TxId& id) const {
 bool Store::is_final(const TxId& id, const TxHistory& history) const {
   const auto record = parts_->records.find(id.fingerprint());
   std::uint64_t settled_by = history.height != 0 ? history.height : record ? record->settlement.height : 0;
-  if (settled_by == 0) settled_by = parts_->ledger.height();
+  if (const auto spend = settled_by == 0 && history.raw && is_settled(history.fate)
+                             ? parts_->ledger.spend_of(history.raw->header())
+                             : std::nullopt)
+    settled_by = spend->height;
+  if (settled_by == 0) settled_by = parts_->ledger.committed().height();
   return is_settled(history.fate) && settled_by <= parts_->ledger.chain_head().final_height;
 }
 
@@ -354,12 +299,12 @@ TxHistory Store::history(const TxId& id) const {
   if (is_undecided || (history.state == State::kExpired && parts.ledger.is_lacking())) history = {};
   if (!state || (is_undecided && parts.ledger.confirmed(id))) {
     // If the pool knows it as confirmed, the ledger has it only from a snapshot that listed it again.
-    if (const std::uint64_t height = history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id)) {
+    if (const std::uint64_t height =
+            history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id.fingerprint())) {
       history.fate = Fate::kConfirmed;
       history.height = height;
     }
-    // A block that the ledger has forgotten may have been such a snapshot too.
-    history.height = history.height < parts.ledger.oldest_kept() ? 0 : if_exact(history.height);
+    history.height = if_exact(history.height);
     return history;
   }
 

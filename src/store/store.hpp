@@ -15,7 +15,6 @@
 
 #include "larkspur/chain.hpp"
 #include "larkspur/relay.hpp"
-#include "store/ledger/recent_blocks.hpp"
 #include "store/ledger/step.hpp"
 #include "store/pool/pool_log.hpp"
 #include "store/pool/pool_page.hpp"
@@ -52,6 +51,8 @@ struct StoreOptions {
   std::size_t most_expired = SIZE_MAX;
   // Confirmed ids that the pool lacks, and that the ledger keeps in memory.
   std::size_t most_strays = std::size_t{1} << 21;
+  // Memory holds all accounts, unless they are more than this: account_cache.hpp.
+  std::size_t most_accounts = std::size_t{1} << 20;
   // Of the log of the shops' events. Half as many bytes of events are never deleted: event_log.hpp.
   std::size_t kept_event_bytes = std::size_t{512} << 20;
   // Of one of the pool's files. Only tests want them smaller.
@@ -65,8 +66,6 @@ struct StoreOptions {
   // Called, on any thread, for what was found damaged, with an event and a sentence for the log: repairs.hpp.
   std::function<void(std::string_view, std::string_view)> repaired = [](std::string_view, std::string_view) {
   };
-  // Called, on any thread, when the spares are given up, and when there is room for them again.
-  std::function<void(bool)> spares_kept = [](bool) {};
 };
 
 struct StoreNews {
@@ -106,8 +105,7 @@ class Store {
   const Ledger& ledger() const;
   // Whether a block has confirmed it. It may forget one that has expired.
   bool has_confirmed(Fingerprint id) const;
-  // The outbox and first hops as they are now, for the relay's constructor. Only the first call has the
-  // missed payments.
+  // The outbox and first hops as they are now, for the relay's constructor.
   Recovered recovered();
   // The payments that may leave only through a send proxy. `recovered` leaves them out, and the pool treats
   // them as anybody's.
@@ -127,14 +125,6 @@ class Store {
   // Only if it `makes_blocks`. The second waits for the disk.
   void save_marks(MarksToSave save);
   void flush_marks();
-  void report_gap(const action::ReportGap& gap);
-  // Whether it keeps missed payments for `Relay::seek`. If so, take some after each `poll`. Those that must
-  // have expired become gaps, whether or not the relay has room.
-  bool keeps_missed() const;
-  std::vector<MissedPayment> take_missed(bool relay_has_room);
-  // Give it `Relay::lowest_sought` at the start, after each block and after `take_missed`, once it has the
-  // gaps.
-  void keep_blocks_from(std::uint64_t height);
   // Call before a wallet is acknowledged, so that the pool can't lose a payment that a peer brought first.
   // After `kAfterSync` the wallet must wait, for as long as `claiming`, whatever the relay says.
   tl::expected<Accepted, Refusal> claim(const TxId& id);
@@ -146,23 +136,14 @@ class Store {
   void witness(const TxId& id);
 
   StepTaker& steps();
-  // Whether the ledger has yet to take the whole of a block. If so, don't call the next five.
+  // Whether some of a step shows, and some does not.
   bool ledger_busy() const;
-  // If the disk has no room for it, the ledger deletes what it can for the next try.
-  store::Placement place_block(const Block& block);
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
-  // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last. If that
-  // is a repeat, give it to this.
-  void save_part(Block part);
-  // The ledger takes it once it is synced. Its height is above the ledger's.
-  void save_block(Block block);
-  // The same, after dropping the blocks above `height`. `place_block` gave that, and it is below the
-  // ledger's.
-  void reorganise(std::uint64_t height, Block block);
-  // The blocks and fates of some moment are on disk once `ledger_writes_done` reaches the `begun` of then.
-  std::uint64_t ledger_writes_begun() const;
-  std::uint64_t ledger_writes_done() const;
+  // Whether `Ledger::account` may have to read the disk. If so, fetch a transaction's sender first.
+  bool has_accounts_on_disk() const;
+  // As `AccountCache::fetch`. Any thread may call these two.
+  void fetch_accounts(std::vector<Sender> keys, bool for_stranger, std::function<void()> done) const;
   // Whether blocks have borne the time out, or ceased to, and that is not on disk yet.
   bool is_saving_clock() const;
 

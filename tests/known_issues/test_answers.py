@@ -5,7 +5,7 @@ from payments import tx_id
 from raw_peer import plant
 from runs import demand, fails_by
 from test_clock_jumps import WallClock
-from test_proven_answers import forget_the_first_blocks, pass_minutes
+from test_proven_answers import pass_minutes
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 
@@ -23,16 +23,6 @@ def test_a_funded_payer_can_have_two_thousand_payments_in_an_empty_pool(network,
     demand(answers - {"acknowledged"}, set(), refused_needlessly={"queue-full"})
 
 
-@fails_by("refused")
-def test_a_snapshot_from_zeros_replaces_a_ledger_whose_kept_blocks_are_all_higher(network, tmp_path):
-    clock = WallClock(tmp_path / "clock")
-    node = network.public(flags=CHAIN, env=clock.env)
-    pass_minutes(node, clock, 0)
-    forget_the_first_blocks(node, clock)
-    answer = node.post_block({"height": 1, "snapshot": True, "since": 0, "hash": "09" * 32, "parent": "00" * 32})
-    demand(answer.status, 204, refused=409)
-
-
 @fails_by("no_height")
 def test_a_strangers_confirmed_payment_has_its_height_after_its_expiry(network, wallet, tmp_path):
     clock = WallClock(tmp_path / "clock")
@@ -44,14 +34,3 @@ def test_a_strangers_confirmed_payment_has_its_height_after_its_expiry(network, 
     wait_for(lambda: "hex" not in node.get("/v1/transactions/" + tx_id(payment)), "the expiry")
     answer = node.get("/v1/transactions/" + tx_id(payment))
     demand((answer["state"], answer.get("height")), ("confirmed", 2), no_height=("confirmed", None))
-
-
-@fails_by("ignored")
-def test_a_complete_snapshot_confirms_what_an_incomplete_one_of_that_block_left_out(network, wallet):
-    node = network.public(flags=CHAIN)
-    node.take_block(1, accounts=[wallet.account(10**6)], hash="01" * 32, parent="00" * 32)
-    [payment] = plant(node, [wallet.pay()])
-    head = {"snapshot": True, "accounts": [wallet.account(10**5, 1)], "hash": "09" * 32, "parent": "01" * 32}
-    node.take_block(9, since=8, **head)
-    node.take_block(9, [payment], since=0, **head)
-    demand(node.state(payment), "confirmed", ignored="seen")

@@ -45,6 +45,37 @@ TEST(WorkerPool, FillsLanesAcrossClientsThatWaitAndDoesNotHoldTheRestForMore) {
   EXPECT_THAT(pool.chain.groups(), testing::ElementsAre(1, 8, 8, 3));
 }
 
+TEST(CheckQueue, WaitsForAccountsInOrderWithOneFetchAtATimeAndOutlivesNone) {
+  const GatedChain chain{8};
+  boost::asio::io_context io;
+  WorkerPool workers(io, chain, 0);
+  std::deque<std::pair<std::size_t, std::function<void()>>> fetches;
+  workers.account_reads().fetch = [&](const std::vector<Sender>& keys, bool for_stranger,
+                                      std::function<void()> done) {
+    EXPECT_TRUE(for_stranger);
+    fetches.emplace_back(keys.size(), std::move(done));
+  };
+  int progress = 0;
+  std::vector<int> chosen;
+  std::optional<CheckQueue<int>> queue(std::in_place, workers, kInbound, 1, [&] { ++progress; });
+  const auto choose = [&](int item) { return chosen.push_back(item), std::vector<RawTx>(); };
+  for (const int accounts : {1, 0, 300, 2}) queue->push(accounts, 0, std::vector<Sender>(accounts), choose);
+  EXPECT_FALSE(queue->ready() || queue->empty() || queue->has_room() || !chosen.empty());
+  for (const std::size_t keys : {1, 300}) {
+    ASSERT_EQ(fetches.size(), 1U);
+    const auto [asked, done] = fetches.front();
+    fetches.clear();
+    EXPECT_EQ(asked, keys);
+    done();
+  }
+  for (const int item : {1, 0, 300}) EXPECT_EQ(queue->pop(), item);
+  EXPECT_EQ(queue->pop(), std::nullopt);
+  queue.reset();
+  fetches.at(0).second();
+  EXPECT_EQ(progress, 2);
+  EXPECT_THAT(chosen, testing::ElementsAre(1, 0, 300));
+}
+
 TEST(WorkerPool, AForgeryEndsItsOwnJobAndNoOtherThatSharesItsLanes) {
   StuckPool pool(1);
   std::vector<RawTx> forged = pool.chain.make_range(1, 21);

@@ -77,7 +77,7 @@ Transcript play(const Script& script, bool printed) {
   start_time(kFirstDate);
   seed_machine(0);
   Transcript transcript(printed);
-  transcript.note("a new node starts; blocks come {} `time`", script.blocks_have_time ? "with" : "without");
+  transcript.note("a new node starts");
   Player(script, transcript).play();
   return transcript;
 }

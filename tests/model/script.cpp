@@ -44,13 +44,14 @@ Script script_of(std::uint64_t seed) {
   const std::uint64_t deaths_in_100 = std::array{0, 5, 25}[random() % 3];
   const std::uint64_t checks_in_100 = std::array{100, 75, 30}[random() % 3];
 
-  Script script{.blocks_have_time = random() % 2 == 0,
+  Script script{.final_depth = std::array<std::uint64_t, 4>{UINT64_MAX, 2, 6, UINT64_MAX}[random() % 4],
                 .has_watches = seed >= kFirstSeedWithWatches,
                 .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk && seed < kFirstSeedWithMishaps,
                 .has_mishaps = seed >= kFirstSeedWithMishaps,
-                .numbers_parts = seed >= kFirstSeedWithMishaps && seed % 2 == 0,
                 .has_damage = seed >= kFirstSeedWithDamage,
                 .starts_from_zeros = seed >= kFirstSeedFromZeros};
+  // A node keeps an own payment's verdict until that is final.
+  if (script.tries_the_disk) script.final_depth = std::min<std::uint64_t>(script.final_depth, 6);
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
   if (random() % 4 != 0) script.steps.push_back({Act::kFollow, random()});
   for (std::size_t left = kFewestSteps + random() % (kMostSteps - kFewestSteps); left > 0; --left) {
@@ -93,7 +94,6 @@ Script shrink(Script script, const std::string& kind) {
       simpler = script;
       if (!std::exchange(simpler.steps[index].checked, true)) shrunk |= adopt(simpler);
     }
-    if (Script simpler = script; std::exchange(simpler.blocks_have_time, false)) shrunk |= adopt(simpler);
   }
   return script;
 }

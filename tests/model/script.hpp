@@ -20,7 +20,7 @@ enum class Act : std::uint8_t {
   kQuietBlocks,  // five, or over a hundred
   kFork,
   kUntoldFork,
-  kCatchUp,  // by plain blocks, or by repeating the newest
+  kCatchUp,  // by plain steps, or a heartbeat
   kSnapshot,
   kWait,
   kSleep,  // the machine is suspended
@@ -48,12 +48,11 @@ struct Step {
 };
 
 struct Script {
-  bool blocks_have_time = false;
+  std::uint64_t final_depth = 0;  // as in `ReferenceChain`
   std::vector<Step> steps;
   bool has_watches = false;
   bool tries_the_disk = false;
   bool has_mishaps = false;
-  bool numbers_parts = false;
   bool has_damage = false;
   bool starts_from_zeros = false;
 };
@@ -63,13 +62,12 @@ inline constexpr std::uint64_t kFirstSeedWithWatches = 100'000'000;
 // From here on, the chain also has a crowd of accounts, the disk is short at times, and a run ends with a day
 // of blocks.
 inline constexpr std::uint64_t kFirstSeedThatTriesTheDisk = 200'000'000;
-// From here on it has mishaps instead: wipes, restores, refused posts, and parts that come twice or are
-// wrong.
+// From here on it has mishaps instead: wipes, restores, and steps that must be refused.
 inline constexpr std::uint64_t kFirstSeedWithMishaps = 300'000'000;
-// From here on, each orderly stop also ruins a file that has a spare. That must change no answer.
+// From here on, each orderly stop also ruins one copy of a file of the outbox. That must change no answer.
 inline constexpr std::uint64_t kFirstSeedWithDamage = 400'000'000;
 // From here on, half of the snapshots build on nothing, and many ledgers have forgotten their first blocks.
-// The disk is short at times too, so that spares go and come back.
+// The disk is short at times too.
 inline constexpr std::uint64_t kFirstSeedFromZeros = 500'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.

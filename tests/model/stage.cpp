@@ -33,9 +33,9 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
       has_damage_(script.has_damage),
       starts_from_zeros_(script.starts_from_zeros),
       model_{transcript},
+      chain_(script.final_depth),
       software_(model_, shops_, chain_, disk_, script) {
   model_.payments.reserve(kMostPayments);
-  model_.dates.blocks_have_time = script.blocks_have_time;
   if (!script.has_watches) return;
   shops_[0].use_a_watch();
   processor_.emplace(model_, shops_);
@@ -126,12 +126,13 @@ void Stage::stopped(const Stop& stop) {
   }
   if (stop.resets_ledger) {
     model_.transcript.note("its ledger is reset");
-    disk_.remove_files("ledger-");
+    disk_.remove_files("ledger-tables");
     for (Shop& shop : shops_) shop.ledger_reset();
     model_.reset_ledger();
+    model_.ledger.is_lost = true;
   }
   if (has_damage_ && stop.how == Stop::How::kOrderly)
-    model_.transcript.note("{} is ruined", disk_.ruin_a_file(/*may_lack_spares=*/starts_from_zeros_));
+    model_.transcript.note("{} is ruined", disk_.ruin_a_file());
   const bool boots = stop.how == Stop::How::kPowerCut;
   boot_ += boots ? 1 : 0;
   model_.dates.node_stops(boots);
@@ -201,12 +202,12 @@ void Stage::make_block() {
   PaymentSet offered;
   for (const Payment& payment : model_.payments)
     offered[payment.number] = (chosen >> (model_.payments.size() - payment.number) % 64 & 1) != 0;
-  chain_.extend(model_.payments, offered, balances);
-  const Post& block = chain_.tip();
+  chain_.extend(model_.payments, offered, PaymentSet(one_of({0UL, 0UL, 0UL, some & some >> 7})), balances);
+  const ChainBlock& block = chain_.tip();
   if (!model_.transcript.printed()) return;
-  model_.transcript.note("block {} confirms{}; the balances are {}, {} and {}", block.height,
-                         numbers_of(block.listed), block.accounts[0].balance, block.accounts[1].balance,
-                         block.accounts[2].balance);
+  model_.transcript.note("block {} confirms{} and fails{}; the balances are {}, {} and {}", block.height,
+                         numbers_of(block.listed), numbers_of(block.failed), block.accounts[0].balance,
+                         block.accounts[1].balance, block.accounts[2].balance);
 }
 
 void Stage::advance_chain(TestedNode& node, Act act) {
@@ -214,7 +215,7 @@ void Stage::advance_chain(TestedNode& node, Act act) {
   if (act == kFork || act == kUntoldFork) {
     chain_.drop(one_of({1, 1, 2, 3, 5}));
     model_.transcript.note("the chain goes back to block {}", chain_.tip().height);
-    if (one_of({true, false})) make_block();
+    if (one_of({true, false})) make_block();  // otherwise the new branch is shorter, or has no block yet
   }
   if (act == kQuietBlocks) {
     if (one_of({true, false})) {
@@ -232,7 +233,7 @@ void Stage::advance_chain(TestedNode& node, Act act) {
     const std::uint64_t old = chain_.height_at(true_date() - 70min);
     const std::uint64_t since =
         one_of({base, old, old, std::min(base, old), base + dice_() % (tip - base + 1)});
-    software_.post_snapshot(node, base, since, one_of<std::size_t>({1, 1, 2, 3}));
+    software_.post_snapshot(node, base, since);
   } else if (act != kUntoldBlock && act != kUntoldFork) {
     software_.post_blocks(node);
   }
@@ -277,7 +278,6 @@ Stage::Backup Stage::back_up() {
           model_.peers.given,
           model_.peers.shown,
           model_.closed_through,
-          model_.trusts_its_clock,
           pool_reader_,
           wallet_,
           shops_,
@@ -286,12 +286,12 @@ Stage::Backup Stage::back_up() {
 
 void Stage::restore(const Backup& backup) {
   disk_.restore(backup.files);
+  software_.forget_unanswered();
   model_.ledger = backup.ledger;
   model_.histories = backup.histories;
   model_.peers.given = backup.given;
   model_.peers.shown = backup.shown;
   model_.closed_through = backup.closed_through;
-  model_.trusts_its_clock = backup.trusts_its_clock;
   put_back(pool_reader_, backup.pool_reader);
   put_back(wallet_, backup.wallet);
   put_back(processor_, backup.processor);
@@ -312,7 +312,6 @@ void Stage::set_clock(Duration ahead) {
   model_.transcript.note("the clock is set to {} s ahead of the true time", ahead / 1s);
   model_.observe();
   model_.dates.set_wall_clock(ahead);
-  model_.trusts_its_clock &= leap < 2min;
   model_.observe();
 }
 
@@ -351,8 +350,7 @@ void Stage::pass_a_day(TestedNode& node) {
     software_.post_blocks(node);
     node.run_for(left % 30 == 10 ? 35s : 1100ms);
   }
-  for (const std::string_view series :
-       {"ledger-blocks-", "ledger-part-", "ledger-accounts.", "pool-segment-", "outbox-0", "outbox-copy-"}) {
+  for (const std::string_view series : {"pool-segment-", "outbox-0", "outbox-copy-"}) {
     const auto left = std::ranges::count_if(before, [&](const std::string& name) {
       const auto file = name.starts_with(series) ? disk_.read().open(name) : nullptr;
       return file && file->size() > kBytesOfEmptyFile;
@@ -380,7 +378,6 @@ void Stage::audit(TestedNode& node) {
       model_.transcript.wrong("relay: an acknowledged payment is not to be had",
                               fmt::format("It is p{}.", payment.number));
   }
-  for (const Shop& shop : shops_) shop.check_no_sale_is_missed();
   if (processor_) processor_->check_no_sale_is_missed(node);
 }
 

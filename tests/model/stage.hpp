@@ -27,7 +27,7 @@ class Stage {
   Stage(Transcript& transcript, const Script& script, Disk& disk);
 
   Network& network() { return model_.peers; }
-  TestedNode::Start next_start() const { return {model_.dates.blocks_have_time, boot_}; }
+  TestedNode::Start next_start() const { return {boot_}; }
   // These three throw `Died` if the node does.
   void started(TestedNode& node);
   std::optional<Stop> perform(TestedNode& node, const Step& step);
@@ -44,7 +44,6 @@ class Stage {
     PaymentSet given;
     PaymentSet shown;
     Duration closed_through;
-    bool trusts_its_clock;
     PoolReader pool_reader;
     Wallet wallet;
     std::array<Shop, kShops> shops;

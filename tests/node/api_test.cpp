@@ -5,7 +5,7 @@
 
 #include "link/entropy.hpp"
 #include "node/api/batches.hpp"
-#include "node/api/block_intake.hpp"
+#include "node/api/chain_intake.hpp"
 #include "store/events/shop_events.hpp"
 
 namespace larkspur {
@@ -89,7 +89,7 @@ class LaterAnswers : public testing::Test {
   WorkerPool workers{io, chain, 2};
   Submissions submissions{io, program, keeper, *store, watch.ledger_age(), workers, [] {}};
   Batches batches{io, chain, submissions, workers};
-  BlockIntake blocks{io, program, *store, watch};
+  ChainIntake intake{io, StepJson(program, chain, false), *store, watch, [](auto, bool, bool) {}};
   std::vector<HttpResponse> answers;
 };
 
@@ -189,19 +189,6 @@ TEST_F(LaterAnswers, ARefusalHalfwayThroughAReorganisationIsJudgedAgainAtItsEnd)
   EXPECT_THAT(answers[0].body, HasSubstr("on-the-new-branch"));
 }
 
-TEST_F(LaterAnswers, ARefusalBetweenTheBlocksOfANewBranchIsJudgedAgainAfterEach) {
-  submissions.reorganisation_begun();
-  submissions.reorganisation_ended(monotonic_time() + 1h);
-  chain.refusal = "by-the-first-block";
-  submissions.submit({{RawTx(chain, {0, 0}), monotonic_time() + 1min, note()}});
-  submissions.reorganisation_ended(monotonic_time() + 2h);
-  EXPECT_TRUE(answers.empty());
-  chain.refusal = "by-the-last-block";
-  submissions.reorganisation_ended(monotonic_time() + 10ms);  // and no other comes
-  ASSERT_TRUE(run_until_answers(1));
-  EXPECT_THAT(answers[0].body, HasSubstr("by-the-last-block"));
-}
-
 TEST_F(LaterAnswers, AFreezeHalfwayThroughAReorganisationStartsTheSecondAgain) {
   submissions.reorganisation_begun();
   submissions.submit({{RawTx(chain, {0, 0}), submissions.arrive(), note()}});
@@ -213,76 +200,41 @@ TEST_F(LaterAnswers, AFreezeHalfwayThroughAReorganisationStartsTheSecondAgain) {
   EXPECT_THAT(answers[0].body, HasSubstr("on-the-new-branch"));
 }
 
-TEST_F(LaterAnswers, AfterAFreezeBetweenTheBlocksOfANewBranchTheNextOneIsStillAwaited) {
-  const Time arrived = submissions.arrive();
-  submissions.reorganisation_ended(arrived + 800ms);
-  chain.refusal = "by-the-first-block";
-  submissions.submit({{RawTx(chain, {0, 0}), arrived, note()}});
-  std::this_thread::sleep_for(1s);
-  io.poll();
-  chain.refusal = "by-the-last-block";
-  submissions.reorganisation_ended();
-  ASSERT_EQ(answers.size(), 1U);
-  EXPECT_THAT(answers[0].body, HasSubstr("by-the-last-block"));
-}
-
-TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) {
-  // Returns when it was posted.
-  const auto take = [&](int height, int hash, int parent, bool catching_up = false) {
-    const Time posted_at = monotonic_time();
-    const std::string body =
-        fmt::format(R"({{"height":{},"hash":"{:064}","parent":"{:064}","catching_up":{}}})", height, hash,
-                    parent, catching_up);
-    const std::size_t count = answers.size();
-    answer_prepared(blocks.prepare({.body = body}), {}, note());
-    for (const Time end = posted_at + 20s; answers.size() == count && monotonic_time() < end;
-         io.run_one_for(1ms)) {
-      store->poll();
-      blocks.store_changed();
-    }
-    EXPECT_EQ(answers.at(count).status, 204U);
-    return posted_at;
-  };
-  for (const int height : {1, 2, 3}) take(height, height, height - 1, /*catching_up=*/true);
-  EXPECT_EQ(blocks.branch_goes_on_until(), kLongAgo);
-  Time posted_at = take(2, 12, 1);
-  EXPECT_GE(blocks.branch_goes_on_until(), posted_at + BlockIntake::kUnannouncedBlockWait);
-  posted_at = take(2, 22, 1, /*catching_up=*/true);
-  EXPECT_GE(blocks.branch_goes_on_until(), posted_at + Watch::kLongestBlockWait);
-  take(3, 23, 22);
-  EXPECT_LE(blocks.branch_goes_on_until(), monotonic_time());
-}
-
-TEST_F(LaterAnswers, ASnapshotIsAGapOnlyIfItsIdsBeginAboveTheLedgerWhateverTheTime) {
+TEST_F(LaterAnswers, AStepIsAGapOnlyIfItsBlocksBeginAboveTheLedgerWhateverTheTime) {
   const auto shop = store->events().follow({});
   // Returns how many events the shop has then.
-  const auto take = [&](int height, std::string_view members) {
-    const std::string body = fmt::format(R"({{"height":{},{}}})", height, members);
+  const auto take = [&](int height) {
+    const ChainState state = store->steps().chain_state();
+    const std::string body = fmt::format(
+        R"({{"version":"{:016x}","keep":{{"height":{},"hash":"{}"}},"accounts":[],"final":0,"newest":true,)"
+        R"("makers":null,"blocks":[{{"height":{},"hash":"{:064}","time":{},"transactions":[],"failed":[]}}]}})",
+        state.version, state.newest.height, to_hex(state.newest.hash), height, height,
+        system_wall_ms() / 1000 + minutes_ahead * 60);
     const std::size_t count = answers.size();
-    answer_prepared(blocks.prepare({.body = body}), {}, note());
+    answer_prepared(intake.prepare_step({.body = body}), {}, note());
     for (const Time end = monotonic_time() + 20s; monotonic_time() < end; io.run_one_for(1ms)) {
       store->poll();
-      blocks.store_changed();
+      intake.store_changed();
       store->update_events([](const TxId&) { return false; });
       if (answers.size() > count && store->events().up_to_date()) break;
     }
     return store->events().page(shop, {}, SIZE_MAX).events.size();
   };
-  for (int height = 1; height <= 12; ++height, minutes_ahead += 10) take(height, R"("catching_up":true)");
-  EXPECT_EQ(take(100, R"("snapshot":true,"since":12)"), 1U);
-  EXPECT_EQ(take(200, R"("snapshot":true,"since":101)"), 2U);
+  for (int height = 1; height <= 12; ++height, minutes_ahead += 10) take(height);
+  EXPECT_EQ(take(13), 1U);
+  EXPECT_EQ(take(15), 2U);
 }
 
-TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {
+TEST_F(LaterAnswers, AStepThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {
   pthread_attr_t usual, impossible;
   pthread_getattr_default_np(&usual);
   pthread_attr_init(&impossible);
   pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
   pthread_setattr_default_np(&impossible);
-  EXPECT_NO_THROW(answer_prepared(blocks.prepare({.body = "{}"}), {}, note()));
+  EXPECT_NO_THROW(answer_prepared(intake.prepare_step({.body = "{}"}), {}, note()));
   pthread_setattr_default_np(&usual);
   for (pthread_attr_t* attributes : {&usual, &impossible}) pthread_attr_destroy(attributes);
-  answer_prepared(blocks.prepare({.body = "{}"}), {}, note());
+  answer_prepared(intake.prepare_step({.body = "{}"}), {}, note());
   EXPECT_TRUE(run_until_answers(2));
 }
 

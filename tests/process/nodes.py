@@ -129,9 +129,7 @@ class Node:
 
     def reset_ledger(self):
         """It must be stopped."""
-        shutil.rmtree(self.data / "tables", ignore_errors=True)
-        for file in *self.data.glob("ledger-*"), *self.data.glob("chain-head*"):
-            file.unlink()
+        shutil.rmtree(self.data / "ledger-tables")
 
     def private_mib(self):
         status = Path(f"/proc/{self.process.pid}/status").read_text()
@@ -250,7 +248,7 @@ class Node:
         return {peer["address"] for peer in self.get("/v1/peers")["peers"]}
 
     def pool(self):
-        entries, after = [], "after=0"
+        entries, after = [], "epoch="
         while (page := self.get(f"/v1/pool?{after}&limit=10000"))["entries"]:
             entries += page["entries"]
             after = f"after={entries[-1]['seq']}&epoch={page['epoch']}"

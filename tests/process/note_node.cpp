@@ -68,8 +68,7 @@ NodeProgram full_program() {
           .gauges = {{"greeting_size", "Its letters.", [](const Policy&) { return greeting_size; }}},
           .explain = [](const Refusal&, ByteView, const Policy&,
                         NodeProgram::Answer& answer) { answer.numbers["tries"] = 3; },
-          .openapi = R"({"title": "notes"})",
-          .blocks_lack_time = std::getenv("NOTE_LOOSE_TIMES") != nullptr};
+          .openapi = R"({"title": "notes"})"};
 }
 
 }  // namespace

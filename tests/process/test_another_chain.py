@@ -158,13 +158,11 @@ def test_a_hidden_note_stays_in_doubt_once_the_snapshot_is_forgotten_and_a_later
     clock = WallClock(tmp_path / "clock")
     node = start(env=clock.env)
     node.take_block(900, since=800, time=clock.true_minute * 60)
-    [snapshots_file] = node.data.glob("ledger-blocks-*")
     notes = node.accept([note(0)])
     pass_minutes(node, clock, 75)
     notes += node.accept([note(1, minutes=90)])
     for _ in range(40):
         pass_minutes(node, clock, 100)
-    wait_for(lambda: pass_minutes(node, clock, 100) or not snapshots_file.exists(), "the snapshot to go")
     assert node.says(*notes) == [("expired", "unknown"), ("expired", None)]
     node.stop()
     assert node.start().says(*notes) == [("expired", "unknown"), ("expired", None)]

@@ -32,11 +32,6 @@ def flip_a_bit(path):
         file.write(bytes([byte ^ 0x10]))
 
 
-def damage_both(damage, path):
-    for each in path, path.with_name(path.name.replace("-", "-spare-", 1)):
-        damage(each)
-
-
 def cut_short(path):
     with path.open("r+b") as file:
         file.truncate(path.stat().st_size // 2)
@@ -184,7 +179,7 @@ def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(networ
 def test_a_node_mends_a_damaged_pool_shows_no_seq_or_id_twice_and_sends_its_outbox(pair, wallet, damage, name):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(50)))
-    before = home.pool()
+    before, cursor = home.pool(), home.after(50)
     hub.stop()
     own = home.accept(wallet.pay_many(5))
     home.kill()
@@ -196,7 +191,8 @@ def test_a_node_mends_a_damaged_pool_shows_no_seq_or_id_twice_and_sends_its_outb
     home.wait_holds(payments + own + home.accept([wallet.pay()]))
     after = home.pool()
     assert len(after) == len(payments + own) + 1
-    assert after[: len(before)] == before
+    is_same_log = home.request("GET", f"/v1/pool?{cursor}").status == 200
+    assert after[: len(before)] == before if is_same_log else name == FIRST_SEGMENT and after[0]["seq"] > len(before)
 
 
 def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_out(pair, wallet):
@@ -212,7 +208,7 @@ def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_
     own.sort(key=contents.index)
     for payment in own.pop(6), own.pop(2):
         contents = contents.replace(payment, bytes(len(payment)))
-    damage_both(lambda each: each.write_bytes(contents), path)
+    path.write_bytes(contents)
     for forgotten in hub.data.glob("pool-*"):
         forgotten.unlink()
     hub.start(), home.start()
@@ -228,7 +224,7 @@ def test_a_pool_without_either_manifest_is_refilled_and_keeps_the_outbox(pair, w
     home.kill()
 
     if segment_too:
-        damage_both(Path.unlink, home.data / FIRST_SEGMENT)
+        (home.data / FIRST_SEGMENT).unlink()
     for name in "pool-manifest", "pool-spare-manifest":
         (flip_a_bit if segment_too else Path.unlink)(home.data / name)
     for node in hub.start(), home.start():
@@ -253,23 +249,12 @@ def test_a_torn_tail_is_cut_off_and_the_log_goes_on_from_there(lone, wallet, nam
 
 
 @DAMAGES
-def test_a_running_node_mends_a_segment_from_its_spare(lone, wallet, damage):
-    plant(lone, wallet.pay_many(100))
-    before = lone.pool()
-    lone.stop()
-    damage(lone.start().data / FIRST_SEGMENT)
-    assert lone.pool() == before
-    wait_logged(lone, f"{FIRST_SEGMENT} is damaged")
-    lone.accept([wallet.pay()])
-
-
-@DAMAGES
 def test_a_record_damaged_under_a_running_node_reaches_no_reader_and_no_peer(network, lone, wallet, damage):
     payments = plant(lone, wallet.pay_many(100))
     before = lone.pool()
     lone.stop()
     lone.start()  # with no bodies in memory
-    damage_both(damage, lone.data / FIRST_SEGMENT)
+    damage(lone.data / FIRST_SEGMENT)
 
     shown = lone.pool()
     assert 0 < len(shown) < 100 and shown == before[: len(shown)]

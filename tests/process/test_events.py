@@ -280,7 +280,7 @@ def test_a_snapshot_after_hours_is_a_gap_whatever_an_older_block_said_of_itself(
     shop.hears()
     chained.take_block(500, since=300)
     gaps = shop.hears("gap")
-    assert [(gap["reason"], gap["height"]) for gap in gaps] == [("skipped-blocks", 500)]
+    assert [(gap["reason"], gap["height"]) for gap in gaps] == [("skipped-blocks", 301)]
 
 
 def test_a_shop_whose_node_was_down_gets_the_sale_that_it_missed_and_one_that_no_peer_has(pair, wallet):

@@ -16,8 +16,8 @@ from nodes import makers_of, wait_for
 from payments import tx_id
 from test_clients import DRIVERS, Call
 from test_clients import installed  # noqa: F401, a fixture
-from test_events import SHOP, Shop, following
-from test_step_rules import CHAIN, gaps, story
+from test_events import SHOP, following
+from test_step_rules import CHAIN, PROMPTS, events, gaps, story
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("FEEDER_SEEDS", "1..2").split(".."))
 
@@ -118,7 +118,7 @@ class RandomStory:
             said = self.node.request("GET", f"/v1/transactions/{tx_id(raw)}").body
             assert (said.get("state") == "confirmed" and said["height"]) == heights.get(raw.hex(), False), said
         if self.follows:
-            last = {it.get("id"): it["type"] for it in Shop(self.node).page(10_000) if "covered" not in it["type"]}
+            last = {it.get("id"): it["type"] for it in events(self.node) if it["type"] not in (*PROMPTS, "conflict")}
             sales = {tx_id(raw) for raw in self.signed if raw[37:69] == SHOP and raw.hex() in heights}
             assert {sale for sale, word in last.items() if word == "confirmed"} == sales and not gaps(self.node)
 

@@ -15,7 +15,7 @@ from test_steps import head, lines
 
 DOCUMENT = json.loads((ROOT / "src/node/api/openapi.json").read_text())
 OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
-PAY, BATCH, BLOCKS = "/v1/transactions", "/v1/transactions/batch", "/v1/chain/blocks"
+PAY, BATCH = "/v1/transactions", "/v1/transactions/batch"
 STEPS, SNAPSHOT = "/v1/chain", "/v1/chain/snapshot"
 WATCH = "/v1/watches/{name}"
 LOOKUP = "/v1/transactions/lookup"
@@ -61,21 +61,12 @@ class Witness:
         self.seen.add((method, path, status))
         return answer
 
-    def post_block(self, node, block):
-        return self.ask(node, "POST", BLOCKS, json.dumps(block), node.chain_header())
-
 
 def pay_and_settle(witness, network):
     node, payer = network.public(flags=["--ledger", "chain"]), Wallet()
     network.home(node, flags=["--ledger", "chain"]).wait_ready()
-    block = {"height": 1, "confirmed": [], "accounts": [payer.account(10**6)]}
-    validate(block, resolved(DOCUMENT["components"]["schemas"]["Block"]))
     assert witness.ask(node, "POST", PAY, payer.pay(nonce=1)).body["code"] == "ledger-behind"
-    witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(257 << 20)})
-    for posted in {"height": 9}, {"height": "one"}, block:
-        witness.post_block(node, posted)
-    node.take_block(1, accounts=block["accounts"], snapshot=True)
-    witness.ask(node, "POST", BLOCKS, "{}")
+    node.take_block(1, accounts=[payer.account(10**6)])
 
     won, lost = plant(node, [payer.pay(nonce=0), payer.pay(nonce=0, amount=2)])
     for payment in payer.pay(nonce=1), payer.pay(nonce=0, amount=3), payer.pay(nonce=2, fee=1), b"", bytes(1025):
@@ -178,7 +169,6 @@ def exhaust(witness, network):
     disk.with_suffix(".fails").touch()
     witness.ask(node, "POST", PAY, unsaved := payer.pay())
     witness.ask(node, "GET", "/v1/transactions/{id}", name=tx_id(unsaved))
-    witness.post_block(node, {"height": 2})
     for method, path in ("GET", STEPS), ("POST", STEPS), ("PUT", SNAPSHOT):
         witness.ask(node, method, path, None, node.chain_header())
     witness.ask(node, "POST", f"{WATCH}/keys", "{}")

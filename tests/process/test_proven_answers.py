@@ -28,11 +28,14 @@ def pass_minutes(node, clock, minutes):
 
 
 def forget_the_first_blocks(node, clock):
-    """It takes 100 minutes."""
-    first = min(node.data.glob("ledger-blocks-*"))
-    for _ in range(40):
+    """It takes 100 minutes. A node that can no longer drop them has forgotten what they held."""
+    def are_forgotten():
         pass_minutes(node, clock, 100)
-    wait_for(lambda: pass_minutes(node, clock, 100) or not first.exists(), "the first blocks to go")
+        every_block_dropped = node.step(1, hash="f" * 64) | {"accounts": []}
+        return node.post_step(every_block_dropped).body["code"] == "needs-snapshot"
+
+    wait_for(are_forgotten, "the first blocks to go")
+    pass_minutes(node, clock, 100)
 
 
 def reset_ledger(node):
@@ -174,15 +177,16 @@ def test_a_late_block_of_payments_to_others_is_no_gap(network, wallet, clock, re
     assert not new_key or [it["type"] for it in node.get("/v1/events?payee=" + "08" * 32)["events"]] == ["start"]
 
 
+@pytest.mark.parametrize("height", [1, 9000])
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(paying, clock, is_killed):
+def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(paying, clock, is_killed, height):
     node, (own, sale, strangers, _), spent = paying
     node.take_block(5, [own, sale, strangers], accounts=spent, time=clock.true_minute * 60)
     forget_the_first_blocks(node, clock)
     assert (told(node, sale)[-1], node.state(strangers)) == ("confirmed", "confirmed")
     newcomer = Wallet()
-    node.take_block(9000, accounts=[newcomer.account(7)], snapshot=True, since=0, parent="00" * 32,
-                    time=(clock.true_minute + 100) * 60)
+    node.take_block(height, accounts=[newcomer.account(7)], snapshot=True, since=0, hash="9" * 64,
+                    parent="00" * 32, time=(clock.true_minute + 100) * 60)
     if is_killed:
         node.kill(), node.start()
     balances = [node.get("/v1/accounts/" + each["key"])["balance"] for each in [*spent, newcomer.account(0)]]

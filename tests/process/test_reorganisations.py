@@ -70,7 +70,7 @@ def test_a_node_follows_the_chain_to_another_branch_and_back(lone, wallet):
 
 
 def test_a_wallet_that_both_branches_fund_is_not_called_unfunded_between_them(network, wallet, tmp_path):
-    """A payment comes at each sync of the reorganisation. While the disk hangs, `queue-full` is a true answer."""
+    """A payment comes at each sync of the reorganisation."""
     hangs, waits, passes = (tmp_path / f"disk.{name}" for name in ("hangs", "waits", "passes"))
     disk = preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk"), TROUBLED_FILES="ledger-")
     node = network.public(flags=CHAIN, env=disk)
@@ -86,7 +86,7 @@ def test_a_wallet_that_both_branches_fund_is_not_called_unfunded_between_them(ne
         finally:
             hangs.unlink()
         posting.result()
-    assert set(answers) - {None} == {"queue-full"}
+    assert set(answers) == {None}
     assert refusal(node.submit(Wallet().pay())) == (422, "unfunded")
 
 

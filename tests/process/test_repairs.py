@@ -10,14 +10,15 @@ from pathlib import Path
 import pytest
 
 from nodes import ROOT, wait_for
-from old_folders import clock_at
+from old_folders import clock_at, events_of
 from payments import ids, tx_id
 from raw_peer import plant
-from test_disk_trouble import FIRST_SEGMENT, cut_short, damage_both, flip_a_bit, troubled
+from test_disk_trouble import FIRST_SEGMENT, cut_short, flip_a_bit, troubled
 from test_watches import WATCH, block, change, read
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 SHOP = bytes([7]) * 32
+KEYS = "events-0000000000"  # the second copy of those that are followed
 
 
 def refusal(answer):
@@ -41,29 +42,29 @@ def shop(network, wallet, tmp_path):
 
 
 def largest(node, files):
-    paths = [path for path in node.data.glob(f"{files}*") if "-spare-" not in path.name]
-    return max(paths, key=lambda each: each.stat().st_size)
+    paths = [path for path in node.data.rglob("*") if str(path.relative_to(node.data)).startswith(files)]
+    return max((path for path in paths if path.is_file() and path.name != KEYS), key=lambda each: each.stat().st_size)
+
+
+def damage_the_ledger(node, damage):
+    for path in (node.data / "ledger-tables").iterdir():
+        if path.suffix in (".log", ".sst") and path.stat().st_size:
+            damage(path)
 
 
 def spoil_a_sector(path):
     os.utime(path, (0, 0))
-    cue = path.parents[1] / "disk.unreadable"
-    if "-spare-" not in path.name:
-        cue.write_text(path.name)
-        return
-    cue.write_text(path.name.split("-")[0])
-    os.utime(cue, (1, 1))  # so it takes in just the files that were spoilt
+    (path.parents[1] / "disk.unreadable").write_text(path.name)
 
 
 @pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
-def test_a_damaged_file_of_the_ledger_or_the_events_costs_nothing(shop, wallet, damage):
-    for files in "ledger-accounts", "ledger-blocks-", "events-":
-        damage(path := largest(shop, files))
-        assert read(shop.start())[0] == shop.events
-        assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
-        assert shop.get("/v1/accounts/" + wallet.account(0)["key"])["next_nonce"] == 6
-        shop.stop()
-        assert f"{path.name} is damaged" in shop.log.read_text()
+def test_a_damaged_copy_of_the_followed_keys_costs_nothing_and_is_made_again(shop, wallet, damage):
+    damage(shop.data / KEYS)
+    assert read(shop.start())[0] == shop.events
+    shop.stop()
+    largest(shop, "events-").unlink()
+    [sale] = plant(shop.start(), [wallet.pay(SHOP)])
+    wait_for(lambda: tx_id(sale) in [event.get("id") for event in read(shop)[0]], "the sale")
 
 
 def test_a_watch_keeps_the_keys_of_the_newest_file_of_events_though_that_vanishes(lone, wallet):
@@ -75,17 +76,6 @@ def test_a_watch_keeps_the_keys_of_the_newest_file_of_events_though_that_vanishe
     max(lone.data.glob("events-[0-9]*")).unlink()
     lone.start().take_block(1, sales := plant(lone, [wallet.pay(SHOP)]))
     assert tx_id(sales[0]) in [event.get("id") for event in read(lone, f"after={cursor}")[0]]
-    assert "is damaged" in lone.log.read_text()
-
-
-def test_the_log_and_a_metric_show_that_the_spares_are_gone(network, tmp_path):
-    node = network.public(env=troubled(tmp_path, "ledger-spare"))
-    node.take_block(1)
-    assert "\nlarkspur_disk_spare_bytes 0\n" not in node.get("/metrics")
-    (tmp_path / "disk.full").touch()
-    node.take_block(2)
-    assert "\nlarkspur_disk_spare_bytes 0\n" in node.get("/metrics")
-    wait_for(lambda: "no room for spare files" in node.log.read_text(), "the warning")
 
 
 def test_a_backup_that_is_unpacked_over_newer_events_is_a_gap(lone, wallet, tmp_path):
@@ -97,9 +87,10 @@ def test_a_backup_that_is_unpacked_over_newer_events_is_a_gap(lone, wallet, tmp_
         plant(lone, [wallet.pay(SHOP)])
         read(lone)
         lone.stop(), lone.start()
+    place = read(lone)[1]
     lone.stop()
     shutil.copytree(backup, lone.data, dirs_exist_ok=True)
-    assert lone.start().request("GET", f"{WATCH}/events").status == 404
+    assert read(lone.start(), f"after={place}")[0][0]["reason"] == "unknown-cursor"
     assert lone.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"][0]["reason"] == "unknown-cursor"
 
 
@@ -119,30 +110,40 @@ def test_a_missing_file_of_events_and_an_empty_one_after_it_stop_no_start(lone):
         lone.stop(), lone.start()
     lone.stop()
     missing, empty = sorted(lone.data.glob("events-[0-9]*"))[-2:]
-    damage_both(Path.unlink, missing)
-    damage_both(lambda path: path.write_bytes(b""), empty)
-    assert "events and watches are given up" in lone.start().log.read_text()
+    missing.unlink()
+    empty.write_bytes(b"")
+    assert "is damaged" in lone.start().log.read_text() and lone.request("GET", f"{WATCH}/events").status == 200
 
 
-def test_no_spare_undoes_an_operators_reset(shop):
-    for path in shop.data / "ledger-accounts", *shop.data.glob("ledger-blocks-*"):
-        path.unlink()
-    assert shop.start().status()["chain"]["height"] == 0 and not list(shop.data.glob("ledger-*"))
+def test_an_operators_reset_asks_the_chain_for_a_snapshot(shop):
+    shop.reset_ledger()
+    assert (shop.start().chain()["height"], shop.chain()["needs_snapshot"]) == (0, True)
 
 
-def test_one_damaged_byte_in_a_file_and_its_spare_costs_nothing(shop):
-    for files in "ledger-accounts", "ledger-blocks-", "events-":
-        damage_both(flip_a_bit, path := largest(shop, files))
-        assert read(shop.start())[0] == shop.events
-        assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
+def test_one_damaged_byte_in_the_events_costs_nothing(shop):
+    flip_a_bit(path := largest(shop, "events-"))
+    assert read(shop.start())[0] == shop.events
+    assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
+    assert f"{path.name} is damaged" in shop.log.read_text()
+
+
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
+def test_no_damage_to_a_file_of_the_ledger_is_silent(shop, wallet, tmp_path, damage):
+    """Each file in turn. The node then has every answer that it had, or asks for a snapshot."""
+    whole = shutil.copytree(shop.data, tmp_path / "whole")
+    for file in (file for file in (whole / "ledger-tables").iterdir() if file.stat().st_size):
+        shutil.rmtree(shop.data)
+        shutil.copytree(whole, shop.data)
+        damage(shop.data / "ledger-tables" / file.name)
+        account = shop.start().get("/v1/accounts/" + wallet.account(0)["key"])
+        states, head = set(map(shop.state, shop.sales)), shop.chain()
+        assert head["needs_snapshot"] or (head["height"], account["next_nonce"], states) == (7, 6, {"confirmed"}), file
         shop.stop()
-        assert f"{path.name} is damaged" in shop.log.read_text()
 
 
-@pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
-@pytest.mark.parametrize("files", ["ledger-accounts", "ledger-blocks-"])
-def test_a_ledger_beyond_repair_is_reset_and_the_chain_wallets_and_shops_are_told(network, shop, wallet, files, damage):
-    damage_both(damage, largest(shop, files))
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
+def test_a_damaged_ledger_is_reset_and_the_chain_wallets_and_shops_are_told(network, shop, wallet, damage):
+    damage_the_ledger(shop, damage)
     assert "The ledger is reset" in shop.start().log.read_text()
     assert "ledger-reset" in [event.get("reason") for event in read(shop)[0]]
     assert refusal(shop.submit(wallet.pay())) == (503, "ledger-behind")
@@ -156,19 +157,20 @@ def test_a_ledger_beyond_repair_is_reset_and_the_chain_wallets_and_shops_are_tol
     peer.wait_holds(shop.own)
 
 
-@pytest.mark.parametrize("damage", [cut_short, spoil_a_sector])
-def test_events_beyond_repair_are_given_up_and_each_reader_is_told(shop, damage):
-    damage_both(damage, largest(shop, "events-"))
-    assert "events and watches are given up" in shop.start().log.read_text()
+@pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
+def test_damaged_events_are_given_up_each_reader_is_told_and_every_key_is_still_followed(shop, wallet, damage):
+    damage(largest(shop, "events-"))
+    assert "given up" in shop.start().log.read_text() or damage is Path.unlink
     assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.state(shop.own[0]) == "relaying"
-    assert shop.get(f"/v1/events?payee={SHOP.hex()}&after={shop.cursor}")["events"][0]["reason"] == "unknown-cursor"
-    assert shop.request("GET", f"{WATCH}/events").status == 404
-    change(shop, add=[SHOP])
-    assert read(shop, f"after={shop.events[-1]['cursor']}")[0][0]["reason"] == "unknown-cursor"
-    assert read(shop, "from_height=1")[0][0]["reason"] == "late-watch"
+    shop.take_block(8, [sale := wallet.pay(SHOP, nonce=6)])
+    events = events_of(shop, SHOP.hex(), shop.cursor)
+    for told in events, read(shop, f"after={shop.events[-1]['cursor']}")[0]:
+        assert told[0]["reason"] == "unknown-cursor"
+        assert [event["type"] for event in told if event.get("id") == tx_id(sale)] == ["seen", "confirmed"]
+    assert read(shop, "from_height=1")[0][0]["type"] == "gap"
 
 
-@pytest.mark.parametrize("files", ["ledger-", "events-", "pool-segment-"])
+@pytest.mark.parametrize("files", ["events-", "pool-segment-"])
 def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
     before = shop.start().get("/v1/pool?settled=true")["entries"]
     shop.stop()
@@ -180,16 +182,14 @@ def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
     assert shop.get("/v1/pool?settled=true")["entries"] == before
 
 
-def test_files_that_are_given_up_are_kept_under_other_names(shop):
-    for files in "ledger-", "events-":
-        damage_both(cut_short, largest(shop, files))
-    paths = [*shop.data.glob("ledger-*"), *shop.data.glob("events-*")]
-    before = {f"damaged-{path.name}": path.read_bytes() for path in paths if "-spare-" not in path.name}
+def test_events_that_are_given_up_are_kept_under_other_names(shop):
+    cut_short(largest(shop, "events-"))
+    before = {f"damaged-{path.name}": path.read_bytes() for path in shop.data.glob("events-*") if path.name != KEYS}
     assert {path.name: path.read_bytes() for path in shop.start().data.glob("damaged-*")} == before
 
 
 def test_a_plain_step_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):
-    damage_both(cut_short, shop.data / "ledger-accounts")
+    damage_the_ledger(shop, cut_short)
     shop.start()
     for since in 0, 7:
         shop.kill(), shop.start()
@@ -198,29 +198,21 @@ def test_a_plain_step_that_may_have_been_made_for_the_lost_ledger_is_refused(sho
     shop.accept([wallet.pay()])
 
 
-def test_accounts_that_were_copied_later_than_the_blocks_are_damage(shop, wallet, tmp_path):
-    backup = shutil.copytree(shop.data, tmp_path / "backup", ignore=shutil.ignore_patterns("*-accounts"))
+def test_a_backup_that_is_unpacked_over_a_newer_ledger_gives_the_answers_of_one_block(shop, wallet, tmp_path):
+    backup = shutil.copytree(shop.data, tmp_path / "backup")
     block(shop.start(), "a8", "a7", *shop.own, accounts=[wallet.account(10**6, 7)])
     shop.stop()
     shutil.copytree(backup, shop.data, dirs_exist_ok=True)
-    assert shop.start().status()["chain"]["height"] == 0 and shop.state(shop.own[0]) != "replaced"
-
-
-def test_no_spare_joins_a_backup_of_an_older_format(shop, tmp_path):
-    backup = shutil.copytree(shop.data, tmp_path / "backup", ignore=shutil.ignore_patterns("ledger-spare-*"))
-    (backup / "format").write_text("larkspur data, format 4, network test\n")
-    block(shop.start(), "a8", "a7")
-    shop.stop()
-    shutil.copytree(backup, shop.data, dirs_exist_ok=True)
-    assert shop.start().status()["chain"]["height"] == 7
+    account = shop.start().get("/v1/accounts/" + wallet.account(0)["key"])
+    assert (account["height"], account["next_nonce"]) in ((0, 0), (7, 6), (8, 7))
+    assert shop.state(shop.own[0]) in (["confirmed"] if account["height"] == 8 else ["relaying", "seen"])
 
 
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(20)))
     stale = []
-    segments = [FIRST_SEGMENT, FIRST_SEGMENT.replace("pool-", "pool-spare-")]
-    for lost in segments, ["pool-manifest", "pool-spare-manifest"]:
+    for lost in [FIRST_SEGMENT], ["pool-manifest", "pool-spare-manifest"]:
         epoch = home.get("/v1/pool?epoch=")["epoch"]
         stale += [f"after={entry['seq']}&epoch={epoch}" for entry in home.pool()]
         home.stop()
@@ -239,7 +231,7 @@ def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_a
 def test_a_page_says_where_to_read_again_in_the_new_numbers(lone, wallet, tmp_path):
     plant(lone, [wallet.pay()])
     lone.stop()
-    damage_both(Path.unlink, lone.data / FIRST_SEGMENT)
+    (lone.data / FIRST_SEGMENT).unlink()
     plant(lone.start(), [wallet.pay(minutes=minutes) for minutes in (55, 10, 55)])
     first = lone.pool()[0]["seq"]
     lone.stop()
@@ -254,7 +246,7 @@ def test_a_sale_that_the_pool_has_lost_and_got_again_is_seen_once(pair, wallet):
     home.take_block(1, sales[:2])
     wait_for(lambda: sum(event["type"] == "confirmed" for event in read(home)[0]) == 2, "the events")
     home.stop()
-    damage_both(Path.unlink, home.data / FIRST_SEGMENT)
+    (home.data / FIRST_SEGMENT).unlink()
     sales += plant(hub, [wallet.pay(SHOP)])
     home.start()
     wait_for(lambda: len(home.get("/v1/pool?settled=true")["entries"]) == 5, "the pool to be whole")

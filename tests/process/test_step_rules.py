@@ -6,13 +6,15 @@ from contextlib import closing
 import pytest
 
 from nodes import connect, wait_for
+from old_folders import events_of
 from payments import Wallet, tx_id
 from raw_peer import plant
 from test_clock_jumps import WallClock
-from test_events import SHOP, Shop, following
+from test_events import SHOP, following
 
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 FUNDS = 10**6
+PROMPTS = "covered", "uncovered", "pledged"
 ZEROS, OTHER = "0" * 64, "b" * 64
 MEMBERS = "version", "keep", "blocks", "accounts", "final", "newest", "makers"
 
@@ -34,13 +36,16 @@ def standing(node):
     return {name: value for name, value in node.chain().items() if name != "version"}
 
 
+def events(node):
+    return events_of(node, SHOP.hex())
+
+
 def story(node, sale):
-    events = Shop(node).page(10_000)
-    return [it["type"] for it in events if it.get("id") == tx_id(sale) and "covered" not in it["type"]]
+    return [it["type"] for it in events(node) if it.get("id") == tx_id(sale) and it["type"] not in PROMPTS]
 
 
 def gaps(node):
-    return [event["reason"] for event in Shop(node).page(10_000) if event["type"] == "gap"]
+    return [event["reason"] for event in events(node) if event["type"] == "gap"]
 
 
 def head_of_post(node, length, more="", request="POST /v1/chain"):
@@ -214,7 +219,7 @@ def test_a_chain_may_drop_its_newest_block_and_add_none(node, wallet):
     step = node.step(2) | {"keep": first, "accounts": [wallet.account(FUNDS)]}
     assert node.post_step(step).body["hash"] == first["hash"]
     assert (node.state(sale), story(node, sale)) == ("seen", ["seen", "confirmed", "unsettled"])
-    assert node.post_step(node.step(1) | {"keep": {"height": 0, "hash": ZEROS}, "accounts": [wallet.account(0)]})
+    node.post_step(node.step(1) | {"keep": {"height": 0, "hash": ZEROS}, "accounts": [wallet.account(0)]})
     assert (node.chain()["height"], node.chain()["hash"], balance(node, wallet)) == (0, ZEROS, 0)
 
 
@@ -224,7 +229,7 @@ def test_each_block_of_a_step_has_its_own_sales_and_only_skipped_blocks_are_a_ga
     for block, sale in zip(step["blocks"], sales, strict=True):
         block["transactions"] = [sale.hex()]
     assert node.post_step(step).status == 200
-    told = [(it["id"], it["height"], it["hash"]) for it in Shop(node).page() if it["type"] == "confirmed"]
+    told = [(it["id"], it["height"], it["hash"]) for it in events(node) if it["type"] == "confirmed"]
     assert told == [(tx_id(sale), it["height"], it["hash"]) for it, sale in zip(step["blocks"], sales)]
     assert [node.get(f"/v1/transactions/{tx_id(sale)}")["height"] for sale in sales] == [2, 3, 4]
     assert gaps(node) == []

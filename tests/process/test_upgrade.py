@@ -40,8 +40,37 @@ class OldFolder:
         news = [(event["type"], event.get("id")) for event in events if event.get("id") not in self.ids(GUESSED)]
         return Counter(each for each in news if each[0] not in ("covered", "uncovered"))
 
-    def block(self, name, height, parent, **more):
-        return {"height": height, "hash": name_of(name), "parent": name_of(parent), **more}
+    def bodies(self, *roles):
+        events = {event["id"]: event for events in self.said["events"].values() for event in events if "hex" in event}
+        known = [self.said["lookups"][each].get("hex") or events.get(each, {}).get("hex") for each in self.ids(*roles)]
+        return [bytes.fromhex(each) for each in known if each]
+
+    def rivals(self, *roles):
+        """The story's own are not in the folder. A node checks no signature in a block."""
+        return [raw[:37] + bytes(32) + raw[69:] for raw in self.bodies(*roles)]
+
+    def snapshot(self, node, drops_the_last=False, since=0):
+        """The story's chain, as its software would give it after the upgrade."""
+        last = self.bodies("confirmed last", "own confirmed last") + self.rivals("replaced last")
+        sales = self.bodies("confirmed", "own confirmed", "own confirmed elsewhere")
+        held = {
+            101: ("early", self.bodies("confirmed, then past its expiry")),
+            102: ("sales", sales + self.rivals("replaced", "own replaced")),
+            103: ("branch", []),
+            104: ("branch again", self.bodies("confirmed on both branches")),
+            110: ("snapshot", self.bodies("confirmed by a snapshot")),
+            111: ("unheard of", []),
+            112: ("another", []) if drops_the_last else ("last", last),
+        }
+        accounts = {key: only(("key", "balance", "next_nonce"), each) for key, each in self.said["accounts"].items()}
+        for raw in last * drops_the_last:
+            accounts[raw[5:37].hex()] |= {"balance": BALANCE, "next_nonce": 0}
+        step = node.step(112, accounts=accounts.values(), snapshot=True, since=since, parent="0" * 64)
+        for block in step["blocks"]:
+            name, transactions = held.get(block["height"], (str(block["height"]), []))
+            block |= {"hash": name_of(name), "transactions": [raw.hex() for raw in transactions]}
+        assert (answer := node.put_snapshot(step)).status == 200, answer.body
+        return node
 
     def hub(self):
         """A new public node that knows the accounts."""
@@ -119,9 +148,17 @@ def test_what_was_waiting_gets_out_and_only_by_the_way_that_was_promised(old, pr
     wait_for(lambda: states(node, old.ids(*WAITING)) == {"seen"}, "them to be seen")
 
 
-def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(old):
+def test_it_is_not_current_until_a_snapshot_has_come_and_shops_hear_nothing_of_what_that_bears_out(old):
     node = old.start()
-    assert node.post_block(old.block("another", 112, "unheard of")).status == 204
+    before, looked_up = old.news(node), {each: states(node, [each]) for each in old.ids("confirmed", "replaced")}
+    assert node.chain()["needs_snapshot"] and not node.status()["chain"]["current"]
+    assert node.post_step(node.step(113)).body["code"] == "needs-snapshot"
+    wait_for(lambda: old.snapshot(node).status()["chain"]["current"], "the ledger to be current")
+    assert old.news(node) == before and {each: states(node, [each]) for each in looked_up} == looked_up
+
+
+def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(old):
+    node = old.snapshot(old.start(), drops_the_last=True)
     undone = old.ids("confirmed last", "own confirmed last", "replaced last")
     wait_for(lambda: states(node, undone) <= {"seen", "relaying"}, "them to be open")
     assert states(
@@ -134,19 +171,17 @@ def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(
 def test_an_incomplete_snapshot_on_a_fork_from_before_the_upgrade_is_a_gap(old):
     node, key = old.start(), SHOPS[0].hex()
     cursor = events_of(node, key)[-1]["cursor"]
-    assert node.post_block(old.block("another", 112, "snapshot", snapshot=True, since=112)).status == 204
+    old.snapshot(node, drops_the_last=True, since=111)
     wait_for(lambda: "skipped-blocks" in [event.get("reason") for event in events_of(node, key, cursor)], "the gap")
 
 
 def test_a_new_block_settles_old_sales_and_the_shop_hears_of_each_once(old):
-    node, sales = old.start(), old.ids("open", "own seen")
+    node, sales = old.snapshot(old.start()), old.ids("open", "own seen")
     last = [old.said["lookups"][each] for each in sales]
     accounts = {
         each["payer"]: {"key": each["payer"], "balance": BALANCE, "next_nonce": int(each["nonce"]) + 1} for each in last
     }
-    assert (
-        node.post_block(old.block("next", 113, "last", confirmed=sales, accounts=list(accounts.values()))).status == 204
-    )
+    node.take_block(113, old.bodies("open", "own seen"), accounts.values())
     heard = Counter(("confirmed", each) for each in sales)
     wait_for(
         lambda: {news: count for news, count in old.news(node).items() if news[1] in sales} == heard, "the shop to hear"

@@ -155,7 +155,7 @@ def test_a_height_before_the_watch_or_an_incomplete_snapshot_begins_with_a_gap(l
     hears(lone, "from_height=1", ("seen", waiting))
     lone.take_block(9, since=5)
     hears(lone, "from_height=1", "skipped-blocks", ("seen", waiting), "skipped-blocks")
-    assert read(lone, "from_height=0")[0][0].items() >= {"reason": "late-watch", "height": 9}.items()
+    assert read(lone, "from_height=0")[0][0].items() >= {"reason": "late-watch", "height": 6}.items()
     hears(lone, "from_height=9", ("seen", waiting))
 
 
@@ -200,7 +200,7 @@ def test_a_late_key_is_a_gap_only_once_a_payment_that_was_confirmed_above_the_he
     hears(node, "from_height=4")
 
 
-def test_a_block_that_names_an_expired_payment_is_a_gap_for_a_watch_that_got_a_key_since(
+def test_a_block_that_names_an_expired_payment_brings_it_to_a_watch_that_got_its_key_since(
     ageing, wallet, perhaps_restart
 ):
     node, expire = ageing
@@ -214,9 +214,9 @@ def test_a_block_that_names_an_expired_payment_is_a_gap_for_a_watch_that_got_a_k
     change(node, add=[ONE])
     place = hears(node, "from_height=4")
     node.take_block(5, [lost])
-    hears(node, place, "late-key", ("seen", lost), ("confirmed", lost))
+    hears(node, place, ("seen", lost), ("confirmed", lost))
     perhaps_restart(node)
-    assert [(it["reason"], it["height"]) for it in read(node, "from_height=4")[0][:1]] == [("late-key", 5)]
+    hears(node, "from_height=4", ("seen", lost), ("confirmed", lost))
     hears(node, "from_height=5")
     hears(node, "from_height=4", watch=early)
 

@@ -2,7 +2,7 @@
 // and fail while $TROUBLED_DISK.fails does. While $TROUBLED_DISK.full does, writes get half-way and find no
 // space. While $TROUBLED_DISK.unreadable does, reads of a file's first sector fail, if it is older
 // than that cue. If $TROUBLED_FILES is set, or the cue holds a word, only files whose names start with it are
-// troubled.
+// troubled, and those in a folder whose name does.
 //
 // Reads hang while $TROUBLED_DISK.stalls exists. With $TROUBLED_FREE_MB, the disk shows that many MiB as
 // free.
@@ -30,7 +30,14 @@ bool asked_to(const char* suffix, int descriptor) {
   const char* files =
       std::ifstream(std::string(stem) + suffix) >> word ? word.c_str() : std::getenv("TROUBLED_FILES");
   const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
-  return files == nullptr || path.filename().string().starts_with(files);
+  return files == nullptr || path.filename().string().starts_with(files) ||
+         path.parent_path().filename().string().starts_with(files);
+}
+
+bool is_a_table(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor))
+             .parent_path()
+             .filename() == "ledger-tables";
 }
 
 bool is_older_than(const char* suffix, int descriptor) {
@@ -71,6 +78,15 @@ extern "C" ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
   if (!asked_to(".full", descriptor)) return syscall(SYS_pwrite64, descriptor, bytes, count, offset);
   syscall(SYS_pwrite64, descriptor, bytes, count / 2, offset);
+  errno = ENOSPC;
+  return -1;
+}
+
+// Only the ledger's tables are written so. The node's log is too, and must go on.
+extern "C" ssize_t write(int descriptor, const void* bytes, size_t count) {
+  if (descriptor <= STDERR_FILENO || lseek(descriptor, 0, SEEK_CUR) < 0 || !is_a_table(descriptor) ||
+      !asked_to(".full", descriptor))
+    return syscall(SYS_write, descriptor, bytes, count);
   errno = ENOSPC;
   return -1;
 }

@@ -104,13 +104,13 @@ TEST_F(Repeats, ExpiredBodiesCostFewChecksAndEndTheLinkWithoutBlame) {
 TEST_F(Repeats, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
   using namespace wire;
   for (const Message& message :
-       std::vector<Message>{KeepAlive{},  Status{},    Stem{},       Subscribe{},
-                            Offer{},      Request{},   Bodies{},     GetTally{},
-                            Tally{},      Itemize{},   Inventory{},  Inventory{Inventory::Kind::kUnasked},
-                            ResyncHint{}, Introduce{}, Addresses{},  LedgerStatus{},
-                            Pulse{},      LeftOff{},   GetListing{}, Listing{},
-                            Declined{},   Height{},    WantSheets{}, SheetOffer{},
-                            GetSheet{},   Sheet{},     Unknown{}}) {
+       std::vector<Message>{KeepAlive{},  Status{},     Stem{},      Subscribe{},
+                            Offer{},      Request{},    Bodies{},    GetTally{},
+                            Tally{},      Itemize{},    Inventory{}, Inventory{Inventory::Kind::kUnasked},
+                            ResyncHint{}, Introduce{},  Addresses{}, LedgerStatus{},
+                            Pulse{},      LeftOff{},    Declined{},  Height{},
+                            WantSheets{}, SheetOffer{}, GetSheet{},  Sheet{},
+                            Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
     while (link.open && link.back.bytes < kMostSent) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();

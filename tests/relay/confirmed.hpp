@@ -22,17 +22,4 @@ inline std::vector<TestNode*> holders(TestNetwork& network, std::size_t count,
   return made;
 }
 
-inline std::vector<TxId> gaps_of(const TestNode& node) {
-  std::vector<TxId> ids;
-  for (const action::ReportGap& gap : node.gaps) ids.push_back(gap.id);
-  return ids;
-}
-
-// Runs the network, while these scripted peers deny having whatever they are asked for.
-inline void deny(TestNetwork& network, const std::vector<TestLink*>& links, Duration duration) {
-  for (TestLink* link : links) answer_from(network, *link);
-  network.run(duration);
-  for (TestLink* link : links) link->hears = nullptr;
-}
-
 }  // namespace larkspur::testing

@@ -7,32 +7,6 @@ namespace {
 
 using enum Direction;
 
-// The stranger meddles with the request for a missed payment, and is dropped while that is on its way.
-TEST(Stranger, CannotCauseAFalseGap) {
-  TestNetwork network;
-  const auto sales = payments(1, 2);
-  TestNode& holder = network.add(listening(), sales);
-  network.settle(holder, confirming(sales, {.height = 1}));
-  TestNode& shop = network.add(listening());
-  const TestLink& honest = network.dial(shop, holder);
-  network.run(kSettle);
-  for (std::uint64_t height = 1; height <= sales.size(); ++height) {
-    const RawTx& sale = sales[height - 1];
-    TestLink& stranger = network.script(shop, kInbound);
-    answer_from(network, stranger);
-    network.settle(shop, confirming({sale}, {.height = height}));
-    ASSERT_TRUE(
-        network.run_until([&] { return honest.out.carried<wire::Request>(sale).has_value(); }, kPromised));
-    network.say(stranger, offer_of({sale}));
-    network.say(stranger, unasked(stranger, {sale}));
-    for (int count = 0; count < 3; ++count) network.say(stranger, answer_to({.backlog = true}));
-    EXPECT_TRUE(stranger.dropped);
-    network.run(30s);
-    EXPECT_TRUE(shop.has(sale));
-  }
-  EXPECT_TRUE(shop.gaps.empty());
-}
-
 // A public node that has just joined, and the network's old payments, which a stranger replays to it.
 class Replay : public ::testing::Test {
  protected:

@@ -10,50 +10,6 @@
 namespace larkspur::testing {
 namespace {
 
-TEST(KnownIssue, APeerThatPaysForALongFlowInOneBlockPutsOffNoGap) {
-  TestNetwork network;
-  const auto hoard = payments(1, 2000);
-  TestNode& shop = network.add(home());
-  network.dial(shop, network.add(listening()));
-  network.dial(shop, *holders(network, 1, hoard)[0]).back.bytes_per_second = 8000;
-  confirm(network, {&shop}, payments(1, hoard.size() + 1));
-  network.run(kReturn);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 1U), "shop.gaps");
-  network.run(2min);
-  EXPECT_EQ(gaps_of(shop), std::vector{payment(hoard.size() + 1).id()});
-}
-
-TEST(KnownIssue, GapsAreInTimeAfterALongAbsenceThoughNoPeerGivesListings) {
-  constexpr std::uint32_t kMissed = 400'000;
-  TestNetwork network;
-  Settings older = listening();
-  older.features &= ~wire::kListings;
-  TestNode& shop = network.add(home());
-  network.dial(shop, network.add(older));
-  Block snapshot{.height = 1};
-  for (std::uint32_t number = 0; number < kMissed; ++number)
-    snapshot.confirmed.push_back(TxId::of(std::bit_cast<std::array<std::uint8_t, 4>>(number)));
-  shop.relay->settle(network.now(shop), snapshot);
-  network.run(kReturn);
-  ASSERT_TRUE(!shop.gaps.empty() && network.nobody_was_dropped());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), kMissed), "shop.gaps");
-}
-
-// The backlog takes the line 29 s.
-TEST(KnownIssue, AGapIsInTimeBehindABacklogThatNearlyFillsAThinLine) {
-  TestNetwork network;
-  const auto backlog = payments(1, 2900);
-  TestNode& shop = network.add(home());
-  Line line{.bytes_per_second = 30'000};
-  for (int count = 0; count < 3; ++count)
-    network.dial(shop, network.add(listening(), backlog)).back.line = &line;
-  confirm(network, {&shop}, {payment(backlog.size() + 1)});
-  network.run(kReturn);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shop.gaps.size(), 1U), "shop.gaps");
-  network.run(5s);
-  EXPECT_EQ(shop.gaps.size(), 1U);
-}
-
 TEST(KnownIssue, PeersThatFeignLagGetNoWalletRefused) {
   const auto refused_beside = [](std::size_t liars) {
     Star star(home(), 4);

@@ -129,14 +129,12 @@ class NaivePool final : public Pool {
   Minute lost_through() const override { return damaged_through; }
   bool takes_more() const override { return !disk_lags && !disk_is_full; }
   bool takes_confirmed() const override { return !disk_is_full; }
-  bool shows_confirmed() const override { return !disk_is_full || shown_without_room.size() < most_shown; }
   void confirmed_after_drop(const Transaction& transaction) override {
     shown_after_drop.insert(transaction.id());
   }
   void confirmed_without_room(const Transaction& transaction) override {
     shown_without_room.insert(transaction.id());
   }
-  void remind_ledger(const TxId& id, std::uint64_t /*height*/) override { reminded(id); }
   bool short_of_disk() const override { return disk_is_short; }
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
@@ -216,13 +214,11 @@ class NaivePool final : public Pool {
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
   Minute damaged_through = 0;
-  std::size_t most_shown = SIZE_MAX;
   bool disk_lags = false;
   bool disk_is_full = false;
   bool disk_is_short = false;
   std::set<TxId> shown_without_room;
   std::set<TxId> shown_after_drop;
-  std::function<void(const TxId&)> reminded = [](const TxId&) {};
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t ground_matches_read = 0;
   mutable std::size_t entries_read = 0;

@@ -146,45 +146,6 @@ TEST_P(OneTraitor, CannotGetHonestPushersDemotedOrTakeTheirSlices) {
   }
 }
 
-// It is asked first, supplies a backlog that never ends, and sits on the request for the sales or denies
-// them.
-TEST_P(OneTraitor, CannotKeepAReturningShopFromItsMissedSales) {
-  for (const bool sits : {true, false}) {
-    TestNetwork network;
-    const auto sales = payments(0, 2000);
-    TestNode& shop = network.add(kind());
-    network.settle(shop, confirming(sales, {.height = 1}));
-    TestLink& traitor = dial_traitor(network, shop);
-    sits ? answer_from(network, traitor) : supply_for_ever(network, traitor, 200);
-    if (sits) traitor.out.tamper = lose<wire::Request>;
-    traitor.out.latency = 50ms;
-    for (int honest = 0; honest < 7; ++honest) {
-      TestNode& peer = network.add(listening(), sales);
-      network.settle(peer, confirming(sales, {.height = 1}));
-      network.dial(shop, peer);
-    }
-    network.run(tuning::kUsualSpread + 500ms + kMostDelay);
-    EXPECT_TRUE(shop.has(sales));
-    EXPECT_TRUE(shop.gaps.empty());
-  }
-}
-
-// Only the traitor's denial gets through at once. One honest peer has the sale, behind a minute's queue.
-TEST_P(OneTraitor, CannotCauseAFalseGapOnASaturatedLine) {
-  Star star(kind(), 7);
-  answer_from(star.network, dial_traitor(star.network, star.leaf));
-  Line download{.bytes_per_second = 90'000};
-  for (TestLink* feed : star.feeds) feed->back.line = &download;
-  const RawTx sale = payment(1ULL << 50);
-  const Block block = confirming({sale}, {.height = 1});
-  star.load(kPromised);
-  slip_in(*star.hubs[6], sale);
-  star.network.settle(star.leaf, block);
-  star.load(40s);
-  EXPECT_TRUE(star.network.run_until([&] { return star.leaf.has(sale); }, 2min));
-  EXPECT_TRUE(star.leaf.gaps.empty());
-}
-
 // It keeps showing spends of nonces that have two already, and has itself dialled again and again.
 TEST_P(OneTraitor, CannotHaveThirdSpendsFetchedAgain) {
   TestNetwork network;

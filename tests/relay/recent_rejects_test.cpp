@@ -406,16 +406,6 @@ TEST_F(FastClock, WhatHasExpiredByItIsNotFetchedAgainAfterEachReorganisation) {
   EXPECT_EQ(downloaded(), old.size());
 }
 
-TEST_F(FastClock, SalesThatHaveExpiredByItAreFetchedAgainOnlyOnceItIsPutRight) {
-  settle_all(funding(1, kRich));
-  spread(old);
-  settle_all(confirming(old, funding(1, 0, old.size())));
-  network.run(40s);
-  EXPECT_EQ(downloaded(), old.size());
-  shop.clock_error = 0;
-  EXPECT_TRUE(network.run_until([&] { return shop.has(old); }, 30s));
-}
-
 TEST_F(FastClock, WhatHasExpiredByItIsFetchedAgainIfAReorganisationMakesItARival) {
   // In the second case the reorganisation takes the payer's funds too, and a later block brings them back.
   for (const std::uint64_t payer : {2, 3}) {

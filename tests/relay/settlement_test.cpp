@@ -131,26 +131,6 @@ TEST(Settlement, ExpiryGivesAPayerItsFundsBack) {
   EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
 }
 
-TEST(Settlement, WhatABlockConfirmsIsLeftWithPeersWhileTheDiskIsFullAndFetchedOnceThereIsRoom) {
-  for (const Settings& settings : {listening(), home()}) {
-    TestNetwork network;
-    TestNode& node = network.add(chained(settings));
-    TestNode& peer = network.add(chained());
-    network.dial(node, peer);
-    for (TestNode* each : {&node, &peer}) network.settle(*each, funding(1, kRich));
-    network.run(5s);
-    node.pool.disk_is_full = true;
-    const auto sales = spends(1, 0, 500);
-    network.inject(peer, sales);
-    for (TestNode* each : {&node, &peer}) network.settle(*each, confirming(sales, funding(1, kRich, 500)));
-    network.run(2min);
-    EXPECT_EQ(node.pool.end(), 0);
-    node.pool.disk_is_full = false;
-    EXPECT_TRUE(network.run_until([&] { return node.pool.end() == sales.size(); }, 30s));
-    EXPECT_TRUE(network.nobody_was_dropped());
-  }
-}
-
 TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsKeptUntilItExpires) {
   TestNetwork network;
   TestNode& node = network.add(home());

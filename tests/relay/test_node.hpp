@@ -118,11 +118,6 @@ struct TestNode {
     Recovered recovered{.routes = routes};
     for (const auto& [id, transaction] : outbox) recovered.outbox.push_back(transaction);
     for (const auto& [id, transaction] : guests) recovered.guests.push_back(transaction);
-    for (const Rollback& block : ledger.undos) {
-      for (const TxId& id : block.unconfirmed) {
-        if (!pool.find(id)) recovered.missed.push_back({block.height + 1, id, kToday + 70});
-      }
-    }
     recovered.maker = marks.read();
     marks.unsynced.clear();
     unsynced.clear();
@@ -156,8 +151,6 @@ struct TestNode {
         (retire->for_guest ? guests : outbox).erase(retire->id);
       if (const auto* done = std::get_if<action::Acknowledge>(&*action)) acknowledged.insert(done->id);
       if (const auto* memory = std::get_if<action::RememberRoutes>(&*action)) routes = memory->routes;
-      if (const auto* gap = std::get_if<action::ReportGap>(&*action))
-        (gap->may_be_held_until ? crowded_out : gaps).push_back(*gap);
     }
   }
 
@@ -180,8 +173,6 @@ struct TestNode {
   RouteMemory routes;
   NaiveMarks marks;
   std::multiset<TxId> acknowledged;
-  std::vector<action::ReportGap> gaps;
-  std::vector<action::ReportGap> crowded_out;
 };
 
 }  // namespace larkspur::testing

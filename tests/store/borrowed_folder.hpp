@@ -2,6 +2,7 @@
 #pragma once
 
 #include "store/disk/disk.hpp"
+#include "store/disk/engine.hpp"
 
 namespace larkspur::store {
 
@@ -16,6 +17,8 @@ class BorrowedFolder final : public Folder {
   void remove(const std::string& name) override { folder_.remove(name); }
   Space space() override { return folder_.space(); }
   void sync() override { folder_.sync(); }
+  std::unique_ptr<Engine> open_tables(bool creates) override { return folder_.open_tables(creates); }
+  void remove_tables() override { folder_.remove_tables(); }
 
  private:
   Folder& folder_;

@@ -25,9 +25,12 @@ struct BusyShop : RunningStore {
     for (std::uint8_t key = 1; key <= keys; ++key) events.follow(PublicKey{key});
     ASSERT_TRUE(catch_up());
   }
+  // The gaps that an older release logged, each of which names payments.
   void miss(std::uint64_t blocks, std::size_t ids_in_each) {
     for (std::uint64_t height = 1; height <= blocks; ++height) {
-      for (std::size_t each = 0; each < ids_in_each; ++each) events.missed(height, make({++serial}).id());
+      Event gap{.type = EventType::kGap, .stream = kEveryStream, .height = height, .count = ids_in_each};
+      while (gap.others.size() < ids_in_each) gap.others.push_back(TxId::of(bytes_of(++serial)));
+      const_cast<EventLog&>(events.log()).add(gap, 0);
     }
     ASSERT_TRUE(catch_up());
   }
@@ -42,7 +45,9 @@ struct BusyShop : RunningStore {
   std::size_t bytes_of_events() const {
     std::size_t bytes = 0;
     for (const std::string& name : folder.list()) {
-      if (const auto file = name.starts_with("events-") ? folder.open(name) : nullptr) bytes += file->size();
+      if (const auto file =
+              name.starts_with("events-") && name != KeyCopy::kName ? folder.open(name) : nullptr)
+        bytes += file->size();
     }
     return bytes;
   }

@@ -10,7 +10,7 @@ TEST(BusyShop, TheFirstSalesAfterALongAbsenceDoNotEachCopyTheIdsOfItsGaps) {
   {
     BusyShop node(folder, kPlentyKept);
     node.follow(50);
-    node.miss(100, ShopEvents::kMostIdsInGap);
+    node.miss(100, 256U);
   }
   BusyShop node(folder, kPlentyKept);
   ASSERT_TRUE(node.catch_up());
@@ -28,7 +28,7 @@ TEST(BusyShop, TheFirstSalesAfterALongAbsenceDoNotEachCopyTheIdsOfItsGaps) {
   };
   for (std::size_t each = 0; each < before.size(); ++each)
     EXPECT_EQ(fields(before[each]), fields(after[each]));
-  EXPECT_EQ(after[100].event.others.size(), ShopEvents::kMostIdsInGap);
+  EXPECT_EQ(after[100].event.others.size(), 256U);
 }
 
 TEST(BusyShop, AKeyKeepsItsGapsThoughTheirIdsHaveBeenDeleted) {

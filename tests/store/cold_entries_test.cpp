@@ -22,7 +22,7 @@ struct CoolingNode {
   }
   std::vector<Transaction> confirm(std::uint64_t count) {
     std::vector<Transaction> payments;
-    Block block{life.ledger.height() + 1};
+    TestBlock block{life.ledger.height() + 1};
     for (std::uint64_t each = 0; each < count; ++each) {
       pool.append(payments.emplace_back(make({.serial = pool.end()})), false);
       block.confirmed.push_back(payments.back().id());
@@ -80,7 +80,7 @@ class ColdAndWarm : public ::testing::TestWithParam<int> {
   void add_block(std::size_t dropped) {
     for (; dropped > 0 && blocks.size() > 1; --dropped, blocks.pop_back())
       open.insert(open.end(), blocks.back().begin(), blocks.back().end());
-    Block block{blocks.size() + 1};
+    TestBlock block{blocks.size() + 1};
     blocks.emplace_back();
     std::erase_if(open, [&](const Transaction& payment) {
       const bool taken = payment.expiry() > now && random() % 10 != 0;
@@ -211,7 +211,7 @@ TEST(ColdEntries, APowerCutAtAnyStepOfIndexingOrRewritingLosesNone) {
     bool failed = false;
     {
       CoolingNode node(folder, true, 0);
-      Block block{1};
+      TestBlock block{1};
       for (std::uint64_t serial = 0; serial < 300; ++serial) {
         const Transaction payment = make({serial, serial % 8 == 0 ? 100U : 50U});
         node.pool.append(payment, false);

@@ -226,7 +226,7 @@ TEST(Dropping, NothingGoesBetweenARollbackAndTheReviewOfItsBlock) {
   RunningStore node(folder, {.most_set_aside = 900, .segment_bytes = 2000}, 0);
   for (std::uint64_t serial = 0; serial < kSpends; ++serial) node.pool.append(numbered(serial), false);
   ASSERT_TRUE(node.settle() && node.take({1}));
-  node.store.reorganise(0, {1});
+  node.commit({1}, 0);
   ASSERT_TRUE(eventually([&] { return node.store.poll().undone.has_value(); }));
   for (Position position = 0; position < kSpends; ++position) node.pool.settle(position, Fate::kDeferred);
   ASSERT_TRUE(eventually([&] { return node.store.poll().taken.has_value(); }));

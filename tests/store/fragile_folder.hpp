@@ -10,11 +10,11 @@
 #include <thread>
 #include <utility>
 
-#include "store/disk/disk.hpp"
+#include "tests/store/map_engine.hpp"
 
 namespace larkspur::store {
 
-class FragileFolder final : public Folder {
+class FragileFolder final : public FolderWithMap {
  public:
   // After this many more changes and syncs, one fails. If `for_good`, so do all that follow.
   void fail_after(std::size_t operations, bool for_good = true) {

@@ -3,27 +3,16 @@
 #include <gtest/gtest-spi.h>
 
 #include "relay/admission/agreed_clock.hpp"
-#include "store/disk/own_files.hpp"
 #include "store/migrations/old_ledger.hpp"
+#include "store/migrations/old_ledger_files.hpp"
 #include "store/migrations/to_records.hpp"
-#include "tests/store/busy_shop.hpp"
+#include "store/migrations/to_tables.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 #include "tests/store/running_pool.hpp"
 
 namespace larkspur::store {
 namespace {
-
-TEST(KnownIssue, AnAccountThatIsLongUnusedTakesNoMemory) {
-  FragileFolder folder;
-  RunningPool node(folder);
-  for (std::uint8_t day = 1; day <= 10; ++day) {
-    node.wall_ms = std::int64_t{day} * 86'400'000;
-    node.pool.expire(node.pool.minute());
-    ASSERT_TRUE(node.take({.height = day, .accounts = {{PublicKey{day}, Account{.next_nonce = 1}}}}));
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(node.ledger.accounts_in_memory(), 10), "accounts_in_memory");
-}
 
 TEST(KnownIssue, AStartReadsNoOwnPaymentThatHasExpired) {
   const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
@@ -49,7 +38,7 @@ TEST(KnownIssue, AStartReadsNoOwnPaymentThatHasExpired) {
 }
 
 // The snapshot is of another branch, on which nothing has spent the payment's nonce.
-TEST(KnownIssue, AnUpgradeTakesBackWhatAMissedForkHadConfirmed) {
+TEST(Upgrade, ItsSnapshotTakesBackWhatAMissedForkHadConfirmed) {
   FragileFolder folder;
   const TxId paid = make({0}).id();
   RecordFile blocks = RecordFile::draft(folder, "ledger-blocks-00000000000000000000");
@@ -64,12 +53,64 @@ TEST(KnownIssue, AnUpgradeTakesBackWhatAMissedForkHadConfirmed) {
   add_old_block(5, 1, {});
   blocks.sync();
   RecordFile accounts = RecordFile::draft(folder, "ledger-accounts");
-  accounts.add(bytes_of(LedgerHead{5, 0, 1}), {});
+  accounts.add(bytes_of(OldLedgerHead{5, 0, 1}), {});
   accounts.sync();
   MigrationLoss loss;
   migrate_ledger_blocks({larkspur_chain(), folder, 1, loss});
-  const RunningPool node(folder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.ledger.confirmed(paid)), "confirmed");
+  migrate_to_tables({larkspur_chain(), folder, 1, loss});
+  RunningPool node(folder);
+  ASSERT_TRUE(node.ledger.confirmed(paid) && node.ledger.chain_state().needs_snapshot);
+  ASSERT_TRUE(node.ledger.chain_state().recent.empty()) << "so the chain keeps none of its blocks";
+  ASSERT_TRUE(node.take({.height = 5, .since = 0}, 0));
+  EXPECT_FALSE(node.ledger.confirmed(paid));
+}
+
+// Blocks 1 to 3 of the old ledger have hashes, and the first confirmed two sales. A missed fork had one of
+// them.
+TEST(Upgrade, ASnapshotThatBeginsWithAnImportedBlockTellsShopsOnlyWhatHasChanged) {
+  FragileFolder folder;
+  const Transaction paid = make({.serial = 1, .nonce = 0, .payer = 1, .payee = 1});
+  const Transaction unpaid = make({.serial = 2, .nonce = 0, .payer = 2, .payee = 1});
+  const auto update = [](RunningStore& node) {
+    EXPECT_TRUE(eventually([&] {
+      node.poll();
+      node.store.update_events([](const TxId&) { return false; });
+      return node.events.up_to_date();
+    }));
+    return node.events.page(0, {}, SIZE_MAX).events;
+  };
+  std::vector<KeptBlock> blocks;
+  {
+    RunningStore node(folder, {.needs_ledger = true}, 90);
+    node.events.follow(PublicKey{1});
+    node.take({1, {paid.id(), unpaid.id()}, {{paid.sender(), {0, 1}}, {unpaid.sender(), {0, 1}}}});
+    node.take({.height = 3, .since = 1});
+    ASSERT_EQ(update(node).size(), 5U);
+    blocks = node.ledger.committed().blocks;
+  }
+  folder.remove_tables();
+  {
+    LedgerTables tables(folder);
+    LedgerTables::Snapshot old(tables, {});
+    for (const KeptBlock& block : blocks)
+      old.add_imported({block.height, block.hash, block.time, block.mark}, {});
+    tables.import(old);
+  }
+  RunningStore node(folder, {.needs_ledger = true}, 300);
+  const std::size_t told = update(node).size();
+  std::optional<StepOutcome> outcome;
+  TestChain::send_snapshot(node.ledger,
+                           {.version = node.ledger.chain_state().version,
+                            .blocks = {{3, blocks[2].hash, blocks[2].date()}},
+                            .accounts = {{paid.sender(), {0, 1}}}},
+                           [&](const StepOutcome& found) { outcome = found; });
+  ASSERT_TRUE(eventually([&] { return node.poll(), outcome.has_value(); }) && *outcome);
+  const std::vector<LoggedEvent> events = update(node);
+  ASSERT_EQ(events.size(), told + 2);
+  EXPECT_EQ(std::pair(events[told].event.type, events[told].event.id),
+            std::pair(EventType::kUnsettled, unpaid.id()));
+  EXPECT_EQ(node.state(paid.id()), "confirmed");
+  EXPECT_EQ(node.state(unpaid.id()), "expired");
 }
 
 // Its checkpoint has the sale, with no sender. The `seen` event and the pool's entry have gone.
@@ -88,66 +129,6 @@ TEST(KnownIssue, ASaleOfTheFirstReleaseIsReplacedThoughItsSeenEventHadGone) {
   ASSERT_EQ(node.state(sale.id()), "expired");
   ASSERT_TRUE(node.take({.height = 2, .accounts = {{sale.sender(), Account{.next_nonce = 1}}}}));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.state(sale.id()), "replaced"), "expired");
-}
-
-// A shop's node has had a payment to somebody else, which a block lists once the pool has deleted it.
-class KnownIssueOfAPaymentToOthers : public testing::Test {
- protected:
-  KnownIssueOfAPaymentToOthers() {
-    shop->follow(1);
-    shop->pool.append(payment, false);
-    EXPECT_TRUE(shop->take({.height = 1}) && shop->catch_up());
-  }
-  void fill_disk() {
-    folder.create("filler")->write(0, Bytes(1'000'000));
-    folder.set_capacity(folder.total_size() + 50'000);
-    shop->pool.measure_disk_soon();
-    ASSERT_TRUE(eventually([&] { return !shop->pool.takes_confirmed(); }));
-  }
-  void delete_it() {
-    shop->pool.expire(shop->minute = 120);
-    ASSERT_TRUE(
-        eventually([&] { return shop->catch_up() && !folder.open("pool-segment-00000000000000000000"); }));
-  }
-  std::size_t gaps_after_a_restart() {
-    shop.reset();
-    folder.set_capacity(SIZE_MAX);
-    shop.emplace(folder, kPlentyKept).minute = 120;
-    EXPECT_TRUE(shop->take({.height = 9, .confirmed = {payment.id()}, .since = 0}));
-    shop->events.missed(9, payment.id());
-    EXPECT_TRUE(shop->catch_up());
-    return std::ranges::count_if(shop->events.page(0, {}, SIZE_MAX).events,
-                                 [](const LoggedEvent& each) { return each.event.count > 0; });
-  }
-
-  const Transaction payment = make({.expiry = 100, .payee = 2});
-  FragileFolder folder;
-  std::optional<BusyShop> shop{std::in_place, folder, kPlentyKept};
-};
-using APaymentToOthers = KnownIssueOfAPaymentToOthers;
-
-TEST_F(APaymentToOthers, IsNoGapThoughItWasDeletedOnAFullDisk) {
-  fill_disk();
-  delete_it();
-  folder.set_capacity(SIZE_MAX);
-  ASSERT_TRUE(eventually([&] { return shop->pool.takes_confirmed() && shop->catch_up(); }));
-  EXPECT_EQ(gaps_after_a_restart(), 0U);
-}
-
-TEST_F(KnownIssueOfAPaymentToOthers, IsNoGapThoughTheDiskStayedFullUntilARestart) {
-  fill_disk();
-  delete_it();
-  const std::size_t gaps = gaps_after_a_restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps, 0U), "gaps");
-}
-
-TEST_F(KnownIssueOfAPaymentToOthers, IsNoGapAfterAResetOfTheLedger) {
-  ASSERT_TRUE(shop->take({.height = 2, .confirmed = {payment.id()}}));
-  delete_it();
-  shop.reset();
-  for (const std::string& name : data_files(folder, "ledger-")) folder.remove(name);
-  const std::size_t gaps = gaps_after_a_restart();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps, 0U), "gaps");
 }
 
 TEST(KnownIssue, AFastClockOnAFullDiskDoesNotCloseThePool) {

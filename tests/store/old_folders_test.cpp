@@ -8,8 +8,8 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "store/events/event_log.hpp"
-#include "store/ledger/ledger_files.hpp"
 #include "store/migrations/migrations.hpp"
+#include "store/migrations/old_ledger_files.hpp"
 #include "tests/store/folder_contents.hpp"
 #include "tests/store/samples.hpp"
 
@@ -92,7 +92,9 @@ TEST_P(OldFolder, AfterAPowerCutAtAnyWriteItIsAsItWasOrIsUpgradedWhole) {
     finished += survives(cut, operations, upgrade) ? 1 : 0;
     cut.lose_power(random);
     if (FolderContents found = contents_of(cut); found["format"] == old["format"]) {
-      std::erase_if(found, [](const auto& file) { return file.first.starts_with('.'); });
+      std::erase_if(found, [](const auto& file) {
+        return file.first.starts_with('.') || file.first.starts_with(MapEngine::kFile);
+      });
       ASSERT_TRUE(found == old) << operations;
     }
     upgrade(cut);
@@ -143,14 +145,15 @@ TEST_P(OldFolder, NoFileOfTheOldKindsIsLeftAndTheRoutesAreKept) {
 
 // By height, after an upgrade of these files with such a change to the ledger's head.
 std::map<std::uint64_t, std::size_t> confirmed_sales(const FolderContents& old,
-                                                     const std::function<void(LedgerHead&)>& change) {
+                                                     const std::function<void(OldLedgerHead&)>& change) {
   FragileFolder folder;
   fill(folder, old);
-  Accounts accounts;
-  LedgerFiles ledger(folder, accounts);
-  LedgerHead head = ledger.head();
+  OldAccounts accounts;
+  OldLedgerHead head = read_old_accounts(folder, accounts);
   change(head);
-  ledger.commit(head, {}, nullptr);
+  RecordFile file = RecordFile::recover(folder, kOldAccountsFile, [](std::size_t, ByteView) {}).value();
+  file.add(bytes_of(head), {});
+  file.sync();
   upgrade(folder);
   std::map<std::uint64_t, std::size_t> counts;
   for (const auto& [id, record] : Upgraded(folder).all_records()) {
@@ -161,16 +164,17 @@ std::map<std::uint64_t, std::size_t> confirmed_sales(const FolderContents& old,
 
 // A rollback's first write is the ledger's head.
 TEST_P(OldFolder, AForkThatTheCrashKeptFromTheEventsLeavesItsSalesUnconfirmed) {
-  auto standing = confirmed_sales(old, [](LedgerHead&) {});
+  auto standing = confirmed_sales(old, [](OldLedgerHead&) {});
   EXPECT_EQ(standing.extract(112).mapped(), 6U);
-  EXPECT_EQ(confirmed_sales(old, [](LedgerHead& head) { --head.height; }), standing);
+  EXPECT_EQ(confirmed_sales(old, [](OldLedgerHead& head) { --head.height; }), standing);
 }
 
 TEST_P(OldFolder, ASaleKeepsItsHeightThoughTheLedgerHasDeletedThatBlock) {
-  const auto with_all_blocks = confirmed_sales(old, [](LedgerHead&) {});
+  const auto with_all_blocks = confirmed_sales(old, [](OldLedgerHead&) {});
   EXPECT_EQ(with_all_blocks.at(102), 36U);
-  EXPECT_EQ(confirmed_sales(old, [](LedgerHead& head) { head.first_generation = head.end_generation - 1; }),
-            with_all_blocks);
+  EXPECT_EQ(
+      confirmed_sales(old, [](OldLedgerHead& head) { head.first_generation = head.end_generation - 1; }),
+      with_all_blocks);
 }
 
 TEST_P(OldFolder, DamageToTheOutboxIsReportedAndCostsAtMostTheRecordThatItHits) {

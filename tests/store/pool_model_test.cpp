@@ -114,18 +114,25 @@ void expect_same_pages(const DurablePool& pool, const NaivePool& model, PageQuer
   EXPECT_EQ(seen, expected);
 }
 
-void settle_some(RunningPool& node, NaivePool& model, std::mt19937_64& random) {
-  Block block{.height = node.ledger.height() + 1};
+void settle_some(RunningPool& node, NaivePool& model, std::mt19937_64& random, Minute now = 100) {
+  const auto spend_of = [](const NaivePool::Entry& entry) {
+    return std::pair(entry.transaction.sender(), entry.transaction.conflict_key());
+  };
+  std::set<std::pair<Sender, std::uint64_t>> spent;
+  for (const NaivePool::Entry& entry : model.log) {
+    if (entry.fate != Fate::kOpen) spent.insert(spend_of(entry));
+  }
+  TestBlock block{.height = node.ledger.height() + 1, .minute = now};
   for (auto count = random() % 40; count > 0 && !model.log.empty(); --count) {
-    const Position position = model.log.size() - 1 - random() % std::min(model.log.size(), 1000UL);
+    NaivePool::Entry& entry = model.log[model.log.size() - 1 - random() % std::min(model.log.size(), 1000UL)];
+    if (!entry.present || !spent.insert(spend_of(entry)).second) continue;
+    entry.fate = random() % 3 == 0 ? Fate::kReplaced : Fate::kConfirmed;
+    (entry.fate == Fate::kReplaced ? block.failed : block.confirmed).push_back(entry.transaction.id());
+  }
+  for (Position position = 0; position < model.log.size(); ++position) {
     NaivePool::Entry& entry = model.log[position];
-    if (random() % 3 == 0) {
-      node.pool.settle(position, Fate::kReplaced);
-      if (entry.fate == Fate::kOpen) entry.fate = Fate::kReplaced;
-    } else {
-      block.confirmed.push_back(entry.transaction.id());
-      entry.fate = Fate::kConfirmed;
-    }
+    if (entry.present && entry.fate == Fate::kOpen && spent.contains(spend_of(entry)))
+      node.pool.settle(position, entry.fate = Fate::kReplaced);
   }
   ASSERT_TRUE(node.take(block));
 }
@@ -140,16 +147,17 @@ TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughSettlementExpiryAndRestarts) 
   Minute now = 100;
   for (int step = 0; step < 120 && !HasFailure(); ++step) {
     for (auto burst = random() % 150; burst > 0; --burst) {
-      const Transaction transaction = make({.serial = model.log.size(),
-                                            .expiry = now + 1 + static_cast<Minute>(random() % 30),
-                                            .nonce = random() % 1000,
-                                            .payer = static_cast<std::uint8_t>(random() % 3),
-                                            .payee = static_cast<std::uint8_t>(random() % 100),
-                                            .memo_size = static_cast<std::uint16_t>(random() % 862)});
+      const Transaction transaction =
+          make({.serial = model.log.size(),
+                .expiry = now + 1 + static_cast<Minute>(random() % 30),
+                .nonce = (random() % 1000) + (now / 40 * 1000),  // a spend is forgotten with its block
+                .payer = static_cast<std::uint8_t>(random() % 3),
+                .payee = static_cast<std::uint8_t>(random() % 100),
+                .memo_size = static_cast<std::uint16_t>(random() % 862)});
       model.log.push_back({transaction, ++node->wall_ms});
       node->pool.append(transaction, false);
     }
-    settle_some(*node, model, random);
+    settle_some(*node, model, random, now);
     now += random() % 60 == 0 ? 40 : random() % 2;
     node->pool.expire(now);
     model.expire(now);
@@ -199,9 +207,6 @@ TEST(PoolExpiry, OfAHugeMinuteIsCompleteToReadersAtOnceAndIsSweptInSteps) {
       EXPECT_EQ(node.pool.last_expired(last.sender(), last.conflict_key()), 100U);
       EXPECT_EQ(node.pool.history(last.id()).state, TxHistory::State::kExpired);
       EXPECT_EQ(node.pool.history(last.id()).fate, Fate::kReplaced);
-      std::vector<MissedPayment> missed{{.id = last.id()}};
-      node.pool.remove_delivered(missed);
-      EXPECT_TRUE(missed.empty());
       ++steps;
     } while (node.pool.sweep());
     EXPECT_GE(steps, for_good ? 3 : 1) << "what is only hidden is not swept";

@@ -1,7 +1,6 @@
 #include "store/repairs.hpp"
 
 #include "store/disk/own_files.hpp"
-#include "store/disk/spared_folder.hpp"
 #include "tests/store/busy_shop.hpp"
 #include "tests/store/fragile_folder.hpp"
 
@@ -47,12 +46,12 @@ class DamagedShop {
 
     const bool has_ledger = !logged.contains("ledger-lost");
     EXPECT_EQ(node.ledger.height(), has_ledger ? kBlocks : 0);
-    EXPECT_EQ(node.ledger.accounts_in_memory(), has_ledger ? kBlocks : 0);
+    EXPECT_EQ(node.ledger.accounts().size(), has_ledger ? kBlocks : 0);
 
     const auto watch = node.events.log().find_watch("orders");
-    EXPECT_NE(watch.has_value(), logged.contains("events-lost"));
+    EXPECT_TRUE(watch || (logged.contains("events-lost") && copy_is_damaged));
     EXPECT_EQ(node.events.log().keys().size(), watch ? 4U : 0U);
-    if (watch) {
+    if (!logged.contains("events-lost")) {
       EXPECT_GE(node.events.page(*watch, {}, SIZE_MAX).events.size(), 1 + 2 * kBlocks);
     }
 
@@ -63,6 +62,7 @@ class DamagedShop {
 
   FragileFolder folder;
   std::set<std::string> logged;
+  bool copy_is_damaged = false;
 
  private:
   static Recipient key_of(std::uint64_t height) { return {200, static_cast<std::uint8_t>(height)}; }
@@ -91,8 +91,11 @@ TEST(Repairs, AfterAnyDamageAndAPowerCutInTheRepairEachPartIsWholeOrReportedLost
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     DamagedShop shop;
-    for (const std::string& name : data_files(shop.folder, "")) {
+    std::vector<std::string> names = data_files(shop.folder, "");
+    names.emplace_back(MapEngine::kFile);
+    for (const std::string& name : names) {
       if (random() % 6 != 0 || name.starts_with("outbox-copy-")) continue;
+      shop.copy_is_damaged |= name == KeyCopy::kName;
       shop.folder.tamper(name, [&](Bytes& bytes) {
         const std::size_t at = random() % bytes.size();
         std::fill_n(&bytes[at], std::min<std::size_t>(bytes.size() - at, random() % 100), 0xee);
@@ -114,123 +117,35 @@ TEST(Repairs, AfterAnyDamageAndAPowerCutInTheRepairEachPartIsWholeOrReportedLost
     EXPECT_TRUE(logged.contains(event));
 }
 
-TEST(Repairs, AnyDamageToFilesOrTheirSparesAndAPowerCutInTheRepairLoseNothing) {
-  for (std::uint64_t seed = 0; seed < 150; ++seed) {
+TEST(Repairs, NoDamageToOneFileAfterAnotherCostsAFollowedKey) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     DamagedShop shop;
-    shop.start();
-    for (const std::string& file : data_files(shop.folder, "")) {
-      // A ledger with neither of its two files is one that the operator has reset.
-      if (file.starts_with("ledger-") && !shop.folder.open("ledger-accounts")) continue;
-      if (!spare_of(file).empty()) shop.folder.ruin(random() % 4 == 0 ? spare_of(file) : file, random);
-    }
-    shop.folder.fail_after(random() % 80);
-    try {
-      shop.start();
-    } catch (const DiskError&) {
-      shop.folder.lose_power(random);
-    }
-    shop.folder.repair();
-    shop.start();
-    shop.expect_all_or_a_reported_loss();
-    EXPECT_FALSE(shop.logged.contains("ledger-lost") || shop.logged.contains("events-lost"));
-  }
-}
-
-TEST(Repairs, ARunningNodeMendsTheEventsThatItReads) {
-  DamagedShop shop;
-  const auto store = shop.start();
-  const std::size_t before = store->events().page(0, {}, SIZE_MAX).events.size();
-  shop.folder.tamper("events-0000000001", [](Bytes& bytes) { bytes.clear(); });
-  EXPECT_EQ(store->events().page(0, {}, SIZE_MAX).events.size(), before);
-  EXPECT_EQ(store->poll().failure, std::nullopt);
-  EXPECT_TRUE(shop.logged.contains("events-repaired"));
-}
-
-TEST(Repairs, SparesCountAsFreeRoomAndGoBeforeTheDiskIsShort) {
-  constexpr std::size_t kCapacity = 1'000'000;
-  FragileFolder disk;
-  disk.set_capacity(kCapacity);
-  SparedFolder folder(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});
-  RecordFile file = RecordFile::draft(folder, "ledger-accounts");
-  for (file.sync(); file.size() < kCapacity * 9 / 10; file.sync()) {
-    EXPECT_EQ(folder.space().available, kCapacity - file.size());
-    EXPECT_TRUE(disk.open("ledger-spare-accounts") ? !disk.space().is_short() : file.size() > kCapacity / 10);
-    file.add(Bytes(10'000), {});
-  }
-  disk.set_capacity(SIZE_MAX);
-  const SparedFolder restarted(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});
-  EXPECT_EQ(disk.total_size(), 2 * file.size());
-}
-
-TEST(Repairs, SparesComeBackWithTheRoomAndFollowTheirFilesFromThenOn) {
-  FragileFolder disk;
-  std::vector<bool> told;
-  SparedFolder folder(
-      std::make_unique<BorrowedFolder>(disk), [](const auto&) {}, [&](bool kept) { told.push_back(kept); });
-  RecordFile closed = RecordFile::draft(folder, "events-0000000001");
-  closed.sync();
-  RecordFile file = RecordFile::draft(folder, "ledger-accounts");
-  for (const std::size_t capacity : {1'000'000, 3000, 3000, 1'000'000, 1'000'000}) {
-    disk.set_capacity(capacity);
-    file.add(Bytes(500), {});
-    file.sync();
-    folder.renew_spares("ledger-");
-    EXPECT_EQ(disk.open("ledger-spare-accounts") != nullptr, capacity > 3000);
-  }
-  EXPECT_EQ(told, std::vector({false, true}));
-  EXPECT_FALSE(disk.open("events-spare-0000000001")) << "another thread writes it";
-  folder.renew_spares("events-");
-  EXPECT_EQ(disk.total_size(), 2 * (file.size() + closed.size()));
-  disk.remove("ledger-accounts");
-  EXPECT_EQ(RecordFile::remains_of(folder, "ledger-accounts").head.size(), 5U);
-}
-
-TEST(Repairs, AWriterGoesOnInAFileThatVanishedAndWasMadeAnew) {
-  FragileFolder disk;
-  SparedFolder folder(std::make_unique<BorrowedFolder>(disk), [](const std::string&) {});
-  RecordFile file = RecordFile::draft(folder, "ledger-accounts");
-  file.sync();
-  disk.remove("ledger-accounts");
-  ASSERT_TRUE(folder.mend("ledger-accounts"));
-  file.add(Bytes(10), {});
-  file.sync();
-  EXPECT_EQ(RecordFile::remains_of(disk, "ledger-accounts").head.size(), 1U);
-}
-
-// Records of one size lie at the same offsets in every version of the file, so a stale one would fit in.
-TEST(Repairs, NoSpareBringsBackWhatItsFileHadGivenUpBeforeAPowerCut) {
-  const std::string name = "ledger-accounts";
-  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
-    std::mt19937_64 random(seed);
-    FragileFolder disk;
-    const auto start = [&] {
-      return SparedFolder(std::make_unique<BorrowedFolder>(disk), [](const auto&) {});
-    };
-    const auto records = [&] {
-      SparedFolder folder = start();
-      Bytes found;
-      RecordFile::recover(folder, name, [&](std::size_t, ByteView record) { found.push_back(record[0]); });
-      return found;
-    };
-    disk.fail_after(20 + random() % 150);
-    try {
-      SparedFolder folder = start();
-      RecordFile file = RecordFile::draft(folder, name);
-      for (std::uint8_t serial = 0;; ++serial) {
-        file.add(Bytes(100, serial), {});
-        file.sync();
-        if (random() % 4 == 0) file.cut_at(file.size() - 100 - RecordFile::kRecordOverhead);
-        if (random() % 4 == 0) file = RecordFile::draft(folder, name);
+    std::set<Recipient> keys;
+    for (int life = 0; life < 5; ++life) {
+      {
+        const auto store = shop.start();
+        ShopEvents& events = store->events();
+        for (std::uint8_t key = 0; key < 8; ++key)
+          ASSERT_EQ(events.log().keys().contains({9, key}), keys.contains({9, key}));
+        ASSERT_EQ(events.log().keys().size(), 4 + keys.size() + (life > 0 ? 1 : 0));
+        ASSERT_FALSE(events.log().find_watch("ended"));
+        const Recipient key{9, static_cast<std::uint8_t>(random() % 8)};
+        keys.insert(key).second ? events.change_watch("more", {key}, {})
+                                : (keys.erase(key), events.change_watch("more", {}, {key}));
+        events.follow({10});
+        events.change_watch("ended", {}, {});
+        events.end_watch("ended");
+        ASSERT_TRUE(eventually([&] {
+          store->poll();
+          store->update_events([](const TxId&) { return false; });
+          return events.up_to_date();
+        }));
       }
-    } catch (const DiskError&) {
-      disk.lose_power(random);
+      const std::vector<std::string> names = data_files(shop.folder, "events-");
+      shop.folder.ruin(names[random() % names.size()], random);
     }
-    disk.repair();
-    const Bytes before = records();
-    disk.tamper(name, [&](Bytes& bytes) { bytes.resize(random() % bytes.size()); });
-    EXPECT_EQ(records(), before) << "seed " << seed;
   }
 }
 

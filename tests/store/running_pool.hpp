@@ -1,8 +1,7 @@
 // One life of a node's pool and ledger, with segments and a cache so small that a few entries exercise them.
 #pragma once
 
-#include "store/ledger/durable_ledger.hpp"
-#include "tests/store/samples.hpp"
+#include "tests/store/test_chain.hpp"
 
 namespace larkspur::store {
 
@@ -19,7 +18,9 @@ struct RunningPool {
               .most_expired = most_expired,
               .warm_segments = warm_segments},
              [this] { return wall_ms; }),
-        ledger(folder, pool, alarm, [] {}) {}
+        ledger(folder, pool, alarm, [] {}) {
+    ledger.restore_pool();
+  }
 
   // Waits until all is synced, or the disk has failed.
   bool settle() {
@@ -27,25 +28,24 @@ struct RunningPool {
     return eventually([&] { return pool.synced() == pool.end() || alarm.raised(); });
   }
   // Does the relay's part too, for the confirmed ids. False if the disk fails.
-  bool take(const Block& block) { return take(block, ledger.height()); }
-  bool take(const Block& block, std::uint64_t after) {
-    after == ledger.height() ? ledger.save(block) : ledger.reorganise(after, block);
-    const auto give = [&](const std::vector<TxId>& ids, Fate fate) {
-      for (const TxId& id : ids) {
-        if (const auto position = pool.find(id)) pool.settle(*position, fate);
-      }
-    };
+  bool take(const TestBlock& block, std::uint64_t after = UINT64_MAX) {
+    chain.post(ledger, block, after, pool.minute());
     eventually([&] {
-      give(ledger.take_undone().value_or(Rollback{}).unconfirmed, Fate::kOpen);
-      give(ledger.take_piece().value_or(Block{}).confirmed, Fate::kConfirmed);
-      return !ledger.busy() || alarm.raised();
+      for (bool more = true; more;) {
+        const auto [undone, taken] = ledger.poll(/*fates_are_right=*/true);
+        settle_as_the_relay(pool, undone, taken);
+        more = undone || taken;
+      }
+      return chain.outcome || alarm.raised();
     });
-    return !ledger.busy();
+    ledger.heard(ledger.newest_mark());
+    return chain.outcome && *chain.outcome;
   }
   std::vector<PageEntry> stream() const { return pool.page({.limit = SIZE_MAX}).entries; }
 
   std::int64_t wall_ms;
   Alarm alarm{[] {}};
+  TestChain chain;
   DurablePool pool;
   DurableLedger ledger;
 };

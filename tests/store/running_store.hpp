@@ -9,7 +9,7 @@
 #include "store/events/shop_events.hpp"
 #include "store/store.hpp"
 #include "tests/store/borrowed_folder.hpp"
-#include "tests/store/samples.hpp"
+#include "tests/store/test_chain.hpp"
 
 namespace larkspur::store {
 
@@ -27,13 +27,7 @@ struct RunningStore {
   }
   void poll() {
     const StoreNews news = store.poll();
-    const auto give = [&](const std::vector<TxId>& ids, Fate fate) {
-      for (const TxId& id : ids) {
-        if (const auto position = pool.find(id)) pool.settle(*position, fate);
-      }
-    };
-    if (news.undone) give(news.undone->unconfirmed, Fate::kOpen);
-    if (news.taken) give(news.taken->confirmed, Fate::kConfirmed);
+    settle_as_the_relay(pool, news.undone, news.taken);
     acknowledged.insert(news.saved.begin(), news.saved.end());
     acknowledged.insert(news.claimed.begin(), news.claimed.end());
     for (const Transaction& payment : news.returned) returned.push_back(payment.id());
@@ -44,10 +38,20 @@ struct RunningStore {
     for (woken = true; woken.exchange(false);) poll();
   }
   // Drops the blocks above `after`, and takes this one. False if the disk fails.
-  bool take(const Block& block, std::uint64_t after = UINT64_MAX) {
-    after < ledger.height() ? store.reorganise(after, block) : store.save_block(block);
-    EXPECT_TRUE(eventually([&] { return poll(), !ledger.busy() || failure; }));
-    return !ledger.busy();
+  bool take(const TestBlock& block, std::uint64_t after = UINT64_MAX) {
+    post(block, after);
+    EXPECT_TRUE(eventually([&] { return poll_all(), chain.outcome || failure; }));
+    return chain.outcome && *chain.outcome;
+  }
+  // The same, but nothing of it shows until the store is polled.
+  void post(const TestBlock& block, std::uint64_t after = UINT64_MAX) {
+    chain.post(ledger, block, after, minute);
+  }
+  // Has it reach the disk, as before a crash that keeps all of it from the pool and the logs.
+  void commit(const TestBlock& block, std::uint64_t after = UINT64_MAX) {
+    post(block, after);
+    EXPECT_TRUE(
+        eventually([&] { return ledger.poll(/*fates_are_right=*/false), ledger.busy() || chain.outcome; }));
   }
   // Waits until the pool is synced, or the disk has failed.
   bool settle() {
@@ -72,9 +76,10 @@ struct RunningStore {
   std::atomic<Minute> minute;
   Time time;
   std::atomic<bool> woken = false;
+  TestChain chain;
   Store store;
   DurablePool& pool = dynamic_cast<DurablePool&>(store.pool());
-  const DurableLedger& ledger = dynamic_cast<const DurableLedger&>(store.ledger());
+  DurableLedger& ledger = dynamic_cast<DurableLedger&>(store.steps());
   ShopEvents& events = store.events();
   std::set<TxId> acknowledged;
   std::vector<TxId> returned;

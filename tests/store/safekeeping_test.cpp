@@ -75,7 +75,7 @@ TEST(Safekeeping, AFirstRepeatDuringARollbackLeavesAnEarlierBlocksPaymentConfirm
   ASSERT_TRUE(node.settle());
   node.take({2, {kOwn.id()}});
   node.take({3});
-  node.store.reorganise(2, {3});
+  node.commit({3}, 2);
   ASSERT_TRUE(eventually([&] { return node.store.poll().undone.has_value(); }));
   EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kAfterSync);
   EXPECT_EQ(node.state(kOwn.id()), "confirmed");

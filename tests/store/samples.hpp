@@ -1,6 +1,7 @@
 // Transactions for the store, which checks no signatures, and a way to wait for its threads.
 #pragma once
 
+#include <map>
 #include <thread>
 
 #include "chain/larkspur_chain.hpp"
@@ -15,7 +16,14 @@ struct Sample {
   std::uint8_t payee = 0;
   std::uint16_t memo_size = 137;
   std::uint64_t fee = 0;
+  bool is_noted = true;  // in `bodies_made`
 };
+
+// Each that `make` has made, so that a test can name a block's payments by their ids.
+inline std::map<TxId, RawTx>& bodies_made() {
+  static std::map<TxId, RawTx> all;
+  return all;
+}
 
 inline Transaction make(const Sample& sample) {
   Bytes bytes(layout::kMinSize + sample.memo_size);
@@ -26,7 +34,9 @@ inline Transaction make(const Sample& sample) {
   std::memcpy(&bytes[layout::kNonce], &sample.nonce, sizeof sample.nonce);
   std::memcpy(&bytes[layout::kExpiry], &sample.expiry, sizeof sample.expiry);
   std::memcpy(&bytes[layout::kMemoLength], &sample.memo_size, sizeof sample.memo_size);
-  return Transaction::checked_earlier(larkspur_tx(std::move(bytes)));
+  const RawTx raw = larkspur_tx(std::move(bytes));
+  if (sample.is_noted) bodies_made().try_emplace(raw.id(), raw);
+  return Transaction::checked_earlier(raw);
 }
 
 template <typename Condition>

@@ -14,38 +14,11 @@ constexpr std::size_t kBytesOfMany = kManyAccounts * sizeof(AccountUpdate);
 Sender nth_key(std::uint64_t number) { return TxId::of(bytes_of(number)).bytes; }
 
 // It gives these many accounts its height for a balance.
-Block changing(std::uint64_t height, std::size_t accounts) {
-  Block block{height};
+TestBlock changing(std::uint64_t height, std::size_t accounts) {
+  TestBlock block{height};
   for (std::size_t each = 0; each < accounts; ++each)
     block.accounts.push_back({nth_key(each), Account{height}});
   return block;
-}
-
-std::size_t size_of_accounts(Folder& folder) { return folder.open("ledger-accounts")->size(); }
-
-TEST(ShortDisk, TheAccountsAreRewrittenOnlyOnceThereIsRoomForTheirCopy) {
-  FragileFolder folder;
-  RunningPool node(folder);
-  for (std::uint64_t height = 1; height <= 3; ++height)
-    ASSERT_TRUE(node.take(changing(height, kManyAccounts)));
-  folder.set_capacity(folder.total_size() + kBytesOfMany * 9 / 10);
-  ASSERT_TRUE(node.take(changing(4, 2)));
-  folder.set_capacity(SIZE_MAX);
-  ASSERT_TRUE(node.take(changing(5, 2)));
-  EXPECT_LT(size_of_accounts(folder), kBytesOfMany * 11 / 10);
-}
-
-TEST(ShortDisk, TheAccountsAreRewrittenBeforeTheirDeadRecordsTakeTheRoomForThat) {
-  FragileFolder folder;
-  folder.set_capacity(kBytesOfMany * 7 / 2);
-  RunningPool node(folder);
-  ASSERT_TRUE(node.take(changing(1, kManyAccounts)));
-  for (std::uint64_t height = 2; height < 400; ++height) {
-    node.wall_ms += 300'000;
-    node.pool.expire(node.pool.minute());
-    ASSERT_TRUE(node.take(changing(height, height < 110 ? 0 : 100)));
-  }
-  EXPECT_LT(size_of_accounts(folder), kBytesOfMany * 5 / 4);
 }
 
 TEST(ShortDisk, AForkNeedsNoRoomForTheBlocksThatStay) {
@@ -53,7 +26,7 @@ TEST(ShortDisk, AForkNeedsNoRoomForTheBlocksThatStay) {
   {
     RunningPool node(folder);
     ASSERT_TRUE(node.take(changing(1, kManyAccounts)) && node.take(changing(2, 2)));
-    folder.set_capacity(folder.total_size() + 1000);
+    folder.set_capacity(folder.total_size() + (kBytesOfMany / 50));
     ASSERT_TRUE(node.take(changing(2, 1), 1));
   }
   EXPECT_EQ(RunningPool(folder).ledger.account(nth_key(1)), PolicyData(Account{1}));
@@ -66,11 +39,17 @@ TEST(ShortDisk, SalesThatThePoolHasNoRoomForDoNotFillItWithTheirEvents) {
   BusyShop node(folder, kPlentyKept);
   node.follow(1);
   ASSERT_FALSE(node.pool.takes_confirmed());
-  for (; node.pool.shows_confirmed() && node.serial < 3000; node.update())
-    node.pool.confirmed_without_room(make({.serial = ++node.serial, .payee = 1}));
-  EXPECT_GT(node.serial, 300);
+  for (bool is_taken = true; is_taken && node.serial < 3000; node.update()) {
+    TestBlock block{node.ledger.height() + 1};
+    while (block.confirmed.size() < 20)
+      block.confirmed.push_back(make({.serial = ++node.serial, .payee = 1}).id());
+    is_taken = node.take(block);
+  }
+  EXPECT_GT(node.serial, 100);
   ASSERT_LT(node.serial, 3000);
+  EXPECT_EQ(node.chain.outcome.value().error().kind, StepRefusal::Kind::kNoRoom);
   EXPECT_TRUE(node.catch_up());
+  EXPECT_EQ(node.events.log().last_seq(0), 1 + 2 * (node.serial - 20));
 }
 
 TEST(ShortDisk, TheSearchForANewKeysSalesWaitsForRoom) {
@@ -92,21 +71,17 @@ TEST(ShortDisk, TheSearchForANewKeysSalesWaitsForRoom) {
   EXPECT_EQ(log.last_seq(stream), 8001);
 }
 
-TEST(ShortDisk, ABlockThatDoesNotFitWaitsUntilOldBlocksHaveMadeRoom) {
+TEST(ShortDisk, AStepThatDoesNotFitIsRefusedAndHasOldBlocksForgotten) {
   FragileFolder folder;
   RunningStore node(folder, {}, 1000);
-  ASSERT_TRUE(node.take(changing(1, kManyAccounts)));
-  node.minute += DurableLedger::kGenerationMinutes;
-  for (std::size_t depth = 0; depth < DurableLedger::kLeastDepth; ++depth)
-    ASSERT_TRUE(node.take({depth + 2}));
+  ASSERT_TRUE(node.take(changing(1, kManyAccounts)) && node.take({2}));
   folder.set_capacity(folder.total_size() + kBytesOfMany / 4);
-  const Block next = changing(node.ledger.height() + 1, kManyAccounts / 4);
-  const auto is_taken = [&] {
-    return node.poll(), node.store.place_block(next).kind == Placement::Kind::kNew;
-  };
-  EXPECT_FALSE(is_taken());
+  const TestBlock next = changing(3, kManyAccounts / 4);
+  EXPECT_FALSE(node.take(next));
+  EXPECT_EQ(node.chain.outcome.value().error().kind, StepRefusal::Kind::kNoRoom);
   node.pool.expire(node.minute += 2 * DurableLedger::kKeptMinutes);
-  ASSERT_TRUE(eventually(is_taken));
+  ASSERT_TRUE(eventually([&] { return !node.take(next) && node.ledger.oldest_kept() == 2U; }));
+  folder.set_capacity(SIZE_MAX);
   EXPECT_TRUE(node.take(next));
 }
 
@@ -126,7 +101,7 @@ TEST(ShortDisk, AFileThatIsCutKeepsItsFirstRecordsWhereverThePowerFails) {
   }
 }
 
-TEST(ShortDisk, NoDroppedBlockReturnsAfterAKillDuringTheCutAndALaterPowerCut) {
+TEST(ShortDisk, NoDroppedBlockReturnsAfterAKillDuringTheForkAndALaterPowerCut) {
   const TxId dropped = make({1}).id();
   for (std::size_t point = 0; point < 20; ++point) {
     std::mt19937_64 random(point);
@@ -138,8 +113,7 @@ TEST(ShortDisk, NoDroppedBlockReturnsAfterAKillDuringTheCutAndALaterPowerCut) {
       node.take({2}, 1);
     }
     folder.repair();
-    ASSERT_TRUE(
-        RunningPool(folder, 2000, SIZE_MAX, SIZE_MAX, DurableLedger::kGenerationMinutes).take({2}, 1));
+    ASSERT_TRUE(RunningPool(folder).take({2}, 1));
     folder.lose_power(random);
     EXPECT_FALSE(RunningPool(folder).ledger.confirmed(dropped)) << point;
   }
@@ -187,24 +161,24 @@ TEST(Cleaning, NoNumberOfRestartsCostsAnEventWithinThePromisedSize) {
 TEST(LargeSnapshot, ItsIdsAreForgottenAFewAtATime) {
   FragileFolder folder;
   RunningStore node(folder, {.most_strays = 1000}, 1000);
-  Block snapshot{1};
-  for (std::uint64_t each = 0; each < 300'000; ++each) snapshot.confirmed.push_back(TxId::of(bytes_of(each)));
+  TestBlock snapshot{1};
+  for (std::uint64_t each = 0; each < 300'000; ++each)
+    snapshot.confirmed.push_back(make({.serial = each, .memo_size = 0}).id());
   std::size_t most_at_once = 0;
   std::size_t before = 0;
   const auto poll_all = [&] {
     for (node.woken = true; node.woken.exchange(false);) {
       node.poll();
-      most_at_once = std::max(most_at_once, before - std::min(before, node.ledger.strays()));
-      before = node.ledger.strays();
+      most_at_once = std::max(most_at_once, before - std::min(before, node.ledger.strays().size()));
+      before = node.ledger.strays().size();
     }
-    return !node.ledger.busy();
+    return node.chain.outcome.has_value();
   };
-  for (const Block& block : {snapshot, Block{2, {make({1}).id()}}}) {
-    node.minute += DurableLedger::kGenerationMinutes;
-    node.store.save_block(block);
+  for (const TestBlock& block : {snapshot, TestBlock{2, {make({.payer = 1}).id()}}}) {
+    node.post(block);
     ASSERT_TRUE(eventually(poll_all));
   }
-  EXPECT_EQ(node.ledger.strays(), 1U);
+  EXPECT_EQ(node.ledger.strays().size(), 1U);
   EXPECT_LT(most_at_once, 100'000U);
 }
 

@@ -8,7 +8,7 @@
 
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
-#include "tests/store/samples.hpp"
+#include "tests/store/test_chain.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -32,6 +32,20 @@ class StoreOnDisk : public testing::Test {
     return opened ? "it opened" : opened.error();
   }
 
+  // It does nothing of the relay's part.
+  void take_in(Store& store, const TestBlock& block, std::uint64_t after = UINT64_MAX) {
+    post_to(store, block, after);
+    finish_in(store);
+  }
+  void post_to(Store& store, const TestBlock& block, std::uint64_t after) {
+    test_chain.post(dynamic_cast<DurableLedger&>(store.steps()), block, after, options.wall_ms() / 60'000);
+  }
+  void finish_in(Store& store) {
+    ASSERT_TRUE(eventually([&] { return store.poll(), test_chain.outcome.has_value(); }));
+    EXPECT_TRUE(*test_chain.outcome);
+  }
+
+  TestChain test_chain;
   fs::path root;
   std::atomic<int> wakes = 0;
   const Chain* chain = &larkspur_chain();
@@ -69,14 +83,13 @@ TEST_F(StoreOnDisk, NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut) {
   const Transaction later = make({.serial = 3, .expiry = 130, .nonce = 2});
   const auto store = Store::open(*chain, options).value();
   const auto take = [&](std::uint64_t height, std::uint64_t next_nonce) {
-    store->save_block({.height = height, .accounts = {{own.sender(), {9, next_nonce}}}});
-    ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+    take_in(*store, {.height = height, .accounts = {{own.sender(), {9, next_nonce}}}});
   };
   take(1, 0);
   store->save(own);
   for (const Transaction& each : {pooled, later}) store->pool().append(each, false);
   take(50, 2);
-  take(51, 3);
+  take_in(*store, {51, {make({.serial = 4, .nonce = 2}).id()}, {{own.sender(), {9, 3}}}});
   const Settings settings;
   const Relay relay({.minute = 100}, settings, store->pool(), *chain, {}, {}, store->ledger());
   EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
@@ -120,10 +133,7 @@ class RestartHoursLater : public StoreOnDisk {
     store.reset();
     store = Store::open(*chain, options).value();
   }
-  void take(std::vector<TxId> ids) {
-    store->save_block({store->ledger().height() + 1, std::move(ids)});
-    EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
-  }
+  void take(std::vector<TxId> ids) { take_in(*store, {store->ledger().height() + 1, std::move(ids)}); }
   void confirm(const Transaction& sale) {
     take({sale.id()});
     store->pool().settle(store->pool().find(sale.id()).value(), Fate::kConfirmed);
@@ -139,7 +149,7 @@ class RestartHoursLater : public StoreOnDisk {
 };
 
 TEST_F(RestartHoursLater, CallsNoPaymentExpiredWhoseBlockTheLedgerMayHaveDropped) {
-  for (std::size_t block = 0; block <= DurableLedger::kLeastDepth; ++block) take({});
+  for (std::size_t block = 0; block <= 2; ++block) take({});
   EXPECT_EQ(store->history(old_sale.id()).fate, Fate::kConfirmed);
   restart();
   ASSERT_EQ(store->history(old_sale.id()).fate, Fate::kOpen);
@@ -162,8 +172,7 @@ TEST_F(StoreOnDisk, AnOwnPaymentStaysReplacedLongAfterItsExpiryThoughOneWithNoRe
   auto store = Store::open(*chain, options).value();
   store->save(own);
   store->pool().append(pooled, false);
-  store->save_block({.height = 50, .accounts = {{own.sender(), {9, 2}}}, .since = 0});
-  ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+  take_in(*store, {.height = 50, .accounts = {{own.sender(), {9, 2}}}, .since = 0});
   minute = 130;
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   minute = 200;
@@ -184,8 +193,7 @@ class ConfirmedInTheOutbox : public StoreOnDisk {
     store = Store::open(*chain, options).value();
     store->save(own);
     store->pool().append(own, false);
-    store->save_block({1, {own.id()}, {{own.sender(), {9, 1}}}});
-    EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+    take_in(*store, {1, {own.id()}, {{own.sender(), {9, 1}}}});
     store->pool().settle(0, Fate::kConfirmed);
   }
   void expire_a_spike() {
@@ -230,10 +238,7 @@ class ConfirmedOutsideThePool : public StoreOnDisk {
     store.reset();
     store = Store::open(*chain, options).value();
   }
-  void take(Block block) {
-    store->save_block(std::move(block));
-    EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
-  }
+  void take(const TestBlock& block) { take_in(*store, block); }
   void take_blocks(std::size_t count, Minute apart) {
     for (; count > 0; --count, minute += apart) {
       store->pool().expire(minute);
@@ -257,163 +262,12 @@ TEST_F(ConfirmedOutsideThePool, AnOwnPaymentStaysConfirmedThoughTheLedgerForgets
 
 // A node with no peer keeps it in the outbox for that long, if it is restarted every hour.
 TEST_F(ConfirmedOutsideThePool, AnOwnPaymentStaysConfirmedForAsLongAsTheOutboxHasIt) {
-  take_blocks(DurableLedger::kLeastDepth, 0);
-  take_blocks(34, DurableLedger::kGenerationMinutes);
+  take_blocks(34, 5);
   restart();
   ASSERT_FALSE(store->ledger().confirmed(own.id()));
   EXPECT_EQ(store->recovered().outbox.size(), 1U);
   EXPECT_EQ(store->history(own.id()).fate, Fate::kConfirmed);
   EXPECT_EQ(store->history(own.id()).height, 1U);
-}
-
-TEST_F(StoreOnDisk, ASnapshotInPlaceOfTheFirstOneIsNoHistoryOnceAShopFollowsAKey) {
-  const auto store = Store::open(*chain, options).value();
-  const auto is_history = [&] {
-    std::optional<Block> taken;
-    EXPECT_TRUE(eventually([&] { return (taken = store->poll().taken).has_value(); }));
-    return taken.value_or(Block{}).history;
-  };
-  store->save_block({500});
-  EXPECT_TRUE(is_history());
-  store->events().follow({});
-  store->reorganise(0, {500});
-  EXPECT_FALSE(is_history());
-}
-
-// A shop follows a key, and the ledger has room for three ids that the pool lacks.
-class CrowdedStore : public StoreOnDisk {
- protected:
-  CrowdedStore() {
-    options.wall_ms = [this] { return minute * std::int64_t{60'000}; };
-    options.most_strays = 3;
-    store = Store::open(*chain, options).value();
-    store->events().follow({});
-    events();
-  }
-  std::vector<LoggedEvent> events() {
-    EXPECT_TRUE(eventually([&] {
-      return store->poll(), store->update_events([](const TxId&) { return false; }),
-             store->events().up_to_date();
-    }));
-    return store->events().page(0, {}, SIZE_MAX).events;
-  }
-  void take(const Block& block, std::uint64_t after = UINT64_MAX) {
-    after < store->ledger().height() ? store->reorganise(after, block) : store->save_block(block);
-    ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
-  }
-  std::vector<MissedPayment> take_all(bool relay_has_room = true) {
-    std::vector<MissedPayment> all;
-    for (int turn = 0; turn < 10; ++turn) {
-      std::ranges::copy(store->take_missed(relay_has_room), std::back_inserter(all));
-      EXPECT_TRUE(eventually([&] { return store->ledger_writes_done() == store->ledger_writes_begun(); }));
-    }
-    return all;
-  }
-
-  std::atomic<Minute> minute = 100;
-  std::unique_ptr<Store> store;
-};
-
-TEST_F(CrowdedStore, GivesBackWhatTheRelayHadNoRoomForUnlessItsBlockIsDroppedOrItHasExpired) {
-  std::vector<MissedPayment> kept;
-  const auto crowd_out = [&](std::uint64_t height, std::uint64_t first, bool stays) {
-    Block block{height};
-    for (std::uint64_t serial = first; serial < first + 5000; ++serial)
-      block.confirmed.push_back(make({serial}).id());
-    take(block, height - 1);
-    for (const TxId& id : block.confirmed) {
-      store->report_gap({height, id, 170});
-      if (stays) kept.push_back({height, id, 170});
-    }
-  };
-  crowd_out(1, 0, true);
-  crowd_out(2, 5000, false);
-  crowd_out(2, 10'000, true);
-  EXPECT_TRUE(take_all(false).empty());
-  EXPECT_TRUE(take_all() == kept);
-  EXPECT_FALSE(store->keeps_missed());
-  EXPECT_EQ(events().size(), 1U);
-  crowd_out(3, 15'000, false);
-  minute = 170;
-  EXPECT_TRUE(take_all(false).empty());
-  EXPECT_EQ(events().back().event.count, 5000U);
-}
-
-TEST_F(CrowdedStore, GivesBackNothingOfABlockThatTookThePlaceOfACrowdedOne) {
-  take({1});
-  take({2, {make({1}).id()}});
-  store->report_gap({2, make({1}).id(), 170});
-  take({2, {make({2}).id()}}, 1);
-  EXPECT_FALSE(store->keeps_missed());
-  EXPECT_TRUE(take_all().empty());
-}
-
-TEST_F(CrowdedStore, MakesNoGapOfAPaymentThatCameLateAndExpiredBeforeItsBlockWasReadBack) {
-  const Transaction late = make({.serial = 1, .expiry = 101});
-  const TxId missed = make({2}).id();
-  take({1, {late.id(), missed}});
-  store->pool().append(late, true);
-  store->pool().settle(0, Fate::kConfirmed);
-  store->report_gap({1, missed, 170});
-  store->pool().expire(minute = 102);
-  EXPECT_THAT(take_all(), testing::ElementsAre(MissedPayment{1, missed, 170}));
-}
-
-TEST_F(CrowdedStore, KeepsABlockUntilItsMissedPaymentsAreGapsHoweverManyFollowIt) {
-  const TxId missed = make({2}).id();
-  take({1, {missed}});
-  store->report_gap({1, missed, 100'000});
-  for (std::uint64_t height = 2; height <= LedgerOptions().most_generations + 1; ++height) {
-    minute += DurableLedger::kGenerationMinutes;
-    take({height});
-  }
-  EXPECT_TRUE(take_all(false).empty());
-  EXPECT_THAT(events().back().event.others, testing::ElementsAre(missed));
-  take({LedgerOptions().most_generations + 2});
-  EXPECT_FALSE(fs::exists(options.folder / "ledger-blocks-00000000000000000000"));
-}
-
-TEST_F(CrowdedStore, KeepsABlockOfAnyAgeWhileTheRelaySeeksItsPayments) {
-  take({1, {make({2}).id()}});
-  for (const std::uint64_t lowest_sought : {std::uint64_t{1}, UINT64_MAX}) {
-    store->keep_blocks_from(lowest_sought);
-    store->pool().expire(minute += 2 * DurableLedger::kKeptMinutes);
-    for (std::size_t block = 0; block <= DurableLedger::kLeastDepth; ++block)
-      take({store->ledger().height() + 1});
-    EXPECT_EQ(fs::exists(options.folder / "ledger-blocks-00000000000000000000"), lowest_sought == 1);
-  }
-}
-
-TEST_F(CrowdedStore, KeepsABlockUntilItsGapIsOnDiskAndNoLongerThoughTheShopIsNeverIdle) {
-  const TxId missed = make({2}).id();
-  take({1, {missed}});
-  store->keep_blocks_from(1);
-  store->report_gap({1, missed});
-  for (const bool is_on_disk : {false, true}) {
-    if (is_on_disk) events();
-    store->events().follow(PublicKey{static_cast<std::uint8_t>(is_on_disk ? 7 : 8)});
-    store->keep_blocks_from(UINT64_MAX);
-    store->pool().expire(minute += 2 * DurableLedger::kKeptMinutes);
-    for (std::size_t block = 0; block <= DurableLedger::kLeastDepth; ++block)
-      take({store->ledger().height() + 1});
-    EXPECT_NE(fs::exists(options.folder / "ledger-blocks-00000000000000000000"), is_on_disk);
-  }
-}
-
-TEST_F(CrowdedStore, ForgetsNoMissedPaymentInARestartAndTakesOneThatComesAsConfirmedByItsBlock) {
-  const auto sale = [](std::uint64_t serial) { return make({.serial = serial, .expiry = 160}); };
-  for (std::uint64_t height = 1; height <= 5; ++height, minute += 5)
-    take({height, {sale(2 * height).id(), sale(2 * height + 1).id()}});
-  store.reset();
-  store = Store::open(*chain, options).value();
-  EXPECT_EQ(store->recovered().missed.size() + take_all().size(), 10U);
-  ASSERT_FALSE(store->ledger().confirmed(sale(2).id()));
-  store->pool().remind_ledger(sale(2).id(), 1);
-  ASSERT_TRUE(store->ledger().confirmed(sale(2).id()));
-  store->pool().append(sale(2), true);
-  store->pool().settle(0, Fate::kConfirmed);
-  EXPECT_EQ(events().back().event.type, EventType::kConfirmed);
-  EXPECT_EQ(events().back().event.height, 1U);
 }
 
 TEST_F(StoreOnDisk, AProxiedOutboxStaysSoThroughARestartAndIsNotGivenToTheRelay) {
@@ -452,9 +306,8 @@ TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartA
   {
     const auto store = Store::open(*chain, options).value();
     store->save(own);
-    store->save_block(
-        {.height = 1, .accounts = {{own.sender(), Account{.next_nonce = own.conflict_key() + 1}}}});
-    ASSERT_TRUE(eventually([&] { return store->poll().taken.has_value(); }));
+    take_in(*store,
+            {.height = 1, .accounts = {{own.sender(), Account{.next_nonce = own.conflict_key() + 1}}}});
     EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   }
   const auto store = Store::open(*chain, options).value();
@@ -466,20 +319,14 @@ TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartA
 TEST_F(StoreOnDisk, APaymentThatExpiredInTheOutboxIsReplacedOnlyWhileTheBlockThatSpentItsNonceStands) {
   const Transaction own = make({1, 100});
   const auto store = Store::open(*chain, options).value();
-  const auto finish = [&] { ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); })); };
   store->save(own);
-  store->save_block({1});
-  finish();
-  store->save_block({.height = 2, .accounts = {{own.sender(), {0, own.conflict_key() + 1}}}});
-  finish();
+  take_in(*store, {1});
+  take_in(*store, {.height = 2, .accounts = {{own.sender(), {0, own.conflict_key() + 1}}}});
   store->retire({own.id()});
-  store->save_block({3});
-  finish();
-  store->reorganise(2, {3});
-  finish();
+  take_in(*store, {3});
+  take_in(*store, {3}, 2);
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
-  store->reorganise(1, {2});
-  finish();
+  take_in(*store, {2}, 1);
   EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kExpired);
   EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
 }
@@ -487,15 +334,12 @@ TEST_F(StoreOnDisk, APaymentThatExpiredInTheOutboxIsReplacedOnlyWhileTheBlockTha
 TEST_F(StoreOnDisk, APaymentThatLeavesTheOutboxDuringAForkIsNotReplacedByADroppedBlock) {
   const Transaction own = make({1, 100});
   const auto store = Store::open(*chain, options).value();
-  const auto finish = [&] { ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); })); };
   store->save(own);
-  store->save_block({1});
-  finish();
-  store->save_block({.height = 2, .accounts = {{own.sender(), {0, own.conflict_key() + 1}}}});
-  finish();
-  store->reorganise(1, {2});
+  take_in(*store, {1});
+  take_in(*store, {.height = 2, .accounts = {{own.sender(), {0, own.conflict_key() + 1}}}});
+  post_to(*store, {2}, 1);
   store->retire({own.id()});
-  finish();
+  finish_in(*store);
   EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
 }
 
@@ -522,7 +366,7 @@ TEST_F(StoreOnDisk, AnotherNetworksFolderIsRefused) {
 
 TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 6, network lark\n";
+  std::ofstream(options.folder / "format") << "larkspur data, format 7, network lark\n";
   EXPECT_THAT(refusal(), HasSubstr("from another version"));
 }
 
@@ -537,10 +381,9 @@ TEST_F(StoreOnDisk, AnUpgradeOpensNothingThatIsNotTheStores) {
 
 TEST_F(StoreOnDisk, AStartRemovesTheDraftsOfRewritesAndNoOtherFile) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  for (const char* name : {"ledger-accounts.new", "notes.new"})
-    std::ofstream(options.folder / name) << "half";
+  for (const char* name : {"pool-manifest.new", "notes.new"}) std::ofstream(options.folder / name) << "half";
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  EXPECT_FALSE(fs::exists(options.folder / "ledger-accounts.new"));
+  EXPECT_FALSE(fs::exists(options.folder / "pool-manifest.new"));
   EXPECT_TRUE(fs::exists(options.folder / "notes.new"));
 }
 
@@ -561,7 +404,6 @@ TEST_F(StoreOnDisk, DamageFoundWhileRunningIsReportedOnce) {
   Store::open(*chain, options).value()->pool().append(make({1}), false);
   const auto store = Store::open(*chain, options).value();
   fs::resize_file(options.folder / "pool-segment-00000000000000000000", 40);
-  fs::resize_file(options.folder / "pool-spare-segment-00000000000000000000", 40);
   EXPECT_TRUE(store->page({}).entries.empty());
   EXPECT_THAT(store->poll().failure, testing::Optional(HasSubstr("is damaged")));
   EXPECT_EQ(store->poll().failure, std::nullopt);

@@ -63,8 +63,6 @@ std::vector<Example> examples() {
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
       {Clock{258, 59}, joined("19 02010000 3b")},
       {Height{258}, joined("18 0201000000000000")},
-      {GetListing{true, 3}, joined("20 01 03")},
-      {Listing{true, {LongId{6}}}, joined("21 01 01 0600000000000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
       {GetGateway{}, "28"},

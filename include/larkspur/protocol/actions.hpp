@@ -40,21 +40,8 @@ struct RememberRoutes {
   RouteMemory routes;
 };
 
-// Tell shops that the block at this height confirmed a payment that no peer could supply. The payment may
-// still arrive later. After a restart the same gap may be reported again.
-struct ReportGap {
-  std::uint64_t height = 0;
-  TxId id;
-  // Set if the relay has only run out of memory for it, and a peer may hold it until this minute. A shell
-  // that can keep it reports nothing, and gives it to `Relay::seek` later.
-  std::optional<Minute> may_be_held_until;
-  // A connected peer may yet send it. That peer is too slow, or has not answered.
-  bool awaited = false;
-};
-
 }  // namespace action
 
-using Action = std::variant<action::Save, action::Retire, action::Acknowledge, action::RememberRoutes,
-                            action::ReportGap>;
+using Action = std::variant<action::Save, action::Retire, action::Acknowledge, action::RememberRoutes>;
 
 }  // namespace larkspur

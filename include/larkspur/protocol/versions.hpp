@@ -29,11 +29,10 @@ inline constexpr Features kEvidence = 4;       // `GetDisputes`, `Disputes`, `Ge
 inline constexpr Features kQuiet = 8;          // from the dialler: this link is `LinkInfo::quiet`
 inline constexpr Features kPulses = 16;        // `Pulse`
 inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
-inline constexpr Features kListings = 64;      // `GetListing` and `Listing`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kClocks = 512;       // `Clock`
 inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
-inline constexpr Features kFeatures = kSheets | kRelaunching | kClocks | kVouching | kEvidence | kListings |
-                                      kPulses | kDeclines;  // what the relay supports
+inline constexpr Features kFeatures = kSheets | kRelaunching | kClocks | kVouching | kEvidence | kPulses |
+                                      kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

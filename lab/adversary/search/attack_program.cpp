@@ -25,8 +25,6 @@ MessageType message_type(std::uint8_t byte) {
   constexpr std::size_t kShared = kTypeOf<GetDoubts>;
   if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
   if (byte == 134) return kTypeOf<wire::Clock>;
-  if (byte == 131) return kTypeOf<GetListing>;
-  if (byte == 130) return kTypeOf<Listing>;
   if (byte == 132) return kTypeOf<WantSheets>;
   if (byte == 133) return kTypeOf<SheetOffer>;
   if (byte == 135) return kTypeOf<GetSheet>;

@@ -33,7 +33,7 @@ void name_transactions(M& message, const MessageForge::Chosen& chosen, std::uint
       if (bytes > kMostBodyBytes || message.transactions.size() == wire::kMaxBodies) break;
       message.transactions.push_back(*known.body);
     }
-  } else if constexpr (std::is_same_v<M, wire::Inventory> || std::is_same_v<M, wire::Listing>) {
+  } else if constexpr (std::is_same_v<M, wire::Inventory>) {
     for (const auto& [id, body] : chosen)
       message.ids.push_back(body ? long_id(body->id().fingerprint(), salt)
                                  : wire::LongId{static_cast<std::uint32_t>(id)});
@@ -198,8 +198,7 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
       [&](Declined& declined) { declined.why = static_cast<Declined::Why>(variant % 3); },
       [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },
       [&](Subscribe& subscription) { subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0}; },
-      [&](GetListing& question) { question = {bit(0), contents.variant}; },
-      [&](Listing& page) { page.last = bit(0); }, [&](Request& request) { request.backlog = bit(0); },
+      [&](Request& request) { request.backlog = bit(0); },
       [&](Bodies& bodies) {
         if (as_a_reply) bodies.ends = cue.wide ? Bodies::Ends::kBacklogRequest : Bodies::Ends::kFreshRequest;
       },

@@ -11,7 +11,6 @@ namespace {
 constexpr std::string_view kSubmission = "/v1/transactions";
 constexpr std::string_view kBatch = "/v1/transactions/batch";
 constexpr std::string_view kLookup = "/v1/transactions/lookup";
-constexpr std::string_view kBlocks = "/v1/chain/blocks";
 constexpr std::string_view kSteps = "/v1/chain";
 constexpr std::string_view kSnapshot = "/v1/chain/snapshot";
 
@@ -19,9 +18,8 @@ constexpr std::string_view kSnapshot = "/v1/chain/snapshot";
 bool is_the_chains(const HttpRequest& request) { return request.path.starts_with(kSteps); }
 
 bool gives_step(const HttpRequest& request) {
-  return request.method == "PUT"
-             ? request.path == kSnapshot
-             : request.method == "POST" && (request.path == kSteps || request.path == kBlocks);
+  return request.path == (request.method == "PUT" ? kSnapshot : kSteps) &&
+         (request.method == "PUT" || request.method == "POST");
 }
 
 struct Route {
@@ -107,12 +105,11 @@ const std::vector<Route>& routes() {
        .parameters = {"replace", "min_height", "run"},
        .post = [](Api& api, Request request) { return api.batches.prepare(request); }},
       {.path = kLookup, .post = [](Api& api, Request request) { return api.lists.prepare_lookup(request); }},
-      {.path = kBlocks, .post = [](Api& api, Request request) { return api.blocks.prepare(request); }},
       {.path = kSteps,
-       .post = [](Api& api, Request request) { return api.blocks.steps().prepare_step(request); },
-       .get_later = [](Api& api, Request, HttpReply reply) { api.blocks.steps().read(std::move(reply)); }},
+       .post = [](Api& api, Request request) { return api.chain.prepare_step(request); },
+       .get_later = [](Api& api, Request, HttpReply reply) { api.chain.read(std::move(reply)); }},
       {.path = kSnapshot,
-       .post = [](Api& api, Request request) { return api.blocks.steps().prepare_snapshot(request); },
+       .post = [](Api& api, Request request) { return api.chain.prepare_snapshot(request); },
        .posted_by = "PUT"},
       {.path = "/v1/chain/draft",
        .parameters = {"hex", "terms"},
@@ -225,7 +222,7 @@ PreparedRequest Api::prepare(const HttpRequest& request) {
 
 std::function<void()> Api::after_unhandled(const HttpRequest& head) const {
   if (!gives_step(head) || refusal(head)) return {};
-  return [&intake = blocks] { intake.post_missed(); };
+  return [&intake = chain] { intake.step_missed(); };
 }
 
 HttpServer::Hooks Api::hooks() {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "node/api/batches.hpp"
-#include "node/api/block_intake.hpp"
+#include "node/api/chain_intake.hpp"
 #include "node/api/drafts.hpp"
 #include "node/api/event_feed.hpp"
 #include "node/api/health.hpp"
@@ -23,14 +23,14 @@ struct Api {
   Store& store;
   Submissions& submissions;
   Batches& batches;
-  BlockIntake& blocks;
+  ChainIntake& chain;
   PoolFeed feed;
   PoolChanges& changes;
   PolicyAnswers answers;
   BodyLists lists;
   Health health;
   Token chain_token;
-  std::optional<Token> token;  // for every request but a block or a probe
+  std::optional<Token> token;  // for every request but the chain's, or a probe
   FeedReaders readers{DescriptorShares::kMostReaders};
   Watches watches{store};
   std::function<std::string()> more_metrics = [] { return ""; };

@@ -180,6 +180,7 @@ void ChainIntake::store_changed() {
   if (!is_taken_) return;
   const Place request = turns_.front();
   watch_.block_ended();
+  release_readers();
   if (!std::exchange(has_told_time_, true)) {
     auto time = store_.ledger().chain_head().time;
     if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - request->came_at);
@@ -189,6 +190,14 @@ void ChainIntake::store_changed() {
   is_taken_ = false;
   if (request->newest && !request->is_outdated) watch_.block_taken(read_clocks(), request->came_at);
   finish(request, chain_answer(store_.steps().chain_state()));
+}
+
+void ChainIntake::between_steps(std::function<void()> read) {
+  watch_.half_applied() && !has_failed_ ? readers_.push_back(std::move(read)) : read();
+}
+
+void ChainIntake::release_readers() {
+  for (const auto& read : std::exchange(readers_, {})) read();
 }
 
 void ChainIntake::answer(Request& request, HttpResponse response) {
@@ -215,8 +224,10 @@ void ChainIntake::stop() {
 }
 
 void ChainIntake::disk_failed() {
+  has_failed_ = true;
   watch_.ledger_behind();
   refuse_all([] { return refusal_answer({StepRefusal::Kind::kDiskFailed}); });
+  release_readers();
 }
 
 }  // namespace larkspur

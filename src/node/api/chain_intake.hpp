@@ -46,6 +46,8 @@ class ChainIntake {
   void disk_failed();
   // Answers the requests that wait, since a large one takes seconds.
   void stop();
+  // Calls `read` at once, or else as soon as the pool has been reviewed by all of a step.
+  void between_steps(std::function<void()> read);
 
  private:
   struct Request {
@@ -81,6 +83,7 @@ class ChainIntake {
   void answer(Request& request, HttpResponse response);
   // Answers it, ends any turn that it has, and forgets it.
   void finish(Place request, HttpResponse response);
+  void release_readers();
   void refuse_all(const std::function<HttpResponse()>& refusal);
 
   boost::asio::io_context& io_;
@@ -92,6 +95,8 @@ class ChainIntake {
   std::deque<Place> turns_;               // the first is having its turn
   bool is_taken_ = false;                 // that one, by the store
   bool has_told_time_ = false;
+  bool has_failed_ = false;                     // the disk
+  std::vector<std::function<void()>> readers_;  // one for each connection at most
   std::size_t waiting_bytes_ = 0;
   Requests requests_;
 };

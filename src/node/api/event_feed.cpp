@@ -49,6 +49,8 @@ constexpr Duration kLongestWaitForEvents = std::chrono::seconds(2);
 // For a page that has some events already. The clients give a node five seconds, and a page that
 // nothing wakes is looked at only once a second.
 constexpr Duration kLongestWaitToCatchUp = std::chrono::milliseconds(3500);
+// The same for a key's page. It is enough for one sync, so a page that follows a step has that step's events.
+constexpr Duration kWaitForTheRest = std::chrono::milliseconds(200);
 
 // How things stood at some moment after a request, when every change so far had its event.
 struct Standing {
@@ -84,7 +86,8 @@ class EventReader final : public FeedReader {
     const bool is_at_end = outcome == EventWalk::Outcome::kAtEnd && walk_.place().after.seq <= last_seq();
     if (live() && is_at_end) send_change_of_keys(out);
     caught_up_ = is_at_end && standing_ && walk_.place().after.seq >= standing_->last_seq;
-    if (caught_up_ || (!empty_ && !is_watch_)) return Next::kDone;
+    const bool awaits_the_rest = is_watch_ || (!live() && monotonic_time() < asked_at_ + kWaitForTheRest);
+    if (caught_up_ || (!empty_ && !awaits_the_rest)) return Next::kDone;
     return wait_or_give_up();
   }
 
@@ -101,14 +104,13 @@ class EventReader final : public FeedReader {
     if (standing_ && standing_->rollbacks != events_.rollbacks()) standing_.reset();
     if (standing_ || !events_.has_logged_all(searches_)) return;
     const std::uint64_t height = node_.store.ledger().height();
-    const std::uint64_t sought = node_.store.keeps_missed() ? 0 : node_.relay.lowest_sought();
     // An open ledger is `watching` with no block, but may have missed a fork of those that it has.
     const bool has_newest = height == 0 || node_.watch.ledger_age().has_newest();
     standing_ = {.last_seq = last_seq(),
                  .rollbacks = events_.rollbacks(),
                  .height = height,
                  .hash = node_.store.tip(),
-                 .complete_through = sought == 0 ? 0 : std::min(height, sought - 1),
+                 .complete_through = height,
                  .watching = node_.watch.watching(read_clocks()) && has_newest};
   }
 

@@ -5,7 +5,6 @@
 #include "node/api/drafts.hpp"
 #include "node/api/exposition.hpp"
 #include "program/version.hpp"
-#include "store/disk/own_files.hpp"
 
 namespace larkspur {
 namespace {
@@ -24,26 +23,10 @@ std::uint64_t blurred(std::uint64_t bytes) {
   return bytes - bytes % kStep;
 }
 
-std::uint64_t spare_bytes(const std::filesystem::path& folder) {
-  std::error_code error;
-  std::uintmax_t bytes = 0;
-  for (std::filesystem::directory_iterator file(folder, error), end; !error && file != end;
-       file.increment(error)) {
-    std::error_code gone;
-    const std::uintmax_t spare =
-        store::file_of_spare(file->path().filename()).empty() ? 0 : file->file_size(gone);
-    if (!gone) bytes += spare;
-  }
-  return bytes;
-}
-
 void add_disk(Exposition& out, const std::filesystem::path& folder) {
   std::error_code error;
   const std::uint64_t free = std::filesystem::space(folder, error).available;
-  const std::uint64_t spared = spare_bytes(folder);
-  out.add("disk_available_bytes", "Room left where the data folder is, with that of its spares.",
-          error ? 0 : free + spared);
-  out.add("disk_spare_bytes", "The size of the spare files, which is 0 while they are given up.", spared);
+  out.add("disk_available_bytes", "Room left where the data folder is.", error ? 0 : free);
 }
 
 json::object to_json(const SendProxy& proxy) {
@@ -91,7 +74,7 @@ HttpResponse Health::status() const {
       {"behind", now.behind},
       {"behind_ms", now.behind_by / 1ms},
       {"line_too_thin", relay.line_too_thin()},
-      {"missed_payments", now.missed},
+      {"missed_payments", 0},  // released clients read it
       {"minute", relay.agreed(read_clocks()).minute},
       {"closed_minutes", relay.closed_minutes(read_clocks())},
       {"network", config.network},

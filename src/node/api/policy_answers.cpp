@@ -51,7 +51,7 @@ void PolicyAnswers::follow_clock() {
 }
 
 void PolicyAnswers::when_current(HttpReply reply, std::function<HttpResponse()> answer) {
-  parts_.blocks.between_blocks([this, reply = std::move(reply), answer = std::move(answer)] {
+  parts_.intake.between_steps([this, reply = std::move(reply), answer = std::move(answer)] {
     if (parts_.watch.half_applied())
       return reply(HttpResponse::problem(503, "disk-failed", "The disk failed."));
     // This may run outside its connection's turn, so the server would not catch what the chain throws.
@@ -72,7 +72,7 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
     return reply(HttpResponse::problem(404, "not-found", "This chain has no accounts."));
   const auto named = TxId::parse(request.path.substr(request.path.rfind('/') + 1));
   if (!named) return reply(HttpResponse::bad_field("key", "must be 64 hex digits"));
-  when_current(std::move(reply), [this, key = named->bytes, published_end] {
+  const auto answer = [this, key = named->bytes, published_end] {
     const Unsettled counted = published_end ? Unsettled{.before = *published_end}
                                             : Unsettled{.in_flight = parts_.keeper.in_flight(key)};
     boost::json::object document =
@@ -84,7 +84,14 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
       document.emplace("current", parts_.watch.ledger_age().is_recent(read_clocks().time));
     if (!published_end) document.emplace("run", parts_.run);
     return HttpResponse::json(200, document);
-  });
+  };
+  if (!parts_.store.has_accounts_on_disk()) return when_current(std::move(reply), answer);
+  // It is fetched even if memory has it, or the time of the answer would show whose stems have passed.
+  parts_.store.fetch_accounts(
+      {named->bytes}, /*for_stranger=*/published_end.has_value(),
+      [this, &io = parts_.io, reply = std::move(reply), answer]() mutable {
+        boost::asio::post(io, [this, reply = std::move(reply), answer] { when_current(reply, answer); });
+      });
 }
 
 void PolicyAnswers::page(const NodeProgram::Page& page, HttpReply reply) {

@@ -2,8 +2,8 @@
 // own pages. Each waits until the policy has worked through any block that is under way.
 #pragma once
 
-#include "node/api/block_intake.hpp"
 #include "node/api/body_lists.hpp"
+#include "node/api/chain_intake.hpp"
 #include "node/proxy/payment_keeper.hpp"
 
 namespace larkspur {
@@ -25,7 +25,7 @@ class PolicyAnswers {
     Relay& relay;
     const PaymentKeeper& keeper;
     Store& store;
-    BlockIntake& blocks;
+    ChainIntake& intake;
     Watch& watch;
     std::string_view run{};  // of the submissions
   };

@@ -59,6 +59,11 @@ tl::expected<Address, std::string> Gateway::listen(const Address& address) {
   return bound;
 }
 
+void Gateway::block_taken(const Block& block) {
+  const auto is_lacking = [&](const TxId& id) { return !api_.store.pool().find(id); };
+  if (!block.complete || std::ranges::any_of(block.confirmed, is_lacking)) bulletin_.note_gap();
+}
+
 void Gateway::stop(std::function<void()> stopped) {
   submissions_.stop([this, stopped = std::move(stopped)] { server_.stop(stopped); });
 }

@@ -28,12 +28,9 @@ class Gateway {
   void stop(std::function<void()> stopped);
 
   Submissions& submissions() { return submissions_; }
-  // The chain may have confirmed a payment that the pool will never have. Readers of the payees' list are
-  // told.
-  void missed_a_payment() { bulletin_.note_gap(); }
-  void block_taken(const Block& block) {
-    if (!block.complete && !block.history) missed_a_payment();
-  }
+  // Call once the relay has been told. If the chain may have confirmed a payment that the pool lacks, readers
+  // of the payees' list are told of a gap.
+  void block_taken(const Block& block);
   // For the node's own /metrics. All are zero without a gateway.
   static std::string metrics(const Gateway* gateway);
 

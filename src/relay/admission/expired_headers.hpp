@@ -44,14 +44,6 @@ class ExpiredHeaders {
     return nullptr;
   }
 
-  // Forgets it, unless it has really expired by this minute.
-  void forget_if_live(const TxId& id, Minute now) {
-    for (Table& table : generations_) {
-      for (auto [each, last] = table.equal_range(id.short_id()); each != last;)
-        each = each->second.id == id && each->second.expiry > now ? table.erase(each) : std::next(each);
-    }
-  }
-
   // Call whenever the expiries that the pool takes may have changed.
   void follow(ExpiryRange acceptable) {
     const ExpiryRange before = std::exchange(acceptable_, acceptable);

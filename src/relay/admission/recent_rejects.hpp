@@ -44,11 +44,6 @@ class RecentRejects {
     minute_ = now.minute;
     (context_.links[peer].outbound() ? expired_ : expired_of_strangers_).add(header, acceptable);
   }
-  // A block lists it. If it counted as expired only because a fast clock has closed the pool, shops need its
-  // body once more.
-  void confirmed(Now now, const TxId& id) {
-    for (ExpiredHeaders* table : {&expired_, &expired_of_strangers_}) table->forget_if_live(id, now.minute);
-  }
   // Whether this peer's offer is hereby dealt with. Unless it is `exact`, only the short id counts.
   // If so, the peer is noted as one to ask.
   bool covers(PeerId peer, wire::LongId id, bool exact);

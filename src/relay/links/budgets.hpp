@@ -14,7 +14,6 @@
 //   two
 //     bodies at most for each id that was asked for;
 //   - a window of doubts, while half of the sources can't pay for theirs. See relay/vouching/vouchers.hpp;
-//   - the ids in a listing that we asked for, up to `tuning::kFreeListing`. See relay/fluff/listings.hpp;
 //   - evidence of a rival that is news, and its offer. See relay/evidence/.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
@@ -25,9 +24,6 @@
 // But the node at that address may have lost its disk, or be another. So a public node gives each further
 // link a *second helping*: it repays one body for each pool entry, with its listing, over
 // `tuning::kSecondHelping`.
-//
-// The peer holds us to the same rule. What it holds pays for our requests, but an id that it lacks does not.
-// So we count those, and keep them to three quarters of the least that such a peer allows.
 //
 // A home node may be the only way out for thousands of payments, if its other peers have echoed them. It
 // can't tell the last honest peer from a hostile one that only claims to lack them. So any peer may *borrow*
@@ -107,14 +103,6 @@ class Budgets {
   // For what must not hold up the peer's payments. It is paid for from the allowance that the peer does not
   // use. False while the peer owes more for such things than it can save up.
   bool try_giving_on_account(PeerId peer, std::size_t bytes);
-  void waive_listing(PeerId peer, std::size_t bytes);
-  // The bytes of a listing that would be free, or could be spared.
-  std::size_t room_for_listing(PeerId peer) const;
-  // The peer has had none of this many ids, which we asked for though it had not named them.
-  void asked_in_vain(PeerId peer, std::size_t ids);
-  // How many of those it has yet to forgive, and how many more it would put up with now.
-  std::size_t ids_asked_in_vain(PeerId peer) const;
-  std::size_t may_ask_in_vain(PeerId peer) const;
   // Whether it has lately wasted clearly more than an honest peer might.
   bool wasteful(PeerId peer) const;
   bool spent(PeerId peer, Flow flow) const;
@@ -145,9 +133,6 @@ class Budgets {
     std::int64_t may_borrow = 0;  // for the first copies that it has been given
     std::int64_t borrowed = 0;
     std::int64_t on_account = 0;
-    std::int64_t listed = 0;           // for free, less what it has earned since
-    std::int64_t in_vain = 0;          // bytes of our requests, less what `its_allowance` has paid for
-    std::int64_t its_allowance = 0;    // for us, each second
     std::uint64_t copies = 0;          // excused so far, counted as if from the start of the log
     std::uint64_t second_helping = 0;  // the bodies that are left of it
     std::int64_t to_repay = 0;         // for the others

@@ -2,92 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <system_error>
 
 #include "store/disk/disk_wait.hpp"
+#include "store/disk/posix_file.hpp"
+#include "store/disk/rocks_engine.hpp"
 
 namespace larkspur::store {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::string failure_to(std::string_view verb, const fs::path& path, int error) {
-  return fmt::format("cannot {} {}: {}", verb, path.string(), std::generic_category().message(error));
-}
-
-[[noreturn]] void fail(std::string_view verb, const fs::path& path, int error = errno) {
-  throw DiskError(failure_to(verb, path, error));
-}
-
-class PosixFile final : public File {
- public:
-  PosixFile(fs::path path, int flags)
-      : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-    if (descriptor_ < 0) fail("open", path_);
-  }
-  PosixFile(const PosixFile&) = delete;
-  PosixFile& operator=(const PosixFile&) = delete;
-  ~PosixFile() override { ::close(descriptor_); }
-
-  std::size_t size() override {
-    const DiskWait wait;
-    struct stat status{};
-    if (::fstat(descriptor_, &status) != 0) fail("measure", path_);
-    return static_cast<std::size_t>(status.st_size);
-  }
-
-  Bytes read(std::size_t offset, std::size_t count) override {
-    const DiskWait wait;
-    Bytes bytes(count);
-    std::size_t done = 0;
-    while (done < count) {
-      const ssize_t step =
-          ::pread(descriptor_, &bytes[done], count - done, static_cast<off_t>(offset + done));
-      if (step == 0) break;
-      if (step < 0 && errno == EIO) throw Unreadable(failure_to("read", path_, EIO));
-      if (step < 0 && errno != EINTR) fail("read", path_);
-      if (step > 0) done += static_cast<std::size_t>(step);
-    }
-    bytes.resize(done);
-    return bytes;
-  }
-
-  void write(std::size_t offset, ByteView bytes) override {
-    for (std::size_t done = 0; done < bytes.size();) {
-      const ssize_t step =
-          ::pwrite(descriptor_, &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
-      if (step < 0 && (errno == ENOSPC || errno == EDQUOT)) throw NoRoom(failure_to("write", path_, errno));
-      if (step < 0 && errno != EINTR) fail("write", path_);
-      if (step > 0) done += static_cast<std::size_t>(step);
-    }
-  }
-
-  void truncate(std::size_t size) override {
-    if (::ftruncate(descriptor_, static_cast<off_t>(size)) != 0) fail("truncate", path_);
-  }
-
-  void sync() override {
-    if (::fdatasync(descriptor_) != 0) fail("sync", path_);
-  }
-
-  void sync_names() {
-    if (::fsync(descriptor_) != 0) fail("sync", path_);
-  }
-
-  bool try_lock() {
-    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return true;
-    if (errno != EWOULDBLOCK) fail("lock", path_);
-    return false;
-  }
-
- private:
-  fs::path path_;
-  int descriptor_;
-};
 
 class PosixFolder final : public Folder {
  public:
@@ -102,14 +28,14 @@ class PosixFolder final : public Folder {
     for (fs::directory_iterator file(path_, error), end; !error && file != end; file.increment(error)) {
       names.push_back(file->path().filename());
     }
-    if (error) fail("list", path_, error.value());
+    if (error) fail_to("list", path_, error.value());
     return names;
   }
 
   std::unique_ptr<File> open(const std::string& name) override {
     const DiskWait wait;
     const fs::path path = path_ / name;
-    if (::access(path.c_str(), F_OK) != 0 && errno == ENOENT) return nullptr;
+    if (!path_exists(path)) return nullptr;
     return std::make_unique<PosixFile>(path, O_RDWR);
   }
 
@@ -120,36 +46,57 @@ class PosixFolder final : public Folder {
   void rename(const std::string& from, const std::string& to) override {
     const fs::path source = path_ / from;
     const fs::path target = path_ / to;
-    if (::rename(source.c_str(), target.c_str()) != 0) fail("replace", target);
+    if (::rename(source.c_str(), target.c_str()) != 0) fail_to("replace", target);
   }
 
   void remove(const std::string& name) override {
     const fs::path path = path_ / name;
-    if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail("remove", path);
+    if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail_to("remove", path);
   }
 
   Space space() override {
     const DiskWait wait;
     std::error_code error;
     const fs::space_info found = fs::space(path_, error);
-    return error || found.capacity == 0 ? Space{} : Space{found.available, found.capacity};
+    return error || found.capacity == 0
+               ? Space{}
+               : Space{found.available - std::min<std::size_t>(found.available, *engines_room_),
+                       found.capacity};
   }
 
   void sync() override { folder_.sync_names(); }
 
+  std::unique_ptr<Engine> open_tables(bool creates) override {
+    remove_folder(kOldTables);
+    return creates || path_exists(path_ / kTables) ? open_rocks_engine(path_ / kTables, engines_room_)
+                                                   : nullptr;
+  }
+
+  void remove_tables() override {
+    remove_folder(kOldTables);
+    if (!path_exists(path_ / kTables)) return;
+    rename(kTables, kOldTables);
+    sync();
+    remove_folder(kOldTables);
+    *engines_room_ = 0;
+  }
+
  private:
+  static constexpr const char* kTables = "ledger-tables";
+  static constexpr const char* kOldTables = "ledger-tables.old";
+
+  void remove_folder(const char* name) {
+    std::error_code error;
+    fs::remove_all(path_ / name, error);
+    if (error) fail_to("remove", path_ / name, error.value());
+  }
+
+  // It counts as taken, so that the pool leaves it.
+  RoomWanted engines_room_ = std::make_shared<RoomWanted::element_type>();
   fs::path path_;
   PosixFile folder_;
   PosixFile lock_;
 };
-
-// `path` is absolute. A new folder is only as durable as its name in its parent.
-void make_folder(const fs::path& path) {
-  if (::access(path.c_str(), F_OK) == 0) return;
-  make_folder(path.parent_path());
-  if (::mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) fail("create", path);
-  PosixFile(path.parent_path(), O_RDONLY | O_DIRECTORY).sync_names();
-}
 
 // The operator may have made it. One that holds other things is not the node's to close.
 void close_if_unused(const fs::path& path) {
@@ -166,7 +113,7 @@ void close_if_unused(const fs::path& path) {
 std::unique_ptr<Folder> open_data_folder(const fs::path& path) {
   std::error_code error;
   const fs::path absolute = fs::absolute(path, error);
-  if (error) fail("find the data folder", path, error.value());
+  if (error) fail_to("find the data folder", path, error.value());
   make_folder(absolute);
   close_if_unused(absolute);
   return std::make_unique<PosixFolder>(absolute);

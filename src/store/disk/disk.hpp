@@ -75,6 +75,8 @@ struct Space {
   }
 };
 
+class Engine;
+
 // Safe to use from several threads.
 class Folder {
  public:
@@ -89,21 +91,10 @@ class Folder {
   virtual void remove(const std::string& name) = 0;
   virtual Space space() = 0;
   virtual void sync() = 0;
-  // A file of records seems damaged. Returns whether the folder had the means to change that.
-  virtual bool mend(const std::string& /*name*/) { return false; }
-  // Takes a step in giving back their spares to the files whose names begin like this: spared_folder.hpp.
-  // Only the thread that changes those files may call it, and not while it has a draft of one.
-  virtual void renew_spares(std::string_view /*prefix*/) {}
+  // The folder's database: engine.hpp. Null if there is none, unless it `creates` one.
+  virtual std::unique_ptr<Engine> open_tables(bool creates) = 0;
+  // All at once, and durably. They must not be open.
+  virtual void remove_tables() = 0;
 };
-
-// Calls `read` again if it has found damage to this file, which the folder could mend.
-auto read_or_mend(Folder& folder, const std::string& name, const auto& read) {
-  try {
-    return read();
-  } catch (const Damage&) {
-    if (!folder.mend(name)) throw;
-    return read();
-  }
-}
 
 }  // namespace larkspur::store

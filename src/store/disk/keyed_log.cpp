@@ -57,7 +57,7 @@ KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
   for (const std::string& found : folder.list()) {
     for (const NumberedName& name : names_) {
       const auto number = name.number_in(found);
-      if (number && *number < UINT32_MAX &&
+      if (number && *number < UINT32_MAX && (*number > 0 || is_mirrored()) &&
           (found == name.of(*number) || RecordFile::adopt_draft(folder, name.of(*number))))
         files_[static_cast<std::uint32_t>(*number)].has_copy |= &name != &names_.front();
     }
@@ -253,12 +253,7 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   const LogFile& summed = files_.at(place.file);
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
     const std::string name = series.of(place.file);
-    auto item = read_item(name, place.offset);
-    if (!item && folder_.mend(name)) {
-      readers_.erase(name);
-      item = read_item(name, place.offset);
-    }
-    if (item) return item;
+    if (auto item = read_item(name, place.offset)) return item;
   }
   const std::string name = names_.front().of(place.file);
   const std::string damage =
@@ -318,7 +313,7 @@ bool KeyedLog::has_room(std::size_t sixteenths_of_reserve) const {
 
 bool KeyedLog::seal() {
   while (!unsynced_.empty() && is_synced_up_to(unsynced_.front()->end)) unsynced_.pop_front();
-  if (batch_.items.empty() && batch_.chores.empty()) return false;
+  if (batch_.items.empty() && batch_.chores.empty() && batch_.errands.empty()) return false;
   if (!batch_.items.empty()) batch_.items[last_item_ + offsetof(ItemHead, ends_batch)] = 1;
   batch_.end = end_;
   sealed_.push_back(std::make_shared<const LogWriter::Batch>(std::exchange(batch_, {})));

@@ -7,7 +7,7 @@
 // indexes, the last file of each run, and the items that are *pinned*. So neither memory nor a start pays
 // for the items that are merely kept. A lookup searches the files' indexes, the newest first.
 //
-// A plain log keeps a batch whole or not at all, and damage that the folder can't mend raises the alarm. A
+// A plain log keeps a batch whole or not at all, and damage raises the alarm. A
 // *mirrored* log is for what nobody else may have. It writes each file twice, until the owner removes the
 // copy. It takes whatever can be read in either, and damage costs only the items that it hits in both.
 #pragma once
@@ -131,6 +131,8 @@ class KeyedLog {
   void remove(std::uint32_t file);
   void remove_copy(std::uint32_t file);
   void afterwards(std::function<void()> chore) { batch_.chores.push_back(std::move(chore)); }
+  // This is done before any of the batch is written.
+  void beforehand(std::function<void()> errand) { batch_.errands.push_back(std::move(errand)); }
 
   bool has_unsealed() const { return !batch_.items.empty(); }
   // Returns whether the batch has anything.

@@ -41,6 +41,7 @@ void LogWriter::commit(const std::vector<Job>& jobs) {
   std::vector<ByteView> indexes;  // of the files that end, which stay at the front of `files_` meanwhile
   const auto open_files = [&] { return std::span(files_).subspan(indexes.size()); };
   for (const auto& batch : batches) {
+    for (const auto& errand : batch->errands) errand();
     if (!batch->items.empty() && batch->begin() == RecordFile::kHeaderSize) {
       for (RecordFile& file : open_files()) {
         if (names_.size() == 1) file.sync_at_once();  // or a later batch could outlive an earlier one
@@ -66,7 +67,6 @@ void LogWriter::commit(const std::vector<Job>& jobs) {
   for (const auto& batch : batches) {
     for (const auto& chore : batch->chores) chore();
   }
-  if (names_.size() == 1) folder_.renew_spares(names_.front().prefix);  // a log with a copy has none
 }
 
 }  // namespace larkspur::store

@@ -28,10 +28,11 @@ class LogWriter {
   static constexpr std::chrono::seconds kLongestDelay{1};
 
   struct Batch {
-    Place end;                                  // all its items are in this file
-    Bytes items;                                // as the file will have them, but for the checksums
-    Bytes last_index;                           // if it begins a file: the index that ends the one before
-    std::vector<std::function<void()>> chores;  // to be done once it is on disk
+    Place end;                                   // all its items are in this file
+    Bytes items;                                 // as the file will have them, but for the checksums
+    Bytes last_index;                            // if it begins a file: the index that ends the one before
+    std::vector<std::function<void()>> errands;  // to be done first
+    std::vector<std::function<void()>> chores;   // to be done once it is on disk
 
     std::size_t begin() const { return end.offset - items.size(); }
     ByteView item_at(std::size_t offset) const {

@@ -16,10 +16,4 @@ std::vector<std::string> data_files(Folder& folder, std::string_view prefix);
 // Removes the drafts that a crash has left, and that no start can use. They may hold all the disk's room.
 void remove_dead_drafts(Folder& folder);
 
-// These two turn the name of a file or a draft into that of its spare, and back: spared_folder.hpp. They give
-// an empty one for any other name.
-std::string spare_of(const std::string& name);
-std::string file_of_spare(const std::string& name);
-void remove_spares(Folder& folder);
-
 }  // namespace larkspur::store

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "store/disk/disk.hpp"
+#include "store/disk/engine.hpp"
 
 namespace larkspur::store {
 
@@ -27,6 +28,8 @@ class PatientFolder final : public Folder {
   void remove(const std::string& name) override { real_->remove(name); }
   Space space() override { return real_->space(); }
   void sync() override { real_->sync(); }
+  std::unique_ptr<Engine> open_tables(bool creates) override { return real_->open_tables(creates); }
+  void remove_tables() override { real_->remove_tables(); }
 
  private:
   class PatientFile final : public File {

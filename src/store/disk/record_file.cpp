@@ -145,8 +145,8 @@ bool RecordFile::adopt_draft(Folder& folder, const std::string& name) {
 }
 
 std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string& name, const Visitor& visit) {
-  if (!folder.open(name) && !folder.mend(name)) return std::nullopt;
-  const Contents contents = read_or_mend(folder, name, [&] { return read_undamaged(folder, name); });
+  if (!folder.open(name)) return std::nullopt;
+  const Contents contents = read_undamaged(folder, name);
   RecordFile file(folder, name, folder.open(name));
   if (!file.file_) return std::nullopt;
   const ByteView bytes = contents.bytes;
@@ -210,7 +210,6 @@ std::size_t RecordFile::synced_length(File& file, const std::string& name) {
 
 // Bytes inside a payload can pass for a record, but can't lead on to the end of the file.
 RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& name) {
-  folder.mend(name);
   const auto file = folder.open(name);
   Bytes contents = file ? read_what_remains(*file) : Bytes();
   if (contents.size() < kHeaderSize) return {};

@@ -60,8 +60,7 @@ class RecordFile {
   // Gives `name` the draft that a crash has left, if `sync_at_once` may have returned. Otherwise it removes
   // the draft, and returns false.
   static bool adopt_draft(Folder& folder, const std::string& name);
-  // Visits every record. On return they are all synced. Nothing if there is no such file. It has the folder
-  // mend any damage first.
+  // Visits every record. On return they are all synced. Nothing if there is no such file.
   static std::optional<RecordFile> recover(Folder& folder, const std::string& name, const Visitor& visit);
   // Visits every record that is intact, wherever it lies, and changes nothing. `lost` is called at each
   // stretch of other bytes. After one, it finds no payload that is longer than `largest`.
@@ -71,8 +70,7 @@ class RecordFile {
   static Survey salvage(const std::string& name, ByteView contents, std::size_t largest, const Visitor& visit,
                         const std::function<void()>& lost,
                         const std::function<bool(ByteView)>& proves_itself);
-  // For a file in which the order of records matters. It only has the folder mend it. A file that is missing
-  // has no remains.
+  // For a file in which the order of records matters. A file that is missing has no remains.
   static Remains remains_of(Folder& folder, const std::string& name);
   // Puts right, in place, the small records that have one wrong byte, up to any worse damage. Returns whether
   // there were any.

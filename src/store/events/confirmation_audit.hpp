@@ -1,5 +1,6 @@
 // Finds the sales whose last event is a `confirmed` that names a dropped block. An older release told no
-// shop when a fork moved a sale, so a log is read through for those once. So is one that has missed a fork.
+// shop when a fork moved a sale, so a log is read through for those once. So is one that has missed a fork,
+// and one whose dropped sales have no link to their last events. An event with no hash is always a suspect.
 //
 // Only the heights that the ledger keeps can be checked. Memory holds the suspects of one stream.
 #pragma once
@@ -15,18 +16,18 @@ class ConfirmationAudit {
 
   // Takes a step, and returns whether there is more to do.
   bool step(const EventLog& log, const DurableLedger& ledger,
-            const std::function<void(StreamNumber, Fingerprint)>& found) {
+            const std::function<void(StreamNumber, Fingerprint, std::uint64_t seq)>& found) {
     const std::uint64_t oldest = ledger.oldest_kept().value_or(UINT64_MAX);
     for (std::size_t done = 0; done < kEventsAtOnce && stream_ < log.stream_count(); ++done) {
       if (seq_ >= log.head(stream_).last) {
-        for (const Fingerprint id : std::exchange(suspects_, {})) found(stream_, id);
+        for (const auto& [id, seq] : std::exchange(suspects_, {})) found(stream_, id, seq);
         ++stream_;
         seq_ = 0;
       } else if (const auto logged = log.at(stream_, ++seq_)) {
         const Event& event = logged->event;
-        const bool is_stale =
-            event.hash && event.height >= oldest && event.hash != ledger.hash_at(event.height);
-        is_stale ? void(suspects_.insert(event.id.fingerprint()))
+        const bool is_stale = event.type == EventType::kConfirmed && event.height >= oldest &&
+                              (!event.hash || event.hash != ledger.hash_at(event.height));
+        is_stale ? void(suspects_[event.id.fingerprint()] = seq_)
                  : void(suspects_.erase(event.id.fingerprint()));
       } else {
         seq_ = std::max(seq_, logged.error().seq);
@@ -38,7 +39,7 @@ class ConfirmationAudit {
  private:
   StreamNumber stream_ = 0;
   std::uint64_t seq_ = 0;
-  std::set<Fingerprint> suspects_;
+  std::map<Fingerprint, std::uint64_t> suspects_;
 };
 
 }  // namespace larkspur::store

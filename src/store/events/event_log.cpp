@@ -88,8 +88,6 @@ std::size_t size_on_disk(const Bytes& value) {
   return RecordFile::kRecordOverhead + sizeof(ItemHead) + value.size() + sizeof(KeyedLog::Entry);
 }
 
-Recipient hash_of_name(std::string_view name) { return TxId::of(Bytes(name.begin(), name.end())).bytes; }
-
 std::uint64_t bytes_from(const KeyedLog& log, std::uint64_t first_file) {
   std::uint64_t bytes = 0;
   for (const auto& [number, file] : log.files()) bytes += number >= first_file ? file.bytes : 0;
@@ -129,6 +127,10 @@ EventLog::EventLog(const Chain& chain, PaymentRecords& records, std::size_t kept
   for (const Item& list : lists) {
     if (head(FollowedKeys::stream_of(list)).kind == StreamHead::Kind::kWatch) keys_.play(list);
   }
+}
+
+Recipient EventLog::hash_of_name(std::string_view name) {
+  return TxId::of(Bytes(name.begin(), name.end())).bytes;
 }
 
 void EventLog::index(StreamNumber number) {
@@ -173,9 +175,8 @@ StreamNumber EventLog::add_payee(const Recipient& key, Cursor dropped) {
   return add_stream({.key = key, .last = dropped.seq, .dropped = dropped.seq, .dropped_run = dropped.run});
 }
 
-StreamNumber EventLog::add_watch(std::string_view name) {
-  return add_stream(
-      {.key = hash_of_name(name), .began_at = notes_.reached, .kind = StreamHead::Kind::kWatch});
+StreamNumber EventLog::add_watch(const Recipient& name) {
+  return add_stream({.key = name, .began_at = notes_.reached, .kind = StreamHead::Kind::kWatch});
 }
 
 void EventLog::note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through,

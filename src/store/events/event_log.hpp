@@ -36,7 +36,7 @@ class EventLog {
 
   // What must outlast a restart, and is no event. It goes to disk as it is.
   struct Notes {
-    std::uint64_t snapshot = 0;        // shops know of each incomplete snapshot up to this height
+    std::uint64_t snapshot = 0;        // the block after the last ones that the ledger skipped
     std::uint64_t snapshot_mark = 0;   // as in `DurableLedger::mark_at`
     std::uint64_t looked_through = 0;  // each sale before this position of the pool has its record
     Minute logged_before = 0;          // so has each that the pool took, and that expires before this minute
@@ -53,6 +53,9 @@ class EventLog {
     std::uint64_t bytes_before = 0;   // in the files from `oldest_file` on, up to these notes
     std::uint64_t ledger_height = 0;  // these two are of its newest block, as in `DurableLedger::mark_at`
     std::uint64_t ledger_mark = 0;
+    std::uint64_t ledger_steps = 0;  // these two are as in `LedgerHead`
+    std::uint64_t ledger_gap = 0;
+    std::uint64_t key_changes = 0;  // as `KeyCopy` counts them
 
     bool operator==(const Notes&) const = default;
   };
@@ -93,6 +96,8 @@ class EventLog {
   const StreamHead& head(StreamNumber stream) const { return streams_[stream]; }
   std::optional<StreamNumber> stream_of_key(const Recipient& key) const;
   std::optional<StreamNumber> find_watch(std::string_view name) const;
+  // A watch is known by this.
+  static Recipient hash_of_name(std::string_view name);
   const std::map<Recipient, StreamNumber>& watches() const { return watches_; }
   FollowedKeys& keys() { return keys_; }
   const FollowedKeys& keys() const { return keys_; }
@@ -100,7 +105,7 @@ class EventLog {
 
   // Its stream is empty, and goes on from this place.
   StreamNumber add_payee(const Recipient& key, Cursor dropped = {});
-  StreamNumber add_watch(std::string_view name);
+  StreamNumber add_watch(const Recipient& name);
   void note_search(StreamNumber watch, bool goes_on, std::uint64_t blind_through = 0,
                    Minute expired_through = 0);
   // Its keys and events go, and its number is never used again.

@@ -33,6 +33,12 @@ class FollowedKeys {
       if (!leaving_.contains(found->stream)) visit(found->stream);
     }
   }
+  // With each stream and each of its keys.
+  void visit_all(const auto& visit) const {
+    table_.for_each([&](const Seat& seat, const Follower& each) {
+      if (!leaving_.contains(each.stream)) visit(each.stream, seat.key);
+    });
+  }
 
   // These two write nothing, since the stream's head says as much.
   void add_own_stream(StreamNumber stream, const Recipient& key) {

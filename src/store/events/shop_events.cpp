@@ -38,7 +38,7 @@ bool is_unpaid_sale(const PaymentRecord& record) {
 
 }  // namespace
 
-ShopEvents::ShopEvents(const Chain& chain, PaymentRecords& records, Settlements& settlements,
+ShopEvents::ShopEvents(const Chain& chain, Folder& folder, PaymentRecords& records, Settlements& settlements,
                        DurablePool& pool, const DurableLedger& ledger, Options options)
     : chain_(chain),
       records_(records),
@@ -46,14 +46,11 @@ ShopEvents::ShopEvents(const Chain& chain, PaymentRecords& records, Settlements&
       pool_(pool),
       ledger_(ledger),
       options_(std::move(options)),
-      log_(chain, records, options_.kept_bytes) {}
+      log_(chain, records, options_.kept_bytes),
+      copy_(folder) {}
 
 void ShopEvents::recovered(Position position, const Transaction& transaction, PoolLog::Age age) {
-  if (age != PoolLog::Age::kLive && transaction.expiry() >= log_.notes().logged_before && follows_any() &&
-      !follows(transaction))
-    unnoted_.emplace_back(transaction.id().fingerprint(), transaction.expiry());
   if (position < log_.notes().looked_through) return;
-  ++looked_at_;
   if (age != PoolLog::Age::kLive && transaction.expiry() <= log_.notes().forgotten_through) return;
   // If an earlier run deleted it long ago, the ledger may have dropped its block too.
   const bool is_old =
@@ -62,36 +59,49 @@ void ShopEvents::recovered(Position position, const Transaction& transaction, Po
   note_sale(transaction.raw(), is_old ? Settlement::Kind::kUnjudged : Settlement::Kind::kNone);
 }
 
-void ShopEvents::pool_recovered(Position end) {
-  saw_every_entry_ = log_.notes().looked_through + looked_at_ == end;
+// The log has lost changes that the copy has. What the blocks so far paid to those keys is a gap.
+void ShopEvents::take_back_keys(KeyCopy::Followers copied) {
+  const bool had_none = !follows_any() && copy_.has_had_log();
+  for (const auto& [name, watch] : std::map(log_.watches())) {
+    if (!copied.contains({name, /*is_watch=*/true})) end_watch(watch);
+  }
+  std::map<Recipient, std::vector<Recipient>> removed;
+  log_.keys().visit_all([&](StreamNumber stream, const Recipient& key) {
+    const auto found = copied.find({log_.head(stream).key, /*is_watch=*/true});
+    if (found != copied.end() && !found->second.contains(key)) removed[found->first.name].push_back(key);
+  });
+  for (const auto& [follower, keys] : copied) {
+    follower.is_watch
+        ? change_keys(follower.name, {keys.begin(), keys.end()}, removed[follower.name], /*fresh=*/false)
+        : follow(follower.name);
+  }
+  if (had_none && ledger_.height() > 0)
+    add({.type = EventType::kGap, .stream = kEveryStream, .height = ledger_.height()});
 }
 
-bool ShopEvents::may_have_missed(Fingerprint id, Minute expiry) const {
-  return follows_any() && !saw_every_entry_ && expiry >= log_.notes().logged_before &&
-         !records_.find(id, expiry).value_or(PaymentRecord{}).sale;
+bool ShopEvents::seal() {
+  copy_.hand_over(log_, records_.shop_log());
+  return log_.seal();
 }
 
 void ShopEvents::start() {
+  if (auto copied = copy_.if_ahead_of(log_)) take_back_keys(std::move(*copied));
   if (!follows_any()) return;
   recall_blocks();
   meet_ledger();
   const EventLog::Notes found = log_.notes();
   pool_.keep_records_from(found.logged_before);
-  const bool has_forked = !ledger_.may_have_had(branch());
-  rolled_back(std::min(records_.notes().fork, ledger_.height()));
+  const bool has_forked = !ledger_.committed().may_have_had(branch());
+  rolled_back(ledger_.height());
   EventLog::Notes notes = log_.notes();
   if (has_forked) notes.is_audited = 0;  // the new branch may list a sale at the same height
-  if (notes.had_ledger != 0 && !ledger_.oldest_kept()) {
-    add({.type = EventType::kGap, .stream = kEveryStream});
-    notes.had_ledger = 0;
-    notes.reset_through = UINT64_MAX;
-  }
+  report_lost_blocks(notes);
   // A pool that has been removed starts again from position 0.
   notes.looked_through = std::min(notes.looked_through, pool_.end());
   if (notes != log_.notes()) log_.set_notes(notes, /*at_once=*/true);
-  const bool must_flush = note_delivered(ledger_.missed()) || log_.notes() != found;
-  report_snapshot();
-  for (const auto& [id, expiry] : std::exchange(unnoted_, {})) note_passed(id, expiry);
+  const bool must_flush = log_.notes() != found;
+  report_gap();
+  ledger_.read_bodies(std::bind_front(&ShopEvents::taken, this));
   if (notes.unscanned_through > pool_.gone_through()) search_.want_all();
   for (StreamNumber stream = 0; stream < log_.stream_count(); ++stream) {
     if (log_.head(stream).searching) searching_[stream] = search_.wanted();
@@ -101,15 +111,31 @@ void ShopEvents::start() {
     changed(id);
   // Once the ledger has a block again, or the pool has grown, nothing else shows what happened to them.
   if (!settlements_.has_erased() && !must_flush && records_.notes().fork == PaymentRecords::kNoFork) return;
-  log_.seal();
+  seal();
   records_.shop_log().flush();
 }
 
+// The ledger has gone, or it or the log is from an older copy of the folder than the other.
+void ShopEvents::report_lost_blocks(EventLog::Notes& notes) {
+  const LedgerHead& head = ledger_.committed().head;
+  const bool is_gone = notes.had_ledger != 0 && !ledger_.oldest_kept();
+  const bool is_older = ledger_.oldest_kept() && notes.ledger_steps > head.steps;
+  if (!is_gone && !is_older && notes.ledger_height >= head.heard_through) return;
+  add({.type = EventType::kGap, .stream = kEveryStream});
+  notes.reset_through = is_gone ? UINT64_MAX : std::max(notes.ledger_height, ledger_.height());
+  notes.had_ledger = is_gone ? 0 : 1;
+  notes.ledger_steps = head.steps;
+  notes.ledger_gap = head.gap;
+}
+
 StreamNumber ShopEvents::begin_stream(const std::function<StreamNumber()>& add_to_log) {
-  if (!follows_any())
-    log_.set_notes({.snapshot = ledger_.last_incomplete().height,
-                    .snapshot_mark = ledger_.last_incomplete().mark,
-                    .is_audited = 1});
+  if (const LedgerHead& head = ledger_.committed().head; !follows_any())
+    log_.set_notes({.snapshot = head.gap_height,
+                    .snapshot_mark = ledger_.mark_at(head.gap_height),
+                    .is_audited = 1,
+                    .ledger_height = ledger_.height(),
+                    .ledger_mark = ledger_.newest_mark().mark,
+                    .ledger_gap = head.gap});
   log_.reach(ledger_.height());
   const StreamNumber stream = add_to_log();
   add({.type = EventType::kStart, .stream = stream});
@@ -118,6 +144,7 @@ StreamNumber ShopEvents::begin_stream(const std::function<StreamNumber()>& add_t
 
 StreamNumber ShopEvents::follow(const Recipient& key) {
   if (const auto known = log_.stream_of_key(key)) return *known;
+  copy_.note({key});
   search_.want(key);
   options_.wake();
   const StreamNumber stream = begin_stream([&] { return log_.add_payee(key); });
@@ -129,10 +156,18 @@ StreamNumber ShopEvents::follow(const Recipient& key) {
 
 StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipient> added,
                                       std::vector<Recipient> removed, bool fresh) {
-  const auto known = log_.find_watch(name);
-  const StreamNumber watch = known ? *known : begin_stream([&] { return log_.add_watch(name); });
-  const bool has_removed = log_.keys().remove(watch, std::move(removed));
+  return change_keys(EventLog::hash_of_name(name), std::move(added), std::move(removed), fresh);
+}
+
+StreamNumber ShopEvents::change_keys(const Recipient& name, std::vector<Recipient> added,
+                                     std::vector<Recipient> removed, bool fresh) {
+  const bool known = log_.watches().contains(name);
+  const StreamNumber watch =
+      known ? log_.watches().at(name) : begin_stream([&] { return log_.add_watch(name); });
+  const bool has_removed = log_.keys().remove(watch, removed);
   added = log_.keys().add(watch, std::move(added));
+  if (!known || has_removed || !added.empty())
+    copy_.note({name, /*is_watch=*/true}, added, std::move(removed));
   // The first keys reach the disk together with `start`.
   if (known && (has_removed || !added.empty())) log_.keys().note_change(watch, log_.last_seq(watch));
   for (const Recipient& key : added) search_.want(key);
@@ -146,9 +181,14 @@ StreamNumber ShopEvents::change_watch(std::string_view name, std::vector<Recipie
 
 bool ShopEvents::end_watch(std::string_view name) {
   const auto watch = log_.find_watch(name);
-  if (watch) log_.end_watch(*watch);
+  if (watch) end_watch(*watch);
   options_.wake();
   return watch.has_value();
+}
+
+void ShopEvents::end_watch(StreamNumber watch) {
+  copy_.note_end({log_.head(watch).key, /*is_watch=*/true});
+  log_.end_watch(watch);
 }
 
 std::uint64_t ShopEvents::keys_began_at(StreamNumber watch) {
@@ -179,22 +219,10 @@ std::optional<Recipient> ShopEvents::payee_of(const RawTx& raw) const {
 
 void ShopEvents::appended(const Transaction& transaction) {
   if (!follows_any()) return;
-  const std::uint64_t height = ledger_.height_of(transaction.id());
+  const std::uint64_t height = ledger_.height_of(transaction.id().fingerprint());
   if (height != 0) search_.note_confirmed(transaction.expiry(), height);
   note_sale(transaction.raw(), Settlement::Kind::kNone,
             /*may_be_confirmed=*/height != 0 || settlements_.undoing());
-  if (height != 0) note_passed(transaction.id().fingerprint(), transaction.expiry());
-}
-
-// It only spares shops a gap, so it must not take the room of their sales. It waits in memory for more.
-void ShopEvents::note_passed(Fingerprint id, Minute expiry) {
-  if (!follows_any()) return;
-  if (const PaymentRecord* record = records_.active(id); record != nullptr && record->sale) return;
-  if (pool_.takes_confirmed()) {
-    records_.shop_log().put({.id = id, .kind = ItemKind::kPassed, .pinned = false}, bytes_of(expiry));
-  } else if (unnoted_.size() < ExpiredIds::kCapacity) {
-    unnoted_.emplace_back(id, expiry);
-  }
 }
 
 void ShopEvents::tell(Telling& telling, Event event) {
@@ -236,6 +264,7 @@ void ShopEvents::note_sale(const RawTx& raw, Settlement::Kind if_new, bool may_b
 
 // It is judged at once, while the pool or the ledger still knows what the blocks so far did with it.
 void ShopEvents::note_late_sale(const RawTx& raw) {
+  if (!follows(raw)) return;
   note_sale(raw, Settlement::Kind::kUnjudged);
   settlements_.review(raw.id().fingerprint());
 }
@@ -243,16 +272,15 @@ void ShopEvents::note_late_sale(const RawTx& raw) {
 // The blocks so far may have confirmed a payment that the pool lacks.
 void ShopEvents::note_unfindable() { search_.note_confirmed(0, log_.notes().reached); }
 
-// Tells the search what earlier runs had told it. Missed payments that are still sought are reported later.
+// Tells the search what earlier runs had told it.
 void ShopEvents::recall_blocks() {
   const auto oldest = ledger_.oldest_kept();
   if (!oldest || log_.watches().empty()) return;
   has_met_ledger_ = true;
   search_.note_confirmed(0, *oldest - 1);
-  for (const auto& [expiry, height] : ledger_.recovered_expiries()) search_.note_confirmed(expiry, height);
-  for (const MissedPayment& missed : ledger_.missed()) {
-    if (missed.height > search_.blind_through() && !is_news(missed)) search_.note_confirmed(0, missed.height);
-  }
+  for (const KeptBlock& block : ledger_.committed().with_contents())
+    search_.note_confirmed(block.soonest_expiry, block.height);
+  search_.note_confirmed(0, ledger_.strays().newest());
 }
 
 void ShopEvents::meet_ledger() {
@@ -260,20 +288,8 @@ void ShopEvents::meet_ledger() {
   if (!std::exchange(has_met_ledger_, true)) note_unfindable();
 }
 
-void ShopEvents::confirmed_without_room(const Transaction& transaction) {
-  note_unfindable();
-  note_late_sale(transaction.raw());
-}
-
-void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
-  note_unfindable();
-  // It may have been reported before, and a shop must not hear of one sale twice.
-  if (!follows_any() || transaction.expiry() <= log_.notes().forgotten_through) return;
-  // The relay seeks a payment for one lifetime at most.
-  const Minute longest_life = ExpiryRange::from_peer(0).latest;
-  std::erase_if(fetched_, [&](const auto& each) { return each.first + longest_life < clock_; });
-  fetched_[transaction.expiry()].insert(transaction.id().fingerprint());
-  note_late_sale(transaction.raw());
+void ShopEvents::confirmed_outside_pool(const TxId& id) {
+  if (follows_any()) search_.note_confirmed(0, ledger_.height_of(id.fingerprint()));
 }
 
 void ShopEvents::changed(Fingerprint id) {
@@ -283,151 +299,41 @@ void ShopEvents::changed(Fingerprint id) {
 
 void ShopEvents::rolled_back(std::uint64_t height) {
   ++rollbacks_;
-  late_keys_.clear();
   EventLog::Notes notes = log_.notes();
   const bool stands = notes.snapshot_mark != 0 && ledger_.mark_at(notes.snapshot) == notes.snapshot_mark;
   if (notes.snapshot <= height || stands) return;
   notes.snapshot = height;
   notes.snapshot_mark = ledger_.mark_at(height);
-  log_.set_notes(notes, /*at_once=*/true);  // so the note of the fork outlasts the old ones
-}
-
-Place ShopEvents::announce_reset(std::uint64_t height) {
-  if (!follows_any()) return {};
-  add({.type = EventType::kGap, .stream = kEveryStream});
-  EventLog::Notes notes = log_.notes();
-  notes.reset_through = height;
-  log_.set_notes(notes, /*at_once=*/true);
-  options_.wake();
-  return log_.end();
-}
-
-void ShopEvents::report_snapshot() {
-  const BlockMark snapshot = ledger_.last_incomplete();
-  EventLog::Notes notes = log_.notes();
-  if (snapshot.height <= notes.snapshot) return;
-  add({.type = EventType::kGap, .stream = kEveryStream, .height = snapshot.height});
-  notes.snapshot = snapshot.height;
-  notes.snapshot_mark = snapshot.mark;
   log_.set_notes(notes);
 }
 
-void ShopEvents::missed(std::uint64_t height, const TxId& id, bool awaited) {
-  if (!follows_any()) return;
-  missed_.push_back({height, id});
-  if (awaited) undenied_.insert(height);
+void ShopEvents::report_gap() {
+  const LedgerState& state = ledger_.committed();
+  EventLog::Notes notes = log_.notes();
+  if (state.head.gap == 0 || std::exchange(notes.ledger_gap, state.head.gap) == state.head.gap) return;
+  const std::uint64_t height = state.head.gap_height;
+  add({.type = EventType::kGap, .stream = kEveryStream, .height = height});
+  if (height == 0) notes.reset_through = state.height();
+  if (height != 0) std::tie(notes.snapshot, notes.snapshot_mark) = std::pair(height, ledger_.mark_at(height));
+  log_.set_notes(notes);
 }
 
 void ShopEvents::taken(const Block& piece) {
   if (!follows_any()) return;
-  std::vector<MissedPayment> absent;
-  for (const TxId& id : piece.confirmed) {
-    const auto position = pool_.find(id.fingerprint());
-    const std::uint64_t first = position ? 0 : ledger_.height_of(id);  // a snapshot may list it again
-    position ? search_.note_confirmed(entry_at(pool_, *position).expiry, piece.height)
-             : absent.push_back({first != 0 ? first : piece.height, id});
+  log_.reach(piece.height);
+  report_gap();
+  for (const RawTx& raw : piece.transactions) {
+    search_.note_confirmed(raw.header().expiry, piece.height);
+    note_late_sale(raw);
   }
-  if (!absent.empty()) note_delivered(std::move(absent));
-}
-
-// A later start may no longer know that the pool had these. Returns whether it had any.
-bool ShopEvents::note_delivered(std::vector<MissedPayment> absent) {
-  const std::vector<MissedPayment> delivered = pool_.remove_delivered(absent);
-  for (const MissedPayment& had : delivered) note_expired(had);
-  return !delivered.empty();
-}
-
-// A block names a payment that has left the pool. That is a gap only for a watch that has got keys since.
-void ShopEvents::note_expired(const MissedPayment& had) {
-  search_.note_confirmed(0, had.height);
-  if (!log_.watches().empty() && is_noted(had)) return;
-  note_no_news(had.id.fingerprint(), had.height);
-  for (const auto& [name, watch] : log_.watches()) {
-    const EventLog::StreamHead& head = log_.head(watch);
-    if ((!head.searching && head.keys_began_after < had.expired_by) || late_keys_[watch] == had.height)
-      continue;
-    const auto sale = records_.find(had.id.fingerprint()).value_or(PaymentRecord{}).sale;
-    if (sale && std::ranges::count(sale->tellings, watch, &Telling::stream) > 0) continue;
-    late_keys_[watch] = had.height;
-    log_.reach(had.height);
-    add({.type = EventType::kLateKey, .stream = watch, .height = had.height});
-  }
-}
-
-bool ShopEvents::is_noted(const MissedPayment& missed) const {
-  const auto noted = records_.shop_log().get(ItemKind::kMissed, missed.id.fingerprint());
-  return noted && noted->as<std::uint64_t>() == missed.height;
-}
-
-void ShopEvents::note_no_news(Fingerprint key, std::uint64_t height) {
-  records_.shop_log().put({.id = key, .kind = ItemKind::kMissed, .pinned = false}, bytes_of(height));
-}
-
-// Each id that a gap has named is noted. If it had too many to name, its block is noted instead.
-bool ShopEvents::is_news(const MissedPayment& missed) const {
-  const Fingerprint id = missed.id.fingerprint();
-  if (std::ranges::any_of(fetched_, [&](const auto& each) { return each.second.contains(id); })) return false;
-  const KeyedLog& log = records_.shop_log();
-  if (is_noted(missed)) return false;
-  return long_gaps_.contains(missed.height) ||
-         !log.get(ItemKind::kMissed, {missed.height, ledger_.mark_at(missed.height)});
-}
-
-std::optional<Minute> ShopEvents::recall(const TxId& id) {
-  const auto known = records_.find(id.fingerprint());
-  const auto body = known && !known->sale ? records_.body(*known) : std::nullopt;
-  if (known && (known->sale || (body && !follows(*body)))) return known->expiry;
-  if (body && body->expiry() > log_.notes().forgotten_through) {
-    note_late_sale(body->raw());
-    return body->expiry();
-  }
-  const KeyedLog& log = records_.shop_log();
-  const auto forgotten = log.get(ItemKind::kSale, id.fingerprint());
-  if (!forgotten) {
-    const auto passed = known ? std::nullopt : log.get(ItemKind::kPassed, id.fingerprint());
-    const Minute expiry = passed ? passed->as<Minute>() : 0;
-    return expiry > log_.notes().keys_began_after ? std::optional(expiry) : std::nullopt;
-  }
-  // After that time its shop may have forgotten it too.
-  if (forgotten->expiry + EventLog::kMinutesFollowed <= pool_.minute() || !ledger_.confirmed(id))
-    return std::nullopt;
-  const PaymentRecord sale = records_.decode(*forgotten).value();
-  PaymentRecord record = known ? *known : settlements_.new_record(sale.header());
-  record.sale = sale.sale;
-  records_.update(record);
-  changed(id.fingerprint());
-  return record.expiry;
-}
-
-void ShopEvents::report_gaps() {
-  for (const MissedPayment& had : pool_.remove_delivered(missed_)) note_expired(had);
-  std::map<std::uint64_t, Event> gaps;
-  for (const MissedPayment& missed : std::exchange(missed_, {})) {
-    if (!is_news(missed)) continue;
-    if (const auto expiry = recall(missed.id)) {
-      note_expired({missed.height, missed.id, *expiry});
-      continue;
-    }
-    const Event empty{.type = EventType::kGap, .stream = kEveryStream, .height = missed.height};
-    Event& gap = gaps.try_emplace(missed.height, empty).first->second;
-    gap.awaited = undenied_.contains(missed.height);
-    if (gap.count++ < kMostIdsInGap) {
-      gap.others.push_back(missed.id);
-      note_no_news(missed.id.fingerprint(), missed.height);
-    } else if (long_gaps_.insert(missed.height).second) {
-      note_no_news({missed.height, ledger_.mark_at(missed.height)}, missed.height);
-    }
-  }
-  for (const auto& [height, gap] : gaps) add(gap);
-  undenied_.clear();
-  long_gaps_.erase(long_gaps_.begin(), long_gaps_.lower_bound(ledger_.oldest_kept().value_or(0)));
+  for (const RawTx& raw : piece.failed) note_late_sale(raw);
 }
 
 void ShopEvents::update(const IsCovered& covered) {
   if (!follows_any()) return;
   meet_ledger();
   follow_clock();
-  report_snapshot();
+  report_gap();
   updated_at_height_ = ledger_.height();
   bool more = !search_.idle() && log_.has_room_for_sales() && search();
   more |= log_.keys().sweep();
@@ -440,10 +346,6 @@ void ShopEvents::update(const IsCovered& covered) {
     compare(queue_.front(), covered);
     queued_.erase(queue_.front());
   }
-  if (!unnoted_.empty() && pool_.takes_confirmed()) {
-    for (const auto& [id, expiry] : std::exchange(unnoted_, {})) note_passed(id, expiry);
-  }
-  if (!missed_.empty()) report_gaps();
 
   KeyedLog& log = records_.shop_log();
   const bool may_seal = !awaited_ && log.is_synced_up_to(written_through_);
@@ -458,10 +360,11 @@ void ShopEvents::update(const IsCovered& covered) {
     notes.had_ledger = ledger_.oldest_kept() ? 1 : 0;
     notes.ledger_height = ledger_.newest_mark().height;
     notes.ledger_mark = ledger_.newest_mark().mark;
+    notes.ledger_steps = ledger_.committed().head.steps;
     if (notes.had_ledger != 0 && notes.reset_through == UINT64_MAX) notes.reset_through = ledger_.height();
     notes.unscanned_through = search_.idle() ? hidden_from_scans_ : UINT32_MAX;
     log_.set_notes(notes);
-    if (log_.seal()) {
+    if (seal()) {
       awaited_ = pool_.end();
       written_through_ = log.end();
       pool_.hurry();
@@ -492,7 +395,6 @@ void ShopEvents::follow_clock() {
   if (now < before) search_.want_all();
 }
 
-// If a block names one of these later, that is a gap.
 void ShopEvents::forget_unpaid(Minute final_minute) {
   const auto unpaid_for = [&](Minute minutes) {
     return records_.select([&](const PaymentRecord& record) {
@@ -507,8 +409,6 @@ void ShopEvents::forget_unpaid(Minute final_minute) {
   for (const Fingerprint id : ids) {
     PaymentRecord record = *records_.active(id);
     notes.forgotten_through = std::max(notes.forgotten_through, record.expiry);
-    // A dropped block's note would pass for that of the next block at its height.
-    if (records_.shop_log().get(ItemKind::kMissed, id)) note_no_news(id, 0);
     record.sale.reset();
     records_.update(record);
   }
@@ -532,11 +432,14 @@ bool ShopEvents::search() {
 
 // Likewise.
 bool ShopEvents::audit() {
-  const auto tell_again = [&](StreamNumber stream, Fingerprint id) {
+  const auto tell_again = [&](StreamNumber stream, Fingerprint id, std::uint64_t seq) {
     auto record = records_.find(id);
     if (!record || !record->sale) return;
-    for (Telling& telling : record->sale->tellings)
-      telling.block_dropped |= telling.stream == stream && telling.told == Told::kConfirmed;
+    for (Telling& telling : record->sale->tellings) {
+      if (telling.stream != stream || telling.told != Told::kConfirmed) continue;
+      telling.block_dropped = true;
+      if (telling.last == 0) std::tie(telling.last, telling.reached) = std::pair(seq, log_.notes().reached);
+    }
     records_.update(*record);
     changed(id);
   };
@@ -558,10 +461,20 @@ bool ShopEvents::is_safe(const TxId& covered) {
 }
 
 // The chain may have come back to that block, or a start may have played the rollback again.
-bool ShopEvents::names_another_block(const Telling& telling, const PaymentRecord& record) const {
+// Older releases kept no link to the last event, so only an audit can find that.
+bool ShopEvents::names_another_block(const Telling& telling, const PaymentRecord& record) {
   if (state_of(record, clock_) != PaymentState::kConfirmed) return false;
+  if (telling.last == 0) {
+    EventLog::Notes notes = log_.notes();
+    notes.is_audited = 0;
+    log_.set_notes(notes);
+    audit_ = {};
+    options_.wake();
+    return false;
+  }
   const auto told = log_.at(telling.stream, telling.last);
   const std::uint64_t height = record.settlement.height;
+  if (told && !told->event.hash) return height != 0 && told->event.height != height;
   return !told || told->event.height != height || told->event.hash != ledger_.hash_at(height);
 }
 

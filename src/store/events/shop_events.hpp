@@ -4,11 +4,10 @@
 // A sale's record says what each stream has been told. Whatever may have changed a sale only puts it in a
 // queue. `update` then compares the two, and logs the difference in one batch with the record. A start queues
 // every sale in memory, and looks at the pool's entries that came after the last batch. So a change that a
-// crash hid is found by the same comparison as any other. If the pool has deleted such an entry meanwhile, as
-// it must on a full disk, then its confirmation is a gap.
+// crash hid is found by the same comparison as any other.
 //
-// A block may name a payment after the pool has deleted it. So the log also notes the id of each other
-// payment that expired unconfirmed, or came after its block. Those notes go with the oldest events.
+// A block brings its sales. The ledger commits their bodies with it, and keeps them until the events are on
+// disk, so a start reads them again. Blocks that the ledger skips or loses are a gap.
 //
 // A sale stays with the streams that have reported it, even if a watch drops its key. A watch answers
 // for a key only since it has had it. So a late key is a gap, unless the pool still had all that was
@@ -22,6 +21,7 @@
 
 #include "store/events/confirmation_audit.hpp"
 #include "store/events/event_log.hpp"
+#include "store/events/key_copy.hpp"
 #include "store/events/pool_search.hpp"
 #include "store/records/settlements.hpp"
 
@@ -29,7 +29,6 @@ namespace larkspur::store {
 
 class ShopEvents {
  public:
-  static constexpr std::size_t kMostIdsInGap = 256;
   static constexpr std::size_t kPaymentsPerUpdate = 512;
   static constexpr Duration kSafeAfter = std::chrono::seconds(10);
 
@@ -43,13 +42,11 @@ class ShopEvents {
   using IsCovered = std::function<bool(const TxId&)>;
 
   // Make it before the pool and the ledger, which it reads only from `start` on.
-  ShopEvents(const Chain& chain, PaymentRecords& records, Settlements& settlements, DurablePool& pool,
-             const DurableLedger& ledger, Options options);
-  // The pool has recovered, and ends at this position.
+  ShopEvents(const Chain& chain, Folder& folder, PaymentRecords& records, Settlements& settlements,
+             DurablePool& pool, const DurableLedger& ledger, Options options);
   bool needs_bodies(Position end, bool some_expired) const {
     return follows_any() && (some_expired || end > log_.notes().looked_through);
   }
-  void pool_recovered(Position end);
   // The ledger's newest block, as far as the log has heard.
   BlockMark branch() const { return {log_.notes().ledger_height, log_.notes().ledger_mark}; }
   // So have the ledger and the settlements. A reset of the ledger is a gap, which is on disk on return.
@@ -67,7 +64,7 @@ class ShopEvents {
   std::uint64_t keys_began_at(StreamNumber watch);
   std::vector<std::uint64_t> last_events_of_open_sales(StreamNumber watch) const;
   bool follows_any() const { return log_.stream_count() > 0; }
-  bool follows(const Transaction& transaction) const { return payee_of(transaction.raw()).has_value(); }
+  bool follows(const RawTx& raw) const { return payee_of(raw).has_value(); }
   EventPage page(StreamNumber stream, Cursor after, std::size_t limit) const {
     return log_.page(stream, after, limit);
   }
@@ -85,24 +82,12 @@ class ShopEvents {
   // These are as in `PoolListener`.
   void recovered(Position position, const Transaction& transaction, PoolLog::Age age);
   void appended(const Transaction& transaction);
-  bool may_have_missed(Fingerprint id, Minute expiry) const;
-  // The pool has had this payment, and the ledger's record of a block may not show that.
-  void note_passed(Fingerprint id, Minute expiry);
-  // It is reported like any other sale, and is no gap.
-  void confirmed_after_drop(const Transaction& transaction);
-  void confirmed_without_room(const Transaction& transaction);
+  // A block has confirmed it, and the pool does not take it.
+  void confirmed_outside_pool(const TxId& id);
   // Its entry, its cover or its settlement may have changed. It need not be a sale.
   void changed(Fingerprint id);
   // The chain has dropped the blocks above this height.
   void rolled_back(std::uint64_t height);
-  // The ledger is about to begin anew at this height, and to drop blocks that it has forgotten. That is a
-  // gap, of which no start would know. So it must wait until the log `is_synced` up to the place that this
-  // returns.
-  Place announce_reset(std::uint64_t height);
-  // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
-  // had it before it expired, and so knew whom it paid, or has reported it already.
-  void missed(std::uint64_t height, const TxId& id, bool awaited = false);
-  // Notes which of a block's payments the pool has had and deleted. A restart could no longer tell.
   void taken(const Block& piece);
 
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
@@ -120,10 +105,15 @@ class ShopEvents {
   bool was_pledged(const TxId& id) const;
 
  private:
-  bool idle() const { return queue_.empty() && missed_.empty() && settlements_.idle(); }
+  bool idle() const { return queue_.empty() && settlements_.idle(); }
   void add(const Event& event) { log_.add(event, options_.stamp_ms()); }
   void tell(Telling& telling, Event event);
   StreamNumber begin_stream(const std::function<StreamNumber()>& add_to_log);
+  StreamNumber change_keys(const Recipient& name, std::vector<Recipient> added,
+                           std::vector<Recipient> removed, bool fresh);
+  void end_watch(StreamNumber watch);
+  void take_back_keys(KeyCopy::Followers copied);
+  bool seal();
   // If it is followed.
   std::optional<Recipient> payee_of(const RawTx& raw) const;
   PaymentRecord::Sale forgotten_sale(const Header& payment) const;
@@ -136,18 +126,11 @@ class ShopEvents {
   bool audit();
   void follow_clock();
   void forget_unpaid(Minute final_minute);
-  bool note_delivered(std::vector<MissedPayment> absent);
-  void note_expired(const MissedPayment& had);
-  bool is_noted(const MissedPayment& missed) const;
-  void note_no_news(Fingerprint key, std::uint64_t height);
-  bool is_news(const MissedPayment& missed) const;
-  // Its expiry, if the logs show whom it paid. A sale that was crowded out of memory is followed again.
-  std::optional<Minute> recall(const TxId& id);
-  void report_gaps();
-  void report_snapshot();
+  void report_gap();
+  void report_lost_blocks(EventLog::Notes& notes);
   // If it is not, it is compared again when it next could be.
   bool is_safe(const TxId& covered);
-  bool names_another_block(const Telling& telling, const PaymentRecord& record) const;
+  bool names_another_block(const Telling& telling, const PaymentRecord& record);
   void compare(Fingerprint id, const IsCovered& covered);
 
   const Chain& chain_;
@@ -157,24 +140,17 @@ class ShopEvents {
   const DurableLedger& ledger_;
   Options options_;
   EventLog log_;
+  KeyCopy copy_;
   std::deque<Fingerprint> queue_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> queued_;
   ConfirmationAudit audit_;
   PoolSearch search_{chain_, pool_};
   std::map<StreamNumber, std::uint64_t> searching_;  // watches, each with the search for its newest key
   bool has_met_ledger_ = false;                      // between two blocks, while a key was followed
-  std::map<StreamNumber, std::uint64_t> late_keys_;  // watches, each with the block of its last such gap
   std::function<Duration(const TxId&)> covered_for_;
   std::function<bool(const TxId&)> is_pledged_ = [](const TxId&) { return false; };
   std::multimap<Time, Fingerprint> timers_;
   boost::unordered_flat_set<Fingerprint, FreshHasher> timed_;
-  std::vector<MissedPayment> missed_;
-  std::set<std::uint64_t> undenied_;                     // the heights of those that a peer may yet send
-  std::vector<std::pair<Fingerprint, Minute>> unnoted_;  // for `note_passed`, after a crash or a full disk
-  std::map<Minute, std::set<Fingerprint>> fetched_;      // after a drop, by expiry
-  std::set<std::uint64_t> long_gaps_;                    // the heights that have had one in this run
-  Position looked_at_ = 0;        // how many entries the start found from `looked_through` on
-  bool saw_every_entry_ = false;  // that was all of them
   std::uint64_t updated_at_height_ = 0;
   std::uint64_t rollbacks_ = 0;
   Minute hidden_from_scans_ = 0;

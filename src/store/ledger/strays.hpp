@@ -7,7 +7,9 @@
 
 #include <map>
 
-#include "store/ledger/ledger_files.hpp"
+#include "larkspur/tx_id.hpp"
+#include "store/disk/fresh_hasher.hpp"
+#include "tx/sharded_map.hpp"
 
 namespace larkspur::store {
 
@@ -17,6 +19,8 @@ class Strays {
   static constexpr std::size_t kSweptAtOnce = 65'536;
 
   std::size_t size() const { return heights_.size(); }
+  // The greatest height, or 0.
+  std::uint64_t newest() const { return counts_.empty() ? 0 : counts_.rbegin()->first; }
   // 0 if it is no stray.
   std::uint64_t height_of(Fingerprint id) const;
 

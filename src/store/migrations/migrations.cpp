@@ -5,20 +5,25 @@
 #include "store/disk/own_files.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/migrations/old_ledger.hpp"
+#include "store/migrations/old_spares.hpp"
 #include "store/migrations/staged_folder.hpp"
 #include "store/migrations/to_records.hpp"
+#include "store/migrations/to_tables.hpp"
 
 namespace larkspur::store {
 namespace {
 
 const char* const kFormatFile = "format";
 const char* const kSpareFormatFile = "format-spare";
+constexpr int kFirstFormatWithTables = 6;
 
 // In the order in which they run.
 std::vector<MigrationStep> all_steps() {
   return {
+      {kFirstFormatWithTables, migrate_from_spares},
       {3, migrate_ledger_blocks},
       {3, migrate_to_records},
+      {kFirstFormatWithTables, migrate_to_tables},
   };
 }
 
@@ -110,6 +115,7 @@ void stage(const Migration& migration, StagedFolder& staged, std::span<const Mig
     staged.prepare();
   } catch (const DiskError& error) {
     staged.discard();
+    if (migration.from < kFirstFormatWithTables) staged.remove_tables();
     throw DiskError(fmt::format("cannot upgrade the folder from format {} to {}: {}. Nothing was changed{}",
                                 migration.from, kDataFormat, error.what(), advice_on_space(staged)));
   }
@@ -149,7 +155,6 @@ MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const Migrat
     settle_interrupted(folder, *file, network, from);
     remove_dead_drafts(folder);
     if (from < kDataFormat) {
-      remove_spares(folder);  // an older backup may have been unpacked over their files
       StagedFolder staged(folder, kDataFormat);
       stage({chain, staged, from, loss}, staged, steps);
       write_format(*file, network);

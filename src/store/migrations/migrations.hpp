@@ -21,7 +21,7 @@
 
 namespace larkspur::store {
 
-inline constexpr int kDataFormat = 5;
+inline constexpr int kDataFormat = 6;
 
 // What damage to the old files has cost, as a sentence for the operator.
 using MigrationLoss = std::optional<std::string>;

@@ -3,9 +3,8 @@
 #include <ranges>
 #include <set>
 
-#include "store/disk/numbered_name.hpp"
-#include "store/ledger/ledger_files.hpp"
 #include "store/ledger/record_codec.hpp"
+#include "store/migrations/old_ledger_files.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -34,24 +33,24 @@ std::optional<bool> marks_snapshot(ByteView tail) {
   return rest && rest->size() <= 1 ? std::optional(!rest->empty()) : std::nullopt;
 }
 
-BlockRecord read_old_block_record(const std::string& name, ByteView bytes) {
-  BlockRecord record;
+OldBlockRecord read_old_block_record(const std::string& name, ByteView bytes) {
+  OldBlockRecord record;
   std::optional<HeaderWithoutSince> old;
   const auto tail = decode_fields(bytes, record.height, record.written_at, old, record.confirmed,
                                   record.earlier, record.later, record.history);
   const auto marked = tail ? marks_snapshot(*tail) : std::nullopt;
   if (!marked) throw Damage(name, "it has a record that is not a block's");
   if (!old) return record;
-  BlockHeader header{old->height, old->previous_height, old->contents, old->hash, old->parent};
+  OldBlockHeader header{old->height, old->previous_height, old->contents, old->hash, old->parent};
   if (*marked || header.is_snapshot()) header.since = header.height;
   record.header = header;
   return record;
 }
 
 // `accounts` are as they were after these records, and become as they were before.
-void complete_old_snapshots(std::vector<BlockRecord>& records, Accounts& accounts) {
+void complete_old_snapshots(std::vector<OldBlockRecord>& records, OldAccounts& accounts) {
   std::set<std::uint64_t> snapshots;
-  for (BlockRecord& record : records | std::views::reverse) {
+  for (OldBlockRecord& record : records | std::views::reverse) {
     if (record.is_incomplete()) {
       snapshots.insert(record.height);
       for (const AccountUpdate& update : record.earlier) {
@@ -61,7 +60,7 @@ void complete_old_snapshots(std::vector<BlockRecord>& records, Accounts& account
     }
     for (const AccountUpdate& update : record.earlier) accounts.set(update.key, update.account);
   }
-  for (BlockRecord& record : records) {
+  for (OldBlockRecord& record : records) {
     if (snapshots.contains(record.height))
       std::erase_if(record.later, [](const FateRecord& one) { return one.fate == Fate::kReplaced; });
   }
@@ -70,22 +69,22 @@ void complete_old_snapshots(std::vector<BlockRecord>& records, Accounts& account
 }  // namespace
 
 void migrate_ledger_blocks(const Migration& migration) {
-  constexpr NumberedName kOldBlocksName{"ledger-blocks-", 20};
-  Accounts accounts;
-  const LedgerHead head = LedgerFiles(migration.folder, accounts).head();  // that file has not changed
+  OldAccounts accounts;
+  OldLedgerHead head;
+  with_remedy([&] { head = read_old_accounts(migration.folder, accounts); });  // that file has not changed
   for (std::uint64_t generation = head.end_generation; generation-- > head.first_generation;) {
     const std::string name = kOldBlocksName.of(generation);
-    std::vector<BlockRecord> records;
+    std::vector<OldBlockRecord> records;
     with_remedy([&] {
       const auto found = RecordFile::recover(migration.folder, name, [&](std::size_t, ByteView bytes) {
-        BlockRecord record = read_old_block_record(name, bytes);
+        OldBlockRecord record = read_old_block_record(name, bytes);
         if (record.height <= head.height) records.push_back(std::move(record));
       });
       if (!found) throw Damage(name, "it is missing");
     });
     complete_old_snapshots(records, accounts);
     RecordFile file = RecordFile::draft(migration.folder, name);
-    for (const BlockRecord& record : records) file.add(record.encode(), {});
+    for (const OldBlockRecord& record : records) file.add(record.encode(), {});
     file.sync();
   }
 }

@@ -14,9 +14,11 @@ void OldVerdicts::want_from_outbox(const Header& payment) {
 }
 
 void OldVerdicts::read_ledger() {
-  LedgerFiles files(migration_.folder, accounts_);
-  height_ = files.head().height;
-  files.recover_blocks([this](std::uint64_t, const BlockRecord& record) { take(record); });
+  with_remedy([this] {
+    const OldLedgerHead head = read_old_accounts(migration_.folder, accounts_);
+    height_ = head.height;
+    read_old_blocks(migration_.folder, head, std::bind_front(&OldVerdicts::take, this));
+  });
   for (const auto& [sender, own] : outbox_) {
     Settlement& verdict = in_blocks_.at(own.payment.id.fingerprint());
     if (verdict == Settlement{} && own.proves &&
@@ -26,7 +28,7 @@ void OldVerdicts::read_ledger() {
 }
 
 // The rest of a snapshot came in the next block. Even if it came later, the snapshot named all that was live.
-void OldVerdicts::follow_nonces(const BlockRecord& record, const BlockHeader& header) {
+void OldVerdicts::follow_nonces(const OldBlockRecord& record, const OldBlockHeader& header) {
   if (!snapshot_ || header.is_snapshot()) {
     snapshot_ = header.is_snapshot() ? header.height : header.previous_height;
     snapshot_at_ = record.written_at;
@@ -43,7 +45,7 @@ void OldVerdicts::follow_nonces(const BlockRecord& record, const BlockHeader& he
 }
 
 // Of two blocks that list a payment, the first confirmed it.
-void OldVerdicts::take(const BlockRecord& record) {
+void OldVerdicts::take(const OldBlockRecord& record) {
   using enum Settlement::Kind;
   const auto settle = [&](Fingerprint id, Settlement::Kind kind) {
     const auto found = in_blocks_.find(id);

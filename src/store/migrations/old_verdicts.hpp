@@ -9,8 +9,8 @@
 // plain block spent its nonce, unless that block may have brought the rest of a snapshot's accounts.
 #pragma once
 
-#include "store/ledger/incomplete_snapshots.hpp"
 #include "store/migrations/old_events.hpp"
+#include "store/migrations/old_snapshots.hpp"
 
 namespace larkspur::store {
 
@@ -21,7 +21,7 @@ class OldVerdicts {
   // Name every payment first. Each takes 30 to 70 bytes of memory.
   void want(Fingerprint id) { in_blocks_.try_emplace(id); }
   void want_from_outbox(const Header& payment);
-  // The ledger must be in today's format.
+  // The ledger must be in format 3.
   void read_ledger();
   std::uint64_t height() const { return height_; }
   // `sale` is null unless it is one.
@@ -34,13 +34,13 @@ class OldVerdicts {
     bool proves = false;          // that block would have named it, had that confirmed it
   };
 
-  void take(const BlockRecord& record);
-  void follow_nonces(const BlockRecord& record, const BlockHeader& header);
+  void take(const OldBlockRecord& record);
+  void follow_nonces(const OldBlockRecord& record, const OldBlockHeader& header);
   Settlement as_told(const Header& payment, const OldSale& sale) const;
 
   const Migration& migration_;
   boost::unordered_flat_map<Fingerprint, Settlement, FreshHasher> in_blocks_;
-  Accounts accounts_;
+  OldAccounts accounts_;
   IncompleteSnapshots snapshots_{migration_.chain};
   std::multimap<Sender, Unsent> outbox_;
   // The last block so far that was a snapshot, or that is not kept and so may have been.

@@ -11,6 +11,7 @@
 #include <mutex>
 
 #include "store/disk/disk.hpp"
+#include "store/disk/engine.hpp"
 
 namespace larkspur::store {
 
@@ -35,6 +36,8 @@ class StagedFolder final : public Folder {
   void remove(const std::string& name) override;
   Space space() override { return real_.space(); }
   void sync() override {}
+  std::unique_ptr<Engine> open_tables(bool creates) override { return real_.open_tables(creates); }
+  void remove_tables() override { real_.remove_tables(); }
 
  private:
   class OldFile;

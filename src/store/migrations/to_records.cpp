@@ -35,16 +35,10 @@ class ToRecords {
   }
 
  private:
-  // So that the start does not report the same gap again.
   void after_event(const Event& event) {
     using enum EventType;
     had_ledger_ |=
         event.type == kCovered || event.type == kConfirmed || event.type == kReplaced || event.type == kGap;
-    for (const TxId& id : event.type == EventType::kGap ? event.others : std::vector<TxId>()) {
-      if (!records_.shop_log().get(ItemKind::kMissed, id.fingerprint()))
-        records_.shop_log().put({.id = id.fingerprint(), .kind = ItemKind::kMissed, .pinned = false},
-                                bytes_of(event.height));
-    }
     if (batch_is_full()) flush_events();
   }
 

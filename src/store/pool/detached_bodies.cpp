@@ -16,8 +16,7 @@ void DetachedBodies::read(const std::function<void(std::size_t, const RawTx&)>& 
       if (std::exchange(opened, place.segment) != place.segment)
         file = folder_.open(name = Segment{place.segment}.file_name());
       if (!file) continue;
-      const auto read_record = [&] { return RecordFile::read(*file, name, place.offset, place.size); };
-      const RawTx body = body_of(chain_, read_or_mend(folder_, name, read_record));
+      const RawTx body = body_of(chain_, RecordFile::read(*file, name, place.offset, place.size));
       if (body.id().fingerprint() == place.id) take(place.index, body);
     } catch (const DiskError&) {
       file.reset();

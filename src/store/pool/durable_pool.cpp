@@ -24,17 +24,10 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                  bool own) {
             if (listener_ != nullptr) listener_->recovered(position, transaction, age);
             if (age != PoolLog::Age::kLive) {
-              const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
-              // An earlier start may have expired it, and found no room to report it.
-              const bool followed = listener_ != nullptr && listener_->follows(transaction);
               transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
-                  ? expired_.add_doubtful(transaction.id().fingerprint(), lately && !followed,
-                                          transaction.expiry())
-                  : expired_.add_recovered(transaction.header(), lately && !followed);
+                  ? expired_.add_doubtful(transaction.id().fingerprint())
+                  : expired_.add_recovered(transaction.header());
               index_.add_expired(transaction.sender(), transaction.conflict_key(), transaction.expiry());
-              if (listener_ != nullptr && !followed &&
-                  listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))
-                unfollowed_.push_back(transaction.id().fingerprint());
             } else {
               // It came again, and a crash then undid the drop.
               if (const auto first = find(transaction.id().fingerprint())) index_.drop(*first);
@@ -48,8 +41,6 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
   index_.added_all();
   if (log_.clock_memory().dated)
     expiry_minute_ = log_.clock_memory().minute;  // even if the wall clock is behind
-  std::ranges::sort(unfollowed_);
-  if (listener_ != nullptr) listener_->recovered_all(end());
   for (const DroppedIdNotes& notes : log_.take_dropped_ids())
     dropped_ids_.recover(notes, log_.expired_through());
   for (const ExpiredRival& rival : log_.take_expired_rivals())
@@ -66,13 +57,12 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
     return std::nullopt;
   files_.add(segment);
   SegmentUse use;
-  const Minute now = minute();
   for (std::size_t each = 0; each < rows->size(); ++each) {
     const PoolIndex::Row& row = (*rows)[each];
     const Minute expiry = row.expiry;
     use.add_entry(expiry, sizeof(Stamp) + row.size());
     if (is_gone(row)) {
-      expired_.add_doubtful(row.id, /*delivered=*/expiry + ExpiredIds::kMinutesFollowed > now, expiry);
+      expired_.add_doubtful(row.id);
       if (counts_as_rival(expiry, expired_through)) index_.add_expired(row);
       continue;
     }
@@ -214,17 +204,9 @@ void DurablePool::settle(Position position, Fate fate) {
   settled_({.id = entry.id, .expiry = static_cast<Minute>(entry.expiry), .fate = fate});
 }
 
-bool DurablePool::is_unreported(Fingerprint id, Minute expiry) const {
-  return expiry != FateRecord::kUnknownExpiry && expiry <= expired_through() && listener_ != nullptr &&
-         listener_->may_have_missed(id, expiry) && !std::ranges::binary_search(unfollowed_, id);
-}
-
 bool DurablePool::restore(const FateRecord& record) {
   if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
-    // A sale that was only replaced may have been forgotten since, and a block that names it is then a gap.
-    expired_.add(record.id, record.fate,
-                 /*delivered=*/record.fate == Fate::kConfirmed && !is_unreported(record.id, record.expiry),
-                 record.expiry);
+    expired_.add(record.id, record.fate);
     return true;
   }
   const auto position = find(record.id);
@@ -233,12 +215,6 @@ bool DurablePool::restore(const FateRecord& record) {
 }
 
 void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
-  // Only the dropped block could have shown a later start that the pool had these.
-  const auto expiry_of = left_as_confirmed(ids);
-  for (const Fingerprint id : ids) {
-    if (const Minute expiry = expiry_of(id).value_or(0); expiry != 0 && listener_ != nullptr)
-      listener_->left_unconfirmed(id, expiry);
-  }
   expired_.doubt(ids, ExpiredIds::kFate);  // an older block than the dropped one may have settled them too
   for (const Fingerprint id : ids) {
     if (!index_.fate_if_leaving(id)) continue;
@@ -259,28 +235,13 @@ bool DurablePool::is_doubtful(const PoolIndex::Row& expired) const {
 }
 
 void DurablePool::swept(const PoolIndex::Row& row) {
-  is_doubtful(row) ? expired_.add_doubtful(row.id, /*delivered=*/true, row.expiry)
-                   : expired_.add(row.id, row.fate(), /*delivered=*/true, row.expiry);
-  if (listener_ != nullptr && row.fate() != Fate::kConfirmed) listener_->left_unconfirmed(row.id, row.expiry);
+  is_doubtful(row) ? expired_.add_doubtful(row.id) : expired_.add(row.id, row.fate());
 }
 
 Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
   const Minute expiry = index_.claim(id, height);
   if (expiry != 0 && listener_ != nullptr) listener_->confirmed(id, height);
   return expiry;
-}
-
-void DurablePool::restored_all(const Ledger& ledger) {
-  index_.thaw_unclaimed();
-  const auto is_spent = [&](const Header& one) { return chain_.is_spent(one, ledger.account(one.sender)); };
-  expired_.doubt_recovered(is_spent);
-  const Minute soon = ledger.height() > 0 ? minute() + 1 : 0;
-  for (Position position = skip_confirmed(begin()); position < end();
-       position = skip_confirmed(position + 1)) {
-    const PoolIndex::Row row = index_.at(position);
-    const auto raw = row.expiry <= soon && !is_settled(row.fate()) ? body(position) : std::nullopt;
-    if (raw && is_spent(raw->header())) doubt_expired(row.id);
-  }
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
@@ -378,7 +339,6 @@ void DurablePool::rewrite_if_over_limits() {
 }
 
 void DurablePool::hide_expired(Minute minute) {
-  unfollowed_ = std::vector<Fingerprint>();
   expiry_minute_ = minute;
   if (owner_ != nullptr) owner_->expiring(this->minute());
   index_.hide_through(std::max(minute, index_.hidden_through()));
@@ -442,19 +402,6 @@ void DurablePool::keep_records_from(Minute expiry) {
   if (std::exchange(kept_from_, expiry) >= expiry) return;
   if (final_minute_ != 0) release_expired();
   wake_();
-}
-
-std::vector<MissedPayment> DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
-  const auto expiry_of = expired_.deliveries_of(missed);
-  std::vector<MissedPayment> delivered;
-  for (const MissedPayment& each : std::exchange(missed, {})) {
-    const Fingerprint id = each.id.fingerprint();
-    const auto expiry = index_.fate_if_leaving(id)
-                            ? static_cast<Minute>(index_.stored_at(*index_.find_stored(id)).expiry)
-                            : expiry_of(id);
-    expiry ? delivered.push_back({each.height, each.id, *expiry}) : missed.push_back(each);
-  }
-  return delivered;
 }
 
 Minute DurablePool::minute() const {

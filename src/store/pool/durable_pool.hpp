@@ -3,7 +3,7 @@
 // A restart brings back every synced entry at its position, less those at or before `expired_through`. So
 // an id that was ever shown is either still present or refused as expired, and is never delivered twice.
 // What is only hidden stays on disk as it was, so a restart brings that back too.
-// Fates are not in its log: `DurableLedger` keeps them, and restores them after a restart.
+// Fates are not in its log: `DurableLedger` finds them again after a restart.
 //
 // Entries with the fate `kDeferred` cost their senders nothing, so their disk has a limit. Beyond it they are
 // dropped, a segment at a time, from where there are most of them. By default the node's own are spared.
@@ -36,24 +36,13 @@ class PoolListener {
   virtual void recovered(Position position, const Transaction& transaction, PoolLog::Age age) = 0;
   // Whether `recovered` must be called for a segment that ends there.
   virtual bool needs_bodies(Position /*end*/, bool /*some_expired*/) const { return true; }
-  virtual void recovered_all(Position end) = 0;
   virtual void appended(const Transaction& transaction) = 0;
-  // It has expired for good, and no block that stands has confirmed it.
-  virtual void left_unconfirmed(Fingerprint id, Minute expiry) = 0;
-  // Whether it would have had to report that.
-  virtual bool follows(const Transaction& transaction) const = 0;
-  // Whether this may have expired from the pool before what the listener had to say of it was on disk.
-  virtual bool may_have_missed(Fingerprint id, Minute expiry) const = 0;
-  // A block has confirmed such a payment.
-  virtual void missed_by_shops(const MissedPayment& payment) = 0;
   // It has a new fate, or a new rival.
   virtual void changed(Fingerprint id) = 0;
-  // A block has confirmed it, and a peer has brought it, but the pool must not deliver it.
+  // A block has confirmed it, but the pool must not deliver it.
   virtual void confirmed_after_drop(const Transaction& transaction) = 0;
   // The same, but the pool has no room for it yet.
   virtual void confirmed_without_room(const Transaction& transaction) = 0;
-  // On the disk, for what it would say of more such payments.
-  virtual bool has_room() const { return true; }
   // A block names it. It may have left the pool.
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
 };
@@ -101,9 +90,6 @@ class DurablePool final : public Pool {
   void append(const Transaction& transaction, bool backlog) override;
   bool takes_more() const override { return log_.takes_more(); }
   bool takes_confirmed() const override { return log_.takes_confirmed(); }
-  bool shows_confirmed() const override {
-    return takes_confirmed() || listener_ == nullptr || listener_->has_room();
-  }
   bool short_of_disk() const override { return log_.short_of_disk(); }
   void expire(Minute minute) override;
   void set_aside(Minute minute) override;
@@ -151,16 +137,10 @@ class DurablePool final : public Pool {
   bool tidying() const { return filing_ || dropping_ || log_.rewriting(); }
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height, bool is_gone = false);
-  // The ledger's record of this entry's replacement goes with the block at this height. 0 if it keeps none.
+  // The block at this height, or one below it, has replaced this entry.
   void note_replaced(Fingerprint id, std::uint64_t height);
   // Of the block that confirmed or replaced this entry.
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
-  // Removes those that the pool delivered, and that have lately expired. Returns them, with their expiry.
-  std::vector<MissedPayment> remove_delivered(std::vector<MissedPayment>& missed) const;
-  // A function that gives the expiry of one of these, if it has left the pool as confirmed.
-  auto left_as_confirmed(const auto& payments) const {
-    return expired_.deliveries_of(payments, Fate::kConfirmed);
-  }
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }
@@ -177,7 +157,8 @@ class DurablePool final : public Pool {
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
-  void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
+  void doubt_expired(Fingerprint id) { expired_.add_doubtful(id); }
+  void doubt_expired(std::span<const Fingerprint> ids) { expired_.doubt(ids); }
   // Nor any that has expired so far, or does by this minute,
   void doubt_all_through(Minute expiry);
   // nor any present entry that is set aside when it expires.
@@ -185,9 +166,7 @@ class DurablePool final : public Pool {
     set_aside_doubted_through_ = std::max(set_aside_doubted_through_, expiry);
   }
   // It is to know nothing more of these, which have expired.
-  void forget_expired_ids(std::span<const Fingerprint> ids) {
-    expired_.doubt(ids, ExpiredIds::kFate | ExpiredIds::kDelivered);
-  }
+  void forget_expired_ids(std::span<const Fingerprint> ids) { expired_.doubt(ids, ExpiredIds::kFate); }
 
   std::optional<Position> find(Fingerprint id) const;
   // A hint, for some time after `prefetch`.
@@ -195,23 +174,15 @@ class DurablePool final : public Pool {
   bool has_confirmed(Fingerprint id) const;
   // `listener` is told of each fate that `settle` gives.
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
-  // `listener` is told of each `remind_ledger`.
-  void on_reminded(std::function<void(const TxId&, std::uint64_t)> listener) {
-    reminded_ = std::move(listener);
-  }
-  void remind_ledger(const TxId& id, std::uint64_t height) override {
-    if (reminded_ && !has_confirmed(id.fingerprint())) reminded_(id, height);
-  }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
   // The same for a confirmation, in place of `note_height` too. It returns the expiry, or 0 if it can't do
   // that.
   Minute restore_cold(Fingerprint id, std::uint64_t height);
-  // All fates are back. An expired entry that has none is doubtful, if the chain has spent its nonce.
-  void restored_all(const Ledger& ledger);
-  // During recovery: whether this has expired, and may be a sale that the listener never heard of.
-  bool is_unreported(Fingerprint id, Minute expiry) const;
-  void note_missed(const MissedPayment& payment) { listener_->missed_by_shops(payment); }
+  // All confirmations are back.
+  void restored_confirmations() { index_.thaw_unclaimed(); }
+  // Those that the start found expired, and that have no fate so far. It hands them over once.
+  std::vector<Header> recovered_unsettled() { return expired_.take_unsettled(); }
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
   // the same for those that have expired or are set aside.
   void forget_fates_of_absent(std::span<const Fingerprint> ids);
@@ -281,7 +252,6 @@ class DurablePool final : public Pool {
   PoolOwner* owner_ = nullptr;
   std::size_t most_expired_;
   std::function<void(const FateRecord&)> settled_;
-  std::function<void(const TxId&, std::uint64_t)> reminded_;
   Minute expiry_minute_ = 0;
   Minute hidden_minute_ = 0;  // by which leaps are noticed
   Minute final_minute_ = 0;
@@ -290,8 +260,6 @@ class DurablePool final : public Pool {
   ExpiredIds expired_;
   Minute doubted_through_ = 0;  // these two are expiries
   Minute set_aside_doubted_through_ = 0;
-  // Until the first expiry: of those that the listener may have missed, the ones that it does not follow.
-  std::vector<Fingerprint> unfollowed_;
   // The index has half of each id. A hash of the whole, for the newest entries, spares `find` their bodies.
   static constexpr std::size_t kMostIdChecks = std::size_t{1} << 19;
   FreshHasher id_hasher_;

@@ -3,8 +3,8 @@
 // lost or undone its note of it. Nor does it after an incomplete snapshot. Such an id is *doubtful*, and
 // nothing is said of it.
 //
-// A ring of twelve bytes each, 1.5 MiB when full, searched from end to end: only a wallet's question or a gap
-// reads it. Eight bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
+// A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question
+// reads it. They are a salted hash. A sender could grind two ids to agree in that many bits of their
 // own, and the one that expired would then pass for the one that was confirmed.
 #pragma once
 
@@ -25,27 +25,20 @@ namespace larkspur::store {
 class ExpiredIds {
  public:
   static constexpr std::size_t kCapacity = 131'072;
-  // So long after its expiry, a delivered payment is still known to the shops' events, if it paid one.
-  static constexpr Minute kMinutesFollowed = 120;
   // So long after its expiry, the ledger still has any block that settled a payment.
   static constexpr Minute kMinutesUntilOld = 10;
-  static constexpr std::uint64_t kFate = 3;  // these two are bits of an entry
-  static constexpr std::uint64_t kDelivered = 4;
+  static constexpr std::uint64_t kFate = 3;  // bits of an entry
 
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
-  void add(Fingerprint id, Fate fate, bool delivered = true, Minute expiry = 0) {
-    if (ids_.size() == kCapacity) {
-      ids_.pop_front();
-      expiries_.pop_front();
-    }
-    expiries_.push_back(expiry);
-    ids_.push_back(key_of(id) | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
+  void add(Fingerprint id, Fate fate) {
+    if (ids_.size() == kCapacity) ids_.pop_front();
+    ids_.push_back(key_of(id) | static_cast<std::uint64_t>(fate));
   }
 
   // A block may have settled it that the pool knows nothing of, so it must not be called merely expired.
-  void add_doubtful(Fingerprint id, bool delivered, Minute expiry = 0) {
-    add(id, Fate::kOpen, delivered, expiry);
+  void add_doubtful(Fingerprint id) {
+    add(id, Fate::kOpen);
     ids_.back() |= kDoubtful;
   }
 
@@ -58,7 +51,7 @@ class ExpiredIds {
     for (const std::uint64_t entry : ids_) {
       const std::uint64_t rest = entry ^ key;
       if (rest >> kFateBits != 0) continue;
-      const auto fate = static_cast<Fate>(rest & ~(kDelivered | kDoubtful));
+      const auto fate = static_cast<Fate>(rest & kFate);
       doubtful |= (rest & kDoubtful) != 0;
       if (!found || !is_settled(*found) || fate == Fate::kConfirmed) found = fate;
     }
@@ -84,18 +77,22 @@ class ExpiredIds {
     for (std::uint64_t& entry : ids_) entry |= kDoubtful;
   }
 
-  // What an earlier run deleted is added with its header, which is kept until `doubt_recovered`.
-  void add_recovered(const Header& header, bool delivered) {
-    add(header.id.fingerprint(), Fate::kOpen, delivered, header.expiry);
+  // What an earlier run deleted is added with its header, which is kept until `take_unsettled`.
+  void add_recovered(const Header& header) {
+    add(header.id.fingerprint(), Fate::kOpen);
     if (recovered_.size() == kCapacity) recovered_.pop_front();
     recovered_.push_back(header);
   }
-  void doubt_recovered(const auto& is_spent) {
-    std::vector<Fingerprint> ids;
-    for (const Header& header : std::exchange(recovered_, {})) {
-      if (is_spent(header)) ids.push_back(header.id.fingerprint());
+  std::vector<Header> take_unsettled() {
+    boost::unordered_flat_set<std::uint64_t> settled;
+    for (const std::uint64_t entry : ids_) {
+      if (is_settled(static_cast<Fate>(entry & kFate))) settled.insert(entry >> kFateBits << kFateBits);
     }
-    doubt(ids);
+    std::vector<Header> headers;
+    for (const Header& header : std::exchange(recovered_, {})) {
+      if (!settled.contains(key_of(header.id.fingerprint()))) headers.push_back(header);
+    }
+    return headers;
   }
 
   // Of these, it confirms those that it has. It adds none.
@@ -105,35 +102,18 @@ class ExpiredIds {
     for (std::uint64_t& entry : ids_) by_key[entry >> kFateBits << kFateBits] = &entry;
     for (const Fingerprint id : ids) {
       if (const auto found = by_key.find(key_of(id)); found != by_key.end())
-        *found->second =
-            found->first | (*found->second & kDelivered) | static_cast<std::uint64_t>(Fate::kConfirmed);
+        *found->second = found->first | static_cast<std::uint64_t>(Fate::kConfirmed);
     }
-  }
-
-  // Returns a function that gives the expiry of one of these, if it was delivered with such a `fate`.
-  auto deliveries_of(const auto& payments, std::optional<Fate> fate = std::nullopt) const {
-    boost::unordered_flat_map<std::uint64_t, std::optional<Minute>> asked;
-    for (const auto& each : payments) asked.try_emplace(key_of(fingerprint_of(each)));
-    for (auto expiry = expiries_.begin(); const std::uint64_t entry : ids_) {
-      const bool counts = (entry & kDelivered) != 0 && (!fate || static_cast<Fate>(entry & kFate) == fate);
-      const auto found = counts ? asked.find(entry >> kFateBits << kFateBits) : asked.end();
-      if (found != asked.end()) found->second = *expiry;
-      ++expiry;
-    }
-    return [this, asked = std::move(asked)](Fingerprint id) { return asked.at(key_of(id)); };
   }
 
  private:
-  static constexpr unsigned kFateBits = 4;  // a fate, `kDelivered` and `kDoubtful`
-  static constexpr std::uint64_t kDoubtful = 8;
+  static constexpr unsigned kFateBits = 3;  // a fate, and `kDoubtful`
+  static constexpr std::uint64_t kDoubtful = 4;
 
-  static Fingerprint fingerprint_of(Fingerprint id) { return id; }
-  static Fingerprint fingerprint_of(const auto& payment) { return payment.id.fingerprint(); }
   std::uint64_t key_of(Fingerprint id) const { return salted_hash(id, salt_) << kFateBits; }
 
   std::uint64_t salt_ = 0;
   std::deque<std::uint64_t> ids_;
-  std::deque<Minute> expiries_;  // of the same, or 0
   std::deque<Header> recovered_;
 };
 

@@ -155,8 +155,7 @@ std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std
   const Segment& segment = segment_of(position);
   try {
     const std::string name = segment.file_name();
-    const Bytes record = read_or_mend(
-        folder_, name, [&] { return RecordFile::read(reader(segment), name, offset, kTimeSize + size); });
+    const Bytes record = RecordFile::read(reader(segment), name, offset, kTimeSize + size);
     const auto stamp = load<Stamp>(record, 0);
     return Delivery{position + 1, at_ms_of(stamp), body_of(chain_, record), /*own=*/false, is_again(stamp)};
   } catch (const DiskError& error) {

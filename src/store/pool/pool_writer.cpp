@@ -59,7 +59,6 @@ bool PoolWriter::idle() {
 void PoolWriter::perform_all(std::vector<Job> jobs) {
   for (Job& job : jobs) std::visit([&](auto& work) { perform(work); }, job);
   sync();
-  folder_.renew_spares("pool-");
   measure_space();
 }
 

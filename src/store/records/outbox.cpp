@@ -272,8 +272,8 @@ void Outbox::expiring(Minute now) {
 }
 
 Minute Outbox::give_up_old(Minute now, News& news) {
-  records_.set_minute(now);
-  Minute unneeded = now;
+  Minute unneeded = std::min(now, settlements_.verdicts_over_through());
+  records_.set_minute(unneeded);
   const auto has_lapsed = [&](const PaymentRecord& record) {
     return record.own && !record.own->in_outbox && record.expiry < now;
   };

@@ -13,38 +13,41 @@ Settlements::Settlements(const Chain& chain, PaymentRecords& records, const Dura
       ledger_(ledger),
       wall_minute_(std::move(wall_minute)),
       changed_(std::move(changed)),
-      wake_(std::move(wake)) {
-  // The ledger is about to name again what its blocks above that height confirm.
-  if (records_.notes().fork != PaymentRecords::kNoFork) begin_erasing(records_.notes().fork);
-  while (!walks_.empty()) erase_next();
-}
+      wake_(std::move(wake)) {}
 
-void Settlements::check_branches(BlockMark shops_branch, const ReadListed& read_listed) {
+void Settlements::check_branches(BlockMark shops_branch) {
   const auto oldest = ledger_.oldest_kept();
   if (!oldest) return;
-  height_ = ledger_.height();
+  const LedgerState& state = ledger_.committed();
+  // A ledger that has begun anew has none of the blocks below its oldest.
+  const auto floor_for = [&](BlockMark branch) {
+    return state.head.era != 0 && branch.mark >> 32 != state.head.era ? 0 : *oldest - 1;
+  };
+  // Only an older release can have left this note of a rollback.
+  const std::uint64_t fork = records_.notes().fork;
   const auto [height, mark] = records_.own_branch();
-  if (records_.own_log().loss() || !ledger_.may_have_had({height, mark}))
-    check_log(records_.own_log(), *oldest - 1, read_listed);
-  if (shops_branch.height != 0 && shops_branch.height + 1 < *oldest) {
+  if (records_.own_log().loss() || !state.may_have_had({height, mark}) || fork != PaymentRecords::kNoFork)
+    check_log(records_.own_log(), height == 0 ? *oldest - 1 : floor_for({height, mark}));
+  if (!state.may_have_had(shops_branch) || fork != PaymentRecords::kNoFork) {
+    check_log(records_.shop_log(), floor_for(shops_branch));
+  } else if (shops_branch.height != 0 && shops_branch.height < state.head.heard_through &&
+             shops_branch.height + 1 < *oldest) {
     // It lacks blocks that the ledger has forgotten too, and any of those may have forked or paid a sale.
-    check_log(records_.shop_log(), 0, read_listed);
+    check_log(records_.shop_log(), 0);
     for (const Fingerprint id : records_.select([](const PaymentRecord& each) {
            return each.sale && each.settlement.kind == SettlementKind::kNone;
          }))
       settle(*records_.active(id), {.kind = SettlementKind::kUnjudged});
-  } else if (!ledger_.may_have_had(shops_branch)) {
-    check_log(records_.shop_log(), *oldest - 1, read_listed);
   }
 }
 
-void Settlements::check_log(const KeyedLog& log, std::uint64_t above, const ReadListed& read_listed) {
+void Settlements::check_log(const KeyedLog& log, std::uint64_t above) {
   boost::unordered_flat_map<Fingerprint, std::uint64_t, FreshHasher> listed_at;
   for (LogWalk walk(log, [&](const KeyedLog::Summary& file) { return file.height > above; }); !walk.done();) {
     if (const auto item = walk.next(); item && item->height > above) listed_at[item->id] = 0;
   }
   if (listed_at.empty()) return;
-  read_listed([&](std::uint64_t height, Fingerprint id) {
+  ledger_.read_listed([&](std::uint64_t height, Fingerprint id) {
     if (const auto found = listed_at.find(id); found != listed_at.end() && found->second == 0)
       found->second = height;
   });
@@ -62,16 +65,15 @@ void Settlements::check_log(const KeyedLog& log, std::uint64_t above, const Read
   }
 }
 
-void Settlements::note_own_branch(std::uint64_t height) {
+void Settlements::note_own_branch() {
   if (undoing_) return;  // at a start, there may be no ledger yet
-  height = std::max(height, height_);
+  const std::uint64_t height = ledger_.committed().height();
   const BlockMark newest{height, ledger_.mark_at(height)};
   if (std::exchange(own_branch_, newest) != newest) records_.set_own_branch({newest.height, newest.mark});
 }
 
 void Settlements::start() {
-  height_ = ledger_.height();
-  begin_erasing(height_, /*is_reset=*/!ledger_.oldest_kept());
+  begin_erasing(ledger_.height(), /*is_reset=*/!ledger_.oldest_kept());
   while (!walks_.empty()) erase_next();
   undoing_ = false;
   queue_.clear();
@@ -81,9 +83,11 @@ void Settlements::start() {
   // An earlier release left no note.
   const bool has_verdicts = std::ranges::any_of(records_.own_log().files(),
                                                 [](const auto& file) { return file.second.height > 0; });
-  if (records_.own_log().has_unsealed() || (has_verdicts && records_.own_branch()[0] == 0)) note_own_branch();
+  const auto [height, mark] = records_.own_branch();
+  if (records_.own_log().has_unsealed() ||
+      (has_verdicts && (height == 0 || !ledger_.committed().may_have_had({height, mark}))))
+    note_own_branch();
   records_.put_sales();
-  erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
 }
 
 Settlement Settlements::confirmation(std::uint64_t height) const {
@@ -93,39 +97,54 @@ Settlement Settlements::confirmation(std::uint64_t height) const {
 bool Settlements::may_be_spent_unseen(const PaymentRecord& record) const {
   if (chain_.accounts_show_spends()) return false;
   // The ledger keeps a snapshot only until the payments that it may hide have expired.
-  return ledger_.spent_unlisted(record.header()) || (record.settlement.kind == SettlementKind::kUnjudged &&
-                                                     height_ != 0 && record.expiry <= pool_.lapsed_through());
+  return ledger_.spent_unlisted(record.header()) ||
+         (record.settlement.kind == SettlementKind::kUnjudged && ledger_.height() != 0 &&
+          record.expiry <= pool_.lapsed_through());
 }
 
-Settlement Settlements::judge(const PaymentRecord& record) {
+Settlement Settlements::verdict_at(SettlementKind kind, std::uint64_t height) const {
+  if (height == 0) height = ledger_.committed().height();
+  return kind == SettlementKind::kConfirmed
+             ? confirmation(height)
+             : Settlement{.height = height, .kind = kind, .mark = mark_at(height)};
+}
+
+Settlement Settlements::judge(const PaymentRecord& record) const {
   using enum SettlementKind;
   const Settlement& so_far = record.settlement;
   if (undoing_ || (so_far.kind == kConfirmed && so_far.height != 0)) return so_far;
-  const auto at = [&](SettlementKind kind, std::uint64_t height) {
-    height = height != 0 ? std::min(height, height_) : height_;
-    return kind == kConfirmed ? confirmation(height)
-                              : Settlement{.height = height, .kind = kind, .mark = mark_at(height)};
-  };
-  const Header header = record.header();
+  // Memory knows of a confirmation sooner than the spends show it. An imported block has no spends at all.
   const auto position = pool_.find(record.id.fingerprint());
   const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
-  if (fate == Fate::kConfirmed) return at(kConfirmed, pool_.height_at(*position));
-  if (const std::uint64_t height = ledger_.height_of(record.id)) return at(kConfirmed, height);
-  if (so_far.kind == kReplaced) return so_far;
-  for (const Position rival : pool_.conflicts(header)) {
-    const PoolEntry entry = entry_at(pool_, rival);
-    if (entry.fate == Fate::kConfirmed) return at(kReplaced, pool_.height_at(rival));
-    rivals_.emplace(entry.id, record.id.fingerprint());
-  }
-  if (so_far.kind == kUnknown) return so_far;
+  if (const std::uint64_t height = ledger_.height_of(record.id.fingerprint()))
+    return verdict_at(kConfirmed, height);
+  if (fate == Fate::kConfirmed && !ledger_.busy()) return verdict_at(kConfirmed, pool_.height_at(*position));
+  const Header header = record.header();
+  if (const auto spend = ledger_.spend_of(header))
+    return verdict_at(spend->confirms(record.id) ? kConfirmed : kReplaced, spend->height);
+  if (fate == Fate::kConfirmed) return verdict_at(kConfirmed, pool_.height_at(*position));
+  const bool is_spent = chain_.is_spent(header, ledger_.account(record.sender));
+  // A verdict outlasts its block's spends, but not a snapshot that takes the account back.
+  if (so_far.kind >= kUnknown && so_far.height != 0 &&
+      (is_spent || ledger_.busy() || !ledger_.trusts_accounts()))
+    return so_far;
   // On some chains, only the policy can tell that a nonce is spent. It knows of no block before a reset.
   const bool by_policy = fate == Fate::kReplaced && so_far.confirmed_at == 0;
-  if (!by_policy && !chain_.is_spent(header, ledger_.account(record.sender)))
-    return {.kind = may_be_spent_unseen(record) ? kUnjudged : kNone};
+  if (!by_policy && !is_spent) return {.kind = may_be_spent_unseen(record) ? kUnjudged : kNone};
   const bool unlisted = ledger_.spent_unlisted(header);
-  if (by_policy && !unlisted) return at(kReplaced, pool_.height_at(*position));
+  if (by_policy && !unlisted) return verdict_at(kReplaced, pool_.height_at(*position));
   if (so_far.kind != kNone) return {.kind = kUnjudged};
-  return unlisted ? at(kUnknown, ledger_.last_incomplete().height) : at(kReplaced, height_);
+  return verdict_at(unlisted ? kUnknown : kReplaced, 0);
+}
+
+Minute Settlements::verdicts_over_through() const {
+  const KeptBlock* then = ledger_.committed().older_than(std::chrono::hours(1));
+  const auto is_younger = [&](const auto& file) {
+    return file.second.height > (then != nullptr ? then->final_height : 0);
+  };
+  if (ledger_.height() == 0 || std::ranges::none_of(records_.own_log().files(), is_younger))
+    return ~Minute{0};
+  return then != nullptr ? then->final_minute : 0;
 }
 
 Minute Settlements::confirmed_long_ago(const PaymentRecord& record) const {
@@ -143,7 +162,7 @@ void Settlements::review_soon(Fingerprint id) {
 
 void Settlements::settle(PaymentRecord record, const Settlement& settlement) {
   if (std::exchange(record.settlement, settlement) == settlement) return;
-  if (record.own) note_own_branch(settlement.height);
+  if (record.own) note_own_branch();
   records_.update(record);
   changed_(record.id.fingerprint());
 }
@@ -179,31 +198,29 @@ void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
     settle(*record, confirmation(height));
 }
 
-void Settlements::appended(const Header& header) {
-  records_.visit_unsettled(header, [&](const PaymentRecord& record) {
-    if (record.id != header.id) review_soon(record.id.fingerprint());
-  });
-}
-
 void Settlements::entry_changed(Fingerprint id) {
   if (const PaymentRecord* record = records_.active(id); record != nullptr && !record->is_confirmed())
     review_soon(id);
-  for (auto each = rivals_.lower_bound({id, {}}); each != rivals_.end() && each->first == id; ++each)
-    review_soon(each->second);
 }
 
 void Settlements::taken(const Block& piece) {
-  height_ = piece.height;
   records_.prefetch(piece);
   for (const TxId& id : piece.confirmed) confirmed(id.fingerprint(), piece.height);
   std::vector<Fingerprint> spent;
+  for (const auto* bodies : {&piece.transactions, &piece.failed}) {
+    for (const RawTx& raw : *bodies)
+      records_.visit_unsettled(
+          raw.header(), [&](const PaymentRecord& record) { spent.push_back(record.id.fingerprint()); });
+  }
+  for (const Fingerprint id : std::exchange(spent, {}))
+    settle(*records_.active(id), verdict_at(SettlementKind::kReplaced, piece.height));
   for (const AccountUpdate& update : piece.accounts) {
     records_.visit_unsettled(update.key, [&](const PaymentRecord& record) {
       if (chain_.is_spent(record.header(), update.account)) spent.push_back(record.id.fingerprint());
     });
   }
   for (const Fingerprint id : spent) review(id);
-  if (piece.complete || piece.partial || chain_.accounts_show_spends()) return;
+  if (piece.partial || std::exchange(snapshots_, ledger_.snapshots()) == ledger_.snapshots()) return;
   for (const Fingerprint id : records_.select([](const PaymentRecord& each) { return !each.is_confirmed(); }))
     review_soon(id);
 }
@@ -211,16 +228,7 @@ void Settlements::taken(const Block& piece) {
 void Settlements::undone(const Rollback& piece) {
   undoing_ = true;
   if (piece.partial) return;
-  height_ = piece.height;
-  erased_by_.reset();
-  note_fork(std::min(records_.notes().fork, piece.height));
-  fork_noted_by_ = records_.own_log().end();
   begin_erasing(piece.height);
-}
-
-void Settlements::note_fork(std::uint64_t height) {
-  records_.set_notes({records_.notes().routes, records_.notes().spared, height});
-  records_.own_log().write(/*urgent=*/true);
 }
 
 void Settlements::begin_erasing(std::uint64_t above, bool is_reset) {
@@ -239,15 +247,19 @@ void Settlements::begin_erasing(std::uint64_t above, bool is_reset) {
 
 void Settlements::erase(const PaymentRecord& record) {
   if (record.settlement.height <= fork_) return;
+  const LedgerState& state = ledger_.committed();
+  const bool may_be_spent =
+      !ledger_.trusts_accounts() || chain_.is_spent(record.header(), ledger_.account(record.sender));
+  if (record.settlement.height <= state.head.inherited_through && may_be_spent) return;
   has_erased_ = true;
   review_soon(record.id.fingerprint());
   const bool shop_knows = !record.sale || record.sale->told() == Told::kConfirmed;
-  const bool is_dropped = record.is_confirmed() && !(is_reset_ && shop_knows);
+  // The ledger may have skipped its block, and then says nothing of it.
+  const bool is_skipped =
+      state.at(record.settlement.height) == nullptr && record.settlement.height <= state.height();
+  const bool may_stand = is_reset_ || (is_skipped && may_be_spent);
+  const bool is_dropped = record.is_confirmed() && !(may_stand && shop_knows);
   Settlement left{.confirmed_at = is_dropped ? 0 : confirmed_long_ago(record)};
-  // Its nonce stays spent if the dropped block only listed it again. The ledger may have forgotten on what.
-  if (is_dropped && height_ != 0 && chain_.is_spent(record.header(), ledger_.account(record.sender)) &&
-      !ledger_.spent_unlisted(record.header()))
-    left.kind = SettlementKind::kUnjudged;
   // No clock can make it live again, so it need not come back to memory.
   if (record.is_confirmed() && left.confirmed_at != 0 && record.expiry <= pool_.gone_through())
     left.kind = SettlementKind::kConfirmed;
@@ -275,26 +287,20 @@ void Settlements::erase_next() {
 bool Settlements::work(bool reviewing) {
   for (std::size_t done = 0; done < kRecordsAtOnce && !walks_.empty(); ++done) erase_next();
   if (!walks_.empty()) return true;
-  // Each is judged by the blocks that stand, before the new branch's first one.
-  if (undoing_ && (reviewing || height_ != ledger_.height())) return false;
+  if (undoing_ && (reviewing || ledger_.is_rolling_back())) return false;
   if (std::exchange(undoing_, false)) {
     unjudged_ = queue_.size();
     note_own_branch();
+    records_.set_notes(records_.notes());  // so that a file with no payment does not stay beside theirs
     records_.own_log().write(/*urgent=*/true);
     records_.put_sales();
-    erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
   }
   for (std::size_t done = 0; done < kRecordsAtOnce && !queue_.empty(); ++done) {
     review(queue_.front());
     queue_.pop_front();
     if (unjudged_ > 0) --unjudged_;
   }
-  if (records_.notes().fork != PaymentRecords::kNoFork && erased_by_ &&
-      records_.own_log().is_synced_up_to(erased_by_->first) &&
-      records_.shop_log().is_synced_up_to(erased_by_->second))
-    note_fork(PaymentRecords::kNoFork);
   if (const Minute before = std::exchange(minute_, wall_minute_()); before != minute_) {
-    std::erase_if(rivals_, [&](const auto& each) { return records_.active(each.second) == nullptr; });
     // The pool may have brought back entries that settle some.
     for (const Fingerprint id :
          records_.select([&](const PaymentRecord& each) { return minute_ < before && !each.is_confirmed(); }))

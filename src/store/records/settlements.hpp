@@ -1,20 +1,17 @@
 // The one place that decides whether a tracked payment is confirmed or replaced, and takes that back.
 //
-// A payment is confirmed when a block lists it. It is replaced when the pool holds its confirmed rival, at
-// the height of that rival's block, or when a complete block spends its nonce and does not list it. A nonce
-// that an incomplete snapshot spends gives no verdict. No clock has a say. If the chain's accounts show no
-// spends, each payment that such a snapshot may hide is unjudged. It may be unpaid, so it is still relayed.
+// The ledger's spends decide. A payment is confirmed if a block spent its nonce on it, and replaced if on
+// another, or if it failed. If only its account shows the nonce as spent, it is unknown when a block that the
+// node lacks could have taken it, and replaced otherwise. No clock has a say. If the chain's accounts show no
+// spends, each payment that such a block may hide is unjudged. It may be unpaid, so it is still relayed.
 //
-// A settlement follows its block to the disk, and no block waits for it. A start takes the ledger's kept
-// blocks again, and judges each record that is still open. So it finds what a crash kept out of the logs.
+// A record keeps that verdict, since it outlasts the block. No block waits for that. A start judges each
+// record that is still open, and so finds what a crash kept out of the logs.
 //
-// A rollback erases the settlements above its height, and nothing else does. The new branch's first block
-// waits until the outbox's log has a note of that height. A start that finds the note erases them again.
-// So the ledger keeps its blocks from that height on, until the note is gone.
-//
-// A log may lack a rollback all the same: by damage, or since it was copied before the ledger was. So each
-// notes the ledger's newest block as it grows. If a start finds that on another branch, or finds damage, it
-// holds every settlement against the kept blocks.
+// A rollback erases the settlements above its height, and nothing else does. A log may lack one: after a
+// crash, by damage, or since it was copied before the ledger was. So each notes the ledger's newest block as
+// it grows. If a start finds that on another branch, or finds damage, it holds every settlement against the
+// kept blocks.
 //
 // A reset of the ledger is a rollback to nothing. A confirmation that is too old for the chain's next
 // snapshot to list leaves its date behind, until a clock that goes back shows that it is not so old.
@@ -37,15 +34,14 @@ class Settlements {
               const DurableLedger& ledger, std::function<Minute()> wall_minute,
               std::function<void(Fingerprint)> changed, std::function<void()> wake);
   // The ledger has its blocks back. The shops' log last heard of `shops_branch`.
-  void check_branches(BlockMark shops_branch, const ReadListed& read_listed);
+  void check_branches(BlockMark shops_branch);
   // The pool and the ledger have recovered. Flush both logs before the ledger takes a block.
   void start();
   bool has_erased() const { return has_erased_; }
 
   // The block at this height lists it.
   void confirmed(Fingerprint id, std::uint64_t height);
-  // These two are news from the pool, of any payment. They don't call the pool.
-  void appended(const Header& header);
+  // News from the pool, of any payment. It does not call the pool.
   void entry_changed(Fingerprint id);
   // The ledger has just taken this piece.
   void taken(const Block& piece);
@@ -53,16 +49,16 @@ class Settlements {
   // Does a bounded amount of work, and returns whether there is more. The pool's fates are right unless the
   // relay is `reviewing`.
   bool work(bool reviewing);
-  // Whether the block that follows a rollback must still wait.
-  bool undoing() const {
-    return undoing_ || unjudged_ > 0 || !records_.own_log().is_synced_up_to(fork_noted_by_);
-  }
+  // Whether the blocks that follow a rollback must still wait.
+  bool undoing() const { return undoing_ || unjudged_ > 0; }
   bool idle() const { return !undoing_ && queue_.empty(); }
 
   // For a payment that has no record yet, and that a block may have reached already.
   PaymentRecord new_record(const Header& header);
   // Judges a record that heard of every block until its payment had expired, and of none since.
   PaymentRecord brought_up_to_date(PaymentRecord expired);
+  // An own payment that expires after this minute may have a verdict that has not been final for an hour.
+  Minute verdicts_over_through() const;
   // Judges a record now, if memory holds it.
   void review(Fingerprint id);
 
@@ -73,19 +69,18 @@ class Settlements {
   }
   // Whether a block that the node lacks may have spent its nonce, though its account does not say so.
   bool may_be_spent_unseen(const PaymentRecord& record) const;
-  Settlement judge(const PaymentRecord& record);
+  Settlement verdict_at(Settlement::Kind kind, std::uint64_t height) const;
+  Settlement judge(const PaymentRecord& record) const;
   // Its `confirmed_at`, or 0 if a snapshot would still list it.
   Minute confirmed_long_ago(const PaymentRecord& record) const;
   void review_soon(Fingerprint id);
   void settle(PaymentRecord record, const Settlement& settlement);
-  void note_fork(std::uint64_t height);
   void begin_erasing(std::uint64_t above, bool is_reset = false);
   void erase(const PaymentRecord& record);
   void erase_next();
   // Erases those above this height that no kept block lists, or has given.
-  void check_log(const KeyedLog& log, std::uint64_t above, const ReadListed& read_listed);
-  // `height` may be that of a block which `taken` has yet to tell of.
-  void note_own_branch(std::uint64_t height = 0);
+  void check_log(const KeyedLog& log, std::uint64_t above);
+  void note_own_branch();
 
   const Chain& chain_;
   PaymentRecords& records_;
@@ -94,18 +89,14 @@ class Settlements {
   std::function<Minute()> wall_minute_;
   std::function<void(Fingerprint)> changed_;
   std::function<void()> wake_;
-  std::uint64_t height_ = 0;  // the ledger's, counting a block that it has taken in part
-  bool undoing_ = true;       // the pool's fates can't be trusted, or settlements are yet to be erased
+  bool undoing_ = true;  // the pool's fates can't be trusted, or settlements are yet to be erased
   std::uint64_t fork_ = 0;
   bool is_reset_ = false;
   bool has_erased_ = false;
   std::vector<LogWalk> walks_;  // over the records that are on disk only, and may lie above the fork
-  Place fork_noted_by_;
-  std::optional<std::pair<Place, Place>> erased_by_;  // the ends of the two logs
   std::deque<Fingerprint> queue_;
   std::size_t unjudged_ = 0;  // at the queue's front, from the rollback
-  std::set<std::pair<Fingerprint, Fingerprint>>
-      rivals_;  // pool entries, each with a record that it would replace
+  std::uint64_t snapshots_ = 0;
   Minute minute_ = 0;
   BlockMark own_branch_;
 };

@@ -14,8 +14,6 @@ struct DateRange {
 
 class Dates {
  public:
-  bool blocks_have_time = false;
-
   void set_wall_clock(Duration ahead);
   // A new block has brought this `time`, and did not say `catching_up`.
   void block_said(Duration time);
@@ -35,7 +33,7 @@ class Dates {
            wrong_blocks() <= 2;
   }
   // Whether it may withhold an answer that depends on the time.
-  bool may_be_in_doubt() const { return blocks_have_time && !has_chain_time(); }
+  bool may_be_in_doubt() const { return !has_chain_time(); }
   // The date by which it may acknowledge a payment, refuse it for good, or call it expired.
   DateRange for_final_answers() const;
   bool last_blocks_were_right() const { return has_had_enough_blocks() && wrong_blocks() == 0; }

@@ -19,26 +19,13 @@ std::uint64_t total_cost(const std::vector<const Payment*>& payments) {
   return total;
 }
 
-const Payment* confirmed_rival(const Model& model, const Payment& payment) {
-  const auto found = std::ranges::find_if(model.payments, [&](const Payment& other) {
-    return other.is_rival_of(payment) && model.ledger.listing(other) != nullptr;
-  });
-  return found == model.payments.end() ? nullptr : &*found;
-}
-
-// Excuse: if blocks have no time, a clock that is wrong for over 70 minutes may delete payments (O11; limits,
-// "If blocks carry no `time`").
 void observe_expiry(Model& model, const Payment& payment) {
   History& history = model.of(payment);
   const Duration now = true_date() + 3s;
   const bool has_stood = model.dates.ahead_for() >= 69min || now - *history.given_at >= 69min;
-  const bool clock_may_be_trusted =
-      model.trusts_its_clock ||
-      (has_stood && (!model.dates.blocks_have_time || model.dates.wall() <= now + 1min));
-  // Excuse: a clock has no probation on a short disk if blocks have no time, or at a start (limits, "If
-  // blocks carry no `time`"; known issues, "a fast clock on a disk").
-  const bool needs_room =
-      model.disk_is_short && (!model.dates.blocks_have_time || model.crashed_at >= model.squeezed_at);
+  const bool clock_may_be_trusted = has_stood && model.dates.wall() <= now + 1min;
+  // Excuse: a clock has no probation at a start on a short disk (known issues, "a fast clock on a disk").
+  const bool needs_room = model.disk_is_short && model.crashed_at >= model.squeezed_at;
   const Duration date = clock_may_be_trusted || needs_room ? model.dates.latest() : now;
   if (date >= payment.expiry) history.may_be_deleted = true;
   if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
@@ -63,38 +50,36 @@ void Model::observe() {
   if (!dates.is_right()) in_doubt_at = true_date();
   for (const Payment& payment : payments) {
     History& history = of(payment);
-    if (!history.published_at && peers.held[payment.number]) history.published_at = true_date();
     if (!history.given_at && (history.submitted || peers.given[payment.number]))
       history.given_at = true_date();
     history.called_expired &= dates.believed().earliest >= payment.expiry;
     if (history.given_at) observe_expiry(*this, payment);
 
     const Verdict verdict = ledger.verdict(payment);
-    const Payment* rival = verdict == Verdict::kUnproven ? confirmed_rival(*this, payment) : nullptr;
-    history.proven_replaced =
-        rival != nullptr && (history.proven_replaced || (is_in_pool(payment) && is_in_pool(*rival)));
-    if (verdict != Verdict::kReplaced && !history.proven_replaced) {
+    if (verdict != Verdict::kReplaced) {
       history.expired_unsettled = may_be_expired(payment) && !is_tracked(payment);
       history.called_replaced = false;
     }
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
     history.could_be |= states(payment) | unvouched(payment);
-    const Post* post = ledger.listing(payment);
-    if (post == nullptr) continue;
-    history.could_be_in.emplace(post->height, post->hash());
-    if (!history.published_at || in_doubt_at >= history.listed_at)
-      history.gap_was_allowed.insert(post->height);
+    if (const ToldBlock* block = ledger.listing(payment))
+      history.could_be_in.emplace(block->height, block->hash());
   }
 }
 
-void Model::tell(const Post& post) {
-  for (const Payment& payment : payments) {
-    History& history = of(payment);
-    if (ledger.listing(payment) == nullptr) history.listed_at = true_date();
-    if (post.listed[payment.number] && !history.first_listed_at) history.first_listed_at = true_date();
+// A step shows whole or not at all, so nothing is observed between its blocks.
+void Model::tell(std::span<const ToldBlock> blocks) {
+  for (const ToldBlock& block : blocks) {
+    for (const Payment& payment : payments) {
+      History& history = of(payment);
+      if (!history.given_at && (block.listed | block.failed)[payment.number]) history.given_at = true_date();
+      if (!block.listed[payment.number]) continue;
+      history.listed_at = true_date();
+      if (!history.first_listed_at) history.first_listed_at = true_date();
+    }
+    ledger.add(block);
   }
-  ledger.add(post);
   observe();
 }
 
@@ -105,23 +90,21 @@ void Model::drop_above(std::uint64_t height) {
   observe();
 }
 
-void Model::reset_ledger() {
+void Model::doubt_verdicts() {
   for (const Payment& payment : payments)
     of(payment).before_reset |= (of(payment).could_be | states(payment)) & (kConfirmed | kReplaced);
+}
+
+void Model::reset_ledger() {
+  doubt_verdicts();
   drop_above(0);
+  ledger = {};
   current_at.reset();
 }
 
-// Excuse: a node that starts with no entry and no block trusts its clock until that leaps, also after a
-// restart, if blocks have no time (limits, "If blocks carry no `time`"). Its first block may have been lost
-// with it.
 void Model::node_started() {
   current_at.reset();
   started_at = true_date();
-  trusts_its_clock |= !dates.blocks_have_time && ledger.tip().builds_on == 0 &&
-                      std::ranges::none_of(payments, [&](const Payment& each) {
-                        return of(each).seq != 0 && !of(each).may_be_deleted;
-                      });
   observe();
 }
 
@@ -152,9 +135,8 @@ States Model::states(const Payment& payment) const {
     case Verdict::kReplaced:
       return kReplaced;
     case Verdict::kUnproven:
-      // Excuse: such a payment is `replaced` only once the node holds its confirmed rival (C14).
-      if (of(payment).proven_replaced) return kReplaced;
-      if (confirmed_rival(*this, payment) != nullptr) return kReplaced | unsettled;
+      // It may know that no skipped block had it, or hold a confirmed rival.
+      if (!ledger.spending(payment)->skipped[payment.number]) return kReplaced | unsettled;
   }
   return unsettled;
 }

@@ -31,24 +31,20 @@ std::string names_of(States states);
 struct History {
   bool submitted = false;
   bool acknowledged = false;
-  std::optional<Duration> given_at;  // first, by a wallet or a peer
-  std::optional<Duration> published_at;
-  std::uint64_t seq = 0;  // once a page of the pool has shown it
+  std::optional<Duration> given_at;  // first, by a wallet, a peer or a block
+  std::uint64_t seq = 0;             // once a page of the pool has shown it
   Duration pooled_by{};
   bool reported = false;  // to a shop
 
   bool called_expired = false;     // and no clock has gone back over its expiry since
   bool may_be_deleted = false;     // as expired
   bool may_be_unfollowed = false;  // for its shop
-  bool proven_replaced = false;    // by a confirmed rival in the pool
   bool expired_unsettled = false;  // perhaps, and untracked, before its present verdict
   bool called_replaced = false;    // under that verdict
   Duration aside_at{};             // when the pool last may have set it aside
   std::optional<Duration> first_listed_at;
   Duration listed_at{};  // when the node was told so, if it is confirmed
   States before_reset = 0;
-
-  std::set<std::uint64_t> gap_was_allowed;  // at these heights
 
   // Since its shop last read the events.
   States could_be = 0;
@@ -60,8 +56,10 @@ struct History {
 struct Model {
   // Call before and after anything changes: a clock, the ledger, or what the node has been given.
   void observe();
-  void tell(const Post& post);
+  void tell(std::span<const ToldBlock> blocks);
   void drop_above(std::uint64_t height);
+  // The node can no longer vouch for what it has called confirmed or replaced.
+  void doubt_verdicts();
   void reset_ledger();
   void node_started();
 
@@ -103,9 +101,7 @@ struct Model {
   Duration in_doubt_at{};     // when its date last was
   Duration crashed_at{};
   Duration forked_at{};
-  Duration key_asked_by{};  // the latest that a shop began to follow one, by any clock
   Duration started_at{};
-  bool trusts_its_clock = false;
   bool disk_is_short = false;
   Duration squeezed_at{};
   std::optional<Duration> current_at;  // when the last post came, if that was the chain's newest block

@@ -16,8 +16,6 @@ bool change_watch(TestedNode& node, std::string_view name, std::string_view list
 
 void Shop::check(TestedNode& node) {
   has_asked_ = true;
-  if (!followed_at_)
-    model_.key_asked_by = std::max({model_.key_asked_by, model_.dates.latest(), model_.closed_through});
   if (!watch_.empty() && !followed_at_ && !change_watch(node, watch_, "add", payee_))
     return wrong("a key is refused");
   // A cursor never changes its meaning, so after a restart it reads everything again.
@@ -104,8 +102,7 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
   } else if (type == "confirmed" || type == "replaced" || type == "expired" || type == "unknown") {
     const State state = parse_state(type);
     if ((history.could_be & state) == 0) wrong("a false " + names_of(state), &payment);
-    if (state == kExpired && model_.dates.blocks_have_time && !history.may_be_deleted &&
-        payment.expiry > true_date() + 63s)
+    if (state == kExpired && !history.may_be_deleted && payment.expiry > true_date() + 63s)
       wrong("expired by one clock", &payment);
     if ((sale.state & (kConfirmed | kReplaced | state)) != 0 && (history.could_be & ~sale.state) == 0)
       wrong(fmt::format("{} follows {}", type, names_of(sale.state)), &payment);
@@ -123,18 +120,10 @@ void Shop::take_gap(const json::object& event) {
   const std::string reason(event.at("reason").as_string());
   model_.transcript.note("    shop {} reads: gap {}", payee_, reason);
   if (reason == "late-key" && !watch_.empty()) return take_late_key();
-  if (reason != "missed-payments") {
-    if (reason == "ledger-reset") trusts_a_confirmation_ = false;
-    Gaps& gaps = gaps_[reason];
-    if (gaps.allowed == 0) return wrong("a needless gap " + reason);
-    gaps = {.allowed = gaps.allowed - 1};
-    return;
-  }
-  for (const json::value& id : event.at("ids").as_array()) {
-    const Payment* payment = model_.find(id);
-    payment != nullptr ? take_missed(*payment, event.at("height").to_number<std::uint64_t>())
-                       : wrong("a gap for no payment");
-  }
+  if (reason == "ledger-reset") trusts_a_confirmation_ = false;
+  Gaps& gaps = gaps_[reason];
+  if (gaps.allowed == 0) return wrong("a needless gap " + reason);
+  gaps = {.allowed = gaps.allowed - 1};
 }
 
 void Shop::take_late_key() const {
@@ -142,28 +131,6 @@ void Shop::take_late_key() const {
     return model_.of(payment).first_listed_at && payment.expiry <= key_came_by_;
   };
   if (std::ranges::none_of(model_.payments, may_be_unseen)) wrong("a needless gap late-key");
-}
-
-void Shop::take_missed(const Payment& payment, std::uint64_t height) {
-  const History& history = model_.of(payment);
-  missed_.set(payment.number);
-  if (history.could_be_in.empty() && payment.payee == payee_)
-    wrong("a gap for what no block lists", &payment);
-  // Excuse: a block that comes over two hours after the expiry; or one that lists an expired payment to
-  // others, after a reset or if that expired before the key came (S9, S21; known issues, "needless
-  // `missed-payments`").
-  const bool forgotten =
-      history.may_be_unfollowed ||
-      (history.may_be_deleted &&
-       (was_reset_ || (!history.reported && payment.expiry <= model_.key_asked_by + 1min)));
-  if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
-    wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
-  // Excuse: a node whose clock is wrong refuses good payments (known issues, "Clocks that are minutes
-  // apart"). A shop that reads late may also find the gap of a dropped block, which was allowed at its time.
-  if (history.published_at && *history.published_at <= history.listed_at && model_.is_in_date(payment) &&
-      model_.in_doubt_at < history.listed_at && model_.ledger.listing(payment) != nullptr &&
-      !history.gap_was_allowed.contains(height))
-    wrong("a gap for a payment that a peer holds", &payment);
 }
 
 States Shop::allowed_states(const Payment& payment) const {
@@ -185,6 +152,7 @@ void Shop::check_sale(const Payment& payment) {
   History& history = model_.of(payment);
   sale.due |=
       model_.is_in_pool(payment) && (model_.states(payment) == kSeen || *history.given_at > *followed_at_);
+  sale.due |= model_.ledger.listing(payment) != nullptr && history.listed_at > *followed_at_;
   if (const States allowed = allowed_states(payment);
       (sale.due || history.reported) && (allowed & sale.state) == 0)
     wrong(fmt::format("{}, not {}", names_of(sale.state), names_of(model_.states(payment))), &payment);
@@ -199,31 +167,18 @@ void Shop::check_sale(const Payment& payment) {
   history.could_be_in.clear();
 }
 
-void Shop::check_no_sale_is_missed() const {
-  for (const Payment& payment : model_.payments) {
-    const History& history = model_.of(payment);
-    if (!followed_at_ || model_.ledger.listing(payment) == nullptr ||
-        *history.first_listed_at < *followed_at_ || missed_[payment.number])
-      continue;
-    // Excuse: the stream begins with what is in the pool when the shop first asks (S18).
-    const bool was_before = !history.reported && history.given_at && *history.given_at < *followed_at_;
-    if (payment.payee == payee_ && sales_.at(payment.number).state != kConfirmed &&
-        history.before_reset == 0 && !was_before)
-      wrong("a missed sale, and no gap", &payment);
-    if (payment.payee != payee_ && !history.given_at)
-      wrong("no gap for a payment that it never had", &payment);
-  }
-}
-
-void Shop::posting(const Post& post, bool hides_payments) {
-  if (post.complete() || !has_asked_) return;
+void Shop::blocks_skipped() {
+  if (!has_asked_) return;
   Gaps& gaps = gaps_["skipped-blocks"];
   ++gaps.allowed;
-  gaps.due |= hides_payments && followed_at_;
+  gaps.due |= followed_at_.has_value();
+}
+
+void Shop::step_may_count_twice() {
+  for (auto& [reason, gaps] : gaps_) gaps.allowed += gaps.allowed > 0 ? 1 : 0;
 }
 
 void Shop::ledger_reset() {
-  was_reset_ = true;
   if (!has_asked_) return;
   blocks_dropped();
   Gaps& gaps = gaps_["ledger-reset"];

@@ -19,11 +19,10 @@ class Shop {
   States allowed_states(const Payment& payment) const;
   // Reads on, and checks that its picture of each sale is then the model's. The first call follows the key.
   void check(TestedNode& node);
-  // The node has had peers for as long as it may take to fetch what blocks have listed.
-  void check_no_sale_is_missed() const;
 
-  // Call before the node is given it.
-  void posting(const Post& post, bool hides_payments);
+  // Call these before the node is given the step.
+  void blocks_skipped();
+  void step_may_count_twice();
   void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
   void ledger_reset();
   void ledger_may_be_reset();
@@ -49,7 +48,6 @@ class Shop {
   void take(const boost::json::object& event);
   void take_change(const Payment& payment, std::string_view type, const boost::json::object& event);
   void take_gap(const boost::json::object& event);
-  void take_missed(const Payment& payment, std::uint64_t height);
   void take_late_key() const;
   void check_sale(const Payment& payment);
   void wrong(const std::string& kind, const Payment* payment = nullptr) const;
@@ -58,7 +56,6 @@ class Shop {
   std::size_t payee_;
   std::string watch_;
   bool has_asked_ = false;
-  bool was_reset_ = false;
   bool trusts_a_confirmation_ = false;
   std::optional<Duration> followed_at_;
   Duration key_came_by_{};  // by any clock
@@ -66,8 +63,7 @@ class Shop {
   boost::json::array events_;
   boost::json::value abandoned_;  // the event with that cursor, or null
   std::array<Sale, kMostPayments> sales_;
-  PaymentSet missed_;                              // as gaps have said
-  std::map<std::string, Gaps, std::less<>> gaps_;  // the others, by reason
+  std::map<std::string, Gaps, std::less<>> gaps_;  // by reason
 };
 
 }  // namespace larkspur::model

@@ -1,9 +1,14 @@
-// The blocks and snapshots that a node has been given and that still stand, and what follows from them.
+// The blocks that a node has been given and that still stand, and what follows from them.
 #pragma once
 
 #include "tests/model/world/chain.hpp"
 
 namespace larkspur::model {
+
+struct ToldBlock : ChainBlock {
+  Duration time{};       // that the chain's software gave it
+  PaymentSet skipped{};  // what the blocks confirmed that the node was not given, just before this one
+};
 
 class ToldLedger {
  public:
@@ -11,46 +16,49 @@ class ToldLedger {
     kNone,
     kConfirmed,
     kReplaced,
-    kUnproven,  // an incomplete snapshot spent its nonce
+    kUnproven,  // a skipped block spent its nonce
   };
 
-  const Post& tip() const { return posts_.back(); }
+  const std::vector<ToldBlock>& blocks() const { return blocks_; }  // the first is of height 0
+  const ToldBlock& tip() const { return blocks_.back(); }
   const Account& account_of(const Payment& payment) const { return tip().accounts[payment.payer]; }
-  bool may_have_forgotten_blocks() const { return was_deep_; }
   // The newest that is still on the chain's branch.
-  const Post& last_on(const ReferenceChain& chain) const {
-    return *std::find_if(posts_.rbegin(), posts_.rend(), [&](const Post& post) { return chain.has(post); });
+  const ToldBlock& last_on(const ReferenceChain& chain) const {
+    return *std::find_if(blocks_.rbegin(), blocks_.rend(), [&](const auto& each) { return chain.has(each); });
   }
 
-  // The first that lists it. A later one that lists it again changes nothing.
-  const Post* listing(const Payment& payment) const {
-    if (!listed_[payment.number]) return nullptr;
-    return &*std::ranges::find_if(posts_, [&](const Post& post) { return post.listed[payment.number]; });
+  const ToldBlock* listing(const Payment& payment) const {
+    return listed_[payment.number] ? spending(payment) : nullptr;
+  }
+  // The first after which its nonce is spent.
+  const ToldBlock* spending(const Payment& payment) const {
+    const auto spent = std::ranges::partition_point(
+        blocks_, [&](const auto& each) { return each.accounts[payment.payer].next_nonce <= payment.nonce; });
+    return spent == blocks_.end() ? nullptr : &*spent;
   }
   Verdict verdict(const Payment& payment) const {
     if (listed_[payment.number]) return Verdict::kConfirmed;
-    const auto spent = std::ranges::partition_point(
-        posts_, [&](const Post& post) { return post.accounts[payment.payer].next_nonce <= payment.nonce; });
-    if (spent == posts_.end()) return Verdict::kNone;
-    return spent->complete() ? Verdict::kReplaced : Verdict::kUnproven;
+    const ToldBlock* block = spending(payment);
+    if (block == nullptr) return Verdict::kNone;
+    return block->before[payment.payer].next_nonce <= payment.nonce ? Verdict::kReplaced : Verdict::kUnproven;
   }
 
-  void add(const Post& post) {
-    posts_.push_back(post);
-    listed_ |= post.listed;
-    was_deep_ = posts_.size() > kLeastDepth || (was_deep_ && post.builds_on != 0);
+  void add(const ToldBlock& block) {
+    blocks_.push_back(block);
+    listed_ |= block.listed;
   }
   void drop_above(std::uint64_t height) {
-    while (tip().height > height) posts_.pop_back();
+    while (tip().height > height) blocks_.pop_back();
     listed_.reset();
-    for (const Post& post : posts_) listed_ |= post.listed;
+    for (const ToldBlock& block : blocks_) listed_ |= block.listed;
   }
 
- private:
-  static constexpr std::size_t kLeastDepth = 100;
+  std::uint64_t final_height = 0;
+  std::uint64_t snapshot_height = 0;  // the node's, at its last snapshot
+  bool is_lost = false;               // since then, so the node may demand the next
 
-  std::vector<Post> posts_{1};
-  bool was_deep_ = false;
+ private:
+  std::vector<ToldBlock> blocks_{1};
   PaymentSet listed_;
 };
 

@@ -116,7 +116,7 @@ bool Wallet::is_owed(const Payment& payment) const {
 
 void Wallet::check(TestedNode& node) {
   for (const SignedPayment& payment : model_.payments) look_up(node, payment);
-  const Post& tip = model_.ledger.tip();
+  const ToldBlock& tip = model_.ledger.tip();
   for (std::size_t payer = 0; payer < kPayers; ++payer) {
     const Answer answer = node.get("/v1/accounts/" + payer_key(payer));
     if (answer.status != 200 || answer.body.at("height") != tip.height ||
@@ -133,7 +133,9 @@ States Wallet::allowed_states(const Payment& payment) const {
   States allowed = model_.states(payment);
   if (!history.given_at) allowed &= kConfirmed;
   if ((allowed & kSeen) != 0 && history.submitted) {
-    if (!model_.peers.shown[payment.number]) allowed = (allowed & ~kSeen) | kRelaying;
+    // Excuse: a block shows a payment to every node, as a peer would (promise 2).
+    if (!model_.peers.shown[payment.number] && !history.first_listed_at)
+      allowed = (allowed & ~kSeen) | kRelaying;
     // Excuse: `seen` can go back to `relaying` after a crash, or if the pool has set it aside (A6).
     if (said.state != kSeen || said.at <= std::max(model_.crashed_at, history.aside_at)) allowed |= kRelaying;
   }
@@ -192,13 +194,22 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   if (!covered && model_.must_be_covered(payment)) wrong("not covered, though it is");
   if (!covered && answer.at("covered_for_ms") != 0) wrong("a count without cover");
 
-  const Post* listing = model_.ledger.listing(payment);
+  const ToldBlock* listing = model_.ledger.listing(payment);
   const auto* height = answer.if_contains("height");
-  const bool is_exact =
-      listing != nullptr && listing->since.value_or(listing->height - 1) == listing->height - 1;
-  if (height != nullptr && (!is_exact || *height != listing->height)) wrong("another block's height");
+  if (height != nullptr && (listing == nullptr || *height != listing->height))
+    wrong("another block's height");
   // Excuse: `height` is left out once the node has lost track of the block (known issues, "has no `height`").
-  if (height == nullptr && is_exact && !model_.may_be_expired(payment)) wrong("no height");
+  if (height == nullptr && listing != nullptr && !model_.may_be_expired(payment)) wrong("no height");
+
+  const auto* is_final = answer.if_contains("final");
+  const ToldBlock* settler = model_.ledger.spending(payment);
+  const bool could_be_undone = settler == nullptr || settler->height > model_.ledger.final_height;
+  if ((is_final != nullptr) != (answer.at("state") == "confirmed" || answer.at("state") == "replaced"))
+    wrong("final is not said of just the settled");
+  if (is_final != nullptr && *is_final == true && could_be_undone) wrong("final, though it is not");
+  if (is_final != nullptr && *is_final == false && !could_be_undone && model_.is_own(payment) &&
+      model_.ledger.verdict(payment) != Verdict::kUnproven)
+    wrong("not final, though it is");
 
   PaymentSet named;
   for (const auto& id : answer.at("conflicts").as_array()) {

@@ -25,7 +25,7 @@ class MortalFile final : public File {
   std::unique_ptr<File> file_;
 };
 
-class MortalFolder final : public store::Folder {
+class MortalFolder final : public store::FolderWithMap {
  public:
   std::vector<std::string> list() override { return disk->read().list(); }
   std::unique_ptr<File> open(const std::string& name) override {
@@ -59,11 +59,8 @@ void Disk::remove_files(std::string_view prefix) {
   folder_.sync();
 }
 
-std::string Disk::ruin_a_file(bool may_lack_spares) {
-  std::vector<std::string> names = store::data_files(folder_, "");
-  std::erase_if(names, [&](const std::string& name) {
-    return store::spare_of(name).empty() || (may_lack_spares && !folder_.open(store::spare_of(name)));
-  });
+std::string Disk::ruin_a_file() {
+  const std::vector<std::string> names = store::data_files(folder_, "outbox-");
   if (names.empty()) return "no file";
   std::mt19937_64 random(chance(UINT64_MAX));
   const std::string& name = names[random() % names.size()];

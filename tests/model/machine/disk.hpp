@@ -20,8 +20,8 @@ class Disk {
   void revive(bool power_failed);
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
-  // One that has a spare. Returns its name.
-  std::string ruin_a_file(bool may_lack_spares);
+  // One copy of a file of the outbox. Returns its name.
+  std::string ruin_a_file();
   using Files = std::map<std::string, Bytes>;
   Files copy();
   void restore(const Files& files);

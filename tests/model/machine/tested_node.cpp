@@ -1,7 +1,6 @@
 #include "tests/model/machine/tested_node.hpp"
 
 #include <boost/json/parse.hpp>
-#include <boost/json/serialize.hpp>
 #include <sstream>
 
 #include "chain/larkspur_node.hpp"
@@ -52,7 +51,7 @@ std::string Answer::code() const {
 std::optional<std::string> TestedNode::run(Disk& disk, Network& network, Start start,
                                            const std::function<void(TestedNode&)>& live) {
   NodeConfig its_config = config();
-  its_config.settings.dated_blocks = start.blocks_have_time;
+  its_config.settings.dated_blocks = true;
   its_config.settings.boot = start.boot;
   const auto outcome = serve_without_sockets(larkspur_node(), its_config, [&](const NodeDoors& doors) {
     TestedNode node(doors, disk, network);
@@ -92,13 +91,8 @@ Answer TestedNode::submit(const RawTx& payment) {
               .content_type = "application/octet-stream"});
 }
 
-Answer TestedNode::post_block(const boost::json::object& block) {
-  return ask({.method = "POST",
-              .path = "/v1/chain/blocks",
-              .body = boost::json::serialize(block),
-              .authorization = authorization(),
-              .content_type = "application/json",
-              .client_has_closed = [] { return false; }});
+Answer TestedNode::ask_as_chain(std::string_view method, std::string path, std::string_view body) {
+  return ask({.method = method, .path = std::move(path), .body = body, .authorization = authorization()});
 }
 
 Answer TestedNode::ask(const HttpRequest& request) {

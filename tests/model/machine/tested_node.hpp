@@ -36,7 +36,6 @@ class Network {
 class TestedNode {
  public:
   struct Start {
-    bool blocks_have_time = false;
     std::uint64_t boot = 1;  // of the machine
   };
   // Starts a node on the disk, and stops it when `live` returns. The error is why it would not start.
@@ -48,7 +47,7 @@ class TestedNode {
   Answer stream(std::string_view path, std::string_view query);
   Answer send(std::string_view method, std::string path, std::string_view body = {});
   Answer submit(const RawTx& payment);
-  Answer post_block(const boost::json::object& block);
+  Answer ask_as_chain(std::string_view method, std::string path, std::string_view body = {});
   void run_for(Duration duration);
 
  private:

@@ -7,17 +7,29 @@
 namespace larkspur::model {
 
 using namespace std::chrono_literals;
-namespace json = boost::json;
 
-std::string Post::hash() const { return fmt::format("{:064x}", serial); }
+std::string ChainBlock::hash() const { return fmt::format("{:064x}", serial); }
 
-std::uint64_t ReferenceChain::height_at(Duration date) const {
-  return std::ranges::upper_bound(branch_.begin() + 1, branch_.end(), date, {}, &Post::made_at)[-1].height;
+boost::json::object ChainBlock::json(const Payments& payments, Duration time) const {
+  boost::json::object block = name();
+  block["time"] = time / 1s;
+  for (const auto& [member, set] : {std::pair("transactions", listed), {"failed", failed}}) {
+    boost::json::array& bodies = block[member].emplace_array();
+    for (const SignedPayment& payment : payments) {
+      if (set[payment.number]) bodies.emplace_back(to_hex(payment.raw.bytes()));
+    }
+  }
+  return block;
 }
 
-void ReferenceChain::extend(const Payments& payments, const PaymentSet& offered,
+std::uint64_t ReferenceChain::height_at(Duration date) const {
+  return std::ranges::upper_bound(branch_.begin() + 1, branch_.end(), date, {}, &ChainBlock::made_at)[-1]
+      .height;
+}
+
+void ReferenceChain::extend(const Payments& payments, const PaymentSet& offered, const PaymentSet& failing,
                             const std::array<std::optional<std::uint64_t>, kPayers>& balances) {
-  Post block{tip().height + 1, ++blocks_made_, true_date(), tip().accounts, {}, tip().height};
+  ChainBlock block{tip().height + 1, ++blocks_made_, true_date(), tip().accounts, tip().accounts};
   for (std::size_t payer = 0; payer < kPayers; ++payer)
     block.accounts[payer].balance = balances[payer].value_or(block.accounts[payer].balance);
   const auto is_valid = [&](const Payment& payment) {
@@ -29,49 +41,16 @@ void ReferenceChain::extend(const Payments& payments, const PaymentSet& offered,
   for (auto next = std::ranges::find_if(payments, is_valid); next != payments.end();
        next = std::ranges::find_if(payments, is_valid)) {
     Account& account = block.accounts[next->payer];
-    account = {account.balance - next->cost, account.next_nonce + 1};
-    block.listed.set(next->number);
+    const bool fails = failing[next->number];
+    account = {account.balance - (fails ? 0 : next->cost), account.next_nonce + 1};
+    (fails ? block.failed : block.listed).set(next->number);
   }
   branch_.push_back(block);
+  final_height_ = std::max(final_height_, block.height - std::min(block.height, depth_));
 }
 
 void ReferenceChain::drop(std::uint64_t blocks) {
-  branch_.resize(branch_.size() - std::min(blocks, tip().height));
-}
-
-Post ReferenceChain::snapshot(std::uint64_t builds_on, std::uint64_t since) const {
-  Post post = tip();
-  post.builds_on = builds_on;
-  post.since = since;
-  post.listed.reset();
-  for (std::uint64_t height = since + 1; height <= post.height; ++height) post.listed |= at(height).listed;
-  return post;
-}
-
-std::vector<json::object> ReferenceChain::requests(const Post& post, const Payments& payments,
-                                                   std::size_t parts, std::optional<Duration> time) const {
-  json::object head{{"height", post.height},
-                    {"hash", post.hash()},
-                    {"parent", at(post.builds_on).hash()},
-                    {"catching_up", post.height < tip().height},
-                    {"confirmed", json::array()},
-                    {"accounts", json::array()}};
-  if (time) head["time"] = *time / 1s;
-  if (post.since) head["snapshot"] = true, head["since"] = *post.since;
-  std::vector<json::object> all(parts, head);
-  for (std::size_t part = 0; part + 1 < parts; ++part) all[part]["more"] = true;
-
-  for (const SignedPayment& payment : payments) {
-    if (post.listed[payment.number])
-      all[payment.number % parts]["confirmed"].as_array().emplace_back(payment.id);
-  }
-  for (std::size_t payer = 0; payer < kPayers; ++payer) {
-    const Account& account = post.accounts[payer];
-    if (account == at(post.builds_on).accounts[payer]) continue;
-    all[payer % parts]["accounts"].as_array().push_back(
-        {{"key", payer_key(payer)}, {"balance", account.balance}, {"next_nonce", account.next_nonce}});
-  }
-  return all;
+  branch_.resize(branch_.size() - std::min(blocks, tip().height - final_height_));
 }
 
 }  // namespace larkspur::model

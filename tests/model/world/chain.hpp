@@ -1,4 +1,4 @@
-// The reference chain, and what its software posts to a node: docs/chains/blocks.md.
+// The reference chain.
 #pragma once
 
 #include <boost/json/object.hpp>
@@ -9,42 +9,44 @@ namespace larkspur::model {
 
 using Accounts = std::array<Account, kPayers>;
 
-// A block of the chain, or a snapshot of it up to that block.
-struct Post {
+struct ChainBlock {
   std::uint64_t height = 0;
   std::uint64_t serial = 0;  // stands for its hash. That of height 0 is all zeros.
   Duration made_at{};
+  Accounts before{};
   Accounts accounts{};  // all of them, after it
-  PaymentSet listed;
-  std::uint64_t builds_on = 0;         // a height
-  std::optional<std::uint64_t> since;  // of a snapshot
+  PaymentSet listed{};
+  PaymentSet failed{};
 
-  bool complete() const { return !since || *since <= builds_on; }
   std::string hash() const;
+  boost::json::object name() const { return {{"height", height}, {"hash", hash()}}; }
+  // As a step has it.
+  boost::json::object json(const Payments& payments, Duration time) const;
 };
 
 class ReferenceChain {
  public:
-  const Post& at(std::uint64_t height) const { return branch_.at(height); }
-  const Post& tip() const { return branch_.back(); }
-  bool has(const Post& post) const {
-    return post.height <= tip().height && at(post.height).serial == post.serial;
+  // A block is final once so many have followed it.
+  explicit ReferenceChain(std::uint64_t depth) : depth_(depth) {}
+
+  const ChainBlock& at(std::uint64_t height) const { return branch_.at(height); }
+  const ChainBlock& tip() const { return branch_.back(); }
+  std::uint64_t final_height() const { return final_height_; }
+  bool has(const ChainBlock& block) const {
+    return block.height <= tip().height && at(block.height).serial == block.serial;
   }
   // The newest height at which no block had been made after that date.
   std::uint64_t height_at(Duration date) const;
 
   // Adds a block with those of `offered` that are valid now. It first sets the balances that are given.
-  void extend(const Payments& payments, const PaymentSet& offered,
+  void extend(const Payments& payments, const PaymentSet& offered, const PaymentSet& failing = {},
               const std::array<std::optional<std::uint64_t>, kPayers>& balances = {});
   void drop(std::uint64_t blocks);
 
-  Post snapshot(std::uint64_t builds_on, std::uint64_t since) const;
-  // The requests that bring a post to a node, in order. Only a snapshot can have several.
-  std::vector<boost::json::object> requests(const Post& post, const Payments& payments, std::size_t parts,
-                                            std::optional<Duration> time) const;
-
  private:
-  std::vector<Post> branch_{1};
+  std::uint64_t depth_;
+  std::vector<ChainBlock> branch_{1};
+  std::uint64_t final_height_ = 0;
   std::uint64_t blocks_made_ = 0;
 };
 

@@ -19,8 +19,7 @@ class RequestWindow {
   std::size_t room() const {
     return outstanding_ >= std::min(size_, widest() - requests_)
                ? 0
-               : std::min(size_ / 2,
-                          short_ones_ > 0 ? tuning::kLeastRequestWindow / 4 : tuning::kMostInARequest);
+               : std::min(size_ / 2, tuning::kMostInARequest);
   }
   // Whether late answers have left it next to no room to shrink.
   bool narrow() const { return size_ <= 2 * tuning::kLeastRequestWindow; }
@@ -28,12 +27,9 @@ class RequestWindow {
   std::size_t load() const {
     return outstanding_ - std::min(outstanding_, tuning::kLeastRequestWindow * 3 / 2);
   }
-  // The next requests are so short that no answer's message is long. They are too few to be a flood.
-  void keep_requests_short() { short_ones_ = 2 * tuning::kFirstRequestWindow; }
   void requested(std::size_t ids) {
     outstanding_ += ids;
     ++requests_;
-    if (short_ones_ > 0) --short_ones_;
   }
 
   // `queued` is by how much the answer took longer than a round trip. It widens the window by `proved` ids at
@@ -55,7 +51,6 @@ class RequestWindow {
   std::size_t size_ = tuning::kFirstRequestWindow;
   std::size_t outstanding_ = 0;
   std::size_t requests_ = 0;
-  std::size_t short_ones_ = 0;
 };
 
 }  // namespace larkspur

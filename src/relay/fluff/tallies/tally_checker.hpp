@@ -71,8 +71,8 @@ class TallyChecker {
   }
   // The pool has had no room for what this peer holds. We are not level with it before the next whole round.
   void found_no_room(Time now, PeerId peer);
-  // It has asked for so many payments in vain that it won't soon ask for each again. So from now on it is
-  // told of confirmed ones that come in a backlog, too.
+  // An older node has asked for so many payments in vain that it won't soon ask for each again. So from now
+  // on it is told of confirmed ones that come in a backlog, too.
   void has_many_gaps(PeerId peer) { peers_[peer].has_many_gaps = true; }
   // After a reorganisation, a peer that has yet to hear of it would differ from us by whole blocks, and list
   // them all. So such rounds wait for a moment.
@@ -138,8 +138,6 @@ class TallyChecker {
   // How many rounds have finished. Only a whole one can take back what an earlier one showed.
   std::uint64_t rounds() const { return rounds_; }
   std::uint64_t whole_rounds() const { return whole_rounds_; }
-  // Whether one has finished with this peer since the last call.
-  bool poll_whole_round(PeerId peer) { return std::exchange(peers_[peer].ended_whole, false); }
 
  private:
   enum class Stage : std::uint8_t {
@@ -178,7 +176,6 @@ class TallyChecker {
     Stage stage = Stage::kIdle;
     bool whole = false;
     bool asked_as_source = false;
-    bool ended_whole = false;
     bool has_many_gaps = false;
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then

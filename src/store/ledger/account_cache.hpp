@@ -1,0 +1,78 @@
+// The accounts that the deciding thread reads.
+//
+// A ledger of up to `most` accounts is *resident*: memory holds them all, and nothing here reads the disk. Of
+// a larger one it holds those that were lately fetched, read or changed, and twice `most` at worst. An
+// account that is not in memory is read at once, so the answer is always right, and only slow if nobody has
+// fetched it.
+//
+// A fetch always reads the disk, whatever memory holds. So a payment that waits for its fetch takes just as
+// long whether or not its payer has been seen, and timing shows a peer nothing of the node's stems.
+#pragma once
+
+#include <atomic>
+#include <boost/asio/thread_pool.hpp>
+#include <mutex>
+
+#include "store/disk/fresh_hasher.hpp"
+#include "store/ledger/ledger_state.hpp"
+#include "tx/flat_table.hpp"
+
+namespace larkspur::store {
+
+class AccountCache {
+ public:
+  // A disk answers about this many reads at once as quickly as one.
+  static constexpr std::size_t kReaders = 16;
+  // These are apart from the others, so that strangers can take no more of the disk than this.
+  static constexpr std::size_t kStrangersReaders = 4;
+
+  struct Known {
+    PolicyData account{};
+    bool is_known = false;
+
+    bool operator==(const Known&) const = default;
+  };
+  using Accounts = FlatTable<Sender, Known, FreshHasher>;
+  // It is called on any thread, while a `DiskError` of a read is being handled.
+  using Failed = std::function<void()>;
+
+  // All of them, unless they are over `most`. It reads the disk.
+  static std::optional<Accounts> read_all(const LedgerState& state, std::size_t most);
+
+  AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, Failed failed);
+
+  // These are for the deciding thread. `get` may throw a `DiskError`.
+  PolicyData get(const Sender& key) const;
+  void prefetch(const Sender& key) const;
+  // From now on it answers as this state does, in which only these accounts differ.
+  void show(std::shared_ptr<const LedgerState> state, std::span<const AccountUpdate> changes);
+  // The same after a snapshot, with what `read_all` gave.
+  void show_all(std::shared_ptr<const LedgerState> state, std::optional<Accounts> all);
+  // Null unless the ledger is resident. Another thread may read it until the next `show`.
+  const Accounts* all() const { return is_resident_ ? &newer_ : nullptr; }
+  std::size_t size() const;
+
+  // Any thread may call these.
+  bool is_resident() const { return is_resident_; }
+  // Has the readers bring these into memory. One of them then calls `done`, unless the cache has been
+  // destroyed.
+  void fetch(std::vector<Sender> keys, bool for_stranger, std::function<void()> done) const;
+  // The same, and waits for them.
+  void fetch_now(std::vector<Sender> keys) const;
+
+ private:
+  void remember(const Sender& key, const PolicyData& account) const;
+  void read(const Sender& key) const;
+
+  std::size_t most_;
+  Failed failed_;
+  std::atomic<bool> is_resident_ = false;
+  mutable std::mutex mutex_;  // for all that follows, unless the ledger is resident
+  std::shared_ptr<const LedgerState> state_;
+  mutable Accounts newer_;
+  mutable Accounts older_;
+  mutable std::optional<boost::asio::thread_pool> readers_;
+  mutable std::optional<boost::asio::thread_pool> strangers_readers_;
+};
+
+}  // namespace larkspur::store

@@ -1,0 +1,136 @@
+#include "store/ledger/block_rows.hpp"
+
+#include <sodium.h>
+#include <xxhash.h>
+
+namespace larkspur::store {
+namespace {
+
+PartKey part_key(std::uint64_t serial, BlockPart part, std::uint32_t index = 0) {
+  return {NumberKey(serial), part, boost::endian::big_uint32_buf_t(index)};
+}
+
+template <typename Row>
+Row read_part(const TableView& view, const PartKey& key) {
+  return decode_row<Row>(view.get(Table::kBlocks, bytes_of(key)));
+}
+
+}  // namespace
+
+SpendHash spend_hash_of(const Header& header) {
+  const std::pair<Sender, std::uint64_t> spend{header.sender, header.conflict_key};
+  SpendHash hash{};
+  crypto_generichash(hash.data(), hash.size(), bytes_of(spend).data(), sizeof spend, nullptr, 0);
+  return hash;
+}
+
+KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
+                    const std::vector<bool>& keeps_body) {
+  KeptBlock kept{.height = block.height,
+                 .hash = block.hash,
+                 .time = block.time.time_since_epoch().count(),
+                 .serial = serial};
+  BlockIds ids;
+  std::vector<std::pair<SpendHash, SpendRow>> spends;
+  codec::Writer bodies;
+  const auto add = [&](const RawTx& raw, bool failed) {
+    const Header& header = raw.header();
+    failed ? ids.replaced.push_back({header.id.fingerprint(), header.expiry, Fate::kReplaced})
+           : ids.confirmed.push_back({header.id, header.expiry});
+    kept.count(header.expiry);
+    if (keeps_body.empty() || keeps_body[spends.size()]) {
+      bodies.copy(static_cast<std::uint32_t>(raw.size()));
+      bodies.copy(static_cast<std::uint8_t>(failed));
+      bodies.append(raw.bytes());
+    }
+    spends.emplace_back(spend_hash_of(header), SpendRow{header.id.fingerprint(), block.height, failed});
+  };
+  for (const RawTx& raw : block.transactions) add(raw, false);
+  for (const RawTx& raw : block.failed) add(raw, true);
+  const Bytes listed = encode_fields(ids);
+  kept.mark = static_cast<std::uint32_t>(XXH3_64bits_withSeed(
+                  listed.data(), listed.size(), XXH3_64bits(block.hash.data(), block.hash.size()))) |
+              1U;
+  kept.spends = static_cast<std::uint32_t>(spends.size());
+  kept.has_bodies = !bodies.bytes.empty();
+  if (spends.empty()) return kept;
+
+  batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kIds)), listed);
+  if (kept.has_bodies)
+    batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kBodies)), bodies.bytes);
+  std::ranges::sort(spends, {}, [](const auto& spend) -> const SpendHash& { return spend.first; });
+  std::vector<SpendHash> hashes;
+  hashes.reserve(spends.size());
+  for (const auto& [hash, row] : spends) {
+    batch.put(Table::kSpends, bytes_of(SpendKey{hash, NumberKey(serial)}), encode_fields(row));
+    hashes.push_back(hash);
+  }
+  batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kSpendHashes)), encode_fields(hashes));
+  return kept;
+}
+
+void put_ids(Batch& batch, std::uint64_t serial, const BlockIds& ids) {
+  batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kIds)), encode_fields(ids));
+}
+
+void put_changed_keys(Batch& batch, KeptBlock& block, std::span<const AccountUpdate> accounts) {
+  std::vector<Sender> keys(accounts.size());
+  std::ranges::transform(accounts, keys.begin(), &AccountUpdate::key);
+  batch.put(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kChangedKeys, block.key_lists++)),
+            encode_fields(keys));
+}
+
+void erase_bodies(Batch& batch, KeptBlock& block) {
+  batch.erase(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kBodies)));
+  block.has_bodies = false;
+}
+
+std::size_t sweep_block(Batch& batch, const TableView& view, std::uint64_t serial) {
+  std::size_t rows = 0;
+  view.scan(Table::kBlocks, bytes_of(NumberKey(serial)), [&](ByteView key, ByteView value) {
+    batch.erase(Table::kBlocks, key);
+    ++rows;
+    if (load<PartKey>(key, 0).part != BlockPart::kSpendHashes) return true;
+    for (const SpendHash& hash : decode_row<std::vector<SpendHash>>(value)) {
+      batch.erase(Table::kSpends, bytes_of(SpendKey{hash, NumberKey(serial)}));
+      ++rows;
+    }
+    return true;
+  });
+  return rows;
+}
+
+BlockIds read_ids(const TableView& view, const KeptBlock& block) {
+  return block.spends == 0 ? BlockIds{} : read_part<BlockIds>(view, part_key(block.serial, BlockPart::kIds));
+}
+
+BlockBodies read_bodies(const TableView& view, const Chain& chain, const KeptBlock& block) {
+  BlockBodies bodies;
+  if (!block.has_bodies) return bodies;
+  const auto row = view.get(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kBodies)));
+  if (!row) throw DamagedTables("a block lacks its transactions");
+  for (codec::Reader reader{*row}; !reader.rest.empty();) {
+    std::uint32_t size = 0;
+    std::uint8_t failed = 0;
+    reader.copy(size);
+    reader.copy(failed);
+    if (!reader.sound || size > reader.rest.size())
+      throw DamagedTables("a block's transactions make no sense");
+    const ByteView body = reader.rest.first(size);
+    (failed != 0 ? bodies.failed : bodies.transactions).emplace_back(chain, Bytes(body.begin(), body.end()));
+    reader.rest = reader.rest.subspan(size);
+  }
+  return bodies;
+}
+
+std::vector<Sender> read_changed_keys(const TableView& view, const KeptBlock& block) {
+  std::vector<Sender> keys;
+  for (std::uint32_t list = 0; list < block.key_lists; ++list) {
+    const auto more =
+        read_part<std::vector<Sender>>(view, part_key(block.serial, BlockPart::kChangedKeys, list));
+    keys.insert(keys.end(), more.begin(), more.end());
+  }
+  return keys;
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,115 @@
+// What the relay does with the payments that a block brings.
+#include <gmock/gmock.h>
+
+#include "relay/links/peers_height.hpp"
+#include "tests/relay/confirmed.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+Block bringing(const std::vector<RawTx>& paid) {
+  Block block = confirming(paid, {.height = 1});
+  block.transactions = paid;
+  return block;
+}
+
+TEST(BlockBodies, JoinTheLogOnceAndAsConfirmedEvenInAFullPoolAndNobodyIsAskedOrPushed) {
+  TestNetwork network;
+  const auto paid = payments(0, 3000);
+  Settings small = listening();
+  small.pool_bytes = std::size_t{10} * 300;
+  TestNode& node = network.add(small, payments(2990, 10));
+  TestNode& peer = network.add(listening());
+  const TestLink& link = network.dial(node, peer);
+  network.run(kSettle);
+  const std::size_t sent = bodies_in(link.out);
+  for (TestNode* each : {&node, &peer}) network.settle(*each, bringing(paid));
+  EXPECT_EQ(node.pool.end(), paid.size());
+  EXPECT_EQ(node.pool.count(), 0U);
+  EXPECT_EQ(fate(node, paid[7]), Fate::kConfirmed);
+  network.run(kReturn);
+  EXPECT_THAT(link.out.all<wire::Request>(), IsEmpty());
+  EXPECT_EQ(bodies_in(link.out), sent);
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST(BlockBodies, AreRelayedIfTheirBlockIsDropped) {
+  for (const Settings& kind : {home(), listening()}) {
+    TestNetwork network;
+    const auto paid = payments(0, 100);
+    TestNode& node = network.add(kind);
+    TestNode& peer = network.add(listening());
+    network.dial(node, peer);
+    network.settle(node, bringing(paid));
+    network.run(kSettle);
+    network.drop_blocks(node, 1);
+    EXPECT_TRUE(network.run_until([&] { return peer.has(paid); }, kReturn));
+  }
+}
+
+TEST(BlockBodies, AreServedToAnOlderNodeThatAsksForThem) {
+  TestNetwork network;
+  const auto paid = payments(0, 3);
+  TestNode& node = network.add(listening());
+  network.settle(node, bringing(paid));
+  TestLink& older = network.script(node, Direction::kInbound);
+  wire::Request request = request_for(paid);
+  request.backlog = true;
+  network.say(older, request);
+  network.run(1s);
+  EXPECT_EQ(bodies_in(older.out), paid.size());
+}
+
+TEST(BlockBodies, AForgedOneStaysOutSinceAPeerWouldDisconnectUsForIt) {
+  TestNetwork network;
+  const RawTx forged = make({.signed_well = false});
+  TestNode& node = network.add(listening());
+  network.settle(node, bringing({forged, payment(1)}));
+  EXPECT_FALSE(node.has(forged));
+  EXPECT_TRUE(node.has(payment(1)));
+}
+
+TEST(BlockBodies, PeersThatDeliverThemJustAfterTheBlockAreNotBlamed) {
+  for (const Settings& kind : {home(), listening()}) {
+    TestNetwork network;
+    TestNode& node = network.add(kind);
+    std::vector<TestNode*> peers;
+    while (peers.size() < 4) network.dial(node, *peers.emplace_back(&network.add(listening())));
+    network.run(kSettle);
+    for (std::uint64_t round = 0; round < 10; ++round) {
+      const auto paid = payments(round * 1000, 1000);
+      network.settle(node, bringing(paid));
+      for (TestNode* peer : peers) network.inject(*peer, paid);
+      network.run(2s);
+    }
+    EXPECT_TRUE(network.nobody_was_dropped());
+  }
+}
+
+TEST(BlockBodies, AFailedPaymentAndItsRivalAreReplaced) {
+  TestNetwork network;
+  const RawTx failed = make({.nonce = 1}), rival = make({.nonce = 1, .memo = 1});
+  TestNode& holder = network.add(listening(), {failed, rival});
+  TestNode& other = network.add(listening(), {rival});
+  for (TestNode* node : {&holder, &other}) network.settle(*node, {.height = 1, .failed = {failed}});
+  EXPECT_EQ(fate(holder, failed), Fate::kReplaced);
+  EXPECT_EQ(fate(holder, rival), Fate::kReplaced);
+  EXPECT_EQ(fate(other, failed), Fate::kReplaced);
+  EXPECT_EQ(fate(other, rival), Fate::kReplaced);
+}
+
+TEST(PeersHeight, CountsOnlyWhatMostPeersHaveHadForTenSecondsAndStillHave) {
+  PeersHeight peers;
+  const Time start{1h};
+  for (int second = 0; second <= 30; ++second) peers.note(start + 1s * second, 100 + second);
+  EXPECT_TRUE(peers.is_above(119));
+  EXPECT_FALSE(peers.is_above(120));
+  peers.note(start + 31s, 110);
+  EXPECT_FALSE(peers.is_above(110));
+  EXPECT_TRUE(peers.is_above(109));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
