@@ -4,7 +4,7 @@
 and its shop was not told. The independent check found this with a node that had no peers for 5 s:
 `python3 -m tests.promises races-split --seed 9401 --public 5 --home 6 --rate 400 --hostile 2` reported `sale-missed`.
 
-[docs/behaviour.md](../docs/behaviour.md#missed-payments) has the rules that replaced it.
+Blocks now bring their transactions, so none of it is left.
 
 ## Ask by id, or compare settled entries too
 

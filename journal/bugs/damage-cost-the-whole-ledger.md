@@ -7,7 +7,7 @@ Damage to old events stopped a running node, and a damaged part of a snapshot st
 
 **Cause.** Those files had no copy, and [what is left of them can't be used](damage-stopped-every-start.md) without the rest.
 
-**Fix.** [A layer under the store](../../src/store/disk/spared_folder.hpp) writes each of them twice. Whoever meets damage, at a start or later, has it take each record from the copy in which that is intact.
+**Fix.** A layer under the store writes each of them twice. Whoever meets damage, at a start or later, has it take each record from the copy in which that is intact.
 The danger is a spare that still has what its file has cut off or replaced. The header says which order of steps rules that out. An older program would leave spares stale, so the format is now 5.
 
 | weighed | why not |

@@ -13,7 +13,7 @@ Keeping the rest was weighed. A ledger without one block would call that block's
 The first version took an operator's file with a name like `events-2026010112` for damage, and would have deleted everything. That still stops a start.
 
 A check of this fix found two more faults. A read error of 0.3 s made it delete sound files. So reads are now tried again for 10 s, and nothing is deleted.
-And a chain without hashes went on with a snapshot that it had begun for the old ledger. The node took it, and called funded payers `unfunded`. [It now refuses any without a parent](../../src/store/ledger/lost_ledger.hpp).
+And a chain without hashes went on with a snapshot that it had begun for the old ledger. The node took it, and called funded payers `unfunded`. It now refuses any without a parent.
 Two milder rules were tried: going by its `since`, and refusing only the first post. Each let a stale snapshot in.
 
 A part of a snapshot is not given up. The last part does not count the others, so the snapshot would be taken without it. The API would need an answer that has the chain send every part again.

@@ -6,7 +6,7 @@
 
 **Cause.** The relay's list of them is in memory, and so is the ledger's. The ledger also forgot ids that the relay still sought. Such a payment was then refused as spent when it came, and a restart left it out with no gap.
 
-**Fix.** The relay hands what it has no room for to the store, where it [waits](../../src/store/ledger/missed_queue.hpp). It gets them back when it seeks few others. What must have expired by then is a gap.
+**Fix.** The relay hands what it has no room for to the store, where it waits. It gets them back when it seeks few others. What must have expired by then is a gap.
 Before it asks for a payment that the ledger has forgotten, it reminds the ledger of its block. Doing so only when the payment came was tried first. On real nodes it had been offered and declined by then, and was never asked for. A restart finds them all again.
 
 True gaps among those ids come up to 70 minutes later, and peers are asked for ids meanwhile.

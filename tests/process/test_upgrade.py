@@ -65,6 +65,8 @@ class OldFolder:
         accounts = {key: only(("key", "balance", "next_nonce"), each) for key, each in self.said["accounts"].items()}
         for raw in last * drops_the_last:
             accounts[raw[5:37].hex()] |= {"balance": BALANCE, "next_nonce": 0}
+        if not held[101][1]:  # the folder has lost those bodies, so the blocks begin with one that it knows
+            since = max(since, 101)
         step = node.step(112, accounts=accounts.values(), snapshot=True, since=since, parent="0" * 64)
         for block in step["blocks"]:
             name, transactions = held.get(block["height"], (str(block["height"]), []))

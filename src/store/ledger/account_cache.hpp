@@ -6,7 +6,7 @@
 // fetched it.
 //
 // A fetch always reads the disk, whatever memory holds. So a payment that waits for its fetch takes just as
-// long whether or not its payer has been seen, and timing shows a peer nothing of the node's stems.
+// long whether or not its sender has been seen, and timing shows a peer nothing of the node's stems.
 #pragma once
 
 #include <atomic>
