@@ -57,6 +57,8 @@ std::vector<NodeIndex> Till::customers_nodes() const {
 tl::expected<TxId, std::string> Till::buy(Trick trick, const Ledger& chain) {
   const std::vector<NodeIndex> nodes = customers_nodes();
   if (nodes.empty()) return tl::unexpected<std::string>("No node is running.");
+  if (!network_.logbook.has_room_for_payment())
+    return tl::unexpected<std::string>("The demo holds all the payments that it can, until some expire.");
   const SigningKey& customer = customers_[purchases_++ % customers_.size()];
   const Duration now = stopwatch_.unix_time_at_start() + stopwatch_.now();
   Payment payment{.payee = key_,
@@ -86,15 +88,22 @@ void Till::send(Sale& sale, Attempt Sale::* attempt, NodeIndex node) {
   sent.sent_at = stopwatch_.now();
   sent.node = node;
   const bool replaces = attempt == &Sale::rival && sale.trick == Trick::kCancel;
-  client_.post(
-      network_.fault_panel.api_port(node), replaces ? "/v1/transactions?replace=true" : "/v1/transactions",
-      {sent.payment.bytes().begin(), sent.payment.bytes().end()},
-      [this, attempt, id = sale.purchase.payment.id()](const std::optional<ApiClient::Reply>& reply) {
-        Sale* still = find(id);
-        if (still == nullptr) return;
-        Attempt& answered = still->*attempt;
-        answered.refusal = reply ? refusal_in(*reply, answered.payment.id()) : "no-answer";
-      });
+  // The judge knows no rivals, so it is told only of a purchase that has none yet.
+  const bool is_judged = attempt == &Sale::purchase && sale.trick != Trick::kRace;
+  if (is_judged)
+    network_.logbook.sent(sent.payment.id(), sent.payment.size(), Origin::kPage, node, sent.sent_at);
+  client_.post(network_.fault_panel.api_port(node),
+               replaces ? "/v1/transactions?replace=true" : "/v1/transactions",
+               {sent.payment.bytes().begin(), sent.payment.bytes().end()},
+               [this, attempt, is_judged,
+                id = sale.purchase.payment.id()](const std::optional<ApiClient::Reply>& reply) {
+                 if (is_judged && reply)
+                   network_.logbook.answered(id, refusal_in(*reply, id), stopwatch_.now());
+                 Sale* still = find(id);
+                 if (still == nullptr) return;
+                 Attempt& answered = still->*attempt;
+                 answered.refusal = reply ? refusal_in(*reply, answered.payment.id()) : "no-answer";
+               });
 }
 
 void Till::step(std::map<MakerKey, NodeIndex> makers) {

@@ -318,6 +318,8 @@ Scenario scenario_at_the_edges(std::uint64_t seed) {
                                      .accounts = more.between(2, 6),
                                      .seconds = seconds});
   }
+  scenario.overspenders.push_back(
+      {.race = Race::kCancel, .through = SpamRoute::kBoth, .accounts = 6, .seconds = seconds});
   // Cheats and faults make pools differ, so some are full while others have room.
   if (more.chance(0.15)) scenario.network.pool_mb = draw(more, 0.1, 0.3);
   return scenario;

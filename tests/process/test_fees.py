@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -202,6 +203,7 @@ def test_a_payment_that_is_bumped_out_of_a_spike_is_confirmed_once_and_both_shop
 
         node.accept(crowd.pay_many(600, fee=50 * 300))
         wait_for(lambda: node.get("/v1/fees")["suggested"] == 51, "the spike")
+        time.sleep(11)  # makers pledge any fee that was suggested in the last 10 s, and a pledge can't be bumped
         ApiOnly(dev["other_api"]).get(f"/v1/events?payee={SHOP}")
         orders = SHOP, "tea=25", "cake=40"
         env, flags = os.environ | {"LARKSPUR_API": dev["other_api"]}, ["--api", dev["other_api"], "--books", "b.json"]

@@ -108,6 +108,7 @@ class Racer {
   // Gives the account as the first block has it.
   Account draw(const Scenario::Overspender& cheat) {
     if (cheat.race == Race::kAtTheEdges) return at_an_edge(cheat.at + dice_.uniform(0, cheat.seconds));
+    if (cheat.race == Race::kCancel) return cancel(cheat.at + dice_.uniform(0, cheat.seconds));
     if (cheat.race != Race::kSameNonce && cheat.race != Race::kDifferentNonces)
       return trick(cheat.race, cheat.at + dice_.uniform(0, cheat.seconds));
     const std::uint64_t cap = plan_.settings.sender_cap;
@@ -199,6 +200,16 @@ class Racer {
     }
     send(at + kLead, any_node(), nonce, kPrice, any_size());
     for (Drawn& drawn : std::span(out_).subspan(first_to_race)) drawn.spend.races = true;
+    return {kBalance, 0};
+  }
+
+  // A purchase, and later a rival that pays far more for each byte. Half come while the makers are signing.
+  Account cancel(double at) {
+    send(at, any_node(), 0, kPrice, layout::kMaxSize);
+    const std::size_t first = out_.size();
+    const double later = dice_.uniform(0, dice_.chance(0.5) ? 1 : 5 * kLead);
+    send(at + later, dice_.pick(routes_.back()), 0, 1, layout::kMinSize);
+    for (Drawn& drawn : std::span(out_).subspan(first)) drawn.spend.fee = 2 * layout::kMaxSize;
     return {kBalance, 0};
   }
 
