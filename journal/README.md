@@ -108,7 +108,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | --- | --- |
 | [source-probe](source-probe.md) | A peer that delays a payment's return, to see who sends it again |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
-| [order-ids](order-ids.md) | How a wallet tells a retry from a new order |
+| [order-ids](order-ids.md) | Why every order needs an id, and no refusal ends a payment |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [engine](engine.md) | The ledger on RocksDB: one commit for each step, and accounts that need not fit in memory |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |

@@ -3,55 +3,70 @@
 ## The problem
 
 An outside check at `a106f72f` had nine ways to make a wallet pay twice, and six to make it report an order that was never paid. Most took only a lost answer, a crash or a second tab.
-The rules were written three times, and only the command line was tested at a node. A comparison of the three found seven more differences.
+Two rounds of fixes gave orders optional ids, and gave three wallets one set of rules. [Nine wrong answers were left](wrong-answers.md), three of them losses, and each fix had added a rule. They came from three guesses:
 
-The root was a guess. A wallet told a retry from a new order by its own note that the caller had been told. [No note can be atomic with the telling](bugs/killed-as-pay-returned.md).
+- **Is this call a retry?** Without an id, a retry and a new equal order are the same call on the same files. [No note of who was told can be atomic with the telling](bugs/killed-as-pay-returned.md).
+- **Is a refusal the end?** A proxy may have given the payment to another node first.
+- **Will this confirmation last?** The node kept a file of undone payments for wallets that asked late. A node that had never seen the dropped block could not know.
 
 ## The rules
 
-[The guide](../docs/shops-and-wallets/orders.md) has them as users see them. In the code there are six.
+[The guide](../docs/shops-and-wallets/orders.md) has them as users see them.
 
-1. An order is a record with an id. Fees, bumps and its being finished never change which order an id means.
-2. An order has one nonce, and a nonce one current order. Only giving up moves an order.
+1. Every order has its caller's id.
+2. Whatever was signed may be confirmed, until a final block gives its nonce to another. Only that proof, or its owner, gives an order a second nonce.
 3. Nothing is sent before it is on disk where the next run will read it, under one lock.
-4. One gate comes before every signature: funds, and a live payment for each earlier nonce.
-5. One function judges every success.
-6. Evidence is yes, no or silence.
+4. One gate comes before every signature: the network, the clock, the fee, the funds, and a live payment for each earlier nonce.
+5. A nonce has one saved winner, which is final. The user's own node proves it. The word of gateways, of the payee or of an older release stands only until a ledger shows otherwise.
+
+The first rule alone ends W7, and deleted `again`, the matching by terms and both handovers. The second ends W8 to W10, and the fifth W12. Together they deleted the refused payments' second list, the node's file of undone payments, and four kinds of outcome.
 
 ## What was weighed
 
-These were settled by argument and by the existing tests. The losers were not built.
+These were settled by argument and by the tests. The losers were built only where the table says so.
 
 | question | chosen | the other way |
 | --- | --- | --- |
+| A refusal that names the node's `run` | It ends nothing. So the gate checks all that it can first, and the status gained `minute` for that. | It was built: a refusal freed the nonce, and a second list remembered it in case it had travelled. That took four more rules, and W8 outlived them. |
+| A fee that is overtaken between the quote and the post | The wallet bumps, which doubles the fee at least. | Signing afresh at the new least fee is cheaper, but trusts the refusal. |
+| When a lost nonce lets an order be signed anew | The own node shows a final winner that is in the book under another order, or whose payee or amount differs. | The first version took `replaced` and `final` for enough. A wallet that is restored from before a bump would then pay twice, once the node had forgotten the bump's bytes. |
+| `cancel` | It returns at the confirmation, and says whether that is `final`. Until then `pay` calls the order in doubt. | Waiting for finality would time out on any chain whose finality takes over two minutes. |
+| Confirmations that older releases saved | They stand as a word, and are never called `final`. | Dropping them would put every old order in doubt. |
+| An unfinished order with no id | A new order with equal terms is refused until it is finished. | Letting the new id adopt it is the old guess again. |
+| Which earlier orders a new one asks about | It bisects for the first that is not final, and walks back from there. | Walking from the newest costs a lookup for each payment that awaits finality, in every call. |
+| How a gateway knows `final` | It keeps the height of each listed entry, in 8 bytes. | The ledger's own answer reads the disk, up to 1,000 times for a stranger's request. |
+| A book's check | One hash of all that it says, whatever the layout. It also spares checking signatures at each call. | A check on each id misses a deleted entry. |
 | A ledger that is not `watching` | It may extend the highest nonce. | Refusing it would stop a node without peers from taking payments, which it promises to keep. |
-| A finished id whose payment the nodes have forgotten | It is paid if its nonce is spent, and the file has no other spend of it. | Rule 5 alone would put every id in doubt after 20 minutes at gateways, or 90 at a node. A payroll that is run again next day would stop at its first line, and be advised to give it up. |
-| What is pruned | Only orders whose id nobody can have heard. | Keeping all would make the books of existing programs grow without end. Dropping listed ids would let a tab that was frozen pay again. |
-| `again` beside an unfinished order | It resumes only what `again` made. | If it always made a new order, its own retry would pay twice. |
-| A nonce that a `409` shows to be taken | Nothing is saved. `pending_nonce` says the same, for just as long as it is true. | The command line's note outlived the rival. |
 
-The second row left a wrong answer, and [was undone](bugs/forgotten-order-called-paid.md): rule 5 now holds alone.
+The price is more orders in doubt. A payment that a node truly refuses holds its nonce for up to 25 minutes, unless it is cancelled. On an open ledger, an order whose nonce another copy of the key holds no longer moves to the next one.
 
-One try failed. The command line first checked funds itself at its own node too. It then said `ledger-behind` at a node that had every block but no peers, where the node rightly says `unfunded`. It now leaves that to the node.
+## What no wallet can cure
+
+A light wallet sees only gateways' answers. Take any chain on which their lie is true: honest gateways there give the same bytes. So no rule can tell the two apart, and W14 and W15 have no cure without signatures.
+The interface therefore says whose word it is. No nonce is freed on it.
+
+Nor can a wallet know that another copy of its key has spent a nonce in a block that its node lacks. The node acknowledges the payment, and the wallet calls it on its way. The model leaves that one story out: it makes a ledger stale only while all spends are the wallet's own.
 
 ## The model
 
-[wallet_cases.py](../tests/process/wallet_cases.py) plays one seeded story on each wallet, as a separate process, before a model node or three or six model gateways.
-It has lost requests and answers, kills at each sync, two callers, bumps, cancellations, expiry, forks, lost pools, rivals, stale ledgers, cut lists, and a gateway that is down, busy or lying.
+[wallet_cases.py](../tests/process/wallet_cases.py) plays one seeded story on each wallet, before a model node or three or six model gateways.
+It has lost requests and answers, kills at each sync, two callers, bumps, cancellations, expiry, forks of any blocks that are not final, lost pools, rivals, stale ledgers, wrong clocks, cut lists, a proxy whose second node refuses, and a gateway that is down, busy or lying.
+Its judge has no excuse. Its liar never lies about an account. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).
 
 | code | seeds | cases that failed |
 | --- | --- | --- |
-| `a106f72f` | The even ones from 0 to 28, which use no ids | 28 of 45: 25 false successes, and 3 orders signed with two nonces |
-| These rules | 10 to 69 | 3 of 180, all of seed 15. That was the model's fault: its payee took an equal order's payment for this one's. |
-| `ad674401` | 1000 to 1333, which were fresh | 0 of 1,002 |
-| `db8238e5`, with wrong clocks, another copy of the key, and kills without ids | 5000 to about 5110 | At least 13 of about 330. Ten were bumps at a stale ledger of orders that were paid, which the judge now allows again. Three were [TypeScript's late retry](bugs/killed-as-pay-returned.md), which is open, and which the story now avoids. |
-| `02ce72ef` | 6000 to 6333, which were fresh | 0 of 1,002 |
-| `96436352`, with a proxy that repeats requests, and no excuse for a stale ledger | 83000 to 83333, Python alone | 7 of 334: 4 orders signed with two nonces, and 3 false successes |
-| `01a1b2d5`, also with nodes that take turns | 95000 to 95333, which were fresh | 0 of 1,002 |
-| `53f1a673`, whose lookups say if their ledger is old | 96000 to 96059, which were fresh | 0 of 180 |
-| `2f51fccb`, after the last fix | 98000 to 98333, which were fresh | 0 of 1,002 |
+| `a106f72f` | The even ones from 0 to 28, with no ids | 28 of 45: 25 false successes, and 3 orders signed with two nonces |
+| `96436352`, with a proxy that repeats requests | 83000 to 83333, Python alone | 7 of 334: 4 orders signed with two nonces, and 3 false successes |
+| These rules | 200000 to 201999, which were fresh | 0 of 6,000: 2,000 for each wallet |
+| Python, with W7 planted: a finished order is forgotten | 0 to 19 | 19 of 20 |
+| Python, with W8 planted: a refusal erases the payment | The 48 below 120 that pay at a node | 2 of 48. That proxy's fault was then made twice as common. |
 
-At `53f1a673` the web wallet passed its six cases in a real browser, and the wallets opened the files of `3fb37f5`, `185ce3b3` and `a106f72f`.
-The processor and its twin in TypeScript passed the fresh seeds 9101 to 9103 of [their own model](../tests/process/failover.py). On `a106f72f`, 9101 ended both programs, and the other two passed.
+Both planted bugs stay in [the quick test](../tests/process/test_wallet_cases.py). A case took 10 s of CPU in TypeScript, nearly all of it in starting Node.js for each call. It takes 2.3 s now that a process lasts until it is killed.
 
-Its liar never lies about an account. TypeScript's two callers take turns, since its storage is for one process. Tabs have [their own tests](../tests/process/test_web_wallet.py).
+## The three leads of W40
+
+| lead | what the trace found |
+| --- | --- |
+| A replaced payment was `seen` after the chain returned to a branch over 70 minutes old | A node takes such a branch as a snapshot. If that lists the rival, the payment is `replaced`. If not, the payment itself may have spent the nonce, so it stays `seen`, and is not pledged. A test shows both. The wallet goes by the account, and reports no success. The old run's program is gone, so it was not replayed. |
+| `lookup` missed three payments | All were in one soak whose clocks leapt. A pool hid what a fast clock called expired, and `lookup` listed that as missing. Such a miss was reproduced and mended later. That these three were of its kind is only likely, since the soak's record is gone. |
+| Damage made a guest's payment the gateway's own | It was real, and a test shows it. It takes the loss of the payment's record, and damage on both sides of its entry in the pool. The payment then left by the node's own first hops, where the guest could trace them. A gateway now sends all that it rescues as guests' payments. |

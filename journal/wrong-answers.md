@@ -14,15 +14,15 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W4 | The news of a rival loses a race of 0.2 s. | Ship only on the signatures of all who may make the block. | | open |
 | W5 | The rival goes straight to a maker, or the only node between is hostile. | Ship only on the signatures of all who may make the block. | | open |
 | W6 | The customer cancels after the shop has shipped. | Ship only on the signatures of all who may make the block. | | open |
-| W7 | **Loss.** A retry with no order id pays again. | Every order has its caller's id. | | open |
-| W8 | **Loss.** A proxy's second node refuses what its first took, and a late retry pays again. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
-| W9 | **Loss.** The example wallet does so too. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
-| W10 | A bump that was refused so is confirmed, and `--was-paid` is refused. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
-| W11 | A stale ledger makes the wallet name the losing version of a bump. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
-| W12 | A confirmation outlives a fork that the wallet never saw. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
-| W13 | A node that is a block behind says a final `unfunded`. | What was signed may be confirmed, until a final block gives its nonce to another. | | open |
-| W14 | Two gateways make a payment look out, confirmed or cancelled. | A gateway's word is a report, and names who made it. | | open |
-| W15 | One gateway falsifies a balance or an income. | A gateway's word is a report, and names who made it. | | open |
+| W7 | **Loss.** A retry with no order id pays again. | Every order has its caller's id. | `test_a_caller_that_fails_after…`, `test_nothing_is_signed_without_an_id` | cured |
+| W8 | **Loss.** A proxy's second node refuses what its first took, and a late retry pays again. | What was signed may be confirmed, until a final block gives its nonce to another. | `TestARefusalThatSeemsFinal`, `test_each_order_reaches_every_node…` | cured |
+| W9 | **Loss.** The example wallet does so too. | What was signed may be confirmed, until a final block gives its nonce to another. | `test_the_example_wallet_finds_a_refused…` | cured |
+| W10 | A bump that was refused so is confirmed, and `--was-paid` is refused. | What was signed may be confirmed, until a final block gives its nonce to another. | `TestARefusedBumpThatIsConfirmed…` | cured |
+| W11 | A stale ledger makes the wallet name the losing version of a bump. | What was signed may be confirmed, until a final block gives its nonce to another. | `test_an_old_ledger_takes_a_bump…`, `test_an_answer_has_every_version…` | cured |
+| W12 | A confirmation outlives a fork that the wallet never saw. | What was signed may be confirmed, until a final block gives its nonce to another. | `test_a_confirmation_that_is_not_final…` | cured |
+| W13 | A node that is a block behind says a final `unfunded`. | What was signed may be confirmed, until a final block gives its nonce to another. | `test_a_node_below_the_block_that_showed…`, `test_money_in_a_block_that_is_seconds_late…` | cured: `unfunded` names its height, and ends nothing |
+| W14 | Two gateways make a payment look out, confirmed or cancelled. | A gateway's word is a report, and names who made it. | `what_two_liars_make_up…` in test_lying_gateways.py | [no cure can exist](order-ids.md#what-no-wallet-can-cure); it says `reported_by` |
+| W15 | One gateway falsifies a balance or an income. | A gateway's word is a report, and names who made it. | `a_balance_is_shown_as_its_gateways_report` there | [no cure can exist](order-ids.md#what-no-wallet-can-cure); it says `reported_by` |
 | W16 | A wrong snapshot's parts join its correction. | A snapshot is one request, taken whole or not at all. | | open |
 | W17 | A correction is acknowledged and ignored. | A snapshot is one request, taken whole or not at all. | | open |
 | W18 | So is a complete snapshot after an incomplete one. | A snapshot is one request, taken whole or not at all. | | open |
@@ -46,10 +46,10 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W36 | After a failed write, an old cursor passes for one of a new pool. | A cursor names its log. A node that can neither replace nor remove its list of names does not start. | `test_a_node_that_can_neither_replace_nor_remove…`, `test_a_reader_that_goes_on_must_name_its_log` | cured |
 | W37 | A wiped or restored node delivers an id again. | A cursor names its log. | `test_a_reader_notices_a_wiped_or_restored_pool…` | explicit: every reader is told |
 | W38 | After a vast flood, `/v1/pool` leaves out some of a cheat's spends. | A cursor names its log. A flood begins a new one, at most once a minute. | `test_after_a_vast_flood_a_new_log…` | explicit: the new log has them |
-| W39 | A spare node still reports a key that was removed from a watch. | Removing a key only saves room. | | open |
-| W40 | A replaced payment was `seen` again; `lookup` missed three payments; damage made a guest's payment the gateway's own. | Each is a lead to trace. | | open |
-| W41 | **Loss.** A book in which an order's id was edited pays again. | A book whose ids have changed, or that is lost, says so. | | open |
-| W42 | A book that the browser evicted locks the web wallet. | A book whose ids have changed, or that is lost, says so. | | open |
+| W39 | A spare node still reports a key that was removed from a watch. | Removing a key only saves room. | `test_what_a_spare_that_was_down_still_reports…` | the interface says that its events may still come |
+| W40 | A replaced payment was `seen` again; `lookup` missed three payments; damage made a guest's payment the gateway's own. | Each is a lead to trace. | `test_a_snapshot_of_another_branch…`, `GuestsOnDisk.OneThatIsRescued…` | [traced](order-ids.md#the-three-leads-of-w40): the first is no wrong answer, the second's likely cause is mended, and the third is cured |
+| W41 | **Loss.** A book in which an order's id was edited pays again. | A book whose ids have changed, or that is lost, says so. | `test_a_book_may_be_laid_out_anew…` | cured |
+| W42 | A book that the browser evicted locks the web wallet. | A book whose ids have changed, or that is lost, says so. | `test_a_book_that_the_browser_has_deleted…`, `test_a_lost_book_is_named…` | cured |
 | W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | | open |
 | W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | | open |
 | W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its verdicts are one commit. | | open |

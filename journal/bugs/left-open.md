@@ -43,12 +43,11 @@ Its recorder was run again at `5c9411d8`, and flagged 23 of 354,429. Each had be
 
 ## Leads that nobody has confirmed
 
-None was tried again, and none has a test.
+None has a test. [Three were traced later](../order-ids.md#the-three-leads-of-w40).
 
 - A home node was [once found dead](silent-deaths.md) after a pause.
 - [One soak](../outside-checks/tenth.md) had three misses by `lookup`, and four needless `queue-full`.
 - A replaced payment was `seen` after a return to a branch over 70 minutes old, and a count stuck at 6 s: [the fifth](../outside-checks/fifth.md) and [the sixth check](../outside-checks/sixth.md).
 - [An hour at 10,000 a second](../cold-entries.md) had 9,436 refusals. [Older runs across machines](../../results/cluster/README.md) broke deadlines under outages, and later ones did not.
 - A wallet's second search for gateways may take one from the network group of an earlier one. Refusing it could leave a wallet whose gateway has moved with none.
-- When a damaged pool gives a payment back to the outbox, and it has no record, a guest's counts as the gateway's own. The pool's one bit stands for both, and dropping guests' would lose them.
 - Attacks that were only read: [by outbound peers](../attack-outbound.md), [on budgets](../one-budget.md), [by silent strangers](silent-strangers.md) and [on quiet links](../attacks-on-quiet-links.md).

@@ -27,6 +27,8 @@ using boost::system::error_code;
 
 constexpr std::chrono::seconds kAnswerTimeout{5};
 constexpr std::chrono::seconds kGatewayTimeout{3}, kProxiedTimeout{20}, kLongestBusy{10};
+constexpr int kMostHeads = 8;
+constexpr std::uint32_t kLargestHead = 1 << 16;
 constexpr int kAddressesOfEachFamily = 2;
 constexpr std::uint64_t kLargestGatewayAnswer = 1 << 20;
 
@@ -70,7 +72,7 @@ class ApiClient::Exchange {
     request_.set(http::field::host, address_.text());
     if (const auto token = client.current_token())
       request_.set(http::field::authorization, "Bearer " + *token);
-    parser_.body_limit(client.is_gateway_ ? kLargestGatewayAnswer : UINT64_MAX);
+    expect_answer();
     if (client.is_gateway_) input_.max_size(kLargestGatewayAnswer);
   }
 
@@ -79,9 +81,9 @@ class ApiClient::Exchange {
   Answer answer() {
     send();
     Answer document = read_document();
-    if (document && is_long_poll_ && parser_.keep_alive()) client_.kept_ = connection_;
-    if (!document && parser_.is_header_done()) {
-      const std::string pause(parser_.get()[http::field::retry_after]);
+    if (document && is_long_poll_ && parser_->keep_alive()) client_.kept_ = connection_;
+    if (!document && parser_->is_header_done()) {
+      const std::string pause(parser_->get()[http::field::retry_after]);
       document.error().retry_after = std::chrono::seconds(parse_decimal<std::uint32_t>(pause).value_or(0));
     }
     return document;
@@ -90,11 +92,11 @@ class ApiClient::Exchange {
   tl::expected<void, ApiError> follow(const std::function<bool(const json::value&)>& take) {
     request_.set(http::field::accept, "text/event-stream");
     send();
-    if (error_ || parser_.get().result_int() != 200) return read_document().map([](const auto&) {});
+    if (error_ || parser_->get().result_int() != 200) return read_document().map([](const auto&) {});
     constexpr std::string_view kData = "data: ";
-    std::string& text = parser_.get().body();
-    while (!error_ && !parser_.is_done()) {
-      await(kStreamTimeout, [&](auto done) { http::async_read_some(stream_, input_, parser_, done); });
+    std::string& text = parser_->get().body();
+    while (!error_ && !parser_->is_done()) {
+      await(kStreamTimeout, [&](auto done) { http::async_read_some(stream_, input_, *parser_, done); });
       for (std::size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
         if (text.starts_with(kData) && !take(json::parse(text.substr(kData.size(), end - kData.size()))))
           return {};
@@ -140,6 +142,12 @@ class ApiClient::Exchange {
     }
   }
 
+  void expect_answer() {
+    parser_ = std::make_unique<http::response_parser<http::string_body>>();
+    parser_->header_limit(kLargestHead);
+    parser_->body_limit(client_.is_gateway_ ? kLargestGatewayAnswer : UINT64_MAX);
+  }
+
   void start_deadline() {
     if (client_.is_gateway_)
       deadline_ = std::chrono::steady_clock::now() + (client_.proxy_ ? kProxiedTimeout : kGatewayTimeout);
@@ -170,20 +178,25 @@ class ApiClient::Exchange {
     if (!stream_.socket().is_open()) dial();
     if (deadline_) *deadline_ += wait_;
     await_http([&](auto& stream, auto done) { http::async_write(stream, request_, done); });
-    await_http([&](auto& stream, auto done) { http::async_read_header(stream, input_, parser_, done); });
+    // A proxy may send interim answers, such as `103 Early Hints`.
+    for (int heads = 0; heads < kMostHeads && !error_; ++heads) {
+      expect_answer();
+      await_http([&](auto& stream, auto done) { http::async_read_header(stream, input_, *parser_, done); });
+      if (parser_->get().result_int() >= 200) break;
+    }
   }
 
   Answer read_document() {
-    await_http([&](auto& stream, auto done) { http::async_read(stream, input_, parser_, done); });
+    await_http([&](auto& stream, auto done) { http::async_read(stream, input_, *parser_, done); });
     // The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut.
-    if (std::string& body = parser_.get().body();
+    if (std::string& body = parser_->get().body();
         error_ && request_.target().starts_with("/v1/ids") && body.find('}') != std::string::npos) {
       body.erase(body.rfind('}')).append(R"(}],"more":true})");
       error_ = {};
     }
     if (error_) return no_answer();
-    const unsigned status = parser_.get().result_int();
-    json::value document = json::parse(parser_.get().body(), error_);
+    const unsigned status = parser_->get().result_int();
+    json::value document = json::parse(parser_->get().body(), error_);
     const json::object* fields = document.if_object();
     if (fields != nullptr && status < 300) return document;
     if (fields == nullptr || !fields->contains("code") || !fields->contains("detail") ||
@@ -228,7 +241,7 @@ class ApiClient::Exchange {
   boost::beast::tcp_stream& stream_ = connection_->stream;
   boost::beast::flat_buffer input_;
   http::request<http::string_body> request_;
-  http::response_parser<http::string_body> parser_;
+  std::unique_ptr<http::response_parser<http::string_body>> parser_;
   error_code error_;
 };
 

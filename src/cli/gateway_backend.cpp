@@ -16,8 +16,8 @@ using namespace std::chrono_literals;
 // just when the payment was made.
 constexpr std::chrono::milliseconds kEarliestCheck = 1500ms, kLatestCheck = 3s;
 constexpr std::chrono::milliseconds kSecondCheck = 1s, kCheckAfterResend = 2s;
-constexpr int kDeliveryRounds = 4;
-constexpr int kPatientRounds = 2;         // after which there is no time to try one carrier after another
+constexpr int kLeastRounds = 4;           // of checks, unless the payment is out
+constexpr int kPatientRounds = 2;         // after which each round gives it to two more carriers, and not one
 constexpr int kEnoughRefusals = 2;        // more carriers would only learn whose it is
 constexpr unsigned kMostPrefixBits = 12;  // right for 60,000 payments a second
 constexpr unsigned kWholeIdBits = 8 * sizeof(TxId);
@@ -274,10 +274,11 @@ tl::expected<Report, ApiError> GatewayBackend::submit(const RawTx& payment, Subm
            std::ranges::any_of(delivery.given, lists_it);
   };
   const auto first_check = kEarliestCheck + randombytes_uniform((kLatestCheck - kEarliestCheck) / 1ms) * 1ms;
-  for (int round = 0; round < kDeliveryRounds; ++round) {
-    const auto is_last = [&] { return !hand_on(delivery, payment, kind) || delivery.waiting.empty(); };
-    bool is_last_carrier = is_last();
-    while (round >= kPatientRounds && !is_last_carrier) is_last_carrier = is_last();
+  bool had_carriers = true;
+  for (int round = 0; round < kLeastRounds || had_carriers; ++round) {
+    had_carriers = hand_on(delivery, payment, kind);
+    if (round >= kPatientRounds) hand_on(delivery, payment, kind);
+    const bool is_last_carrier = !had_carriers || delivery.waiting.empty();
     if (!delivery.is_taken) break;
     const bool is_out = round == 0 ? is_out_after(first_check) || is_out_after(kSecondCheck)
                                    : is_out_after(kCheckAfterResend);

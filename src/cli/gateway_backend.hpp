@@ -6,8 +6,9 @@
 // - Only the own gateway is asked what names a key. The stand-in takes its place while it is down, but not
 //   while it is busy, and is asked for the account while the own one's ledger may be old.
 // - A payment is out once a checker lists it under a prefix. A checker can't make up an id that it has not
-//   seen. If neither lists it, the same bytes go to one carrier after another. Each of those is asked
-//   first, or two checkers that lie would have it shown to them all.
+//   seen. If neither lists it, the same bytes go to the next carrier, and then to two more at each
+//   check, until none is left. The next is asked first, or two checkers that lie would have it shown to them
+//   all.
 // - A checker is never given a payment, or a spy there would only have to say "not out". With just two
 //   gateways, the second has to do both.
 // - A fee above the chain's least, and a payment's state, take the word of two gateways. So does "out", when
@@ -28,7 +29,7 @@ namespace larkspur {
 
 class GatewayBackend final : public WalletBackend {
  public:
-  static constexpr std::size_t kMostGateways = 6;
+  static constexpr std::size_t kMostGateways = 12;
 
   // At least one, in their lasting order.
   GatewayBackend(std::vector<ApiClient> gateways, Network network);

@@ -65,7 +65,8 @@ LedgerView::LedgerView(WalletBackend& backend, LockedWallet& wallet, const Publi
       wallet_(wallet),
       payer_(payer),
       terms_(std::move(terms)),
-      book_(OrderBook::read(wallet.lines(), terms_.nonces.network)) {}
+      lines_(parse_lines(wallet.lines())),
+      book_(OrderBook::read(lines_, terms_.nonces.network)) {}
 
 Outcome LedgerView::refresh() {
   return backend_.terms(payer_).map([&](const PaymentTerms& terms) { funds_ = terms_ = terms; });
@@ -73,7 +74,10 @@ Outcome LedgerView::refresh() {
 
 Outcome LedgerView::add(const std::string& lines) {
   if (lines.empty()) return {};
-  return wallet_.add(lines).map([&] { book_ = OrderBook::read(wallet_.lines(), terms_.nonces.network); });
+  return wallet_.add(lines).map([&] {
+    std::ranges::move(parse_lines(lines), std::back_inserter(lines_));
+    book_ = OrderBook::read(lines_, terms_.nonces.network);
+  });
 }
 
 bool LedgerView::is_holder(const NonceUse& use) const {

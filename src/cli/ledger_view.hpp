@@ -83,6 +83,7 @@ class LedgerView {
   PublicKey payer_;
   PaymentTerms terms_;
   PaymentTerms funds_ = terms_;  // the latest answer
+  std::vector<WalletLine> lines_;
   OrderBook book_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <sstream>
 #include <utility>
 
 namespace larkspur {
@@ -160,10 +159,9 @@ bool WalletOrder::has(const TxId& payment_id) const {
   return std::ranges::count(payments(), payment_id, &RawTx::id) > 0;
 }
 
-OrderBook OrderBook::read(std::string_view lines, Network network) {
+OrderBook OrderBook::read(std::span<const WalletLine> lines, Network network) {
   BookReader reader(network);
-  std::istringstream in{std::string(lines)};
-  for (std::string line; std::getline(in, line);) reader.take(WalletLine::parse(line).value());
+  for (const WalletLine& line : lines) reader.take(line);
   return reader.book();
 }
 

@@ -40,7 +40,8 @@ struct OrderBook {
   NonceUses holders;                // the latest use of each nonce
   std::map<std::uint64_t, Winner> winners;
 
-  static OrderBook read(std::string_view lines, Network network);
+  static OrderBook read(std::span<const WalletLine> lines, Network network);
+  static OrderBook read(std::string_view lines, Network network) { return read(parse_lines(lines), network); }
   const WalletOrder* find(std::string_view id) const;
   const Winner* winner_of(std::uint64_t nonce) const;
 };

@@ -135,17 +135,22 @@ bool OrderFate::may_be_forgotten(std::uint64_t nonce) const {
 bool OrderFate::has_lost(std::uint64_t nonce) const {
   const Winner* saved = ledger_->book().winner_of(nonce);
   if (saved != nullptr && saved->by == Winner::By::kNode) return !order_.has(saved->payment.id());
-  // A copy of the wallet may have paid the same order.
-  const auto may_pay_the_order = [&](const TxId& rival) {
-    if (reports_.contains(rival)) return false;
-    const auto report = ledger_->backend().look_up(rival);
-    return !report || report->payee == to_hex(payee_of(order_.payment()));
+  // A copy of the wallet may have bumped or cancelled the same order.
+  const auto is_other_order = [&](const TxId& id) {
+    const Report rival = reports_.contains(id) ? Report() : ledger_->backend().look_up(id).value_or(Report());
+    if (rival.state != "confirmed" || !rival.payment) return false;
+    const auto terms = std::pair(payee_of(*rival.payment), amount_of(*rival.payment));
+    const RawTx& ours = order_.payment();
+    return terms != std::pair(payee_of(ours), amount_of(ours)) &&
+           terms != std::pair(ours.header().sender, std::uint64_t{1});
   };
-  return ledger_->backend().is_trusted() && std::ranges::all_of(versions(nonce), [&](const RawTx& payment) {
-           const Report report = report_of(payment);
-           return report.state == "replaced" && report.is_final &&
-                  std::ranges::none_of(report.conflicts, may_pay_the_order);
-         });
+  std::vector<TxId> rivals;
+  for (const RawTx& payment : versions(nonce)) {
+    const Report report = report_of(payment);
+    if (report.state != "replaced" || !report.is_final) return false;
+    std::ranges::copy(report.conflicts, std::back_inserter(rivals));
+  }
+  return ledger_->backend().is_trusted() && std::ranges::any_of(rivals, is_other_order);
 }
 
 }  // namespace larkspur

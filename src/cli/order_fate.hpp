@@ -25,7 +25,7 @@ class OrderFate {
   Report report_of(const RawTx& payment) const;
   // Whether it has ended, and nothing shows that a block did not take a payment with this nonce.
   bool may_be_forgotten(std::uint64_t nonce) const;
-  // Whether the user's own node has shown that a final block gave this nonce to another.
+  // Whether the user's own node has shown that a final block gave this nonce to another order.
   bool has_lost(std::uint64_t nonce) const;
 
  private:

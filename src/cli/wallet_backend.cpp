@@ -66,8 +66,9 @@ tl::expected<Report, ApiError> NodeBackend::look_up(const TxId& id) {
   boost::json::object& found = answer->as_object();
   Report report{.state = text(found.at("state")),
                 .is_final = found["final"] == true,
-                .is_current = found["current"] != false,
-                .payee = text(found["payee"])};
+                .is_current = found["current"] != false};
+  if (const RawTx raw = larkspur_tx(from_hex(text(found["hex"])).value_or(Bytes())); raw.readable())
+    report.payment = raw;
   if (const boost::json::array* conflicts = found["conflicts"].if_array()) {
     for (const boost::json::value& rival : *conflicts)
       report.conflicts.push_back(TxId::parse(text(rival)).value());

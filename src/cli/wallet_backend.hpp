@@ -39,7 +39,7 @@ struct Report {
   bool is_final = false;   // no fork can change that state
   bool is_current = true;  // if not, the ledger that settled it may lack a fork
   std::vector<TxId> conflicts{};
-  std::string payee{};                     // if the node has its bytes
+  std::optional<RawTx> payment{};          // if the node has its bytes
   std::vector<std::string> reported_by{};  // the gateways whose word it is. Nothing proves it.
 };
 

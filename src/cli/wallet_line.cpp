@@ -144,6 +144,13 @@ tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::stri
   return cut_short;
 }
 
+std::vector<WalletLine> parse_lines(std::string_view lines) {
+  std::vector<WalletLine> parsed;
+  std::istringstream in{std::string(lines)};
+  for (std::string line; std::getline(in, line);) parsed.push_back(WalletLine::parse(line).value());
+  return parsed;
+}
+
 std::string order_line(const RawTx& payment, std::string_view order, std::string_view fee_flags) {
   const std::string label = fmt::format("{} once {}", to_hex(Bytes(order.begin(), order.end())), fee_flags);
   return line_with("order", payment,

@@ -68,6 +68,8 @@ struct WalletLine {
 // The numbers of the lines that were cut short, from 1. The error names a line that makes no sense, or that
 // shows that another is lost. It never quotes one, which may hold a key.
 tl::expected<std::vector<std::size_t>, std::string> check_wallet_lines(std::string_view lines);
+// Of lines that it has passed.
+std::vector<WalletLine> parse_lines(std::string_view lines);
 
 std::string order_line(const RawTx& payment, std::string_view order, std::string_view fee_flags);
 std::string replacement_line(const RawTx& payment);

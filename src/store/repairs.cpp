@@ -20,6 +20,8 @@ constexpr std::chrono::seconds kLongestReadError{10};
 constexpr NumberedName kEventsName{"events-", 10};
 
 // Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
+// At a gateway one may be a guest's, which must never take the node's own first hops. So all leave as
+// guests'.
 void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
                 std::span<const StrayEntry> strays) {
   Alarm alarm([] {});
@@ -30,7 +32,9 @@ void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
     if (!payment) continue;
     PaymentRecord record =
         records.find(payment->id().fingerprint()).value_or(PaymentRecord::unjudged(payment->header()));
-    if (!std::exchange(record.own, PaymentRecord::Own{.in_outbox = true})) records.update(record, *payment);
+    const PaymentRecord::Own own{
+        .in_outbox = true, .for_guest = options.pool_is_shown, .hosted = options.pool_is_shown};
+    if (!std::exchange(record.own, own)) records.update(record, *payment);
   }
   records.own_log().flush();
 }

@@ -41,9 +41,9 @@ class ModelChain:
                 self.confirmed.append(choose(rivals))
             self.final = len(self.confirmed) if final else self.final
 
-    def spend_elsewhere(self, final=False):
+    def spend_elsewhere(self, final=False, amount=7):
         """Another copy of the wallet spends the next nonce."""
-        self.confirmed.append(Signed("", 0, 0, len(self.confirmed), self.minute))
+        self.confirmed.append(Signed("", amount, 0, len(self.confirmed), self.minute))
         self.final = len(self.confirmed) if final else self.final
 
     def lose_pool(self):
@@ -205,9 +205,16 @@ class ModelServer(ThreadingHTTPServer):
         return 200, account | {"height": next_nonce + 1 + self.chain.other_blocks} | watching | self._run()
 
     def _get_transactions(self, payment_id, _):
+        copys = {f"{each.nonce:064x}": each for each in self._ledger if not each.id}
+        shown = {name: each for name, each in copys.items() if each.expiry + 20 > self.chain.minute}
+        if copy := shown.get(payment_id):
+            raw = struct.pack("<B4s32s32sQQQIH64x", 1, b"test", bytes(32), b"\xab" * 32, *copy[1:], 0)
+            return 200, {"state": "confirmed", "payee": "ab" * 32, "amount": str(copy.amount), "hex": raw.hex()}
+        own = self.chain.out.get(payment_id)
+        conflicts = [name for name, each in shown.items() if own and each.nonce == own.nonce]
         state = self._state(payment_id)
         state = state or (self.says_unknown and payment_id in self.chain.out and "unknown")
-        return (200, self._entry(payment_id, state) | {"conflicts": []}) if state else refusal(404, "not-found")
+        return (200, self._entry(payment_id, state) | {"conflicts": conflicts}) if state else refusal(404, "not-found")
 
     def _get_payments(self, _, query):
         if query.get("after", self.cursor) != self.cursor:

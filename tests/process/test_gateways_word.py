@@ -1,5 +1,6 @@
 """What all three light wallets take for a gateway's yes, no and silence, and how gateways keep their roles."""
 
+import json
 import os
 import subprocess
 import time
@@ -42,6 +43,18 @@ def test_a_checker_cannot_hide_what_two_others_say(stage, fault):
     stage.chain.block()
     vars(stage.servers[1]).update(fault)
     assert stage.call("status", first)[0].get("state") == "confirmed"
+
+
+@only("gateways", 12)
+@only("fault", "swallows", "loses_payments")
+@only("failing", 0, 5, 9)
+def test_a_payment_goes_on_to_further_gateways_until_it_is_out(stage, fault, failing):
+    carriers = [server for place, server in enumerate(stage.servers) if place not in (1, 3)]
+    for carrier in carriers[:failing]:
+        setattr(carrier, fault, True)
+    assert stage.paid(25) in stage.chain.out
+    given = [server for server in stage.servers if server.given]
+    assert given == carriers[:len(given)] and len(given) <= failing + 1 + bool(failing)
 
 
 def test_a_list_is_narrowed_until_it_is_whole(stage):
@@ -163,6 +176,19 @@ def test_a_watchers_first_page_may_be_slow(stage):
     own._get_payments = lambda path, query: queries.append(query) or time.sleep(3.2) or at_once(path, query)
     start_watching(stage)
     wait_for(lambda: any("after" in query for query in queries), "a poll with the first page's cursor")
+
+
+def test_an_interim_answer_and_a_long_head_are_passed_over(stage):
+    def answer(out):
+        document = {"ids": [{"id": "11" * 32, "state": "seen"}], "more": False, "network": "test"}
+        body = json.dumps(document | dict.fromkeys(["min_fee", "suggested", "prefix_bits"], 1)).encode()
+        out.write(b"HTTP/1.1 103 Early Hints\r\nLink: </a>; rel=preload\r\n\r\n")
+        out.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\n" + 3 * b"Policy: %b\r\n" % (3 * (b"a" * 3000,)))
+        out.write(b"Content-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    proxied = stage.enter_context(closing(MockGateway(MockNetwork())))
+    proxied.raw, stage.wallet.addresses = answer, [proxied.address]
+    assert stage.call("status", "11" * 32)[0].get("state") == "seen"
 
 
 def test_a_chunk_with_no_size_is_not_read_to_its_end(stage):

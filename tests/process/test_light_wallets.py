@@ -14,8 +14,9 @@ from light_wallets import KINDS, SHOP, LightWallet
 from mock_gateways import MockGateway, MockNetwork
 from nodes import BUILD, ROOT, connect, larkspur, wait_for
 from pages import follow
-from payments import Wallet
+from payments import Wallet, tx_id
 from ports import lasting
+from raw_peer import plant
 from socks_proxies import take_request
 from test_clients import installed  # noqa: F401
 from test_clock_jumps import WallClock
@@ -216,6 +217,30 @@ def test_each_wallet_repeats_no_confirmation_that_a_fork_undid_unseen(installed,
     for wallet, _ in wallets:
         wallet.let_minutes_pass(200)
     assert pay_all()[:6] == [None] * 6
+
+
+def test_a_gateway_calls_a_payment_final_only_once_the_block_that_now_confirms_it_is(network, wallet):
+    def listed():
+        entries = ApiOnly(public_api(node)).get("/v1/ids?prefix=")["ids"]
+        return {entry["id"]: "final" if entry.get("final") else entry["state"] for entry in entries}
+
+    def wait_lists(*states):
+        wait_for(lambda: listed() == dict(zip(map(tx_id, payments), states)), f"the states {states}")
+
+    node, payments = network.public(flags=["--public-api", lasting("127.0.0.1:0")]), wallet.pay_many(2)
+    node.take_block(1)
+    plant(node, payments)
+    wait_lists("seen", "seen")
+    node.take_block(2, payments, hash=hash_of("a2"), final=1)
+    wait_lists("confirmed", "confirmed")
+    node.take_block(2, payments[:1], hash=hash_of("b2"), final=1)
+    node.take_block(3, payments[1:], final=2)
+    wait_lists("final", "confirmed")
+    node.stop()
+    node.restart()
+    wait_for(lambda: listed().get(tx_id(payments[1])) == "confirmed", "the list")
+    node.take_block(4, final=3)
+    wait_lists("final", "final")
 
 
 def test_a_wallet_pays_at_a_gateway_that_thousands_of_addresses_crowd(network, wallet, tmp_path):

@@ -32,12 +32,12 @@ def case(**variants):
 
 
 class Scene(ExitStack):
-    def __init__(self, kind, clients, folder):
+    def __init__(self, kind, clients, folder, count=6):
         super().__init__()
         key, self.network = Wallet().key, MockNetwork()
         self.public = bytes(key.verify_key)
-        self.all = in_lasting_order([MockGateway(self.network) for _ in range(6)], bytes(key).hex())
-        self.own, self.checker, self.stand_in, self.second_checker, self.spare, _ = self.all
+        self.all = in_lasting_order([MockGateway(self.network) for _ in range(count)], bytes(key).hex())
+        self.own, self.checker, self.stand_in, self.second_checker, self.spare, *_ = self.all
         self.wallet = LightWallet(kind, clients, folder, bytes(key).hex(), sorted(each.address for each in self.all))
         for gateway in self.all:
             self.callback(gateway.close)

@@ -112,11 +112,11 @@ def test_an_order_gets_another_nonce_only_once_its_own_node_shows_a_final_rival(
 
 
 @only("gateways", 0)
-def test_a_final_rival_that_pays_the_same_payee_may_be_a_copys_bump_of_the_order(stage):
-    first, node = stage.paid(25), stage.servers[0]
-    stage.chain.spend_elsewhere(final=True)
-    answers = {first: {"state": "replaced", "conflicts": ["11" * 32]}, "11" * 32: {"state": "confirmed", "payee": SHOP}}
-    node._get_transactions = lambda asked, _: (200, {"final": True, "conflicts": []} | answers[asked])
+@only("minutes", 0, 30)
+def test_a_final_rival_with_equal_or_forgotten_terms_may_be_a_copys_bump_of_the_order(stage, minutes):
+    stage.paid(25)
+    stage.chain.spend_elsewhere(final=True, amount=25)
+    stage.let_minutes_pass(minutes)
     assert not stage.pay(25).id and len(stage.chain.posted) == 1
 
 

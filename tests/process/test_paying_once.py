@@ -7,9 +7,13 @@ import subprocess
 import pytest
 
 from faulty_proxy import FaultyProxy, lose_answer, pass_on, plain, problem
+from light_wallets import KINDS, LightWallet
 from nodes import BUILD, larkspur, preloading, wait_for
 from payments import tx_id
+from test_clients import installed
 from test_clock_jumps import WallClock
+
+__all__ = ["installed"]  # a fixture
 
 SHOP = "ab" * 32
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
@@ -255,3 +259,17 @@ def test_a_payment_that_the_node_has_never_heard_of_gets_a_lower_nonce_only_if_i
     payer.clock.set(payer.clock.true_minute + 30)
     assert f"--give-up {first}" in payer.fail(stranger, 25)
     assert payer.pay(stranger, 25, "--give-up", first)["nonce"] == 0
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_order_is_signed_anew_once_a_real_node_shows_its_rival_final(kind, network, wallet, installed, tmp_path):
+    node = network.watching_pair(wallet.account(10**6))[1]
+    light = LightWallet(kind, installed, tmp_path / kind, bytes(wallet.key).hex(), [node.api])
+    first = light.paid(25, api=node.api)
+    node.take_block(2, [wallet.pay(nonce=0)], [wallet.account(10**5, 1)], final=1)
+    assert not light.pay(25, api=node.api).id
+    node.take_block(3, final=2)
+    second = light.paid(25, api=node.api)
+    node.take_block(4, node.bodies([second]), [wallet.account(10**4, 2)], final=4)
+    answer = light.run("pay", SHOP, 25, api=node.api)[0]
+    assert first != second and (answer["id"], answer["final"]) == (second, True)

@@ -77,6 +77,18 @@ def test_a_snapshot_across_a_fork_is_no_gap_if_it_reaches_back_to_the_fork(node)
     assert gaps(node) == ["skipped-blocks"]
 
 
+@pytest.mark.parametrize("lists_the_rival", [False, True])
+def test_a_snapshot_of_another_branch_replaces_a_payment_only_if_it_lists_the_rival(network, wallet, lists_the_rival):
+    node = network.public(flags=["--ledger", "chain"])
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    node.take_block(2, final=2)
+    [payment], rival = plant(node, [wallet.pay(nonce=0)]), wallet.pay(nonce=0, amount=2)
+    accounts = [wallet.account(10**5, 1)]
+    node.take_block(9, [rival] * lists_the_rival, accounts, hash=OTHER, parent="0" * 64, snapshot=True, since=8)
+    answer = node.request("GET", f"/v1/transactions/{tx_id(payment)}").body
+    assert (answer["state"], answer["pledged"]) == ("replaced" if lists_the_rival else "seen", False)
+
+
 @pytest.mark.parametrize("height", [0, 1], ids=["wiped", "restored"])
 def test_a_snapshot_on_a_block_that_the_node_lost_with_its_disk_is_refused(node, wallet, tmp_path, height):
     node.stop()

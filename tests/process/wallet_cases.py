@@ -16,14 +16,15 @@ import random
 import sys
 import tempfile
 import traceback
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from light_wallets import KINDS
 from mock_gateways import refusal
 from test_clients import install
-from wallet_stage import Stage, payment_to_give_up
+from wallet_stage import HastyStage, payment_to_give_up
 
 
 @dataclass(eq=False)
@@ -65,7 +66,7 @@ class Case:
         stage.wallet.clock.set(chain.minute + skew)
         stage.set_all(says_unknown=pick([False, True]), takes_turns=self.turns.random() < 0.2)
         changes = {}
-        if name == "answers" and not has_gateways and self.balancer.random() < 0.3:
+        if name == "answers" and not has_gateways and self.balancer.random() < 0.6:
             name = "balancer"
             stage.set_all(refuses_after=refusal(422, "unfunded"))
         elif name in ("answers", "payments"):
@@ -223,7 +224,7 @@ class Case:
 
 
 def failure_of(kind, seed, clients, folder):
-    with Stage(kind, clients, folder / f"{kind}-{seed}", gateways=[0, 3, 0, 3, 6][seed // 2 % 5]) as stage:
+    with HastyStage(kind, clients, folder / f"{kind}-{seed}", gateways=[0, 3, 0, 3, 6][seed // 2 % 5]) as stage:
         case = Case(stage, seed)
         try:
             case.play()
@@ -233,10 +234,10 @@ def failure_of(kind, seed, clients, folder):
 
 if __name__ == "__main__":
     cases = [(kind, seed) for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1) for kind in sys.argv[3:] or KINDS]
-    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(2 * len(os.sched_getaffinity(0))) as threads:
+    with tempfile.TemporaryDirectory() as name, ProcessPoolExecutor(3 * len(os.sched_getaffinity(0))) as workers:
         install(Path(name, "clients"))
-        failed = 0
-        for failure in threads.map(lambda each: failure_of(*each, Path(name, "clients"), Path(name)), cases):
+        failed, play = 0, partial(failure_of, clients=Path(name, "clients"), folder=Path(name))
+        for failure in workers.map(play, *zip(*cases)):
             failed += bool(failure)
             print(failure or "", end="", flush=True)
     print(f"{failed} of {len(cases)} cases failed")

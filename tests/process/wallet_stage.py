@@ -5,6 +5,7 @@ import re
 from collections import namedtuple
 from contextlib import ExitStack, nullcontext
 from itertools import count
+from operator import itemgetter
 from subprocess import PIPE, Popen
 from threading import Lock
 
@@ -12,6 +13,7 @@ from light_wallets import SHOP, LightWallet
 from mock_gateways import in_lasting_order
 from model_chain import ModelChain, ModelServer
 from nodes import BUILD, wait_for
+from test_clients import DRIVERS
 
 SEED = "07" * 32
 PATIENCE = 80  # requests, after which the user stops a cancellation that waits for the chain
@@ -57,14 +59,18 @@ class Stage(ExitStack):
         options = {name: value for name, value in options.items() if value} | self.where
         command, env = self.wallet.command(call, words, options), self.env | {"DIE_AT_SYNC": str(die_at_sync)}
         with self._turn:
-            process = Popen(command, env=env, stdout=PIPE, stderr=PIPE, text=True, restore_signals=False)
-            self.callback(process.kill)
-            started(process)
-            printed, said = process.communicate(timeout=150)
-        assert process.returncode in (0, -9) or (process.returncode == 1 and "larkspur: " in said), said
+            status, printed, said = self._run(command, env, started)
+        assert status in (0, -9) or (status == 1 and "larkspur: " in said), said
         # A script goes by the command's status. A client's program has its answer once the call has returned.
-        has_answer = process.returncode == 0 or (printed and self.wallet.kind != "command-line")
+        has_answer = status == 0 or (printed and self.wallet.kind != "command-line")
         return json.loads(printed) if has_answer else {}, said
+
+    def _run(self, command, env, started):
+        process = Popen(command, env=env, stdout=PIPE, stderr=PIPE, text=True, restore_signals=False)
+        self.callback(process.kill)
+        started(process)
+        printed, said = process.communicate(timeout=150)
+        return process.returncode, printed, said
 
     def pay(self, amount, payee=SHOP, **options):
         paid, said = self.call("pay", payee, amount, **options)
@@ -95,6 +101,31 @@ class Stage(ExitStack):
         cancelled, said = self.call("cancel", payment_id, started=started, **options)
         self.heal()
         return Result(cancelled.get("id"), said)
+
+
+class HastyStage(Stage):
+    """A client's process lasts until it is killed. Each call still makes a new `Wallet`, which has only its book."""
+
+    def __init__(self, *given, **more):
+        super().__init__(*given, **more)
+        self._idle = []
+
+    def _run(self, command, env, started):
+        if self.wallet.kind == "command-line":
+            return super()._run(command, env, started)
+        try:
+            process = self._idle.pop()
+        except IndexError:
+            lasting = DRIVERS / f"lasting{command[1].suffix}"
+            process = self.enter_context(Popen([command[0], lasting], env=env, stdin=PIPE, stdout=PIPE, text=True))
+            self.callback(process.kill)
+        started(process)
+        asked = {"command": list(map(str, command)), "env": {"DIE_AT_SYNC": env["DIE_AT_SYNC"]}}
+        print(json.dumps(asked), file=process.stdin, flush=True)
+        if not (line := process.stdout.readline()):
+            return process.wait(), "", ""
+        self._idle.append(process)
+        return itemgetter("status", "printed", "said")(json.loads(line))
 
 
 def order_to_finish(said):

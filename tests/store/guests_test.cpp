@@ -1,7 +1,11 @@
 // The outbox keeps a gateway's guests' payments too, and never mistakes them for the node's own.
 #include <gtest/gtest.h>
 
+#include "chain/signing_key.hpp"
+#include "store/pool/pool_repair.hpp"
 #include "store/records/outbox.hpp"
+#include "store/repairs.hpp"
+#include "tests/store/borrowed_folder.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 
@@ -38,6 +42,37 @@ TEST(GuestsOnDisk, OneOutlivesALossOfPowerAndIsNoOwnPaymentEvenWithASendProxy) {
     node.see_off(make({1}));
     EXPECT_EQ(node.guests(), 0);
   }
+}
+
+TEST(GuestsOnDisk, OneThatIsRescuedFromADamagedPoolWithoutItsRecordIsNoOwnPayment) {
+  constexpr std::size_t kRecordSize = 320;
+  FragileFolder folder;
+  {
+    HostingNode node(folder, /*proxied=*/false);
+    for (std::uint64_t serial = 0; serial < 5; ++serial) {
+      const auto payment = Transaction::checked_earlier(SigningKey({}).sign(
+          {.network = Network::kLark, .amount = 1, .nonce = serial, .expiry = 100, .memo = Bytes(137)}));
+      node.host(payment);
+      node.pool.append(payment, false);
+      ASSERT_TRUE(node.settle());
+      node.see_off(payment);
+    }
+  }
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("outbox-")) folder.remove(name);
+  }
+  // The entries after these two can be read, but their positions are unknown.
+  folder.tamper(Segment{0}.file_name(), [](Bytes& bytes) {
+    for (const std::size_t record : {1, 3})
+      std::fill_n(&bytes.at(RecordFile::kHeaderSize + (record * kRecordSize)), 16, 0xee);
+  });
+  const auto borrow = [&] { return std::make_unique<BorrowedFolder>(folder); };
+  StoreOptions options{.wall_ms = [] { return 0; }, .repaired = [](std::string_view, std::string_view) {}};
+  options.pool_is_shown = true;
+  start_with_repairs(larkspur_chain(), borrow(), borrow, options);
+  HostingNode node(folder, /*proxied=*/false);
+  EXPECT_EQ(node.guests(), 2);
+  EXPECT_TRUE(node.outbox().empty());
 }
 
 TEST(GuestsOnDisk, AnOwnPaymentStaysOneWhicheverCameFirstAndItsCopyStillTakesASync) {

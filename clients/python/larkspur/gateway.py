@@ -74,6 +74,9 @@ class _BoundedResponse(http.client.HTTPResponse):
     def begin(self) -> None:
         self.fp = _BoundedReader(self.fp.detach())
         super().begin()
+        while self.status < 200:  # a proxy's interim answer, such as `103 Early Hints`
+            vars(self)["headers"] = None
+            super().begin()
 
 
 def _read_list(response: http.client.HTTPResponse) -> bytes:

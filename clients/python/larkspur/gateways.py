@@ -14,11 +14,11 @@ from .errors import LarkspurError, Refused, TimedOut, not_signed
 from .gateway import WHOLE_ID_BITS, Gateway, RateLimited
 from .payment import LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, Key, Payment, doubts_our_clock, this_minute
 
-MOST_GATEWAYS = 6
+MOST_GATEWAYS = 12
 TRIES, RETRY_SECONDS = 4, 1
 FIRST_CHECK_SECONDS, SECOND_CHECK_SECONDS, CHECK_AFTER_RESEND_SECONDS = (1.5, 3), 1, 2
-DELIVERY_ROUNDS = 4
-PATIENT_ROUNDS = 2  # after which there is no time to try one carrier after another
+LEAST_ROUNDS = 4  # of checks, unless the payment is out
+PATIENT_ROUNDS = 2  # after which each round gives it to two more carriers, and not one
 ENOUGH_REFUSALS = 2
 NOBODY = "00" * 32  # a key
 OUT = "seen", "confirmed"
@@ -205,15 +205,16 @@ class Gateways:
             wait = SECOND_CHECK_SECONDS if is_first_round else CHECK_AFTER_RESEND_SECONDS
             return delivery.is_out_after(wait, self._checkers[::-1], bits) or delivery.next_carrier_agrees(bits)
 
-        for attempt in range(DELIVERY_ROUNDS):
-            is_last_carrier = not delivery.hand_on() or not delivery.waiting
-            while attempt >= PATIENT_ROUNDS and not is_last_carrier:
-                is_last_carrier = not delivery.hand_on() or not delivery.waiting
+        attempt, had_carriers = 0, True
+        while attempt < LEAST_ROUNDS or had_carriers:
+            had_carriers = any([delivery.hand_on() for _ in range(1 if attempt < PATIENT_ROUNDS else 2)])
+            is_last_carrier = not had_carriers or not delivery.waiting
             if not delivery.is_taken:
                 break
             if comes_out(attempt == 0) or (is_last_carrier and delivery.takers_outvote_the_rest(self._quorum)):
                 self._known_out[payment.id] = Report("seen", reported_by=tuple(delivery.witnesses))
                 return self._known_out[payment.id]
+            attempt += 1
         raise delivery.trouble
 
     def state(self, payment_id: str) -> str:

@@ -6,6 +6,7 @@ shows anything. Nodes soon forget, so a confirmation is saved, but only once it 
 
 from bisect import bisect_left
 from functools import cache
+from typing import Any
 
 from .backend import Backend, Report
 from .errors import InDoubt, NotPaid, TimedOut
@@ -142,16 +143,22 @@ class OrderFate:
         return all(self._state(payment.id) == "replaced" for payment in self._versions(spend.nonce))
 
     def _has_lost(self, spend: Spend) -> bool:
-        """Whether the user's own node has shown that a final block gave its nonce to another."""
+        """Whether the user's own node has shown that a final block gave its nonce to another order."""
         if (saved := self._book.winners.get(spend.nonce)) and saved.by == "node":
             return True
         if not isinstance(self._backend, Node) or not self._is_replaced(spend):
             return False
         reports = [self._reports[payment.id] for payment in self._versions(spend.nonce)]
-        # A copy of the wallet may have paid the same order.
         strangers = {rival for report in reports for rival in report.conflicts} - set(self._reports)
         rivals = (self._backend.transaction(rival) or {} for rival in strangers)
-        return all(it.final for it in reports) and all(it.get("payee") != spend.payment.payee for it in rivals)
+        return all(it.final for it in reports) and any(_is_other_order(it, spend.payment) for it in rivals)
+
+
+def _is_other_order(rival: dict[str, Any], ours: Payment) -> bool:
+    """A copy of the wallet may have bumped or cancelled the same one."""
+    if rival.get("state") != "confirmed" or "payee" not in rival:
+        return False
+    return (rival["payee"], int(rival["amount"])) not in ((ours.payee, ours.amount), (ours.payer, 1))
 
 
 def _old_ledger(payment_id: str) -> TimedOut:

@@ -9,12 +9,12 @@ import { Gateway, type Page, type Quote, RateLimited, WHOLE_ID_BITS } from "./ga
 import { doubtsOurClock, type Key, keyBytes, LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, type Payment, thisMinute } from "./payment.js";
 import { sleep } from "./transport.js";
 
-const MOST_GATEWAYS = 6;
+const MOST_GATEWAYS = 12;
 const [TRIES, RETRY_MS] = [4, 1_000];
 const [EARLIEST_CHECK_MS, LATEST_CHECK_MS, SECOND_CHECK_MS, CHECK_AFTER_RESEND_MS] = [1_500, 3_000, 1_000, 2_000];
 const NOBODY = "00".repeat(32); // a key
-const DELIVERY_ROUNDS = 4;
-const PATIENT_ROUNDS = 2; // after which there is no time to try one carrier after another
+const LEAST_ROUNDS = 4; // of checks, unless the payment is out
+const PATIENT_ROUNDS = 2; // after which each round gives it to two more carriers, and not one
 const ENOUGH_REFUSALS = 2;
 const LONGEST_PREFIX_BITS = 20; // no pool has enough ids to cut a list of those
 const STAND_IN_MS = 20_000; // after which the own gateway is tried again
@@ -198,10 +198,10 @@ export class Gateways implements Backend {
       const wait = isFirstRound ? SECOND_CHECK_MS : CHECK_AFTER_RESEND_MS;
       return (await delivery.isOutAfter(wait, [...this.#checkers].reverse(), bits)) || (await delivery.nextCarrierAgrees(bits));
     };
-    for (let round = 0; round < DELIVERY_ROUNDS; round++) {
-      let isLastCarrier;
-      do isLastCarrier = !(await delivery.handOn()) || delivery.waiting.length === 0;
-      while (round >= PATIENT_ROUNDS && !isLastCarrier);
+    for (let round = 0, hadCarriers = true; round < LEAST_ROUNDS || hadCarriers; round++) {
+      hadCarriers = await delivery.handOn();
+      if (round >= PATIENT_ROUNDS) await delivery.handOn();
+      const isLastCarrier = !hadCarriers || delivery.waiting.length === 0;
       if (!delivery.isTaken) break;
       if ((await comesOut(round === 0)) || (isLastCarrier && (await delivery.takersOutvoteTheRest(this.#quorum)))) {
         const report = reportOf("seen", { reported_by: [...delivery.witnesses] });

@@ -2,6 +2,7 @@
 //
 // Whatever was signed may be confirmed, until a final block gives its nonce to another. No refusal and no spent nonce shows anything.
 // Nodes soon forget, so a confirmation is saved, but only once it is final.
+import type { Transaction } from "./answers.js";
 import { type Report, reportOf } from "./backend.js";
 import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
@@ -153,16 +154,21 @@ export class OrderFate {
     return this.#versions(nonce).every(({ id }) => this.#reports.get(id)?.state === "replaced");
   }
 
-  /** Whether the user's own node has shown that a final block gave its nonce to another. */
+  /** Whether the user's own node has shown that a final block gave its nonce to another order. */
   async #hasLost(spend: Spend): Promise<boolean> {
     const { backend, book } = this.ledger;
     if (book.winners.get(spend.nonce)?.by === "node") return true;
     if (!(backend instanceof LarkspurNode) || !this.#isReplaced(spend)) return false;
     const reports = this.#versions(spend.nonce).map(({ id }) => this.#reports.get(id)!);
-    // A copy of the wallet may have paid the same order.
-    for (const rival of new Set(reports.flatMap(({ conflicts }) => conflicts))) {
-      if (!this.#reports.has(rival) && (await backend.transaction(rival))?.payee === spend.payment.payee) return false;
+    for (const rival of new Set(reports.every(({ final }) => final) ? reports.flatMap(({ conflicts }) => conflicts) : [])) {
+      if (!this.#reports.has(rival) && isOtherOrder(await backend.transaction(rival), spend.payment)) return true;
     }
-    return reports.every(({ final }) => final);
+    return false;
   }
+}
+
+/** A copy of the wallet may have bumped or cancelled the same one. */
+function isOtherOrder(rival: Transaction | undefined, ours: Payment): boolean {
+  if (rival?.state !== "confirmed" || rival.payee === undefined) return false;
+  return ![`${ours.payee} ${ours.amount}`, `${ours.payer} 1`].includes(`${rival.payee} ${rival.amount}`);
 }

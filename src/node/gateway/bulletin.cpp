@@ -23,7 +23,11 @@ std::uint32_t Bulletin::key_of(ByteView bytes) { return boost::endian::load_big_
 
 Bulletin::Batch Bulletin::read(Position begin, Position end, std::vector<Position> positions) const {
   Batch batch{.begin = begin, .end = end};
-  for (Position position = begin; position < end; ++position) positions.push_back(position);
+  for (Position position = begin; position < end; ++position) {
+    positions.push_back(position);
+    const bool is_confirmed = entry_at(pool_, position).fate == Fate::kConfirmed;
+    batch.confirmed_by.push_back(is_confirmed ? std::max(ledger_.height(), settled_height_) : UINT64_MAX);
+  }
   std::vector<std::pair<Row, std::optional<std::uint32_t>>> rows;  // with their payees
   rows.reserve(positions.size());
   for (const Position position : positions) {
@@ -50,6 +54,28 @@ bool Bulletin::leaves_out(Position position) const {
   return !raw || !chain_.is_spent(raw->header(), ledger_.account(raw->header().sender));
 }
 
+std::size_t Bulletin::index_of(Position position) const {
+  const auto batch = std::ranges::upper_bound(batches_, position, {}, &Batch::end);
+  if (batch == batches_.end() || position < batch->begin) return batches_.size();
+  return static_cast<std::size_t>(batch - batches_.begin());
+}
+
+void Bulletin::take(const Block& block) {
+  settled_height_ = block.height;
+  if (!block.partial) settled_hash_ = block.hash;
+  for (const TxId& id : block.confirmed) {
+    const Position position = pool_.find(id).value_or(published_end_);
+    if (const std::size_t index = index_of(position); index < batches_.size())
+      batches_[index].confirmed_by[position - batches_[index].begin] = block.height;
+  }
+}
+
+bool Bulletin::is_final(Position position) const {
+  const std::size_t index = index_of(position);
+  return index < batches_.size() &&
+         batches_[index].confirmed_by[position - batches_[index].begin] <= final_height_;
+}
+
 std::vector<Position> Bulletin::take_returned() {
   std::vector<Position> returned;
   auto each = passed_over_.lower_bound(looked_through_);
@@ -64,6 +90,9 @@ std::vector<Position> Bulletin::take_returned() {
 }
 
 void Bulletin::note_end() {
+  // Meanwhile the pool may still show a branch that the ledger has dropped.
+  if (const ChainHead head = ledger_.chain_head(); head.hash == settled_hash_)
+    final_height_ = head.final_height;
   due_end_ = std::exchange(noted_end_, pool_.end());
   std::ranges::copy(std::exchange(noted_again_, take_returned()), std::back_inserter(due_again_));
 }

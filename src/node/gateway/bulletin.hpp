@@ -10,7 +10,9 @@
 // A *gap* says that some payment may never be listed: a block has confirmed one that no peer could supply, or
 // the node has not kept up with its peers or its chain for as long as a payment may live.
 //
-// An entry costs 16 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
+// An entry is *final* once the chain's `final` has reached its block. That takes no look at the disk.
+//
+// An entry costs 24 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
 // After a start the older entries are read again, newest first, while new ones are already being published.
 // So they are when a clock that was fast is put right, and brings entries back. All cursors are then stale.
 #pragma once
@@ -38,6 +40,7 @@ class Bulletin {
     Time published_at = kLongAgo;
     std::vector<Row> ids{};
     std::vector<Row> payees{};
+    std::vector<std::uint64_t> confirmed_by{};  // for each position: no lower than its block's height
 
     const std::vector<Row>& rows(List list) const { return list == List::kIds ? ids : payees; }
   };
@@ -58,6 +61,11 @@ class Bulletin {
   // snapshot may have confirmed it. A complete one would have had it listed too, as confirmed or replaced.
   bool leaves_out(Position position) const;
   void note_passed_over(Position position) const { passed_over_.insert(position); }
+
+  // Call once the pool has settled it.
+  void take(const Block& block);
+  // Of a published entry that is confirmed.
+  bool is_final(Position position) const;
 
   void note_gap() { has_new_gap_ = true; }
   // Call once in each period.
@@ -83,6 +91,8 @@ class Bulletin {
 
  private:
   Batch read(Position begin, Position end, std::vector<Position> positions = {}) const;
+  // The size of `batches_` if none has it.
+  std::size_t index_of(Position position) const;
   std::vector<Position> take_returned();
   void start_again();
 
@@ -102,6 +112,10 @@ class Bulletin {
   Position looked_through_ = 0;  // among those, in turns
   std::vector<Position> noted_again_;
   std::vector<Position> due_again_;
+  std::uint64_t settled_height_ = ledger_.height();
+  std::optional<BlockHash> settled_hash_ =
+      ledger_.chain_head().hash;  // of the last block that the pool has all of
+  std::uint64_t final_height_ = 0;
   bool has_new_gap_ = false;
   bool has_recent_gap_ = false;
   std::uint32_t gaps_ = 0;

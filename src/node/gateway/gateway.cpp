@@ -60,6 +60,7 @@ tl::expected<Address, std::string> Gateway::listen(const Address& address) {
 }
 
 void Gateway::block_taken(const Block& block) {
+  bulletin_.take(block);
   const auto is_lacking = [&](const TxId& id) { return !api_.store.pool().find(id); };
   if (!block.complete || std::ranges::any_of(block.confirmed, is_lacking)) bulletin_.note_gap();
 }

@@ -94,7 +94,8 @@ class PrefixSearch final : public BodySource {
     items_.append(listed_++ > 0 ? "," : "").append(R"({"id":")").append(raw->id().hex());
     items_.append(R"(","state":")").append(state_name(fate));
     if (!of_ids()) items_.append(R"(","hex":")").append(to_hex(raw->bytes()));
-    items_ += R"("})";
+    items_ +=
+        of_ids() && fate == Fate::kConfirmed && bulletin_.is_final(position) ? R"(","final":true})" : R"("})";
   }
 
   void write(bool more, std::string& out) const {
