@@ -51,9 +51,7 @@ class PeerMessages {
     // The later types take few of the values, so that the corpus keeps its meaning.
     const std::uint8_t kind = byte();
     if (kind == 249) return pulse();
-    if (kind == 250) return about_evidence();
-    if (kind == 251) return GetDoubts{};
-    if (kind > 251) return doubts();
+    if (kind > 249) return WantSheets{byte(), input_.flag()};
     switch (kind % 12) {
       case 0:
         return Stem{bodies(), static_cast<std::uint8_t>(input_.below(kMaxStemHops + 1))};
@@ -132,29 +130,6 @@ class PeerMessages {
     wire::Pulse made{static_cast<std::uint32_t>(word()), static_cast<std::uint32_t>(word()), byte(), byte()};
     for (const RawTx& raw : transactions(wire::kMaxSamples)) made.ids.push_back(raw.id().short_id());
     return made;
-  }
-  wire::Doubts doubts() {
-    wire::Doubts made{static_cast<std::uint8_t>(input_.below(wire::kMaxDoubtHops + 2)), input_.flag()};
-    for (const RawTx& raw : transactions(wire::kMaxDoubts)) {
-      made.doubts.push_back({wire::tag_of(raw.header().sender), input_.flag() ? kNoDoubt : word(),
-                             static_cast<std::uint8_t>(input_.below(wire::kMaxDoubtHops + 1))});
-    }
-    return made;
-  }
-  wire::Message about_evidence() {
-    const std::size_t kind = input_.below(4);
-    if (kind == 0) return wire::GetDisputes{input_.flag()};
-    wire::Disputes page;
-    wire::GetEvidence request;
-    wire::Evidence evidence;
-    for (const RawTx& raw : transactions(wire::kMaxWanted)) {
-      page.disputes.push_back({wire::contest_of(raw.header()), minute()});
-      request.wanted.push_back(
-          {page.disputes.back().contest, input_.flag() ? raw.id().fingerprint() : Fingerprint{}});
-      evidence.bytes = testing::MarkChecker().evidence_of(
-          testing::make({.nonce = raw.header().conflict_key, .expiry = minute(), .memo = byte()}));
-    }
-    return kind == 1 ? wire::Message(page) : kind == 2 ? wire::Message(request) : wire::Message(evidence);
   }
   wire::Slices slices() { return input_.flag() ? wire::kAllSlices : word(); }
 

@@ -10,7 +10,7 @@ The node may not forward what its clock calls invalid. [An earlier trial](bugs/s
 ## The decision
 
 A node that holds an open entry and knows a rival to it offers *evidence* to every peer. Only a peer with an open entry of that payer and nonce asks for it. Evidence ends a cover, and enters no pool.
-[dispute_log.hpp](../src/relay/evidence/dispute_log.hpp) has the rules, and [the protocol](../docs/protocol.md#evidence) the bytes.
+dispute_log.hpp has the rules, and the protocol the bytes.
 
 This is how long the shop's count goes on after most nodes hold the rival, on a line of five nodes in memory. The middle one has the wrong clock.
 
@@ -129,7 +129,7 @@ Evidence needs the two spends to meet at some node. Vouching covers the cases in
 ## Full pools
 
 Evidence begins where two rivals meet, and a full pool fetches nothing. So when pools filled on both sides of a partition, both rivals stayed `covered` after the heal.
-A full node now [asks its outbound peers](../src/relay/vouching/inquiries.hpp) for evidence against each entry that their tallies have not shown. That needs no new message, and an older peer answers with nothing.
+A full node now asks its outbound peers for evidence against each entry that their tallies have not shown. That needs no new message, and an older peer answers with nothing.
 
 | `full-pools-apart.toml` | seeds with a silent rival |
 | --- | --- |

@@ -62,10 +62,6 @@ class Chain {
     // Larkspur's 300 bytes become 275, or 236 when keys repeat. Off, since only the chain knows its fields.
     // Give one if your transactions begin with fields of fixed sizes. journal/compact-encoding.md
     Layout layout{};
-    // Set this if the chain has `evidence_of` and `rival_in`. Without them, one node with a wrong clock can
-    // keep a rival from a shop, if it is the only way there. Off, since only the chain knows its signatures.
-    // Turn it on if its policy says what is covered. journal/evidence.md
-    bool gives_evidence = false;
   };
 
   // Throws std::invalid_argument unless 0 < min_size <= max_size <= kLargestSize, and the layout is within
@@ -92,19 +88,6 @@ class Chain {
   // `lanes` transactions, which may be `kMostLanes` at most. Each verdict must be what `verify` would say.
   virtual std::size_t lanes() const { return 1; }
   virtual void verify_many(std::span<const RawTx> transactions, std::span<bool> verdicts) const;
-
-  // A rival must reach shops even through a node that may not forward it. So it also travels as *evidence*:
-  // bytes which prove that its sender signed it, and from which nobody can make a transaction. For Ed25519,
-  // larkspur/signature_proof.hpp does the hard part. This is given a valid transaction, and may return up to
-  // twice `max_size`.
-  virtual Bytes evidence_of(const RawTx& /*transaction*/) const { return {}; }
-  // The expiry of the rival, if `evidence` proves that the sender of `held` has signed another transaction
-  // with its conflict key. The bytes come from strangers, who are disconnected if this returns nothing. So it
-  // must accept whatever `evidence_of` makes of a rival, whatever its date. It must refuse evidence of `held`
-  // itself.
-  virtual std::optional<Minute> rival_in(ByteView /*evidence*/, const RawTx& /*held*/) const {
-    return std::nullopt;
-  }
 
   // Each relay calls this once. The default is `Policy` itself.
   virtual std::unique_ptr<Policy> make_policy(const Policy::Context& context) const;

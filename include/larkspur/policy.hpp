@@ -16,7 +16,6 @@
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/pool.hpp"
-#include "larkspur/protocol/messages.hpp"
 #include "larkspur/protocol/time.hpp"
 #include "larkspur/settings.hpp"
 
@@ -63,31 +62,11 @@ struct Unsettled {
   Position before = UINT64_MAX;  // the pool's entries below this
 };
 
-// The chain might not confirm what a pool holds of this sender, from this conflict key on.
-struct Doubt {
-  Sender sender{};
-  std::uint64_t from = kNoDoubt;
-  bool follows_block = false;  // a block has used up the key that was doubted before
-};
-
-struct KeyedEntry {
-  std::uint64_t conflict_key = 0;
-  Position position = 0;
-};
-
-// An entry that had to be confirmed before another could be, until that time.
-struct Prerequisite {
-  Position position = 0;
-  Time until = kNever;
-};
-
 // How a policy changes the pool. The relay implements it.
 class FateSink {
  public:
   virtual ~FateSink() = default;
   virtual void set_fate(Position position, Fate fate) = 0;
-  // The pool holds another entry that conflicts with this one. `Policy::appended` says so.
-  virtual void contested(const Header& /*header*/) {}
 };
 
 class Policy {
@@ -166,27 +145,13 @@ class Policy {
   bool covered(const TxId& id) const { return covered_since(id).has_value(); }
   // Whether the time is in doubt, and most peers call it minutes off. No cover should rest on it meanwhile.
   virtual void time_contradicted(bool /*contradicted*/) {}
-  // Whether an entry of this contest might be covered at a node that knows no rival, and whose clock is near
-  // ours. Evidence against those goes first, so say no to whatever other pools may have turned away.
-  virtual bool may_be_covered(const wire::Contest& /*contest*/) const { return true; }
   // A peer has sent this as fluff, and the pool has not taken it, for its verdict or for its expiry. It may
   // still conflict with an entry. If the first call returns true, the relay checks the signature and makes
   // the second.
   virtual bool wants_to_hear(const Header& /*header*/) const { return false; }
   virtual void heard(const Header& /*header*/) {}
-  // A peer has proved that an entry has a rival. It counts like one that was heard, with that expiry.
-  virtual void disputed(const wire::Dispute& /*dispute*/) {}
   // An entry for which that may have changed, for any reason but its own settlement or expiry.
   virtual std::optional<Position> poll_coverage_change() { return std::nullopt; }
-  // The entries that must be confirmed before this covered one can be. A shop's count waits until most peers
-  // hold them all. Those that a block has confirmed since its cover began are named too, since it may have
-  // waited for them.
-  virtual std::vector<Prerequisite> rests_on(const Header& /*header*/) const { return {}; }
-  // The next change in what the policy doubts. Peers are told, and their shops then wait. So doubt only a
-  // sender that has an entry in the pool, or strangers could make the node say any amount.
-  virtual std::optional<Doubt> poll_doubt() { return std::nullopt; }
-  // The open entries of the sender that a peer's doubt names, in order of conflict key.
-  virtual std::vector<KeyedEntry> entries_of(const wire::SenderTag& /*sender*/) const { return {}; }
 
   // Only a node's HTTP API uses the next four. It calls the first until that returns true, before it asks
   // the others or writes a `NodeProgram::Page`. So a policy may make its index then, a few milliseconds at a

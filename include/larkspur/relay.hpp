@@ -48,13 +48,6 @@ struct RelayStatus {
       0;  // peers' transactions that are known and were not taken: relay/admission/recent_rejects.hpp
 };
 
-// For whoever keeps the answers of `Relay::vouched_since`. None has changed while these counts stand still.
-struct VouchChanges {
-  std::uint64_t gains = 0;    // some may no longer be `kNever`
-  std::uint64_t losses = 0;   // any may have changed
-  std::uint64_t reports = 0;  // those of some senders may have
-};
-
 class Relay final : public Endpoint {
  public:
   // `pool`, `chain` and `ledger` must outlive it. `seed` must be secret and fresh at each start.
@@ -131,14 +124,6 @@ class Relay final : public Endpoint {
   // Whether this is a home node that can't take transactions in as fast as the network makes them. It then
   // does not keep up.
   bool line_too_thin() const;
-  // Since when most of its peers have vouched for this covered entry, or `kNever`. A peer vouches if it
-  // holds the entry and all that it rests on, would hear of a rival, and knows of none. It is also `kNever`
-  // while the time is in doubt, and while a flood may hold evidence of a rival up. Once that is all in, the
-  // time is what it was before.
-  Time vouched_since(const TxId& id) const;
-  VouchChanges vouch_changes() const;
-  // The senders that the last of its `reports` concerned.
-  std::span<const wire::SenderTag> last_reported() const;
   RelayStatus status(Now now) const;
 
   // Until then the ledger counts as having the chain's newest block. Only so long does the node sign pledges,

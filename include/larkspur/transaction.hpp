@@ -44,9 +44,6 @@ struct Header {
   PolicyData terms{};      // whatever the chain's `Policy` needs, such as an amount
 };
 
-// A node doubts a sender's transactions from some conflict key on. This one stands for no doubt.
-inline constexpr std::uint64_t kNoDoubt = UINT64_MAX;
-
 // The expiries that are acceptable now, both ends included.
 struct ExpiryRange {
   Minute earliest = 0;

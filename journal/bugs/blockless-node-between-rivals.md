@@ -13,7 +13,7 @@ So no rule for the time could have been the cure, and the veto of a silent peer 
 
 **Cause.** Evidence began only at a pool entry, and such a node may not take either spend.
 
-**Fix.** While a node lacks blocks, it [keeps what it turns away](../../src/relay/evidence/turned_away.hpp). When two spends of a nonce meet there, or one meets an entry, it offers evidence of them.
+**Fix.** While a node lacks blocks, it keeps what it turns away. When two spends of a nonce meet there, or one meets an entry, it offers evidence of them.
 It judges neither their dates nor their funds. Each peer does that by its own clock and pool, as for any offer, so no word is trusted and older peers need nothing new. With its blocks the node forgets all that, and fetches the spends themselves.
 
 An outside check found two states that the first version missed: blocks that had stopped for less than `--block-timeout`, and a chain whose blocks have no `time`. So the rule now holds without a `time`, and a node also lacks blocks while most of its outbound peers give a greater height.

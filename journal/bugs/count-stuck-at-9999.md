@@ -6,6 +6,6 @@
 
 **Cause.** The node declined the payment, and fetched it after the block. Its peers' tallies had listed it before that, and a tally lists an entry only once. So the node believed for ever that they lacked it.
 
-**Fix.** [`Holdings`](../../src/relay/fluff/tallies/holdings.hpp) remembers the ids that a peer listed and the pool did not take. That costs up to 4 MB for an outbound peer.
+**Fix.** `Holdings` remembers the ids that a peer listed and the pool did not take. That costs up to 4 MB for an outbound peer.
 
 **Test.** `Vouching.APaymentThatTheShopDeclinedUntilItsBlockCameCountsLikeAnyOther` in tests/watch/vouching_test.cpp.

@@ -9,7 +9,7 @@ So a shop with a short wait shipped before the news of a rival had had that long
 And cover that began halfway through a large block was hidden until the block's end, but counted from before that.
 
 **Fix.** For each peer, the node works out since when it has *known* that the peer vouches. The count begins at the time that most peers have reached.
-[`Holdings`](../../src/relay/fluff/tallies/holdings.hpp) keeps the time of each round for that. The simulator reads the same count.
+`Holdings` keeps the time of each round for that. The simulator reads the same count.
 
 The cost is about 2 s for each sale. On watching.toml an honest payment reaches 10,000 ms in 12.0 s at the median, 12.5 s at p99 and 15.4 s at worst.
 The worst had taken 3.5 s to be covered. Before, the three were 10.3 s, 11.4 s and 13.5 s.

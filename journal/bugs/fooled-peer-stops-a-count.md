@@ -6,7 +6,7 @@
 Over a quarter of the nodes in the second run are hostile, and about a third of the public nodes in the first.
 
 **Cause.** A count needs five of a shop's eight peers to vouch. Three are hostile, and their tallies leave out the payment. So the shop needs all five honest ones.
-One of those has mostly hostile peers itself, which tell it the same lie. A public node [doubts a payment that most of its peers lack](../../src/relay/vouching/stranded.hpp), so this one does not vouch.
+One of those has mostly hostile peers itself, which tell it the same lie. A public node doubts a payment that most of its peers lack, so this one does not vouch.
 The promises excuse that node, but not the shop.
 
 **What was tried.** We switched that rule off. Both seeds then keep every promise. But `RivalAtTheEdge.StopsTheCountThoughTheSaleIsTurnedAwayThereAsWell` fails: a count runs while most of the network holds a rival.

@@ -20,7 +20,7 @@ The shop's node took its peers' silence for a yes. A cap at 9,999 ms stopped one
 
 ## Fix
 
-The count runs only while most outbound peers *vouch* for the payment. [vouchers.hpp](../../src/relay/vouching/vouchers.hpp) has the rule, and [the protocol](../../docs/protocol.md#vouching) has the two new messages. The cap is gone.
+The count runs only while most outbound peers *vouch* for the payment. vouchers.hpp has the rule, and the protocol has the two new messages. The cap is gone.
 
 | option | why not |
 | --- | --- |
@@ -43,6 +43,6 @@ A shop waits for blocks while most of its peers are full or behind, even for sal
 
 ## Test
 
-[vouching_test.cpp](../../tests/watch/vouching_test.cpp) plays each edge at one, two and three links from the shop, and has peers lie both ways.
+vouching_test.cpp plays each edge at one, two and three links from the shop, and has peers lie both ways.
 The simulator now reads the same count as the API, which makes runs with a chain up to three times slower, and the judge [checks](../../lab/judge/shops/honest_sales.hpp) that honest sales get their yes.
 `swarm --shops --edges` draws clocks and blocks that differ by seconds. It also draws pools that fill up, and cheats with new accounts.

@@ -45,17 +45,12 @@ bool affords_with_lower(const Terms& terms, const InFlight& in_flight, const Pen
 
 AccountPolicy::AccountPolicy(const Context& context)
     : Policy(context),
-      first_of_this_run_(context.pool.end()),
       heard_(context.secret),
       payers_(context.secret),
       market_(context.settings.chain_ledger),
       rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
-  for (PayerTable::Place place = 0; place < payers_.places(); ++place) {
-    const Payer* payer = payers_.at(place);
-    if (payer != nullptr && payer->doubt != kNoDoubt) doubts_.push({payer->key});
-  }
   payers_.clear();
   market_ = FeeMarket(settings().chain_ledger);
   queue_.clear();
@@ -346,11 +341,6 @@ void AccountPolicy::time_contradicted(bool contradicted) {
   review_due(~Minute{0});
 }
 
-bool AccountPolicy::may_be_covered(const wire::Contest& contest) const {
-  const Payer* payer = find(contest.sender);
-  return payer != nullptr && payer->may_be_covered(contest.conflict_key, now().minute);
-}
-
 bool AccountPolicy::wants_to_hear(const Header& header) const {
   if (!settings().chain_ledger || header.expiry > now().minute + tuning::kFurthestRival ||
       !counts_as_rival(header.expiry, now().minute))
@@ -366,11 +356,6 @@ void AccountPolicy::heard(const Header& header) {
   if (payer == nullptr) return;
   if (!payer->queued) show_or_set_aside(header.sender, *payer);
   update_cover(header.sender, *payer);
-}
-
-void AccountPolicy::disputed(const wire::Dispute& dispute) {
-  const auto& [contest, until] = dispute;
-  heard({HeardSpends::stand_in_id(until), contest.sender, contest.conflict_key, until});
 }
 
 void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered) {
@@ -398,7 +383,6 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
     end = std::min(end, first_nonce_in(*dropped, next_nonce));
     payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
   }
-  update_doubt(key, payer, end);
   end = time_contradicted_ ? 0 : std::min(end, payer.first_untimely);
   const std::uint64_t before = std::exchange(payer.covered_end, end);
   const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
@@ -407,36 +391,11 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
     set_covered(each->second, each->first < end);
 }
 
-void AccountPolicy::update_doubt(const PublicKey& key, Payer& payer, std::uint64_t end) {
-  if (!settings().chain_ledger) return;
-  std::uint64_t doubt = payer.pending.spends().of(end).empty() ? kNoDoubt : end;
-  // An own payment that was set aside from the start is in no other pool, so naming its payer would give it
-  // away. It is marked as a backlog, and a restart loses that mark.
-  if (const auto& aside = payer.lowest_aside;
-      aside && aside->position >= first_of_this_run_ && !entry_at(pool(), aside->position).backlog)
-    doubt = std::min(doubt, aside->conflict_key);
-  if (const std::uint64_t before = std::exchange(payer.doubt, doubt); before != doubt)
-    doubts_.push({key, doubt, before < payer.pending.next_nonce()});
-}
-
-std::vector<Prerequisite> AccountPolicy::rests_on(const Header& header) const {
-  const Payer* payer = find(header.sender);
-  if (payer == nullptr) return {};
-  std::vector<Prerequisite> run = payer->passed;
-  for (const auto& [nonce, entry] : payer->pending.spends().entries()) {
-    if (nonce >= header.conflict_key) break;
-    run.push_back({entry.handle});
-  }
-  return run;
-}
-
-std::vector<KeyedEntry> AccountPolicy::entries_of(const wire::SenderTag& sender) const {
-  std::vector<KeyedEntry> entries;
-  if (const Payer* payer = payers_.find(sender)) {
-    for (const auto& [nonce, entry] : payer->pending.spends().entries())
-      entries.push_back({nonce, entry.handle});
-  }
-  return entries;
+bool AccountPolicy::counts_against(const PublicKey& key, Position position) const {
+  const Payer* payer = find(key);
+  return payer != nullptr && std::ranges::any_of(payer->pending.spends().entries(), [&](const auto& each) {
+           return each.second.handle == position;
+         });
 }
 
 void AccountPolicy::note_coverage_change(Position position) {
@@ -538,11 +497,9 @@ void AccountPolicy::review(const PublicKey& key) {
   const Spends all = in_review_order(payer);
   for (const SpendsByNonce::Entry& each : all) pool().prefetch(each.handle);
   market_.withdraw(payer);
-  static_cast<PayerSpends&>(payer) = {
-      .pending = nothing_pending(key), .passed = std::move(payer.passed), .doubt = payer.doubt};
+  static_cast<PayerSpends&>(payer) = {.pending = nothing_pending(key)};
   const std::uint64_t next_nonce = payer.pending.next_nonce();
   for (auto [spend, position, covered_since] : all) {
-    if (spend.nonce < next_nonce && covered_since != kNever) payer.passed.push_back({position, now().time});
     const PoolEntry entry = entry_at(pool(), position);
     if (!entry.present) continue;
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
@@ -564,15 +521,12 @@ void AccountPolicy::review(const PublicKey& key) {
   const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
   for (auto each = kept.lower_bound(payer.covered_end); each != kept.end(); ++each)
     set_covered(each->second, false);
-  const Time oldest_cover = kept.empty() ? kNever : kept.begin()->second.covered_since;
-  std::erase_if(payer.passed, [&](const Prerequisite& each) { return each.until <= oldest_cover; });
   if (kept.empty() && payer.others.empty()) payers_.erase(payer);
 }
 
 bool AccountPolicy::is_done(const Payer& payer, const Account& account) const {
   const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
-  return payer.others.empty() && payer.doubt == kNoDoubt && !payer.queued &&
-         entries.lower_bound(account.next_nonce) == entries.end() &&
+  return payer.others.empty() && !payer.queued && entries.lower_bound(account.next_nonce) == entries.end() &&
          std::ranges::all_of(entries,
                              [&](const auto& each) { return is_settled(fate_of(each.second.handle)); });
 }

@@ -29,11 +29,6 @@
 // takes its place. A pool that has dropped some of a payer's spends may refuse the very run that a shop
 // covers. So there, any spend that was turned away has that entry shown too.
 //
-// Peers are told of a *doubt* from the first nonce that is not covered, if the pool holds a spend of it. A
-// nonce that is merely missing is no news. Nor is an expiry that is too near or too far, which each node
-// judges by its own clock. They are also told of the lowest spend that is set aside, since a node that was
-// away has never had it.
-//
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here, until
 // a minute after the pool has dropped it.
 //
@@ -49,7 +44,6 @@
 #include "chain/fee_market.hpp"
 #include "chain/heard_spends.hpp"
 #include "chain/payer_table.hpp"
-#include "relay/containers/fifo.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tx/sharded_map.hpp"
 
@@ -73,19 +67,15 @@ class AccountPolicy final : public Policy {
   // Nothing is covered on an open ledger.
   std::optional<Time> covered_since(const TxId& id) const override;
   void time_contradicted(bool contradicted) override;
-  bool may_be_covered(const wire::Contest& contest) const override;
   // Only if the chain could confirm it, and has heard of its payer. So spam from new keys costs no check.
   bool wants_to_hear(const Header& header) const override;
   void heard(const Header& header) override;
-  void disputed(const wire::Dispute& dispute) override;
   // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
   // expiry. It may have expired since. Nothing is kept before the first call, so the calls also name
   // every entry that was unsettled by then.
   std::optional<Position> poll_coverage_change() override;
-  // The payer's spends of lower nonces, from the account's next on, and those that blocks have passed.
-  std::vector<Prerequisite> rests_on(const Header& header) const override;
-  std::optional<Doubt> poll_doubt() override { return doubts_.pop(); }
-  std::vector<KeyedEntry> entries_of(const wire::SenderTag& sender) const override;
+  // False for an entry that is set aside, even if it is open so that peers are shown it.
+  bool counts_against(const PublicKey& key, Position position) const;
   Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
@@ -194,8 +184,6 @@ class AccountPolicy final : public Policy {
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
   void update_cover(const PublicKey& key, Payer& payer);
-  // `end` is what `covered_end` would be if every expiry were in time.
-  void update_doubt(const PublicKey& key, Payer& payer, std::uint64_t end);
   void show_or_set_aside(const PublicKey& key, const Payer& payer);
   void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
@@ -215,8 +203,6 @@ class AccountPolicy final : public Policy {
   Time block_due_ = kNever;
   Minute latest_minute_ = 0;  // by the wall clock, as of the last review
   Minute expired_through_ = 0;
-  Position first_of_this_run_;
-  Fifo<Doubt> doubts_;
   HeardSpends heard_;
   PayerTable payers_;
   FeeMarket market_;

@@ -16,7 +16,7 @@ bool HeardSpends::has_rival_to(const Header& spend, const TxId& besides) const {
   const std::uint64_t nonce = spend.conflict_key;
   for (auto each = expiries.lower_bound({nonce, {}}); each != expiries.end() && each->first.first == nonce;
        ++each) {
-    const std::array known{spend.id, besides, stand_in_id(each->second)};
+    const std::array known{spend.id, besides};
     if (std::ranges::count(known, each->first.second, &TxId::fingerprint) == 0) return true;
   }
   return false;

@@ -29,14 +29,9 @@ class HeardSpends {
 
   explicit HeardSpends(std::uint64_t salt) : payers_(0, SaltedHasher{salt}) {}
 
-  // Evidence does not give a rival's id. Its expiry tells it from the others.
-  static TxId stand_in_id(Minute expiry) {
-    return TxId::of(std::bit_cast<std::array<std::uint8_t, sizeof expiry>>(expiry));
-  }
-
   // Whether adding it would change nothing.
   bool has(const Header& spend) const;
-  // Whether its nonce surely has a spend that is neither of these two. A range or a stand-in may be either.
+  // Whether its nonce surely has a spend that is neither of these two. A range may be either.
   bool has_rival_to(const Header& spend, const TxId& besides) const;
   void add(const Header& spend);
   // The pool has taken it. Returns whether it was here.

@@ -23,8 +23,8 @@ Layout larkspur_layout() {
 ed25519::Signed signed_part(const RawTx& transaction) {
   const ByteView bytes = transaction.bytes();
   const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
-  return {load<PublicKey>(bytes, layout::kPayer), load<Ed25519Signature>(bytes, signed_size),
-          bytes.first(signed_size)};
+  return {load<PublicKey>(bytes, layout::kPayer),
+          load<decltype(ed25519::Signed::signature)>(bytes, signed_size), bytes.first(signed_size)};
 }
 
 // Apart, so that whoever overrides `LarkspurChain::verify` has overridden all checking.
@@ -56,8 +56,7 @@ LarkspurChain::LarkspurChain(Network network, std::size_t max_size)
              .min_size = layout::kMinSize,
              .max_size = max_size,
              .id_covers_all_bytes = true,
-             .layout = larkspur_layout(),
-             .gives_evidence = true}) {}
+             .layout = larkspur_layout()}) {}
 
 std::optional<Header> LarkspurChain::read(ByteView bytes) const {
   const std::size_t size = layout::kMinSize + load<std::uint16_t>(bytes, layout::kMemoLength);
@@ -84,40 +83,6 @@ bool LarkspurChain::verify(const RawTx& transaction) const {
   bool good = false;
   ed25519::verify(std::array{signed_part(transaction)}, {&good, 1});
   return good;
-}
-
-SignatureProof LarkspurChain::prove(const RawTx& transaction) const {
-  const auto [key, signature, message] = signed_part(transaction);
-  return prove_signature(key, message, signature);
-}
-
-bool LarkspurChain::proves(ByteView signed_bytes, const SignatureProof& proof) const {
-  return proves_signature(load<PublicKey>(signed_bytes, layout::kPayer), signed_bytes, proof);
-}
-
-Bytes LarkspurChain::evidence_of(const RawTx& transaction) const {
-  Bytes evidence(transaction.bytes().begin(), transaction.bytes().end() - layout::kSignatureSize);
-  const SignatureProof proof = prove(transaction);
-  evidence.insert(evidence.end(), proof.begin(), proof.end());
-  return evidence;
-}
-
-std::optional<Minute> LarkspurChain::rival_in(ByteView evidence, const RawTx& held) const {
-  // A proof is longer than a signature, so the evidence begins with something that has a transaction's
-  // layout.
-  const auto header = read_within_limits(evidence);
-  if (!header || header->sender != held.header().sender || header->conflict_key != held.header().conflict_key)
-    return std::nullopt;
-  const std::size_t signed_size = header->size - layout::kSignatureSize;
-  if (evidence.size() != signed_size + sizeof(SignatureProof) ||
-      check(RawTx(*header, Bytes(evidence.begin(), evidence.begin() + header->size))))
-    return std::nullopt;
-  // The signed bytes and R, the first half of the signature, settle the rest.
-  constexpr std::size_t kHalf = layout::kSignatureSize / 2;
-  if (std::ranges::equal(evidence.first(signed_size + kHalf), held.bytes().first(held.size() - kHalf)) ||
-      !proves(evidence.first(signed_size), load<SignatureProof>(evidence, signed_size)))
-    return std::nullopt;
-  return header->expiry;
 }
 
 std::unique_ptr<Policy> LarkspurChain::make_policy(const Policy::Context& context) const {

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "larkspur/chain.hpp"
-#include "larkspur/signature_proof.hpp"
 
 namespace larkspur {
 
@@ -45,9 +44,6 @@ class LarkspurChain : public Chain {
   std::optional<Invalid> check(const RawTx& transaction) const override;
   // The simulator overrides this, to remember verdicts and charge the time instead.
   bool verify(const RawTx& transaction) const override;
-  // Evidence is the signed bytes, and a `SignatureProof` in place of the signature.
-  Bytes evidence_of(const RawTx& transaction) const override;
-  std::optional<Minute> rival_in(ByteView evidence, const RawTx& held) const override;
   // An `AccountPolicy`.
   std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override;
 
@@ -56,11 +52,6 @@ class LarkspurChain : public Chain {
   }
   void describe(const RawTx& transaction, JsonFields& fields) const override;
   bool is_spent(const Header& header, const PolicyData& account) const override;
-
- protected:
-  // As with `verify`, the simulator and the tests have their own.
-  virtual SignatureProof prove(const RawTx& transaction) const;
-  virtual bool proves(ByteView signed_bytes, const SignatureProof& proof) const;
 };
 
 const LarkspurChain& larkspur_chain(Network network = Network::kLark);

@@ -8,15 +8,6 @@ bool PayerSpends::in_time_for_cover(const Spend& spend, Minute now) {
   return spend.expiry >= now + kLeastMinutesAhead && spend.expiry <= now + kMostMinutesAhead;
 }
 
-bool PayerSpends::may_be_covered(std::uint64_t nonce, Minute now) const {
-  const auto in_time = [&](const auto& each) {
-    return in_time_for_cover(each.second.spend, now - 1) || in_time_for_cover(each.second.spend, now + 2);
-  };
-  const SpendsByNonce::Entries& entries = pending.spends().entries();
-  return nonce <= pending.covered_end() && std::ranges::any_of(pending.spends().of(nonce), in_time) &&
-         std::all_of(entries.begin(), entries.lower_bound(nonce), in_time);
-}
-
 const SpendsByNonce::Entry& PayerSpends::add_pending(const Spend& spend, Position position, Minute now) {
   const bool too_soon = spend.expiry < now + kLeastMinutesAhead;
   const bool too_late = spend.expiry > now + kMostMinutesAhead;

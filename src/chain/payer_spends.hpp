@@ -8,6 +8,11 @@
 
 namespace larkspur {
 
+struct KeyedEntry {
+  std::uint64_t conflict_key = 0;
+  Position position = 0;
+};
+
 // Handles are positions.
 struct PayerSpends {
   // A covered spend has from 2 to 65 minutes left. The present minute has begun, so it doesn't count as one.
@@ -27,19 +32,15 @@ struct PayerSpends {
   // balance, until the account has moved past it.
   PendingSpends pending;
   std::vector<SpendsByNonce::Entry> others;   // set aside, spent with no verdict, or awaiting a review
-  std::vector<Prerequisite> passed;           // by blocks, since the lowest spend was covered
   std::uint64_t first_in_doubt = UINT64_MAX;  // for a rival in the pool, and not in `HeardSpends`
   std::uint64_t first_untimely = UINT64_MAX;  // for its own expiry
   std::optional<KeyedEntry> lowest_aside;
   Run run;
-  std::uint64_t covered_end = 0;   // the lowest nonce that is not covered
-  std::uint64_t doubt = kNoDoubt;  // as `poll_doubt` gives it
-  Minute review_at = ~Minute{0};   // when time alone may first change any of this
-  bool queued = false;             // for a review
+  std::uint64_t covered_end = 0;  // the lowest nonce that is not covered
+  Minute review_at = ~Minute{0};  // when time alone may first change any of this
+  bool queued = false;            // for a review
 
   static bool in_time_for_cover(const Spend& spend, Minute now);
-  // Whether a run that is whole and nearly in time for cover leads up to a spend of this nonce.
-  bool may_be_covered(std::uint64_t nonce, Minute now) const;
   const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
   void add_other(const Spend& spend, Position position);
   void add_aside(const Spend& spend, Position position);

@@ -1,4 +1,4 @@
-// The payers that have unsettled spends, by key or by the tag that a doubt names one by.
+// The payers that have unsettled spends, by key.
 //
 // Most payers come with one payment, and go with the next block. So a payer's memory is handed on to the
 // next, and the table that leads to it is small enough to stay in the cache. It keeps as much memory as it
@@ -25,15 +25,14 @@ class PayerTable {
 
   explicit PayerTable(std::uint64_t salt) : hasher_{salt} {}
 
-  bool empty() const { return by_tag_.size() == 0; }
+  bool empty() const { return by_key_.size() == 0; }
   Place places() const { return static_cast<Place>(payers_.size()); }
   // These give null if there is none.
   Payer* at(Place place) const { return *payers_[place] ? &**payers_[place] : nullptr; }
   Payer* find(const PublicKey& key) const {
-    return find_if(wire::tag_of(key), [&](const Payer& payer) { return payer.key == key; });
-  }
-  Payer* find(const wire::SenderTag& tag) const {
-    return find_if(tag, [&](const Payer& payer) { return wire::tag_of(payer.key) == tag; });
+    Payer* found = nullptr;
+    by_key_.candidates(hash(key), [&](Place place) { found = at(place)->key == key ? at(place) : found; });
+    return found;
   }
 
   // It has no such payer.
@@ -45,33 +44,28 @@ class PayerTable {
     const Place place = vacant_.back();
     vacant_.pop_back();
     if (vacant_.size() > 1) prefetch(vacant_[vacant_.size() - 2]);
-    by_tag_.insert(hash(key), place, [](Place) { return true; });
+    by_key_.insert(hash(key), place, [](Place) { return true; });
     return payers_[place]->emplace(key, place, account, cap);
   }
   void erase(const Payer& payer) {
-    by_tag_.erase(hash(payer.key), payer.place);
+    by_key_.erase(hash(payer.key), payer.place);
     vacant_.push_back(payer.place);
     payers_[payer.place]->reset();
   }
   void clear() { *this = PayerTable(hasher_.salt); }
 
   // The two steps of a lookup, as hints.
-  void prefetch_place(const PublicKey& key) const { by_tag_.prefetch(hash(key)); }
+  void prefetch_place(const PublicKey& key) const { by_key_.prefetch(hash(key)); }
   void prefetch(const PublicKey& key) const {
-    by_tag_.candidates(hash(key), [this](Place place) { prefetch(place); });
+    by_key_.candidates(hash(key), [this](Place place) { prefetch(place); });
   }
   void prefetch(Place place) const { prefetch_one(*payers_[place]); }
 
  private:
-  std::uint64_t hash(const PublicKey& key) const { return hasher_(wire::tag_of(key)); }
-  Payer* find_if(const wire::SenderTag& tag, const auto& is_wanted) const {
-    Payer* found = nullptr;
-    by_tag_.candidates(hasher_(tag), [&](Place place) { found = is_wanted(*at(place)) ? at(place) : found; });
-    return found;
-  }
+  std::uint64_t hash(const PublicKey& key) const { return hasher_(key); }
 
   SaltedHasher hasher_;
-  PositionTable<4> by_tag_;
+  PositionTable<4> by_key_;
   std::vector<std::unique_ptr<std::optional<Payer>>> payers_;
   std::vector<Place> vacant_;
 };

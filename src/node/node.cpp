@@ -131,7 +131,9 @@ class Node {
           store.fetch_accounts(std::move(keys), for_stranger,
                                [&io, done = std::move(done)] { asio::post(io, done); });
         }};
-    store.events().time_cover_by([this](const TxId& id) { return watch_.covered_for(read_clocks(), id); });
+    store.events().time_cover_by([this](const TxId& id) {
+      return watch_.covered_for(read_clocks(), id, store_.events().was_pledged(id));
+    });
     store.events().find_pledges_by([this](const TxId& id) { return relay_.pledged_since(id) != kNever; });
     api_.drafts = &drafts_;
     relay_.want_pledges(store.events().follows_any());

@@ -54,7 +54,6 @@ void Policy::appended(Position position, const Header& header) {
   if (!pool().contested(position)) return;
   const std::vector<Position> rivals = pool().conflicts(header);
   if (any_settled(rivals)) return set_fate(position, Fate::kReplaced);
-  if (!rivals.empty()) context_.fates.contested(header);
 }
 
 void Policy::block_added(const Block& block) {

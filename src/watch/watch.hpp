@@ -1,6 +1,6 @@
-// Whether a node would hear of a rival to a payment, and for how long it has listened and heard none.
+// Whether a node's view of the network is fresh, and what older shops ship on: a payment's `covered_for`.
 //
-// Silence proves nothing unless the node could have heard. So a node is *watching* only while
+// A node is *watching* only while
 //   - its relay keeps up with its peers, which `Relay::keeps_up` decides; and
 //   - its ledger is current, since a block may have confirmed a rival that no pool offers any more.
 //
@@ -9,17 +9,11 @@
 // has newer blocks, when no block has come for the timeout, and while a block waits too long for the disk.
 // An open ledger needs no blocks.
 //
-// A rival may still stop at the node's peers, whose pools did not take it. So a payment's count also needs
-// most of them to vouch for it, which `Relay::vouched_since` decides.
-//
 // A large block is applied in steps, and so is a reorganisation. Halfway, a payment may look covered that is
 // not covered before or after. So until the last step, only cover that began before the first is shown.
-// Cover that began meanwhile counts from the last step.
 //
 // This class is pure: the node and the simulator both tell it the time. docs/interfaces.md has the promise.
 #pragma once
-
-#include <map>
 
 #include "larkspur/relay.hpp"
 #include "watch/ledger_age.hpp"
@@ -47,20 +41,16 @@ class Watch {
   // The relay has been given part of a block or of a reorganisation, at this time or earlier.
   void block_begun(Time now) { half_applied_since_ = std::min(half_applied_since_, now); }
   // It has been given the rest, and has worked through it.
-  void block_ended();
+  void block_ended() { half_applied_since_ = kNever; }
   bool half_applied() const { return half_applied_since_ != kNever; }
 
   // As `Policy::covered_since`, but never because of half a block.
   std::optional<Time> covered_since(const TxId& id) const;
   // These two call `update` first, so they are right even as the first call after a freeze.
   bool watching(Now now);
-  // How long the payment has been covered, the node watching, and most peers vouching for it.
-  Duration covered_for(Now now, const TxId& id);
-
-  // When that count began, as of the last `update`. `kNever` if it stands at 0.
-  Time counts_from(const TxId& id) const;
-  // When the node began to watch, as of the last `update`. `kNever` if it was not watching.
-  Time since() const { return watching_since_; }
+  // How long the payment has been covered and pledged, and the node watching. The pledge alone makes it safe.
+  // It `was_pledged` if an earlier run found it so.
+  Duration covered_for(Now now, const TxId& id, bool was_pledged = false);
 
  private:
   bool ledger_is_current(Time now) const;
@@ -72,8 +62,6 @@ class Watch {
   Time watching_since_ = kNever;
   Time block_waiting_since_ = kNever;
   Time half_applied_since_ = kNever;
-  Time just_ended_ = kNever;       // when the block began that has ended since the last `update`
-  std::map<Time, Time> applying_;  // the beginnings and ends of blocks, for as long as a payment can live
 };
 
 }  // namespace larkspur

@@ -83,8 +83,7 @@ class RandomMarket : public ::testing::TestWithParam<unsigned> {
     std::map<PublicKey, std::map<std::uint64_t, std::uint64_t>> dearest;
     for (const auto& [position, terms] : open_terms(node)) {
       // One that is set aside may be open only so that peers are shown it.
-      const auto held = policy().entries_of(wire::tag_of(terms.payer));
-      if (std::ranges::count(held, position, &KeyedEntry::position) == 0) continue;
+      if (!policy().counts_against(terms.payer, position)) continue;
       bytes[band_of(terms.fee / terms.size)] += terms.size;
       dearest[terms.payer][terms.nonce] = std::max(dearest[terms.payer][terms.nonce], terms.cost);
     }

@@ -32,31 +32,5 @@ TEST(HonestCosts, ANodeWithNoLedgerKeepsThePeersThatLaunchAtIt) {
   EXPECT_TRUE(peer.open);
 }
 
-TEST(HonestCosts, APeerThatRestartsAmidManyDoubtsStillGetsPaymentsButNoListAtWill) {
-  constexpr std::uint64_t kPayers = 3000;
-  TestNetwork network;
-  TestNode& node = network.add(chained());
-  Block funds;
-  for (std::uint64_t payer = 1; payer <= kPayers; ++payer)
-    funds.accounts.push_back({key(payer), {10'000, 0}});
-  network.settle(node, funds);
-  for (std::uint64_t payer = 1; payer <= kPayers; ++payer)
-    network.inject(node, {spend(payer, 0), spend(payer, 0, 1)});
-  network.run(kSettle);
-  std::size_t doubts = 0;
-  for (int start = 0; start < 30; ++start) {
-    TestLink& peer = network.script(node, Direction::kInbound, 7, false, wire::kVouching);
-    network.say(peer, wire::GetDoubts{});
-    network.run(2 * tuning::kReviewInterval);
-    network.say(peer, request_for({spend(1, 0)}));
-    network.run(20ms);
-    ASSERT_TRUE(peer.out.carried<wire::Bodies>(spend(1, 0))) << start;
-    for (const wire::Doubts& page : peer.out.all<wire::Doubts>()) doubts += page.doubts.size();
-    network.hang_up(peer);
-  }
-  EXPECT_GE(doubts, 5 * kPayers);
-  EXPECT_LE(doubts, 15 * kPayers);
-}
-
 }  // namespace
 }  // namespace larkspur::testing

@@ -20,21 +20,7 @@ struct MarkChecker final : LarkspurChain {
     ++checks;
     return raw.bytes().back() == 0;
   }
-  // It keeps the first half of the signature, as a real proof does, and the mark.
-  SignatureProof prove(const RawTx& raw) const override {
-    ++proofs_made;
-    SignatureProof proof{};
-    std::ranges::copy(raw.bytes().last(64).first(32), proof.begin());
-    proof.back() = raw.bytes().back();
-    return proof;
-  }
-  bool proves(ByteView /*signed_bytes*/, const SignatureProof& proof) const override {
-    ++proofs_checked;
-    return proof.back() == 0;
-  }
   mutable std::size_t checks = 0;
-  mutable std::size_t proofs_checked = 0;
-  mutable std::size_t proofs_made = 0;
 };
 
 struct Draft {

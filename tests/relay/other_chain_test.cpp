@@ -11,11 +11,7 @@ using enum Direction;
 // good if it ends in zero.
 struct ToyChain : Chain {
   static constexpr std::size_t kSigned = 11;
-  explicit ToyChain(bool gives_evidence = false)
-      : Chain({.network = {'t', 'o', 'y', '!'},
-               .min_size = kSigned + 2,
-               .max_size = 64,
-               .gives_evidence = gives_evidence}) {}
+  ToyChain() : Chain({.network = {'t', 'o', 'y', '!'}, .min_size = kSigned + 2, .max_size = 64}) {}
 
   std::optional<Header> read(ByteView bytes) const override {
     return Header{.id = TxId::of(bytes.first(kSigned)),
@@ -37,28 +33,6 @@ struct WaryChain final : ToyChain {
   };
   std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override {
     return std::make_unique<Wary>(context);
-  }
-};
-
-// Its evidence is the signed bytes, and its policy notes how long the last dispute lasts.
-struct ProvingChain final : ToyChain {
-  struct Noting final : Policy {
-    using Policy::Policy;
-    void disputed(const wire::Dispute& dispute) override { until = dispute.until; }
-    Minute until = 0;
-  };
-  ProvingChain() : ToyChain(true) {}
-  Bytes evidence_of(const RawTx& raw) const override {
-    return {raw.bytes().begin(), raw.bytes().begin() + kSigned};
-  }
-  std::optional<Minute> rival_in(ByteView evidence, const RawTx& held) const override {
-    if (evidence.size() != kSigned || TxId::of(evidence) == held.id() ||
-        !std::ranges::equal(evidence.first(2), held.bytes().first(2)))
-      return std::nullopt;
-    return minute_of(load<std::uint64_t>(evidence, 3));
-  }
-  std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override {
-    return std::make_unique<Noting>(context);
   }
 };
 
@@ -90,22 +64,6 @@ TEST(OtherChain, AWalletsTransactionsOfDifferentSizesReachEveryNode) {
   for (const RawTx& raw : all) EXPECT_EQ(answer(network, sender, raw), "after-sync");
   network.run(kPromised);
   EXPECT_TRUE(sender.has(all) && middle.has(all) && far.has(all));
-  EXPECT_TRUE(network.nobody_was_dropped());
-}
-
-TEST(OtherChain, ItsOwnEvidenceOfARivalCrossesASlowNodeToItsOwnPolicy) {
-  const ProvingChain chain;
-  TestNetwork network(0, &chain);
-  TestNode& shop = network.add(chained(home()));
-  TestNode& slow = network.add(chained());
-  TestNode& far = network.add(chained());
-  slow.clock_error = -3;
-  network.dial(shop, slow);
-  network.dial(far, slow);
-  network.inject(far, {toy(0), toy(0, 1, {0}, std::uint64_t{kToday + 70} * 60)});
-  network.run(kSettle);
-  EXPECT_EQ(shop.pool.end(), 1);
-  EXPECT_EQ(dynamic_cast<const ProvingChain::Noting&>(shop.relay->policy()).until, kToday + 30);
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 

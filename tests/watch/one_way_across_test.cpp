@@ -1,18 +1,20 @@
-// A shop's count, when one node with a wrong clock is the only way between the shop and most of the network.
-#include "tests/relay/line_of_nodes.hpp"
-#include "watch/watch.hpp"
+// A shop, when one node with a wrong clock is the only way between the shop and most of the network.
+#include "tests/watch/far_maker.hpp"
 
 namespace larkspur::testing {
 namespace {
 
 constexpr std::uint64_t kCheat = 1;
 
-// The shop is at the first node of the line. Most nodes are at the last, and each dials towards the shop.
+// The shop is at the first node of the line. Most nodes are at the last, which makes the blocks, and each
+// dials towards the shop.
 class OneWayAcross {
  public:
   explicit OneWayAcross(Duration ahead, std::uint64_t seed = 0) : line(seed) {
+    line.heal();
     for (int count = 0; count < 6; ++count)
       network.dial(*line.all.emplace_back(&network.add(chained(listening()))), far);
+    maker.tell(line.all);
     line.settle_all(funding(kCheat, 5000));
     between.clock_ahead = ahead;
     run(kSettle);
@@ -31,8 +33,10 @@ class OneWayAcross {
     run(1min, [&] { return network.now(far).second == second; });
   }
   Duration count() { return watch.covered_for(network.now(shop), sale.id()); }
+  // It pays more than the sale.
   RawTx rival(int minutes_ahead, std::uint64_t variant = 2) const {
-    return sized(kCheat, 0, 300, 1000, variant, network.now(far).minute + minutes_ahead);
+    return make(
+        {.expiry = network.now(far).minute + minutes_ahead, .memo = variant, .payer = kCheat, .fee = 900});
   }
   // Pays the shop, and waits for its count to run and for this second of a minute.
   void sell_before(int second) {
@@ -41,11 +45,9 @@ class OneWayAcross {
     run_to_second(second);
     EXPECT_GT(count(), 0s);
   }
-  void expect_count_to_stop_for_good() {
-    run(2s);
-    run(1min, [&] { return count() > 0s; });
-    EXPECT_EQ(count(), 0s);
-    EXPECT_FALSE(covered(shop, sale));
+  void expect_no_unpaid_sale() {
+    run(1min);
+    EXPECT_FALSE(maker.is_unpaid(watch, sale));
     EXPECT_TRUE(watch.watching(network.now(shop)) && network.nobody_was_dropped());
   }
 
@@ -54,6 +56,7 @@ class OneWayAcross {
   TestNode& shop = *line.shops[0];
   TestNode& between = *line.line[2];
   TestNode& far = *line.line[4];
+  FarMaker maker{network, far, shop};
   Watch watch{*shop.relay, shop.settings};
   const RawTx sale = spend(kCheat, 0, 1);
 };
@@ -72,13 +75,13 @@ std::string name_of(const ::testing::TestParamInfo<Edge>& each) {
 
 class RivalBeyondOneNode : public ::testing::TestWithParam<Edge> {};
 
-TEST_P(RivalBeyondOneNode, StopsTheCountWithinTwoSeconds) {
+TEST_P(RivalBeyondOneNode, LeavesNoSaleUnpaid) {
   const auto [seconds_ahead, minutes_ahead, second] = GetParam();
   for (const std::uint64_t seed : {1, 2}) {
     OneWayAcross town(seconds_ahead * 1s, seed);
     town.sell_before(second);
     town.network.inject(town.far, {town.rival(minutes_ahead)});
-    town.expect_count_to_stop_for_good();
+    town.expect_no_unpaid_sale();
   }
 }
 
@@ -94,13 +97,12 @@ TEST(OneWayAcross, NoNodeIsSentARivalThatItsSenderCallsInvalid) {
   const RawTx rival = town.rival(70);
   town.network.inject(town.far, {rival});
   town.run(20s);
-  EXPECT_FALSE(covered(town.shop, town.sale) || town.between.has(rival) || town.shop.has(rival));
+  EXPECT_FALSE(town.between.has(rival) || town.shop.has(rival));
   EXPECT_FALSE(town.line.links[1]->out.fluffed(rival));
-  EXPECT_EQ(town.line.links[1]->out.all<wire::Evidence>().size(), 1);
 }
 
 // They count at the slow node, and have long expired at the shop.
-TEST(OneWayAcross, DecoysOfTheSameNonceKeepNoRivalOut) {
+TEST(OneWayAcross, NoSaleIsUnpaidBehindDecoysOfTheSameNonce) {
   OneWayAcross town(-10min);
   town.sell_before(0);
   for (int minutes = -11; minutes <= -3; ++minutes) {
@@ -109,10 +111,10 @@ TEST(OneWayAcross, DecoysOfTheSameNonceKeepNoRivalOut) {
   }
   ASSERT_TRUE(covered(town.shop, town.sale));
   town.network.inject(town.far, {town.rival(70)});
-  town.expect_count_to_stop_for_good();
+  town.expect_no_unpaid_sale();
 }
 
-TEST(OneWayAcross, ThousandsOfDecoysThatNoPoolTakesDelayNothingAndGoNowhere) {
+TEST(OneWayAcross, NoSaleIsUnpaidBehindThousandsOfDecoysThatNoPoolTakes) {
   OneWayAcross town(-30s);
   town.sell_before(0);
   std::vector<RawTx> decoys;
@@ -120,31 +122,20 @@ TEST(OneWayAcross, ThousandsOfDecoysThatNoPoolTakesDelayNothingAndGoNowhere) {
     decoys.push_back(sized(kCheat, number / 2, 300, 1000, number, town.rival(73).header().expiry));
   town.network.inject(town.between, decoys);
   town.network.inject(town.far, {town.rival(70)});
-  town.expect_count_to_stop_for_good();
-  EXPECT_EQ(town.line.links[1]->out.all<wire::Evidence>().size(), 1);
+  town.expect_no_unpaid_sale();
 }
 
 // By then no pool has the rival, and only the node between still has its body.
-TEST(OneWayAcross, ARivalThatExpiredJustBeforeTheSaleStillStopsIt) {
+TEST(OneWayAcross, ARivalThatExpiredJustBeforeTheSaleLeavesItNotUnpaid) {
   OneWayAcross town(2s);
   town.run_to_second(48);
   town.network.inject(town.far, {town.rival(1)});
   town.run_to_second(1);
   town.network.inject(*town.line.line[0], {town.sale});
-  town.expect_count_to_stop_for_good();
+  town.expect_no_unpaid_sale();
 }
 
-TEST(OneWayAcross, TheCountBeginsAgainWhenTheRivalHasCeasedToCount) {
-  OneWayAcross town(2s);
-  town.sell_before(48);
-  town.network.inject(town.far, {town.rival(1)});
-  town.run(131s);
-  EXPECT_FALSE(covered(town.shop, town.sale));
-  town.run(15s);
-  EXPECT_GE(town.count(), 10s);
-}
-
-TEST(OneWayAcross, EvidenceCrossesANodeWhosePoolIsFull) {
+TEST(OneWayAcross, NoSaleIsUnpaidThoughThePoolBetweenIsFull) {
   OneWayAcross town(0s);
   town.sell_before(0);
   town.between.settings.pool_bytes = 1000;
@@ -153,25 +144,22 @@ TEST(OneWayAcross, EvidenceCrossesANodeWhosePoolIsFull) {
   town.run(1s);
   const RawTx rival = town.rival(30);
   town.network.inject(town.far, {rival});
-  town.expect_count_to_stop_for_good();
+  town.expect_no_unpaid_sale();
   EXPECT_FALSE(town.between.has(rival));
 }
 
-// Nobody has any evidence in memory, and the node between can't even hear the rival.
-TEST(OneWayAcross, EvidenceIsFoundAgainAfterEveryNodeHasRestarted) {
+TEST(OneWayAcross, NoSaleIsUnpaidAfterEveryOtherNodeHasRestarted) {
   OneWayAcross town(-10min);
   town.sell_before(0);
   town.network.inject(town.far, {town.rival(70)});
   town.run(5s);
   for (TestNode* node : town.line.line) town.network.restart(*node);
-  TestNode& near = *town.line.line[0];
-  ASSERT_TRUE(covered(near, town.sale));
   town.line.heal();
-  town.network.run(5s);
-  EXPECT_FALSE(covered(near, town.sale));
+  town.network.run(6s);
+  EXPECT_FALSE(town.maker.is_unpaid(town.watch, town.sale));
 }
 
-TEST(OneWayAcross, EvidenceIsFoundAgainWhenTheBlockThatConfirmedTheSaleIsDropped) {
+TEST(OneWayAcross, NoSaleIsUnpaidWhenTheBlockThatConfirmedItIsDropped) {
   OneWayAcross town(-10min);
   town.sell_before(0);
   town.line.cut();
@@ -183,7 +171,7 @@ TEST(OneWayAcross, EvidenceIsFoundAgainWhenTheBlockThatConfirmedTheSaleIsDropped
   town.run(20s);
   for (TestNode* node : ahead) town.network.drop_blocks(*node, 1);
   town.run(2s);
-  town.expect_count_to_stop_for_good();
+  town.expect_no_unpaid_sale();
 }
 
 }  // namespace

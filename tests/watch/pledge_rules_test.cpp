@@ -267,9 +267,10 @@ class Search {
     block.height = maker.draft_height;
     if (maker.draft_is_complete) block.builders = before;  // its maker had heard of the newcomers
     const int last_roster = std::min<int>(block.roster + 1, static_cast<int>(world_.rosters.size()) - 1);
-    for (; block.roster <= last_roster; ++block.roster) {
+    for (int roster = block.roster; roster <= last_roster; ++roster) {
       Ledger made = block;
-      const Bits after = world_.rosters[block.roster];
+      made.roster = static_cast<std::uint8_t>(roster);
+      const Bits after = world_.rosters[roster];
       made.builders = flaw_ == Flaw::kNewcomerBuildsAtOnce ? after : block.builders & after;
       const Bits leavers = world_.forks > 0 && flaw_ != Flaw::kLeaverMayFork ? before & ~after : 0;
       extend(state, index, made, leavers);

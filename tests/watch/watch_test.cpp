@@ -1,18 +1,21 @@
 #include "watch/watch.hpp"
 
-#include "tests/relay/chained.hpp"
+#include "tests/watch/far_maker.hpp"
 
 namespace larkspur::testing {
 namespace {
 
-// A shop's node with three public peers, which is ready and has one covered payment.
+// A shop's node with three public peers, which is ready and has one payment that is covered and pledged.
 class Watching : public ::testing::Test {
  protected:
   Watching() {
     for (TestNode* node : {hubs[0], hubs[1], hubs[2], &shop}) network.settle(*node, funding(1, kRich));
+    maker.tell({hubs[0], hubs[1], hubs[2], &shop});
+    block();
     for (TestNode* hub : hubs) links.push_back(&network.dial(shop, *hub));
     network.submit(shop, sale);
     run(kSettle);
+    watch.ledger_behind();
   }
 
   void run(Duration time) {
@@ -26,11 +29,12 @@ class Watching : public ::testing::Test {
   std::array<TestNode*, 3> hubs{&network.add(chained()), &network.add(chained()), &network.add(chained())};
   TestNode& shop = network.add(chained(home({.pool_bytes = 30'000})));
   std::vector<TestLink*> links;
+  FarMaker maker{network, *hubs[0], shop};
   Watch watch{*shop.relay, shop.settings};
   RawTx sale = spend(1, 0);
 };
 
-TEST_F(Watching, APaymentThatPeersGetLateDoesNotCountBeforeTheyCouldShowItsRival) {
+TEST_F(Watching, APaymentThatPeersGetLateDoesNotCountBeforeItIsPledgedNorBesideItsRival) {
   const RawTx rival = make({.payer = 2, .amount = 4700, .fee = 300});
   const RawTx late_sale = spend(2, 0, 1);
   for (TestLink* link : links) network.hang_up(*link);
@@ -40,7 +44,7 @@ TEST_F(Watching, APaymentThatPeersGetLateDoesNotCountBeforeTheyCouldShowItsRival
     network.settle(*hub, funding(2, 1000));
     ASSERT_EQ(fate(*hub, rival), Fate::kDeferred);
   }
-  network.settle(shop, funding(2, 1000));
+  for (const std::uint64_t balance : {5000, 1000}) network.settle(shop, funding(2, balance));
   run(kSettle);
   bool held_up = true;
   for (TestNode* hub : hubs) {
@@ -81,21 +85,7 @@ TEST_F(Watching, ShowsNoCoverThatBeganWithHalfABlockAndKeepsWhatWasThereBefore) 
   EXPECT_TRUE(watch.covered_since(later.id()));
 }
 
-TEST_F(Watching, CountsCoverThatBeganWithHalfABlockFromTheEndOfThatBlock) {
-  block();
-  const RawTx later = spend(1, 1);
-  watch.block_begun(network.time());
-  network.submit(shop, later);
-  run(kSettle);
-  watch.block_ended();
-  EXPECT_EQ(watch.covered_for(now(), later.id()), 0s);
-  watch.block_begun(network.time());
-  run(1s);
-  watch.block_ended();
-  EXPECT_EQ(watch.covered_for(now(), later.id()), 1s);
-}
-
-TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndThePeersWord) {
+TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndThePledge) {
   ASSERT_TRUE(shop.relay->ready(now()) && shop.relay->policy().covered(sale.id()));
   EXPECT_FALSE(watch.watching(now()));
   block();
@@ -105,9 +95,18 @@ TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndThePeersWord) {
   EXPECT_EQ(covered_for(), 7s);
   network.submit(shop, spend(1, 1));
   ASSERT_TRUE(network.run_until([&] { return shop.has(spend(1, 1)); }, kPromised));
-  ASSERT_TRUE(network.run_until([&] { return shop.relay->vouched_since(spend(1, 1).id()) != kNever; }, 3s));
+  ASSERT_TRUE(network.run_until([&] { return shop.relay->pledged_since(spend(1, 1).id()) != kNever; }, 3s));
   run(3s);
   EXPECT_EQ(watch.covered_for(now(), spend(1, 1).id()), 3s);
+}
+
+TEST_F(Watching, CountsNothingWhereTheChainNamesNoMakers) {
+  shop.ledger.head.makers.reset();
+  block();
+  network.submit(shop, spend(1, 1));
+  run(2 * kSettle);
+  EXPECT_TRUE(watch.covered_since(spend(1, 1).id()));
+  EXPECT_EQ(watch.covered_for(now(), spend(1, 1).id()), 0s);
 }
 
 TEST_F(Watching, GoesOnThroughABlockThatNamesThePayerAndStartsAgainAfterABreakInTheCover) {

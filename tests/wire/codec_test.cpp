@@ -64,7 +64,6 @@ std::vector<Example> examples() {
       {Clock{258, 59}, joined("19 02010000 3b")},
       {Height{258}, joined("18 0201000000000000")},
       {LedgerStatus{true}, joined("12 01")},
-      {GetDoubts{}, "10"},
       {GetGateway{}, "28"},
       {WantSheets{259, true}, joined("2c 03010000 01")},
       {SheetOffer{3, {{1, 258, 9}}}, joined("2d 03000000 01 01 0201000000000000 09")},
@@ -74,13 +73,6 @@ std::vector<Example> examples() {
               "01 0300000000000000 0400000000000000 05 0680 07" +
               std::string(126, '0'))},
       {GatewayPort{7402}, joined("29 ea1c")},
-      {GetDisputes{true}, joined("13 01")},
-      {Disputes{{{{{9}, 5}, 7}}}, joined("14 01 09" + std::string(62, '0') + "0500000000000000 07000000")},
-      {GetEvidence{{{{{9}, 5}, {1, 2}}}},
-       joined("15 01 09" + std::string(62, '0') + "0500000000000000 0100000000000000 0200000000000000")},
-      {Evidence{{1, 2, 3}}, joined("16 010203")},
-      {Doubts{2, true, {{{9}, 5, 3}}},
-       joined("11 02 01 01 09000000000000000000000000000000 0500000000000000 03")},
   };
 }
 
@@ -116,7 +108,6 @@ TEST(Codec, EncodingAppends) {
 
 TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
   for (const auto& [message, hex] : examples()) {
-    if (std::holds_alternative<Evidence>(message)) continue;  // only the chain knows its length
     Bytes bytes = encoded(message);
     const bool has_bodies =
         std::visit([](const auto& said) { return requires { said.transactions; }; }, message);

@@ -24,15 +24,13 @@ inline std::optional<Version> highest_common(VersionRange ours, VersionRange the
 // A feature is an optional part of the protocol, with one bit. A link has the features that both ends state.
 using Features = std::uint32_t;
 inline constexpr Features kCompactBodies = 1;  // a `LinkCodec` adds this one
-inline constexpr Features kVouching = 2;       // `GetDoubts` and `Doubts`
-inline constexpr Features kEvidence = 4;       // `GetDisputes`, `Disputes`, `GetEvidence` and `Evidence`
 inline constexpr Features kQuiet = 8;          // from the dialler: this link is `LinkInfo::quiet`
 inline constexpr Features kPulses = 16;        // `Pulse`
 inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kClocks = 512;       // `Clock`
 inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
-inline constexpr Features kFeatures = kSheets | kRelaunching | kClocks | kVouching | kEvidence | kPulses |
-                                      kDeclines;  // what the relay supports
+inline constexpr Features kFeatures =
+    kSheets | kRelaunching | kClocks | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

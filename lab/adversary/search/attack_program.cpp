@@ -22,26 +22,21 @@ T pick(std::uint8_t byte, std::initializer_list<T> choices) {
 MessageType message_type(std::uint8_t byte) {
   using namespace wire;
   // The later types share one place, so that a new one changes few of the programs that seeds stand for.
-  constexpr std::size_t kShared = kTypeOf<GetDoubts>;
+  constexpr std::size_t kShared = kTypeOf<Addresses> + 1;
   if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
   if (byte == 134) return kTypeOf<wire::Clock>;
-  if (byte == 132) return kTypeOf<WantSheets>;
-  if (byte == 133) return kTypeOf<SheetOffer>;
-  if (byte == 135) return kTypeOf<GetSheet>;
-  if (byte == 136) return kTypeOf<Sheet>;
   if (byte == 209) return kTypeOf<GetGateway>;
   if (byte == 193) return kTypeOf<GatewayPort>;
   if (byte == 177) return kTypeOf<LeftOff>;
   if (byte == 161) return kTypeOf<Declined>;
   if (byte == 145) return kTypeOf<Height>;
   if (byte >= 128 && byte % (kShared + 1) < kShared) return byte % (kShared + 1);
-  if (byte == 159) return kTypeOf<GetDisputes>;
-  if (byte == 175) return kTypeOf<Disputes>;
-  if (byte == 191) return kTypeOf<GetEvidence>;
-  if (byte == 207) return kTypeOf<Evidence>;
+  if (byte == 159) return kTypeOf<WantSheets>;
+  if (byte == 175) return kTypeOf<SheetOffer>;
+  if (byte == 191) return kTypeOf<GetSheet>;
+  if (byte == 207) return kTypeOf<Sheet>;
   if (byte == 223) return kTypeOf<LedgerStatus>;
-  if (byte == 239) return kTypeOf<GetDoubts>;
-  if (byte >= 128) return byte == 255 ? kTypeOf<Doubts> : kTypeOf<Unknown>;
+  if (byte >= 128) return kTypeOf<Unknown>;
   return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Inventory>, kTypeOf<Inventory>, kTypeOf<Request>,
                      kTypeOf<Bodies>, kTypeOf<Stem>});
 }

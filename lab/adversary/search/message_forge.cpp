@@ -224,23 +224,7 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
         using enum Inventory::Kind;
         inventory.kind = !as_a_reply ? kUnasked : bit(0) ? kPage : kLastPage;
       },
-      [&](Doubts& doubts) {
-        doubts = {bit(0), bit(1)};
-        for (const auto& [id, body] : chosen | std::views::take(kMaxDoubts))
-          doubts.doubts.push_back(
-              {body ? tag_of(body->header().sender) : SenderTag{}, bit(2) ? kNoDoubt : 0});
-      },
-      [&](GetDisputes& question) { question.again = bit(0); },
-      [&](Disputes& page) {
-        for (const auto& [id, body] : chosen | std::views::take(kMaxDisputes))
-          page.disputes.push_back({body ? contest_of(body->header()) : Contest{}, now.minute + variant});
-      },
-      [&](GetEvidence& request) {
-        for (const auto& [id, body] : chosen | std::views::take(kMaxWanted))
-          request.wanted.push_back({body ? contest_of(body->header()) : Contest{},
-                                    body && bit(0) ? body->id().fingerprint() : Fingerprint{}});
-      },
-      [&](Evidence& evidence) { evidence.bytes.resize(bit(0) ? contents.count : 0); },
+      [&](WantSheets& want) { want = {variant, bit(0)}; },
       [&](Unknown& unknown) { unknown.fields.resize(contents.count); }, [](auto&) {});
   std::visit(other_fields, message);
   return message;

@@ -24,15 +24,6 @@ class ChargingChain final : public LarkspurChain {
   }
 
  private:
-  SignatureProof prove(const RawTx& raw) const override {
-    clock_.spend(kSignatureTime);
-    return LarkspurChain::prove(raw);
-  }
-  bool proves(ByteView signed_bytes, const SignatureProof& proof) const override {
-    clock_.spend(5 * kSignatureTime);
-    return LarkspurChain::proves(signed_bytes, proof);
-  }
-
   const Catalogue& catalogue_;
   HostClock& clock_;
   Line& line_;

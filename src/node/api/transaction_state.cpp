@@ -34,7 +34,7 @@ HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const Tx
   }
   if (watch != nullptr) {
     body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", watch->covered_since(id).has_value(),
-                        watch->covered_for(read_clocks(), id) / 1ms);
+                        watch->covered_for(read_clocks(), id, pledged) / 1ms);
   }
   if (history.raw) {
     append_terms(store.chain(), *history.raw, body);

@@ -13,8 +13,7 @@
 //   - an answer that the pool can't take because its disk lags or is full, if the budget is spent. That is
 //   two
 //     bodies at most for each id that was asked for;
-//   - a window of doubts, while half of the sources can't pay for theirs. See relay/vouching/vouchers.hpp;
-//   - evidence of a rival that is news, and its offer. See relay/evidence/.
+//   - a sheet that we asked for, and a new one that a public node gives. See relay/pledges/sheet_flood.hpp.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // credit for what we take from the peer, and one for what we give it. So helping a peer never stops us from
@@ -98,18 +97,12 @@ class Budgets {
   // will and never send the body again, so at home refunds have a rate, and are kept for when the credit is
   // low.
   void refund(PeerId peer, std::size_t bytes);
-  // For what is free by a rule that has a limit of its own.
-  void waive(PeerId peer, std::size_t bytes);
   // For what must not hold up the peer's payments. It is paid for from the allowance that the peer does not
   // use. False while the peer owes more for such things than it can save up.
   bool try_giving_on_account(PeerId peer, std::size_t bytes);
   // Whether it has lately wasted clearly more than an honest peer might.
   bool wasteful(PeerId peer) const;
   bool spent(PeerId peer, Flow flow) const;
-  // Whether we could take this much from the peer without spending its credit.
-  bool affords(PeerId peer, std::size_t bytes) const;
-  // Whether a credit is so high that what can wait may draw on it, and hold up nothing else.
-  bool can_spare(PeerId peer, Flow flow) const;
   // What it has borrowed and used, and has not earned since.
   std::int64_t on_loan(PeerId peer) const;
   std::int64_t most_saved_up() const;

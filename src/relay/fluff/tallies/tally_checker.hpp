@@ -45,7 +45,6 @@
 #include "relay/containers/token_bucket.hpp"
 #include "relay/fluff/exchange/fetcher.hpp"
 #include "relay/fluff/tallies/comparison.hpp"
-#include "relay/fluff/tallies/holdings.hpp"
 
 namespace larkspur {
 
@@ -127,17 +126,6 @@ class TallyChecker {
   bool holds(PeerId peer, Position position) const;
   // The same, but not by a round that passed over the entry while it was settled or set aside.
   bool holds_since_reopening(PeerId peer, Position position) const;
-  // As `Holdings::since`. It is kept only with the chain's ledger.
-  Time held_since(PeerId peer, Position position) const;
-  // As `Holdings::all_before`.
-  Position holds_all_before(PeerId peer, Time time) const {
-    return peers_[peer].holdings ? peers_[peer].holdings->all_before(time) : 0;
-  }
-  // The entries that it lacked at its last round. Only with the chain's ledger.
-  const PositionSet& lacks(PeerId peer) const { return peers_[peer].holdings->lacks(); }
-  // How many rounds have finished. Only a whole one can take back what an earlier one showed.
-  std::uint64_t rounds() const { return rounds_; }
-  std::uint64_t whole_rounds() const { return whole_rounds_; }
 
  private:
   enum class Stage : std::uint8_t {
@@ -194,7 +182,6 @@ class TallyChecker {
     std::uint64_t reopenings = 0;  // the pool's, at its last whole round
     Position hinted_of = 0;        // our entries before this, for want of room for a round
     std::optional<Minute> left_out_from;
-    std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
     std::vector<wire::LongId> untold;  // news that it lacks; the last go first
@@ -225,7 +212,7 @@ class TallyChecker {
   // Names the last of these to the peer, and takes them out.
   void name(PeerId peer, std::vector<wire::LongId>& ids, std::size_t count);
   void tell(PeerId peer);
-  void finish(Time now, PeerId peer);
+  void finish(PeerId peer);
 
   Context context_;
   const Admission& admission_;
@@ -233,7 +220,6 @@ class TallyChecker {
   Feed& feed_;
   PerPeer<Peer> peers_;
   PositionSet requested_;
-  std::uint64_t salt_;
   Position started_with_;  // the pool's end
   Position left_off_;      // the same, when the node last kept up
   Duration phase_;         // so that nodes don't all ask at the same moments
@@ -242,8 +228,6 @@ class TallyChecker {
   Time resync_from_ = kLongAgo;
   std::size_t next_part_ = 0;
   std::size_t work_ = 0;  // since the last review began, in pool entries read
-  std::uint64_t rounds_ = 0;
-  std::uint64_t whole_rounds_ = 0;
 };
 
 }  // namespace larkspur
