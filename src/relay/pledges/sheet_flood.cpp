@@ -65,7 +65,7 @@ void SheetFlood::receive(Time now, PeerId peer, const wire::SheetOffer& offer) {
   for (const wire::SheetOffer::Run& run : offer.runs) {
     if (run.maker < sheets_.makers()) state->makers[run.maker].offered.add(run.highest, run.count);
   }
-  if (rank_of(now, peer, *state) == Rank::kPrompt) ask(now, peer, *state);
+  if (is_asked_at_once(now, peer, *state)) ask(now, peer, *state);
 }
 
 void SheetFlood::receive(PeerId peer, const wire::GetSheet& request) {
@@ -107,7 +107,7 @@ bool SheetFlood::receive(Time now, PeerId peer, const wire::Sheet& sheet) {
              held == nullptr || wire::encoded_size(*held) != wire::encoded_size(sheet)) {
     context_.budgets.charge_waste(peer, wire::encoded_size(sheet), Drop::Why::kUnwanted);
   }
-  if (rank_of(now, peer, *state) == Rank::kPrompt) ask(now, peer, *state);
+  if (is_asked_at_once(now, peer, *state)) ask(now, peer, *state);
   return is_new;
 }
 
@@ -115,6 +115,15 @@ SheetFlood::Rank SheetFlood::rank_of(Time now, PeerId id, const Peer& peer) cons
   const bool outbound = context_.links[id].outbound();
   if (now >= peer.late_until && (outbound || peer.proven)) return Rank::kPrompt;
   return outbound ? Rank::kLateOutbound : Rank::kLateStranger;
+}
+
+// When all outbound peers are late, the cause is here, and none should wait for a review.
+bool SheetFlood::is_asked_at_once(Time now, PeerId id, const Peer& peer) const {
+  const auto is_prompt = [&](const auto& each) {
+    return each.second.listed && rank_of(now, each.first, each.second) == Rank::kPrompt;
+  };
+  const Rank rank = rank_of(now, id, peer);
+  return rank == Rank::kPrompt || (rank == Rank::kLateOutbound && std::ranges::none_of(peers_, is_prompt));
 }
 
 // The newest go first, and a backlog leaves room for those that are yet to be signed.
@@ -165,15 +174,15 @@ void SheetFlood::review(Time now) {
   offer_to_all(/*lazy_too=*/true);
 }
 
-// The oldest links whose far ends have our roster and answer in time.
+// The oldest links whose far ends have our roster, and of those first the ones that answer in time.
 void SheetFlood::choose_prompt_offerers(Time now) {
   std::size_t chosen = 0;
-  for (const PeerId id : context_.links.outbound()) {
-    Peer* peer = find(id, sheets_.tag());
-    if (peer == nullptr) continue;
-    const bool serves = peer->theirs.roster == sheets_.tag() && !context_.links[id].stalled &&
-                        (now >= peer->late_until || peers_.size() <= tuning::kPromptOfferers);
-    say_want(id, *peer, serves && chosen++ < tuning::kPromptOfferers);
+  for (const bool are_late : {false, true}) {
+    for (const PeerId id : context_.links.outbound()) {
+      Peer* peer = find(id, sheets_.tag());
+      if (peer != nullptr && are_late == (now < peer->late_until || context_.links[id].stalled))
+        say_want(id, *peer, peer->theirs.roster == sheets_.tag() && chosen++ < tuning::kPromptOfferers);
+    }
   }
 }
 

@@ -89,6 +89,7 @@ class SheetFlood {
   void choose_prompt_offerers(Time now);
   void offer_to_all(bool lazy_too);
   Rank rank_of(Time now, PeerId id, const Peer& peer) const;
+  bool is_asked_at_once(Time now, PeerId id, const Peer& peer) const;
   void ask(Time now, PeerId id, Peer& peer);
 
   Context context_;
