@@ -139,8 +139,9 @@ TEST_F(Makers, APledgeOutlivesItsConfirmationAndComesFirstAgainAfterAFork) {
   restart(2);
   network.run(1s);
   drop_block();
-  for (TestNode* maker : makers) network.inject(*maker, {costing(5000, 1, 0, kToday + 30, 4999)});
-  for (TestNode* maker : makers) EXPECT_EQ(ids_of(draft(*maker)), ids_of({spend(1, 0)}));
+  const RawTx dear = costing(9000, 2, 0, kToday + 30, 8000);
+  for (TestNode* maker : makers) network.inject(*maker, {costing(5000, 1, 0, kToday + 30, 4999), dear});
+  for (TestNode* maker : makers) EXPECT_EQ(ids_of(draft(*maker)), ids_of({spend(1, 0), dear}));
 }
 
 TEST_F(Makers, OnlyAFinalBlocksTimeEndsAMark) {
