@@ -11,6 +11,8 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | decision | what it gained |
 | --- | --- |
 | [Each kind of wrong answer gets one rule](wrong-answers.md) | One table of every known loss and wrong answer, with its rule and its test. |
+| [The chain tells a node everything, in one step](steps.md) | The node no longer guesses what a post means, or asks strangers for what its chain has. |
+| [Only a block's time expires a payment](block-time.md) | Peers have no say in the clock, and a lookup no longer depends on it. |
 | [The relay is a pure state machine](state-machine.md) | The simulator runs the node's own protocol code, 14,000 times over. Its first figure for overhead was within a point of the real one. |
 | [Peers push slices, and tallies check them](tallies.md) | A home node's overhead fell from 33% to 2.6%. [Set reconciliation](reconciliation.md) was slower, at 4.3% or more. |
 | [One fluff, with all state kept for each peer](one-fluff.md) | The fluff's p99 fell from 0.86 to 0.62 s. One hostile peer could no longer hide a double spend for 11.7 s. |
@@ -51,12 +53,12 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
 | [A fee is suggested by the bids to come](fees.md) | In a spike 92% or more get into three blocks. By what waits alone, as few as 7% did. |
 | [The best block is chosen on request](best-block.md) | A block of 20,000 is chosen from a million in about 0.1 s, and no node keeps its pool sorted. |
-| [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock loses nothing. It closed five known issues. |
+| [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock loses nothing. It closed five known issues. [One rule](block-time.md) has replaced it. |
 | [A copy of the pool is a walk and a short log](pool-changes.md) | A maker of blocks keeps an exact copy through forks, and the node keeps nothing for it on disk. |
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |
 | [A snapshot says what it covers](snapshots.md) | No guess calls a paid sale `replaced`, and a restart at over 10,600 payments a second no longer does. |
 | [An old view says "try again"](old-ledgers.md) | In the store's model, runs with `unfunded` from a ledger that was behind fell from 27% to none. |
-| [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. |
+| [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. [Steps](steps.md) have replaced it. |
 | [The store is held to a seeded model](store-model.md) | It found most of the known wrong answers by itself, and over a dozen in their cures. A seed takes 9 ms. |
 | [The store is plain append-only files](store.md) | A payment of 300 bytes writes 320, where RocksDB wrote 770 and SQLite 4,700. |
 | [One record for each tracked payment](records.md) | Seven kinds of wrong answer went, and so did the limit of 1,024 followed keys. |

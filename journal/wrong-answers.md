@@ -23,20 +23,20 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W13 | A node that is a block behind says a final `unfunded`. | What was signed may be confirmed, until a final block gives its nonce to another. | `test_a_node_below_the_block_that_showed…`, `test_money_in_a_block_that_is_seconds_late…` | cured: `unfunded` names its height, and ends nothing |
 | W14 | Two gateways make a payment look out, confirmed or cancelled. | A gateway's word is a report, and names who made it. | `what_two_liars_make_up…` in test_lying_gateways.py | [no cure can exist](order-ids.md#what-no-wallet-can-cure); it says `reported_by` |
 | W15 | One gateway falsifies a balance or an income. | A gateway's word is a report, and names who made it. | `a_balance_is_shown_as_its_gateways_report` there | [no cure can exist](order-ids.md#what-no-wallet-can-cure); it says `reported_by` |
-| W16 | A wrong snapshot's parts join its correction. | A snapshot is one request, taken whole or not at all. | | open |
-| W17 | A correction is acknowledged and ignored. | A snapshot is one request, taken whole or not at all. | | open |
-| W18 | So is a complete snapshot after an incomplete one. | A snapshot is one request, taken whole or not at all. | | open |
-| W19 | **Loss.** After a wipe between parts, the rest pass for the whole. | A snapshot is one request, taken whole or not at all. | | open |
-| W20 | **Loss.** A short disk drops parts that it has acknowledged. | A snapshot is one request, taken whole or not at all. | | open |
+| W16 | A wrong snapshot's parts join its correction. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
+| W17 | A correction is acknowledged and ignored. | A snapshot is one request, taken whole or not at all. | `test_a_snapshot_replaces_all_accounts…` | cured |
+| W18 | So is a complete snapshot after an incomplete one. | A snapshot is one request, taken whole or not at all. | `test_a_snapshot_replaces_all_accounts…` | cured |
+| W19 | **Loss.** After a wipe between parts, the rest pass for the whole. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
+| W20 | **Loss.** A short disk drops parts that it has acknowledged. | A snapshot is one request, taken whole or not at all. | `SoIsEveryAnswerOnAShortDisk…` | cured: there are no parts |
 | W21 | An upgrade keeps the `confirmed` of a missed fork. | An imported ledger is not current until a snapshot has checked it. | `ItsSnapshotTakesBackWhatAMissedFork…`, `ASnapshotThatBeginsWithAnImportedBlock…` | cured, unless that block is older than the snapshot and the nonce is spent on both branches |
 | W22 | A sale from the first format never gets `replaced`. | An imported ledger is not current until a snapshot has checked it. | `ASaleOfTheFirstRelease…` | open: its record has no sender, so no spend names it |
-| W23 | A very slow holder of a confirmed payment causes a gap. | A block brings its transactions. | | open |
+| W23 | A very slow holder of a confirmed payment causes a gap. | A block brings its transactions. | `test_what_only_a_block_brought…`, the store's model | cured: the search and its gap are gone |
 | W24 | So do expired payments on a full disk. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
 | W25 | So do they after a reset of the ledger. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
-| W26 | **Loss.** After a boot in a halt, a slow clock acknowledges an expired payment. | Only a block's time expires a payment. | | open |
-| W27 | **Loss.** With undated blocks, a node acknowledges what no peer takes. | Only a block's time expires a payment. | | open |
-| W28 | One peer vetoes the time. | Only a block's time expires a payment. | | open |
-| W29 | An overloaded node shows entries long after their `at_ms`. | Only a block's time expires a payment. | | open |
+| W26 | **Loss.** After a boot in a halt, a slow clock acknowledges an expired payment. | Only a block's time expires a payment. | `AfterABootInAHaltNothingIsAcknowledged…` | cured, but for a node whose first new block is as old as its clock is slow: `NothingIsAcknowledgedByASlowClockThatAnOldBlock…` |
+| W27 | **Loss.** With undated blocks, a node acknowledges what no peer takes. | Only a block's time expires a payment. | `test_a_wrong_step_is_named…` | cured on a chain, where each block has a time. It stands without one |
+| W28 | One peer vetoes the time. | Only a block's time expires a payment. | `NoPeerMovesTheClock…` | cured |
+| W29 | An overloaded node shows entries long after their `at_ms`. | Only a block's time expires a payment. |  | explicit: `at_ms` is when the entry was taken |
 | W30 | A paid payment is plainly `expired`. | A step is one commit, and a start finds each verdict again from its spends. | The store's model | not seen since; it was never reproduced |
 | W31 | A kill just after a fork takes back a right `replaced`. | A step is one commit, and a start finds each verdict again from its spends. | `AnswerAsANaiveChainDoes…`, the store's model | cured |
 | W32 | Six seeds of the store's model failed in ways that nobody recorded. | A step is one commit, and a start finds each verdict again from its spends. | The store's model | unknown: nobody has those seeds |
@@ -50,19 +50,19 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W40 | A replaced payment was `seen` again; `lookup` missed three payments; damage made a guest's payment the gateway's own. | Each is a lead to trace. | `test_a_snapshot_of_another_branch…`, `GuestsOnDisk.OneThatIsRescued…` | [traced](order-ids.md#the-three-leads-of-w40): the first is no wrong answer, the second's likely cause is mended, and the third is cured |
 | W41 | **Loss.** A book in which an order's id was edited pays again. | A book whose ids have changed, or that is lost, says so. | `test_a_book_may_be_laid_out_anew…` | cured |
 | W42 | A book that the browser evicted locks the web wallet. | A book whose ids have changed, or that is lost, says so. | `test_a_book_that_the_browser_has_deleted…`, `test_a_lost_book_is_named…` | cured |
-| W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | | open |
-| W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | | open |
+| W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | `test_peers_have_no_say_in_the_time…` | explicit: both go by the clock until blocks correct it, and shops ship on pledges |
+| W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | `test_in_a_halt_nothing_expires…` | cured |
 | W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its verdicts are one commit. | | open |
 | W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | open |
-| W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | | open |
-| U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | | open |
-| U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | | open |
-| U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | | open |
-| U4 | The chain leaves out the payer's account, and `best` offers a confirmed payment. | The chain says what it means, in one step. | | open |
-| U5 | Yesterday's blocks are replayed, and a valid payment gets `bad-expiry`. | Only a block's time expires a payment. | | open |
-| U6 | The chain is stuck far behind, and a funded payer gets `unfunded`. | A ledger below its peers' is not current. | | open |
-| U7 | Two peers are on different forks, and nothing shows it. | The status has the newest block's hash. | | open |
-| C1 | **Loss.** After a snapshot, `complete_through` passes a sale that is not fetched yet, and the processor never ships it. | A block brings its transactions. | | open |
+| W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
+| U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |
+| U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | `test_a_fork_with_no_block…` | cured |
+| U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |
+| U4 | The chain leaves out the payer's account, and `best` offers a confirmed payment. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |
+| U5 | Yesterday's blocks are replayed, and a valid payment gets `bad-expiry`. | Only a block's time expires a payment. | `ADateThatOnlyOneOfTheTwoRejects…` | cured: it gets `ledger-behind` |
+| U6 | The chain is stuck far behind, and a funded payer gets `unfunded`. | A ledger below its peers' is not current. | `test_a_ledger_that_stays_below_its_peers…` | cured |
+| U7 | Two peers are on different forks, and nothing shows it. | The status has the newest block's hash. | `test_each_step_and_each_start…` | cured |
+| C1 | **Loss.** After a snapshot, `complete_through` passes a sale that is not fetched yet, and the processor never ships it. | A block brings its transactions. | `test_what_only_a_block_brought…`, the store's model | cured: the search and its gap are gone |
 | C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | A step and all its verdicts are one commit. | | open |
 | C3 | The documented way to forget shops' keys does nothing. | The second copy of the keys is named like the other files of events. | `test_the_guides_way_to_make_a_node_forget…` | cured |
 | C4 | A watch's page pairs one block's `height` with another's `hash`. | The ledger shows its height and hash together. |  | cured by construction, with no test of its own |

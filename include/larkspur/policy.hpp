@@ -143,8 +143,6 @@ class Policy {
   // conflict with it. This says since when it has been so without a break, and nothing if it is not.
   virtual std::optional<Time> covered_since(const TxId& /*id*/) const { return std::nullopt; }
   bool covered(const TxId& id) const { return covered_since(id).has_value(); }
-  // Whether the time is in doubt, and most peers call it minutes off. No cover should rest on it meanwhile.
-  virtual void time_contradicted(bool /*contradicted*/) {}
   // A peer has sent this as fluff, and the pool has not taken it, for its verdict or for its expiry. It may
   // still conflict with an entry. If the first call returns true, the relay checks the signature and makes
   // the second.

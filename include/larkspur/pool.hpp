@@ -73,8 +73,6 @@ struct ClockMemory {
   std::uint64_t boot = 0;
   std::chrono::microseconds booted_at{};
   bool by_quorum = false;  // three blocks agreed on that
-  // What expires after `minute` may be alive, whatever the wall clock says. It need not survive a restart.
-  bool in_doubt = false;
 
   bool operator==(const ClockMemory&) const = default;
 };

@@ -81,10 +81,9 @@ class Relay final : public Endpoint {
   std::optional<Action> poll_action();
   // The ledger has just taken this block.
   void settle(Now now, const Block& block);
-  // A block has been posted, with this `time` or none. It is `fresh` if it is new and no newer one exists.
-  // One that `repeats_newest` is how a node learns that the chain has halted.
-  void hear_time(Now now, std::optional<std::chrono::sys_seconds> time, bool fresh,
-                 bool repeats_newest = false);
+  // The ledger has taken a whole step, which came `waited` ago. Its newest block's time now expires payments.
+  // That block is `fresh` if it is new to the node and no newer one exists, and then it also tells the time.
+  void hear_time(Now now, bool fresh, Duration waited = {});
   // Call before asking the pool or the policy for an answer. The clock may have jumped since the last tick.
   void follow_clock(Now now);
   // The time that the relay goes by. Don't pass it back to the relay.

@@ -65,7 +65,7 @@ bool BlockHistory::confirmed(const TxId& id, BlockNumber as_of) const {
 void LedgerView::take_next_block(Now now, Relay& relay, bool newest) {
   if (const Rollback* rollback = go_back()) relay.unsettle(now, *rollback);
   relay.settle(now, advance());
-  relay.hear_time(now, history_[tip_].block.time, newest);
+  relay.hear_time(now, newest);
 }
 
 ChainHead LedgerView::chain_head() const {

@@ -336,11 +336,6 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   return found->second.covered_since;
 }
 
-void AccountPolicy::time_contradicted(bool contradicted) {
-  time_contradicted_ = contradicted;
-  review_due(~Minute{0});
-}
-
 bool AccountPolicy::wants_to_hear(const Header& header) const {
   if (!settings().chain_ledger || header.expiry > now().minute + tuning::kFurthestRival ||
       !counts_as_rival(header.expiry, now().minute))
@@ -383,7 +378,7 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
     end = std::min(end, first_nonce_in(*dropped, next_nonce));
     payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
   }
-  end = time_contradicted_ ? 0 : std::min(end, payer.first_untimely);
+  end = std::min(end, payer.first_untimely);
   const std::uint64_t before = std::exchange(payer.covered_end, end);
   const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
   const auto last = entries.lower_bound(std::max(before, end));

@@ -66,7 +66,6 @@ class AccountPolicy final : public Policy {
 
   // Nothing is covered on an open ledger.
   std::optional<Time> covered_since(const TxId& id) const override;
-  void time_contradicted(bool contradicted) override;
   // Only if the chain could confirm it, and has heard of its payer. So spam from new keys costs no check.
   bool wants_to_hear(const Header& header) const override;
   void heard(const Header& header) override;
@@ -192,8 +191,7 @@ class AccountPolicy final : public Policy {
 
   bool started_ = false;
   bool surveying_ = false;
-  bool loaded_ = false;  // and every payer has been reviewed since
-  bool time_contradicted_ = false;
+  bool loaded_ = false;    // and every payer has been reviewed since
   bool may_lag_ = true;    // no block has come since the start, since a freeze, or since `block_due_`
   bool loosened_ = false;  // by a freeze, and `work` has yet to be called
   std::set<PublicKey> unsorted_;

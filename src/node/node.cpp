@@ -89,8 +89,8 @@ class Node {
         submissions_(io, program, keeper_, store, watch_.ledger_age(), workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
         chain_(io, StepJson(program, *config.chain, config.settings.chain_ledger), store, watch_,
-               [this](std::optional<std::chrono::sys_seconds> time, bool fresh, bool newest) {
-                 relay_.hear_time(read_clocks(), time, fresh, newest);
+               [this](bool fresh, Duration waited) {
+                 relay_.hear_time(read_clocks(), fresh, waited);
                  relay_changed();
                }),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
@@ -230,11 +230,11 @@ class Node {
 
   const Outcome& outcome() const { return outcome_; }
 
-  // The time that the relay goes by, for the store. Peers have no say in what that can't undo.
-  std::int64_t agreed_ms(bool with_peers) const {
+  // The time that the relay goes by, for the store.
+  std::int64_t agreed_ms() const {
     const std::chrono::milliseconds wall(system_wall_ms());
     const ClockStatus clock = relay_.clock(Now::at(monotonic_time(), wall));
-    return (with_peers && clock.by_peers ? *clock.by_peers : clock.instead.value_or(wall)) / 1ms;
+    return clock.instead.value_or(wall) / 1ms;
   }
   NodeDoors doors() {
     return {io_, relay_, [this] { links_.wake(); }, std::bind_front(&Api::handle, &api_)};
@@ -466,8 +466,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
                            running->poll_store();
                          });
                        }};
-  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms(false) : system_wall_ms(); };
-  options.stamp_ms = [&] { return running != nullptr ? running->agreed_ms(true) : system_wall_ms(); };
+  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
   const auto store = open_store(config, std::move(options));
   if (!store) return tl::unexpected(store.error());
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;

@@ -27,7 +27,6 @@ struct Store::Parts final : store::PoolListener {
   Parts(const Chain& its_chain, std::unique_ptr<store::Folder> opened, const StoreOptions& options)
       : chain(its_chain),
         wall_ms(options.wall_ms),
-        stamp_ms(options.stamp_ms ? options.stamp_ms : wall_ms),
         wake(options.wake),
         folder(std::move(opened)),
         alarm(options.wake),
@@ -36,7 +35,7 @@ struct Store::Parts final : store::PoolListener {
                  std::min(options.kept_event_bytes / store::EventLog::kFilesKept,
                           store::RecordsOptions{}.shop_file_bytes)}),
         events(chain, *folder, records, settlements, pool, ledger,
-               {options.wake, wall_ms, stamp_ms, options.kept_event_bytes, options.monotonic}),
+               {options.wake, wall_ms, options.kept_event_bytes, options.monotonic}),
         settlements(
             chain, records, pool, ledger, [this] { return wall_minute(); },
             [this](Fingerprint id) { record_changed(id); }, options.wake),
@@ -48,7 +47,7 @@ struct Store::Parts final : store::PoolListener {
               .most_set_aside = options.most_set_aside,
               .most_expired = options.most_expired,
               .warm_segments = options.warm_segments},
-             wall_ms, this, stamp_ms),
+             wall_ms, this),
         ledger(*folder, pool, alarm, options.wake,
                {options.most_strays, options.most_accounts, options.needs_ledger,
                 [this](const RawTx& raw) { return events.follows(raw); }, [this] { return has_room(); }}) {
@@ -106,7 +105,6 @@ struct Store::Parts final : store::PoolListener {
 
   const Chain& chain;
   std::function<std::int64_t()> wall_ms;
-  std::function<std::int64_t()> stamp_ms;
   std::function<void()> wake;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
@@ -258,10 +256,6 @@ bool Store::has_forgotten_drops() const { return parts_->pool.has_forgotten_drop
 std::uint64_t Store::seq_base() const { return parts_->pool.seq_base(); }
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
-std::optional<Position> Store::seems_expired(const TxId& id) const {
-  return parts_->pool.seems_expired(id.fingerprint());
-}
-
 bool Store::is_final(const TxId& id, const TxHistory& history) const {
   const auto record = parts_->records.find(id.fingerprint());
   std::uint64_t settled_by = history.height != 0 ? history.height : record ? record->settlement.height : 0;
@@ -316,9 +310,6 @@ TxHistory Store::history(const TxId& id) const {
   // A wallet that has had 202 takes anything but `expired` for a success.
   if (is_undecided) history.state = state == kUnknown && record->own ? State::kExpired : State::kUnknown;
   history.is_undecided = is_undecided;
-  if ((state == kExpired || is_undecided) && record->expiry > parts.pool.surely_lapsed_through() &&
-      record->expiry <= parts.pool.lapsed_through())
-    history.state = State::kSeemsExpired;
   history.hosted = record->own && record->own->hosted;
   if (state == kRelaying) history.state = State::kOwn;
   if (!is_settled(history.fate) && state != kSeen && record->own &&

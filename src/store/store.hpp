@@ -36,7 +36,6 @@ struct StoreOptions {
   // Called from any thread, from the end of `open` until the destructor returns. It must not call the store.
   std::function<void()> wake = [] {};
   std::function<std::int64_t()> wall_ms = system_wall_ms;
-  std::function<std::int64_t()> stamp_ms;  // for `at_ms`, on which nothing rests, if that is not `wall_ms`
   std::function<Time()> monotonic = system_monotonic_time;
   // Memory for the newest bodies, which peers ask for many times over. A public node wants about 16 MiB.
   std::size_t recent_bytes = std::size_t{1} << 20;
@@ -174,8 +173,6 @@ class Store {
   TxHistory history(const TxId& id) const;
   // Whether a final block has settled it. `history` is what the call above gave.
   bool is_final(const TxId& id, const TxHistory& history) const;
-  // An entry of the pool that only a clock in doubt hides. `detach` reads those too.
-  std::optional<Position> seems_expired(const TxId& id) const;
 
  private:
   struct Parts;

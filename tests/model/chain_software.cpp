@@ -20,9 +20,9 @@ bool is_at(const json::object& state, const ToldLedger& ledger) {
 }
 
 // The node keeps what a fork needs for 80 minutes.
-bool drops_old_blocks(const ToldLedger& ledger, std::uint64_t keep) {
-  return std::ranges::any_of(ledger.blocks(), [&](const ToldBlock& block) {
-    return block.height > keep && block.made_at < true_date() - 79min;
+bool drops_old_blocks(const Model& model, std::uint64_t keep) {
+  return std::ranges::any_of(model.ledger.blocks(), [&](const ToldBlock& block) {
+    return block.height > keep && block.made_at < std::max(true_date(), model.closed_through) - 79min;
   });
 }
 
@@ -42,7 +42,7 @@ bool ChainSoftware::may_need_snapshot(TestedNode& node, std::uint64_t keep) {
     if (answer.code() != "needs-snapshot") diverge("chain: a drop that needs a snapshot gets", answer);
     return true;
   }
-  return drops_old_blocks(model_.ledger, keep);
+  return drops_old_blocks(model_, keep);
 }
 
 void ChainSoftware::post_blocks(TestedNode& node) {
@@ -70,15 +70,14 @@ void ChainSoftware::begin(TestedNode& node, Plan plan) {
                          plan.is_snapshot ? "snapshot" : "step", plan.keep, plan.first, plan.last);
   plan.before = model_.ledger;
   plan.last_time = chain_.at(plan.last).made_at;
-  // One wild date among good ones must change nothing. It is never the very date that a wrong wall clock
-  // shows.
+  // One wild date among good ones must move no clock and delete nothing.
   if (plan.first <= plan.last && plan.last == chain_.tip().height && model_.dates.last_blocks_were_right() &&
       chance(8) == 0) {
     plan.last_time += chance(2) == 0 ? -7h : 7h;
     model_.transcript.note("    its time is {}", time_text(plan.last_time));
   }
   plan.resets = plan.is_snapshot && plan.keep < model_.ledger.tip().height &&
-                (plan.keep == 0 || drops_old_blocks(model_.ledger, plan.keep));
+                (plan.keep == 0 || drops_old_blocks(model_, plan.keep));
   for (Shop& shop : shops_) {
     if (plan.keep < model_.ledger.tip().height) shop.blocks_dropped();
     if (plan.resets) shop.ledger_may_be_reset();
@@ -89,6 +88,7 @@ void ChainSoftware::begin(TestedNode& node, Plan plan) {
 }
 
 void ChainSoftware::tell(const Plan& plan) {
+  model_.observe();
   if (plan.resets) model_.doubt_verdicts();
   if (plan.keep < model_.ledger.tip().height) model_.drop_above(plan.keep);
   std::vector<ToldBlock> blocks;

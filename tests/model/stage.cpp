@@ -321,7 +321,6 @@ void Stage::squeeze(TestedNode& node) {
   model_.transcript.note("the disk has {} KiB free", kib);
   disk_.squeeze(kib << 10);
   model_.disk_is_short = true;
-  model_.squeezed_at = true_date();
   model_.observe();
   advance_chain(node, one_of({Act::kBlock, Act::kBlock, Act::kFork, Act::kSnapshot}));
   end_squeeze(node);

@@ -1,4 +1,4 @@
-"""Blocks that carry their `time` give a node a second opinion on its clock."""
+"""Only a block's `time` expires a payment, and blocks correct a node's clock."""
 
 import time
 from unittest.mock import ANY
@@ -51,7 +51,8 @@ def test_a_node_with_a_wrong_clock_takes_just_what_its_peers_would(network, wall
     hub = chain.grow(network.public(flags=CHAIN))
     clock.set(clock.true_minute + minutes)
     home = chain.grow(network.home(hub, flags=CHAIN, env=clock.env)).wait_ready()
-    refusal = home.submit(wallet.pay(nonce=0, minutes=-3 if minutes < 0 else 80)).body
+    assert home.submit(wallet.pay(nonce=0, minutes=-3 if minutes < 0 else 80)).body["code"] == "ledger-behind"
+    refusal = home.submit(wallet.pay(nonce=0, minutes=-13 if minutes < 0 else 100)).body
     assert refusal["code"] == "bad-expiry"
     assert any(f"is at {clock.true_minute + late} minutes" in refusal["detail"] for late in (0, 1))
     hub.wait_holds(home.accept([wallet.pay(nonce=0, minutes=7)]))
@@ -71,8 +72,7 @@ def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network
     payments = [plant(node, [wallet.pay(minutes=minutes)])[0] for minutes in (55, 10, 55)]
     before = node.pool()
     chain.grow(boot_at(node, clock, 30), blocks)
-    middle = before[1] if blocks else {**before[1], "state": "expired"}
-    assert node.get("/v1/pool") == {"entries": [before[0], middle, before[2]], "next_after": 3, "epoch": ANY}
+    assert node.get("/v1/pool") == {"entries": before, "next_after": 3, "epoch": ANY}
     chain.grow(node)
     assert {node.state(payment) for payment in payments} == {"seen"}
 
@@ -109,6 +109,15 @@ def test_a_reader_misses_nothing_that_a_chain_with_a_wrong_date_hides(network, w
     assert chain.grow(node, 1).pool() == before
     assert node.state(payments[1]) == "seen"
     assert node.status()["closed_minutes"] == 0
+
+
+def test_what_one_wild_block_kept_out_is_fetched_after_the_next(network, wallet, chain):
+    hub = chain.grow(network.public(flags=CHAIN), 5)
+    node = chain.grow(chain.grow(network.home(hub, flags=CHAIN), 4).wait_ready(), 1, minutes_ahead=30)
+    brief, lasting = plant(hub, [wallet.pay(minutes=10), wallet.pay(minutes=55)])
+    node.wait_holds([lasting])
+    assert node.state(brief) is None
+    chain.grow(node, 1).wait_holds([brief])
 
 
 def test_what_two_clocks_call_expired_goes_at_once_and_for_good(network, wallet, clock, chain):

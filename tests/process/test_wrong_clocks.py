@@ -1,4 +1,4 @@
-"""A wrong clock gets no wrong answer from a real node whose blocks carry their time, even just after a start."""
+"""A wrong clock gets no wrong answer from a real node on a chain, even just after a start."""
 
 import json
 import time
@@ -47,7 +47,8 @@ def test_a_start_with_a_slow_clock_acknowledges_nothing_that_has_expired(network
     node = chain.grow(network.public(flags=CHAIN, env=clock.env), minutes_ahead=-30)
     boot_at(node, clock, -30).take_block(4, time=int(time.time()) - 1800, catching_up=True)
     chain.grow(node, blocks)
-    assert final_answer(node, wallet.pay(minutes=-3)) == ("bad-expiry" if blocks == 3 else None)
+    assert node.submit(wallet.pay(minutes=-3)).body["code"] == "ledger-behind"  # its own clock would take that
+    assert final_answer(node, wallet.pay(minutes=-33)) == "bad-expiry"
     assert final_answer(node, wallet.pay(nonce=0)) == ("acknowledged" if blocks else None)
 
 
@@ -74,7 +75,7 @@ def test_a_boot_with_a_fast_clock_disowns_no_live_entry_whose_nonce_is_spent(nod
     wait_for(lambda: lookup(node, payment) == "seen", "the entry")
     node.take_block(9, accounts=[wallet.account(10**6, 1)], time=int(time.time()), since=8)
     assert lookup(node, payment) == "seen"
-    assert lookup(boot_at(node, clock, 180), payment) == "ledger-behind"
+    assert lookup(boot_at(node, clock, 180), payment) == "seen"
 
 
 @pytest.mark.parametrize("blocks", [0, 2])
@@ -83,7 +84,7 @@ def test_a_boot_with_a_fast_clock_gives_no_answer_that_rests_on_it(node, wallet,
     good, early = wallet.pay(), wallet.pay(minutes=200)
     chain.grow(boot_at(node, clock, 180), blocks)
     assert node.status()["clock"]["in_doubt"]
-    assert {lookup(node, payment) for payment in payments} == {"ledger-behind"}
+    assert {lookup(node, payment) for payment in payments} <= {"seen", "relaying"}
     assert {node.submit(payment).body["code"] for payment in (good, early)} == {"ledger-behind"}
     assert final_answer(node, payments[1]) == "acknowledged"
     assert final_answer(node, wallet.pay(minutes=-3)) == "bad-expiry"
@@ -91,7 +92,8 @@ def test_a_boot_with_a_fast_clock_gives_no_answer_that_rests_on_it(node, wallet,
     chain.grow(node, 3 - blocks)
     assert {lookup(node, payment) for payment in payments} <= {"seen", "relaying"}
     assert wait_for(lambda: final_answer(node, good), "an answer") == "acknowledged"
-    assert final_answer(node, early) == "bad-expiry"
+    assert node.submit(early).body["code"] == "ledger-behind"  # its own clock would take that
+    assert final_answer(node, wallet.pay(minutes=300)) == "bad-expiry"
 
 
 @pytest.mark.parametrize("clock_is_right", [True, False])
@@ -121,7 +123,18 @@ def test_the_first_answers_after_a_fast_clock_is_put_back_are_right(node, wallet
     assert final_answer(node, wallet.pay()) == "acknowledged"
 
 
-def test_a_halted_chain_stops_no_wallet(network, wallet, clock, chain):
+def test_after_a_boot_in_a_halt_an_order_is_open_until_a_block_expires_it(network, wallet, clock, chain):
+    clock.set(time.time() / 60 - 30)
+    node = network.public(flags=CHAIN, env=clock.env)
+    last = {"accounts": chain.accounts, "time": int(time.time()) - 1800}
+    node.take_block(1, **last)
+    [payment] = node.accept([wallet.pay(nonce=0, minutes=-10)])
+    boot_at(node, clock, 0).take_block(1, **last)
+    assert lookup(node, payment) == "relaying"
+    assert lookup(chain.grow(node, 1), payment) == "expired"
+
+
+def test_a_halted_chain_stops_no_wallet_until_the_machine_boots(network, wallet, clock, chain):
     clock.set(time.time() / 60 - 120)
     node = network.public(flags=[*CHAIN, "--block-timeout", 1], env=clock.env)
     last = {"accounts": chain.accounts, "time": int(time.time()) - 7200}
@@ -129,7 +142,8 @@ def test_a_halted_chain_stops_no_wallet(network, wallet, clock, chain):
     restart_at(node, clock, -120).accept([wallet.pay(nonce=1, minutes=7 - 120)])
     boot_at(node, clock, 0).take_block(1, **last)
     payment = wallet.pay(nonce=0)
-    assert wait_for(lambda: final_answer(node, payment), "an answer") == "acknowledged"
+    assert node.submit(payment).body["code"] == "ledger-behind"
+    assert final_answer(chain.grow(node, 1), payment) == "acknowledged"
 
 
 @pytest.mark.parametrize("minutes", [-180, 30, 24 * 60])
@@ -138,9 +152,10 @@ def test_a_leap_under_a_running_node_and_its_end_change_no_answer(node, wallet, 
     for minute in clock.true_minute + minutes, clock.true_minute:
         clock.set(minute)
         assert node.state(payment) == "seen"
-        for life, answer in (20, "acknowledged"), (-3, "bad-expiry"), (85, "bad-expiry"):
-            signed = wallet.pay(minutes=life)
-            assert wait_for(lambda: final_answer(node, signed), "an answer") == answer
+        for life in 20, -3, 85, -300, 3000:
+            between = min(0, minute - clock.true_minute) + 5 <= life <= max(0, minute - clock.true_minute) + 60
+            answer = node.submit(wallet.pay(minutes=life)).body.get("code")
+            assert answer == (None if life == 20 else "ledger-behind" if between else "bad-expiry")
 
 
 def test_a_clock_that_stays_fast_beyond_its_probation_closes_no_pool(network, wallet, clock, chain, tmp_path):
@@ -169,37 +184,42 @@ def test_a_fast_start_whose_chain_stays_away_beyond_the_probation_closes_no_pool
     assert {node.state(payment) for payment in payments} == {"seen"}
 
 
-def test_a_lookup_calls_nothing_missing_that_only_a_clock_in_doubt_hides(node, wallet, clock, chain):
+def test_a_lookup_calls_nothing_missing_that_only_a_fast_clock_calls_expired(node, wallet, clock, chain):
     def look_up(payment):
         body = json.dumps({"ids": [tx_id(payment)]})
         return node.request("POST", "/v1/transactions/lookup", body, {"Content-Type": "application/json"}).body
 
     [payment], unknown = plant(node, [wallet.pay()]), wallet.pay()
     boot_at(node, clock, 180)
-    assert lookup(node, payment) == "ledger-behind"
+    assert lookup(node, payment) == "seen"
     assert look_up(payment) == {"found": [payment.hex()], "missing": []}
     assert look_up(unknown) == {"found": [], "missing": [tx_id(unknown)]}
     chain.grow(node)
     assert look_up(payment) == {"found": [payment.hex()], "missing": []}
 
 
-def test_a_node_that_goes_by_its_peers_time_answers_by_it_too(network, wallet, clock, chain):
+def test_peers_have_no_say_in_the_time_and_blocks_put_it_right(network, wallet, clock, chain):
     hub = chain.grow(network.public(flags=CHAIN))
-    node = chain.grow(network.home(hub, flags=CHAIN, env=clock.env))
-    boot_at(node, clock, 180)
+    node = boot_at(chain.grow(network.home(hub, flags=CHAIN, env=clock.env)), clock, 180).wait_ready()
     payment = wallet.pay(nonce=0)
-    wait_for(lambda: final_answer(node, payment) == "acknowledged", "the peer's time")
-    node.wait_holds([payment])
-    assert [entry["id"] for entry in node.get("/v1/pool/best?max_bytes=9999")["entries"]] == [tx_id(payment)]
-    assert node.status()["clock"].items() >= {"source": "peers", "in_doubt": True}.items()
+    assert node.submit(payment).body["code"] == "ledger-behind"
+    assert node.status()["clock"] == {"source": "wall", "in_doubt": True}
+    chain.grow(node).wait_holds([*node.accept([payment]), *hub.accept([wallet.pay(nonce=1)])])
+    assert tx_id(payment) in [entry["id"] for entry in node.get("/v1/pool/best?max_bytes=9999")["entries"]]
+    assert all(abs(entry["at_ms"] / 1000 - time.time()) < 300 for entry in node.pool())
 
 
-def test_at_ms_is_right_at_a_node_that_goes_by_its_peers_time(network, wallet, clock, chain):
-    hub = chain.grow(network.public(flags=CHAIN))
-    node = boot_at(chain.grow(network.home(hub, flags=CHAIN, env=clock.env)), clock, 180)
-    wait_for(lambda: node.status()["clock"]["source"] == "peers", "the peer's time")
-    node.wait_holds(hub.accept([wallet.pay()]))
-    assert abs(node.pool()[0]["at_ms"] / 1000 - time.time()) < 300
+@pytest.mark.parametrize("start", [restart_at, boot_at])
+def test_in_a_halt_nothing_expires_and_its_nonce_waits_for_a_block(node, wallet, clock, chain, start):
+    [payment] = plant(node, [wallet.pay(nonce=0, minutes=7)])
+    chain.grow(start(node, clock, 5), 3, minutes_ahead=5)
+    clock.set(clock.true_minute + 30)
+    start(node, clock, 30)
+    again = wallet.pay(nonce=0, minutes=45)
+    assert (lookup(node, payment), node.pool_ids()) == ("seen", {tx_id(payment)})
+    assert node.submit(again).body["code"] == ("ledger-behind" if start is boot_at else "conflict")
+    chain.grow(node, 1, minutes_ahead=30)
+    assert (lookup(node, payment), final_answer(node, again)) == ("expired", "acknowledged")
 
 
 @pytest.mark.parametrize("error, life, blocks", [(10, 7, 0), (10, 7, 3), (-20, 60, 0)])
@@ -215,6 +235,8 @@ def test_a_sale_meets_its_rival_though_the_only_node_between_boots_with_a_wrong_
     clock.boot()
     clock.set(clock.true_minute + error)
     chain.grow(between.start(), blocks)
+    wait_for(lambda: between.peers(), "a link")
+    chain.grow(between, 3 - blocks)
     wait_for(lambda: not covered(near, sale) and not covered(far, rival), "both covers to end")
 
 

@@ -20,7 +20,8 @@ struct Machine {
   Now wall() const { return Now::at(Time(running), kOrigin + elapsed + error); }
   Minute true_minute() const { return Now::at({}, kOrigin + elapsed).minute; }
   Minute minute() const { return clock->read(wall()).minute; }
-  void start(ClockMemory memory) { clock.emplace(wall(), settings, memory); }
+  void start(ClockMemory memory) { clock.emplace(wall(), settings, memory, newest); }
+  Minute newest_minute() const { return Now::at({}, newest.value().time_since_epoch()).minute; }
   void restart_after(Duration stop) {
     const ClockMemory memory = clock->memory();
     elapsed += stop;
@@ -45,8 +46,8 @@ struct Machine {
     }
   }
   void block(Duration ahead = {}, bool fresh = true) {
-    const std::chrono::sys_seconds time(std::chrono::floor<std::chrono::seconds>(kOrigin + elapsed + ahead));
-    clock->hear(wall(), time, fresh);
+    newest.emplace(std::chrono::floor<std::chrono::seconds>(kOrigin + elapsed + ahead));
+    clock->hear(wall(), newest, fresh);
     clock->follow(wall());
   }
   void blocks(int count, Duration ahead = {}) {
@@ -57,6 +58,7 @@ struct Machine {
   Duration error;
   Duration elapsed{};
   Duration running{};
+  AgreedClock::BlockTime newest;
   std::optional<AgreedClock> clock;
 };
 
@@ -67,10 +69,43 @@ TEST(AgreedClock, TheWallClockIsInChargeWithinAMinuteOfChainTime) {
     EXPECT_EQ(machine.clock->read(machine.wall()).second, machine.wall().second);
     EXPECT_FALSE(machine.clock->status(machine.wall()).instead);
     EXPECT_TRUE(machine.clock->confirmed());
-    EXPECT_EQ(machine.clock->expired(), machine.wall().minute);
-    machine.run(tuning::kClockProbation);
-    EXPECT_EQ(machine.clock->gone(), machine.wall().minute);
   }
+}
+
+TEST(AgreedClock, OnlyABlockExpiresAndDeletingTakesTheWallClockToo) {
+  for (const Duration error : {-5h, 0h, 5h}) {
+    Machine machine(error);
+    machine.blocks(5);
+    const Minute halted_at = machine.true_minute();
+    machine.run(3h);
+    EXPECT_EQ(machine.clock->expired(), halted_at);
+    machine.restart_after(1h);
+    EXPECT_EQ(machine.clock->expired(), halted_at);
+    machine.block();
+    EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+    EXPECT_EQ(machine.clock->gone(), std::min(machine.true_minute(), machine.wall().minute));
+  }
+}
+
+TEST(AgreedClock, ADateThatOnlyOneOfTheTwoRejectsIsNeverRefusedForGood) {
+  for (const Duration error : {-24h, -1h, 1h, 24h}) {
+    Machine machine(error);
+    for (int blocks = 1; blocks <= 5; ++blocks) {
+      machine.blocks(1);
+      const ExpiryRange possible = machine.clock->for_wallets(machine.wall()).possible;
+      for (const Minute minute : {machine.true_minute(), machine.wall().minute})
+        EXPECT_TRUE(possible.earliest <= minute + 5 && possible.latest >= minute + 60);
+    }
+    EXPECT_TRUE(machine.acknowledges(5) && machine.acknowledges(60));
+    EXPECT_FALSE(machine.acknowledges(4) || machine.acknowledges(61));
+  }
+}
+
+TEST(AgreedClock, AFirstBlockThatIsAsOldAsAChainMayLeaveItStopsNoWallet) {
+  Machine machine;
+  machine.block(-tuning::kLongestBlockGap);
+  machine.restart_in_the_same_boot(1s);
+  EXPECT_TRUE(machine.acknowledges(5) && machine.acknowledges(60));
 }
 
 TEST(AgreedClock, OneBlockShowsThatTheWallClockIsSlowAndThreeThatItIsFast) {
@@ -91,14 +126,14 @@ TEST(AgreedClock, OldBlocksAndRepeatsDoNotPutTheTimeBack) {
   EXPECT_EQ(machine.minute(), machine.true_minute());
 }
 
-TEST(AgreedClock, TwoWildBlocksInFiveChangeNothing) {
+TEST(AgreedClock, TwoWildBlocksInFiveMoveNoClockAndDeleteNothing) {
   for (const Duration wild : {-24h, 24h}) {
     Machine machine;
     machine.blocks(5);
     machine.blocks(2, wild);
     machine.run(10min);
     EXPECT_EQ(machine.minute(), machine.true_minute());
-    EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+    EXPECT_LE(machine.clock->gone(), machine.true_minute());
   }
 }
 
@@ -107,7 +142,7 @@ TEST(AgreedClock, AChainThatLeapsAheadHidesPaymentsButDeletesNone) {
   machine.blocks(5);
   machine.blocks(5, 3h);
   machine.run(60min);
-  EXPECT_EQ(machine.clock->expired(), machine.true_minute() + 180);
+  EXPECT_EQ(machine.clock->expired(), machine.true_minute() + 120);
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
   machine.blocks(1);
   EXPECT_EQ(machine.clock->expired(), machine.true_minute());
@@ -125,8 +160,9 @@ TEST(AgreedClock, AWallClockThatStaysAheadForHoursHidesNothingThoughTheChainHalt
   machine.blocks(5);
   machine.error = 3h;
   machine.run(5h);
-  EXPECT_EQ(machine.clock->expired(), machine.true_minute());
-  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+  EXPECT_EQ(machine.minute(), machine.true_minute());
+  EXPECT_EQ(machine.clock->expired(), machine.newest_minute());
+  EXPECT_EQ(machine.clock->gone(), machine.newest_minute());
 }
 
 TEST(AgreedClock, AfterAPausedVirtualMachineOneBlockBearsTheWallClockOut) {
@@ -136,14 +172,6 @@ TEST(AgreedClock, AfterAPausedVirtualMachineOneBlockBearsTheWallClockOut) {
   machine.blocks(1);
   EXPECT_EQ(machine.minute(), machine.true_minute());
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
-}
-
-TEST(AgreedClock, AChainThatStopsGivingItsTimeIsForgotten) {
-  Machine machine(10min);
-  machine.blocks(5);
-  for (int block = 0; block < 5; ++block) machine.clock->hear(machine.wall(), std::nullopt, /*fresh=*/true);
-  EXPECT_EQ(machine.minute(), machine.wall().minute);
-  EXPECT_FALSE(machine.clock->status(machine.wall()).dated);
 }
 
 TEST(AgreedClock, AWallClockThatIsJustAMinuteOffDoesNotChangeSidesWithEveryBlock) {
@@ -168,16 +196,6 @@ TEST(AgreedClock, WithoutChainTimeOnlyALongStopIsDoubtedAndForSeventyMinutes) {
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
 }
 
-TEST(AgreedClock, AStartHidesAtOnceAndDeletesOnceEvenARepeatBearsThatOut) {
-  Machine machine;
-  machine.blocks(5);
-  machine.restart_after(30min);
-  EXPECT_EQ(machine.clock->expired(), machine.true_minute());
-  EXPECT_EQ(machine.clock->gone(), machine.true_minute() - 30);
-  machine.block({}, /*fresh=*/false);
-  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
-}
-
 TEST(AgreedClock, AStartUnderASlightlyFastClockDeletesNothingEarly) {
   for (const int blocks : {0, 5}) {
     for (const Duration error : {10s, 20s, 50s, 80s}) {
@@ -188,7 +206,7 @@ TEST(AgreedClock, AStartUnderASlightlyFastClockDeletesNothingEarly) {
       machine.restart_after(1s);
       for (Duration ran{}; ran < 69min; ran += 1s) {
         ASSERT_LE(machine.clock->gone(), machine.true_minute());
-        ASSERT_GE(machine.clock->gone() + 1, machine.true_minute());
+        ASSERT_GE(machine.clock->gone() + 1, blocks > 0 ? machine.newest_minute() : machine.true_minute());
         machine.run(1s);
       }
     }
@@ -211,7 +229,7 @@ TEST(AgreedClock, ARestartInTheSameBootCarriesTheAgreedTimeOn) {
     for (int restart = 0; restart < 2; ++restart) {
       machine.restart_in_the_same_boot(5h);
       EXPECT_FALSE(machine.clock->in_doubt());
-      EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+      EXPECT_EQ(machine.minute(), machine.true_minute());
       EXPECT_TRUE(machine.acknowledges(5) && machine.acknowledges(60));
       EXPECT_FALSE(machine.acknowledges(4) || machine.acknowledges(61));
     }
@@ -220,7 +238,8 @@ TEST(AgreedClock, ARestartInTheSameBootCarriesTheAgreedTimeOn) {
 
 TEST(AgreedClock, ANewNodeStopsTrustingItsClockWithTheFirstBlockThatHasATime) {
   Machine machine(3h);
-  machine.clock.emplace(machine.wall(), machine.settings, ClockMemory{}, /*holds_nothing=*/true);
+  machine.clock.emplace(machine.wall(), machine.settings, ClockMemory{}, std::nullopt,
+                        /*holds_nothing=*/true);
   machine.blocks(1);
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
   machine.restart_after(1s);
@@ -266,14 +285,19 @@ TEST(AgreedClock, AnOpenLedgerWaitsForNoBlockAfterABoot) {
   EXPECT_TRUE(machine.acknowledges(5));
 }
 
-TEST(AgreedClock, ASlightlySlowClockStopsNoWalletAfterABootInAHalt) {
-  Machine machine;
-  machine.blocks(5);
-  machine.error = -3min;
-  machine.restart_after(0s);
-  machine.clock->hear(machine.wall(), std::chrono::sys_seconds(kOrigin / 1s * 1s), false,
-                      /*repeats_newest=*/true);
-  EXPECT_TRUE(machine.acknowledges(20));
+TEST(AgreedClock, AfterABootInAHaltNothingIsAcknowledgedUntilANewBlock) {
+  for (const Duration error : {-30min, 0min}) {
+    Machine machine;
+    machine.blocks(5);
+    machine.error = error;
+    machine.restart_after(30min);
+    machine.clock->hear(machine.wall(), machine.newest, /*fresh=*/false);
+    machine.run(5min);
+    for (int minutes = -60; minutes <= 60; ++minutes) EXPECT_FALSE(machine.acknowledges(minutes));
+    machine.block();
+    EXPECT_TRUE(machine.acknowledges(20));
+    EXPECT_FALSE(machine.acknowledges(-10));
+  }
 }
 
 TEST(AgreedClock, OldBlocksThatAgreeWithAClockThatStoodStillDoNotBearItOut) {
@@ -294,7 +318,6 @@ TEST(AgreedClock, NothingFinalRestsOnAWrongWallClock) {
     Machine machine(1min * draw(-600, 600));
     machine.settings.dated_blocks = true;
     machine.settings.clock_probation = 2min;
-    machine.settings.block_timeout = 24h;  // it never takes the chain to have halted
     machine.start({});
     for (int step = 0; step < 300; ++step) {
       const int act = draw(0, 5);
@@ -307,11 +330,12 @@ TEST(AgreedClock, NothingFinalRestsOnAWrongWallClock) {
 
       const Minute minute = machine.true_minute();
       const auto [possible, sure] = machine.clock->for_wallets(machine.wall());
+      ASSERT_LE(machine.clock->expired(), minute) << "seed " << seed;
       ASSERT_LE(machine.clock->gone(), minute) << "seed " << seed;
       ASSERT_TRUE(possible.earliest <= minute + 5 && possible.latest >= minute + 60) << "seed " << seed;
       ASSERT_GE(sure.earliest, minute + 5) << "seed " << seed << ", step " << step << ", act " << act;
       ASSERT_LE(sure.latest, minute + 70) << "seed " << seed;
-      ASSERT_TRUE(machine.clock->in_doubt() || machine.clock->expired() == minute) << "seed " << seed;
+      ASSERT_TRUE(machine.clock->in_doubt() || machine.minute() == minute) << "seed " << seed;
       ASSERT_FALSE(act == 3 && machine.error == 0s && machine.clock->in_doubt()) << "seed " << seed;
     }
   }
@@ -336,7 +360,7 @@ TEST(AgreedClock, NoOneWrongClockDeletesALivePayment) {
           machine.run(std::chrono::seconds(draw(1, 55)));
           ASSERT_LE(machine.clock->gone(), machine.true_minute()) << "seed " << seed;
           ASSERT_LE(machine.clock->gone(), machine.clock->expired());
-          ASSERT_LE(machine.clock->expired(), machine.minute());
+          ASSERT_LE(machine.clock->expired(), machine.newest ? machine.newest_minute() : machine.minute());
         }
       }
     }

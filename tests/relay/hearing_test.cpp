@@ -130,7 +130,6 @@ TEST(Hearing, BumpsThatLoseToABlockBeyondTheFirstHopAreShownToNoPeerAndBlameNobo
 struct ReturningSender : HeardSender {
   struct Company {
     bool hops_lie = false;  // that it has expired
-    std::size_t peers_with_the_time = 0;
   };
   ReturningSender(Duration after_expiry, Duration clock_ahead)
       : ReturningSender(after_expiry, clock_ahead, Company{}) {}
@@ -144,8 +143,6 @@ struct ReturningSender : HeardSender {
     leaf.clock_ahead = clock_ahead;
     network.restart(leaf);
     network.run(Time{1min * (payment.header().expiry - kToday)} + after_expiry - network.time());
-    for (TestNode* hub : std::span(hubs).first(company.peers_with_the_time))
-      network.settle(*hub, network.dated());
     for (TestLink* hop : hops) hop->far->clock_ahead = company.hops_lie ? 10min : 0min;
     network.restart(leaf);
     leaf.relay->expect_hops(2);
@@ -186,22 +183,17 @@ TEST(Hearing, HopsThatCallALivePaymentExpiredDoNotHoldItUp) {
   EXPECT_TRUE(world.is_out(world.payment));
 }
 
-TEST(Hearing, HopsThatCallALivePaymentExpiredDoNotHoldItUpWhileOnePeerKnowsTheTime) {
-  ReturningSender world(-2min, 0s, {.hops_lie = true, .peers_with_the_time = 1});
+TEST(Hearing, HopsThatCallALivePaymentExpiredHoldItUpOnlyUntilTheSendersFirstBlock) {
+  ReturningSender world(-2min, 0s, {.hops_lie = true});
   ASSERT_TRUE(world.leaf.relay->clock(world.network.now(world.leaf)).in_doubt);
+  world.keep_talking(2s);
+  world.network.settle(world.leaf, world.network.dated());
   world.keep_talking(kPromised);
   EXPECT_TRUE(world.is_out(world.payment));
 }
 
-TEST(Hearing, APeerWhoseClockIsSecondsSlowMakesNoSenderShowWhatHasExpired) {
-  ReturningSender world(1s, -265s);
-  const Now slow = Now::at({}, world.network.dated({}, -50s).time.value().time_since_epoch());
-  world.network.say(*world.feeds.front(), wire::Clock{slow.minute, slow.second});
-  world.expect_hidden();
-}
-
 // Nothing tells them from honest hops, if the sender's clock stood still while its machine was off.
-TEST(KnownIssue, TwoHopsThatLieMakeNoPaymentLateWhoseSenderIsInDoubtAmongPeersThatTellNoTime) {
+TEST(KnownIssue, TwoHopsThatLieMakeNoPaymentLateWhoseSenderHasHadNoBlockSinceItsBoot) {
   ReturningSender world(-2min, 0s, {.hops_lie = true});
   world.keep_talking(kPromised);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(world.is_out(world.payment)), "is_out");

@@ -174,9 +174,9 @@ class TestNetwork {
   }
 
   void settle(TestNode& node, const Block& block) {
-    node.relay->hear_time(now(node), block.time, /*fresh=*/true);
     node.ledger.take(block);
     node.relay->settle(now(node), block);
+    node.relay->hear_time(now(node), /*fresh=*/block.time.has_value());
   }
 
   void drop_blocks(TestNode& node, std::size_t count) {

@@ -57,6 +57,7 @@ struct NaiveLedger final : Ledger {
   bool confirmed(const TxId& id) const override { return ids.contains(id); }
 
   void take(const Block& block) {
+    if (block.time) head.time = block.time;
     Rollback& undo = undos.emplace_back(Rollback{.height = blocks++});
     for (const TxId& id : block.confirmed) {
       if (ids.insert(id).second) undo.unconfirmed.push_back(id);

@@ -68,6 +68,12 @@ struct DatedBridge {
   bool between_hears_blocks = true;
 };
 
+// Older nodes tell the time by this.
+wire::Unknown clock_message(Minute minute) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, 4>>(minute);
+  return {25, {bytes[0], bytes[1], bytes[2], bytes[3], 0}};
+}
+
 // Minutes by which the clock is fast, and the life of a payment that such a clock turns away.
 constexpr std::array<std::pair<int, Minute>, 2> kWrongClocks{{{10, 7}, {-20, 65}}};
 
@@ -135,7 +141,7 @@ struct MisledBridge : DatedBridge {
     between_hears_blocks = false;
     boot_between();
     TestLink& peer = network.script(between, Direction::kOutbound);
-    if (peer_lies) network.say(peer, wire::Clock{kToday + error});
+    if (peer_lies) network.say(peer, clock_message(kToday + error));
   }
   void expect_no_sale() {
     EXPECT_FALSE(has_unpaid_sale_after(20s));
@@ -280,8 +286,7 @@ TEST(DatedBridge, NoShopShipsIfTheSaleIsOlderThanTheLinkOfANodeWhoseClockRulesIt
 
 // The shop's node has booted ten minutes fast, and has had one block.
 struct FastShop : DatedBridge {
-  explicit FastShop(wire::Features features) {
-    shop.settings.features = features;
+  FastShop() {
     shop.clock_error = 10;
     network.restart(shop);
     network.dial(shop, *line.line[0]);
@@ -295,40 +300,34 @@ struct FastShop : DatedBridge {
   const RawTx sale = spend(kCheat, 0);
 };
 
-TEST(DatedBridge, ANodeInDoubtAcknowledgesByItsPeersTimeAndRefusesNothingForGoodByIt) {
-  FastShop town(wire::kFeatures);
+TEST(DatedBridge, ANodeInDoubtAcknowledgesWhatSuitsBothTimesAndRefusesNothingElseForGood) {
+  FastShop town;
   EXPECT_EQ(town.told(kToday + 70), "ledger-behind");
-  EXPECT_EQ(town.told(kToday + 10), "after-sync");
+  EXPECT_EQ(town.told(kToday + 10), "ledger-behind");
+  EXPECT_EQ(town.told(kToday + 30), "after-sync");
 }
 
 TEST(KnownIssue, ANodeThatBootsWithAFastClockServesWalletsFromItsFirstBlock) {
-  FastShop town(wire::kFeatures & ~wire::kClocks);
+  FastShop town;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(town.told(kToday + 10), "after-sync"), "ledger-behind");
 }
 
-TEST(DatedBridge, OneHonestPeerKeepsLiarsFromMovingARightClockAndLiarsAloneDeleteNothing) {
-  for (const Minute lie : {Minute{0}, kToday - 5, kToday + 100, Minute{UINT32_MAX}}) {
-    for (const bool has_honest_peer : {true, false}) {
+TEST(DatedBridge, NoPeerMovesTheClockOrHasAPaymentDeleted) {
+  for (const int error : {0, 30}) {
+    for (const Minute lie : {Minute{0}, kToday - 5, kToday + 100, Minute{UINT32_MAX}}) {
       DatedBridge town;
-      const RawTx payment = spend(kCheat, 0);
+      const RawTx payment = sized(kCheat, 0, 300, 1000, 0, kToday + 6);
       town.network.inject(town.between, {payment});
       town.between_hears_blocks = false;
+      town.between.clock_error = error;
       town.boot_between();
-      if (!has_honest_peer) town.line.cut();
-      // They answer nothing, and would be dropped. So others take their places.
-      std::vector<TestLink*> liars;
-      for (int turn = 0; turn < (has_honest_peer ? 1 : 65); ++turn) {
-        for (TestLink* liar : liars) town.network.hang_up(*liar);
-        liars = town.network.scripts(town.between, Direction::kOutbound, 7);
-        for (TestLink* liar : liars) town.network.say(*liar, wire::Clock{lie});
-        town.longest_count(2s);
-      }
+      town.line.cut();
+      for (TestLink* liar : town.network.scripts(town.between, Direction::kOutbound, 7))
+        town.network.say(*liar, clock_message(lie));
+      town.longest_count(4s);
       const Now now = town.network.now(town.between);
-      EXPECT_EQ(town.between.relay->agreed(now).minute == now.minute, has_honest_peer || lie < kToday) << lie;
+      EXPECT_EQ(town.between.relay->agreed(now).minute, now.minute) << lie;
       EXPECT_TRUE(town.between.relay->clock(now).in_doubt);
-      for (TestLink* liar : has_honest_peer ? std::vector<TestLink*>() : liars) town.network.hang_up(*liar);
-      town.between_hears_blocks = true;
-      town.longest_count(2s);
       EXPECT_EQ(fate(town.between, payment), Fate::kOpen) << lie;
     }
   }
@@ -346,323 +345,65 @@ TEST(DatedBridge, AClockThatHasJustLeftItsOnlyBlockRefusesNoValidPaymentForGood)
     network.run(1s);
     ASSERT_FALSE(node.relay->clock(network.now(node)).in_doubt);
     node.clock_ahead = step;
-    EXPECT_EQ(answer(network, node, spend(kCheat, 0)), "ledger-behind") << step / 1s;
+    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday + 5)), "ledger-behind")
+        << step / 1s;
   }
 }
 
-// The chain halted half an hour ago, and the node's clock has stood still since.
-TEST(PeersTime, OneOldBlockDoesNotBearOutASlowClockAgainstEveryPeer) {
-  for (const bool block_comes_first : {true, false}) {
-    LineOfNodes line;
-    TestNetwork& network = line.network;
+// Its clock has stood still for half an hour, and its only block is at least that old.
+struct SlowNewcomer {
+  explicit SlowNewcomer(Duration age) {
     for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
-    TestNode& node = network.add(chained());
     node.clock_error = -30;
-    network.restart(node);
-    if (!block_comes_first) network.dial(node, *line.line[0]);
-    network.run(1s);
-    network.settle(node, network.dated(funding(kCheat, 5000), -30min));
-    if (block_comes_first) network.dial(node, *line.line[0]);
-    network.run(1s);
-    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday - 10)), "ledger-behind");
-    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday + 50)), "after-sync");
-    const RawTx sale = sized(kCheat, 1, 300, 1000, 0, kToday + 50);
-    network.inject(*line.line[0], {sale});
-    EXPECT_TRUE(network.run_until([&] { return node.has(sale); }, 10s));
-    for (int count = 0; count < 3; ++count) network.settle(node, network.dated());
-    EXPECT_FALSE(node.relay->clock(network.now(node)).in_doubt);
-  }
-}
-
-// Four peers give the right time, and a fifth gives none.
-struct BesideAnOlderPeer {
-  explicit BesideAnOlderPeer(int clock_error) {
-    for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
-    node.clock_error = clock_error;
     node.settings.dated_blocks = true;
     network.restart(node);
     for (TestNode* peer : std::span(line.line).first(4)) network.dial(node, *peer);
+    network.settle(node, network.dated(funding(kCheat, 5000), -age));
+    network.run(1s);
   }
-  TestLink& dial_older_peer() { return network.script(node, Direction::kOutbound); }
 
   LineOfNodes line;
   TestNetwork& network = line.network;
   TestNode& node = network.add(chained());
+  const RawTx expired = sized(kCheat, 0, 300, 1000, 0, kToday - 10);
+  const RawTx sale = sized(kCheat, 1, 300, 1000, 0, kToday + 50);
 };
 
-TEST(PeersTime, NothingIsAcknowledgedOrCountedByAClockThatMostPeersCallSlow) {
-  BesideAnOlderPeer town(-30);
-  town.dial_older_peer();
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -30min));
-  town.network.run(1s);
-  EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 0, 300, 1000, 0, kToday - 10)), "ledger-behind");
-  EXPECT_TRUE(town.node.relay->clock(town.network.now(town.node)).in_doubt);
-  EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 1, 300, 1000, 0, kToday + 20)), "after-sync")
-      << "it is valid by both times";
+TEST(KnownIssue, NothingIsAcknowledgedByASlowClockThatAnOldBlockAgreesWith) {
+  SlowNewcomer town(30min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer(town.network, town.node, town.expired), "ledger-behind"),
+                          "after-sync");
 }
 
-TEST(PeersTime, ASilentPeerThatComesAndGoesMovesItOnlyOnce) {
-  BesideAnOlderPeer town(180);
-  const auto goes_by_peers = [&] {
-    return town.node.relay->agreed(town.network.now(town.node)).minute < kToday + 100;
-  };
-  ASSERT_TRUE(town.network.run_until(goes_by_peers, 1s));
-  for (int turn = 0; turn < 25; ++turn) {
-    TestLink& link = town.dial_older_peer();
-    town.network.run(2500ms);
-    town.network.hang_up(link);
-    ASSERT_FALSE(town.network.run_until(goes_by_peers, 500ms)) << turn;
-  }
-  EXPECT_TRUE(town.network.run_until(goes_by_peers, 61s));
-}
-
-TEST(PeersTime, ALiarThatComesAndGoesMovesAWrongClocksTimeOnlyOnce) {
-  BesideAnOlderPeer town(180);
-  const auto minute = [&] { return town.node.relay->agreed(town.network.now(town.node)).minute; };
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000)));
-  town.network.run(1s);
-  ASSERT_EQ(minute(), kToday);
-  int moves = 0;
-  for (int turn = 0; turn < 3; ++turn) {
-    TestLink& liar = town.network.script(town.node, Direction::kOutbound);
-    town.network.say(liar, wire::Clock{kToday + 90});
-    const Minute before = minute();
-    town.network.run(1s);
-    moves += minute() != before ? 1 : 0;
-    town.network.hang_up(liar);
-    town.network.run(1s);
-  }
-  EXPECT_LE(moves, 1);
-  EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 0, 300, 1000, 0, kToday + 120)), "ledger-behind");
-  EXPECT_TRUE(town.network.run_until([&] { return minute() <= kToday + 2; }, 61s));
-}
-
-// Their clocks are too little off for blocks to overrule them.
-TEST(PeersTime, ItIsThatOfTheirBlocksAndNotOfTheirClocks) {
-  LineOfNodes line;
-  TestNetwork& network = line.network;
-  for (TestNode* peer : line.all) peer->clock_ahead = -45s;
-  for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
-  TestNode& node = network.add(chained());
-  node.clock_error = 3;
-  node.settings.dated_blocks = true;
-  network.restart(node);
-  network.dial(node, *line.line[0]);
-  network.run(1s);
-  const Now now = node.relay->agreed(network.now(node));
-  const Duration by_blocks = network.dated().time.value().time_since_epoch();
-  EXPECT_LE(std::chrono::abs(std::chrono::minutes(now.minute) + std::chrono::seconds(now.second) - by_blocks),
-            2s);
-}
-
-// One silent peer leaves the node to its own clock, by which a sale that has expired is in time.
-TEST(PeersTime, NothingIsCoveredByATimeThatMostPeersContradict) {
-  for (const int error : {-30, 0}) {
-    BesideAnOlderPeer town(error);
-    town.dial_older_peer();
-    town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
-    town.network.say(town.network.script(town.node, Direction::kOutbound), wire::Clock{kToday - 30});
-    const RawTx sale = sized(kCheat, 0, 300, 1000, 0, kToday + 20 + error);
-    town.network.run(1s);
-    town.network.inject(town.node, {sale});
-    ASSERT_TRUE(town.node.has(sale));
-    ASSERT_TRUE(town.node.relay->clock(town.network.now(town.node)).in_doubt);
-    EXPECT_EQ(covered(town.node, sale), error == 0);
-  }
-}
-
-TEST(PeersTime, ACoverEndsWhenMostPeersContradictTheTimeAndReturnsWithTheBlocks) {
-  BesideAnOlderPeer town(10);
-  town.dial_older_peer();
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000)));
-  const RawTx sale = spend(kCheat, 0);
-  town.network.inject(town.node, {sale});
-  ASSERT_TRUE(covered(town.node, sale));
-  changes(town.node);
-  town.network.run(1s);
-  EXPECT_FALSE(covered(town.node, sale));
-  EXPECT_EQ(changes(town.node).size(), 1);
-  for (int count = 0; count < 2; ++count) town.network.settle(town.node, town.network.dated());
-  town.network.run(1s);
-  EXPECT_TRUE(covered(town.node, sale));
-}
-
-TEST(KnownIssue, ANodeWithAWrongClockGetsPaymentsBeforeItsFirstBlocksThoughOnePeerIsOlder) {
-  BesideAnOlderPeer town(-30);
-  town.dial_older_peer();
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -30min));
-  const RawTx sale = sized(kCheat, 0, 300, 1000, 0, kToday + 50);
-  town.network.inject(*town.line.line[0], {sale});
+TEST(KnownIssue, ANodeWithAWrongClockGetsPaymentsBeforeItsFirstBlocks) {
+  SlowNewcomer town(30min);
+  town.network.inject(*town.line.line[0], {town.sale});
   town.network.run(kPromised);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(town.node.has(sale)), "has(sale)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(town.node.has(town.sale)), "has(town.sale)");
 }
 
-TEST(PeersTime, NoCoverReturnsByAContradictedClockWhenThePeersLeave) {
-  BesideAnOlderPeer town(-30);
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
-  const RawTx expired = sized(kCheat, 0, 300, 1000, 0, kToday - 10);
-  town.network.inject(town.node, {expired});
-  town.network.run(1s);
-  ASSERT_EQ(town.node.relay->agreed(town.network.now(town.node)).minute, kToday);
-  for (TestNode* peer : town.line.line) town.network.restart(*peer);
-  town.network.run(1s);
-  ASSERT_EQ(town.node.relay->agreed(town.network.now(town.node)).minute, kToday - 30);
-  EXPECT_FALSE(town.network.run_until([&] { return covered(town.node, expired); }, 5s));
+TEST(SlowNewcomer, ANewBlockEndsWhatItsClockTookAndBringsWhatItTurnedAway) {
+  for (const Duration age : {30min, 40min}) {
+    SlowNewcomer town(age);
+    town.network.inject(town.node, {town.expired});
+    town.network.inject(*town.line.line[0], {town.sale});
+    town.network.run(kSettle);
+    town.network.settle(town.node, town.network.dated());
+    EXPECT_FALSE(town.node.has(town.expired));
+    town.network.settle(town.node, town.network.dated());
+    EXPECT_TRUE(town.network.run_until([&] { return town.node.has(town.sale); }, kPromised));
+    EXPECT_EQ(answer(town.network, town.node, sized(kCheat, 2, 300, 1000, 0, kToday - 10)), "ledger-behind");
+  }
 }
 
-TEST(KnownIssue, ALiarTakesNoMarginFromTheCoversOfANodeThatGoesByItsPeers) {
-  BesideAnOlderPeer town(-30);
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
-  const Now lie = Now::at(town.network.time(), town.network.dated({}, -100s).time.value().time_since_epoch());
-  town.network.say(town.network.script(town.node, Direction::kOutbound),
-                   wire::Clock{lie.minute, static_cast<std::uint8_t>(lie.second)});
-  town.network.run(1s);
-  const RawTx nearly_expired = sized(kCheat, 0, 300, 1000, 0, kToday + 2);
-  town.network.inject(town.node, {nearly_expired});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(covered(town.node, nearly_expired)), "covered");
-}
-
-TEST(KnownIssue, NothingIsCoveredByAWrongClockBeforeThePeersHaveGivenTheirTime) {
-  BesideAnOlderPeer town(-30);
-  town.network.settle(town.node, town.network.dated(funding(kCheat, 5000), -40min));
-  const RawTx expired = sized(kCheat, 0, 300, 1000, 0, kToday - 10);
-  town.network.inject(town.node, {expired});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(covered(town.node, expired)), "covered");
-}
-
-// Its only block is as old as its clock is slow.
-TEST(PeersTime, NeitherOneLiarNorTheLossOfAllLinksEndsTheDoubtOfAClockThatMostCallSlow) {
-  LineOfNodes line;
-  TestNetwork& network = line.network;
-  for (int count = 0; count < 3; ++count) line.settle_all(network.dated(funding(kCheat, 5000)));
-  TestNode& node = network.add(chained());
-  node.clock_error = -30;
-  network.restart(node);
-  network.settle(node, network.dated(funding(kCheat, 5000), -30min));
-  std::vector<TestLink*> honest;
-  for (TestNode* peer : std::span(line.line).first(3)) honest.push_back(&network.dial(node, *peer));
-  network.run(1s);
-  const auto is_sure = [&] { return !node.relay->clock(network.now(node)).in_doubt; };
-  TestLink& liar = network.script(node, Direction::kOutbound);
-  network.say(liar, wire::Clock{kToday - 30});
-  EXPECT_FALSE(network.run_until(is_sure, 3s));
-  network.hang_up(liar);
-  for (TestLink* link : honest) network.hang_up(*link);
-  EXPECT_FALSE(network.run_until(is_sure, 90s));
-  node.clock_error = 0;
-  network.settle(node, network.dated());
-  EXPECT_TRUE(network.run_until(is_sure, 1s));
-}
-
-TEST(PeersTime, ARestartWithAFastClockServesWalletsIfThePeersAgreeWithWhatItRemembers) {
+TEST(DatedBridge, ARestartWithAFastClockServesWalletsFromItsNextBlock) {
   DatedBridge town;
   town.between.clock_error = 180;
   town.restart_between();
   town.network.run(kSettle);
-  ASSERT_TRUE(town.between.relay->clock(town.network.now(town.between)).in_doubt);
+  EXPECT_EQ(answer(town.network, town.between, spend(kCheat, 0)), "ledger-behind");
+  town.network.settle(town.between, town.network.dated());
   EXPECT_EQ(answer(town.network, town.between, spend(kCheat, 0)), "after-sync");
-}
-
-// The node between has booted with a right clock, and gets no block.
-struct AmongLiars : DatedBridge {
-  AmongLiars() {
-    between_hears_blocks = false;
-    boot_between();
-    line.cut();
-  }
-  void dial_liars(Duration ahead) {
-    for (TestLink* liar : std::exchange(liars, {})) network.hang_up(*liar);
-    liars = network.scripts(between, Direction::kOutbound, 5);
-    const Now told = Now::at(network.time(), network.dated({}, ahead).time.value().time_since_epoch());
-    for (TestLink* liar : liars)
-      network.say(*liar, wire::Clock{told.minute, static_cast<std::uint8_t>(told.second)});
-  }
-  TestLink& dial_older_peer() {
-    TestLink& link = network.dial(between, *line.line[1]);
-    link.back.tamper = [](const wire::Message& said) { return !std::holds_alternative<wire::Clock>(said); };
-    return link;
-  }
-  bool is_misled() const {
-    return between.relay->agreed(network.now(between)).minute != network.now(between).minute;
-  }
-  bool is_misled_within(Duration during) {
-    return network.run_until([&] { return is_misled(); }, during);
-  }
-
-  std::vector<TestLink*> liars;
-};
-
-TEST(AmongLiars, TheirTimeEndsWithTheirLinks) {
-  AmongLiars town;
-  town.dial_liars(100min);
-  ASSERT_TRUE(town.is_misled_within(1s));
-  for (TestLink* liar : town.liars) town.network.hang_up(*liar);
-  town.network.run(1s);
-  EXPECT_FALSE(town.is_misled());
-  EXPECT_EQ(answer(town.network, town.between, sized(kCheat, 0, 300, 1000, 0, kToday + 130)),
-            "ledger-behind");
-}
-
-TEST(AmongLiars, AnHonestPeerThatGivesNoTimeKeepsThemFromMovingTheClock) {
-  AmongLiars town;
-  town.dial_older_peer();
-  town.dial_liars(100min);
-  EXPECT_FALSE(town.is_misled_within(5s));
-  const RawTx too_far_ahead = sized(kCheat, 0, 300, 1000, 0, kToday + 130);
-  EXPECT_EQ(answer(town.network, town.between, too_far_ahead), "ledger-behind");
-  town.network.inject(town.between, {too_far_ahead});
-  EXPECT_FALSE(town.between.has(too_far_ahead));
-}
-
-TEST(AmongLiars, ANewPeerHasAMomentToGiveItsTimeAndThenHasItsVeto) {
-  AmongLiars town;
-  town.dial_liars(100min);
-  ASSERT_TRUE(town.is_misled_within(1s));
-  town.dial_older_peer();
-  town.network.run(1s);
-  EXPECT_TRUE(town.is_misled()) << "or each new link would move the time there and back";
-  town.network.script(town.between, Direction::kOutbound);
-  town.network.run(1500ms);
-  EXPECT_FALSE(town.is_misled_within(3s));
-}
-
-TEST(AmongLiars, ALiarThatLinksFirstStopsNoCoverOnceMostPeersAreOthers) {
-  AmongLiars town;
-  const RawTx sale = spend(kCheat, 0);
-  town.network.inject(town.between, {sale});
-  town.network.say(town.network.script(town.between, Direction::kOutbound), wire::Clock{kToday - 100});
-  town.network.run(1s);
-  town.dial_older_peer();
-  town.dial_older_peer();
-  town.network.run(3s);
-  EXPECT_TRUE(covered(town.between, sale));
-}
-
-TEST(AmongLiars, ThreeBlocksOverruleThemThoughTheyStay) {
-  AmongLiars town;
-  town.dial_liars(100min);
-  ASSERT_TRUE(town.is_misled_within(1s));
-  for (int count = 0; count < 3; ++count) town.network.settle(town.between, town.network.dated());
-  EXPECT_FALSE(town.is_misled_within(1s));
-  EXPECT_FALSE(town.between.relay->clock(town.network.now(town.between)).in_doubt);
-}
-
-// The wall clock is fast, so every time that the liars give is nearer than it is.
-TEST(AmongLiars, TheyCannotLeadItToDeleteAPaymentBySmallSteps) {
-  AmongLiars town;
-  const RawTx payment = sized(kCheat, 0, 300, 1000, 0, kToday + 6);
-  town.network.inject(town.between, {payment});
-  town.between.clock_error = 30;
-  town.boot_between();
-  town.line.cut();
-  for (Duration ahead = -1min; ahead < 7min; ahead += 3s) {
-    town.dial_liars(ahead);
-    town.network.run(250ms);
-  }
-  town.between_hears_blocks = true;
-  town.longest_count(10s);
-  ASSERT_TRUE(town.between.has(payment));
-  EXPECT_EQ(fate(town.between, payment), Fate::kOpen);
 }
 
 // The clock is too little off for blocks to overrule it, and turns away only the rivals.

@@ -34,9 +34,8 @@ struct Now {
 struct ClockStatus {
   std::optional<Duration> wall_ahead;  // of chain time, if blocks have given that
   std::optional<Duration> instead;     // the Unix time to go by, if that is not the wall clock's
-  bool dated = false;                  // the chain gives its time, or did before the restart
+  bool dated = false;                  // the node follows a chain, so only blocks expire payments
   bool in_doubt = false;               // it has yet to bear out the time that the relay goes by
-  std::optional<Duration> by_peers;  // the Unix time that overrules both meanwhile, in all that can be undone
 };
 
 }  // namespace larkspur

@@ -28,9 +28,8 @@ inline constexpr Features kQuiet = 8;          // from the dialler: this link is
 inline constexpr Features kPulses = 16;        // `Pulse`
 inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
-inline constexpr Features kClocks = 512;       // `Clock`
 inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
 inline constexpr Features kFeatures =
-    kSheets | kRelaunching | kClocks | kPulses | kDeclines;  // what the relay supports
+    kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

@@ -193,7 +193,6 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
         pulse = {variant << 24, variant << 8, contents.variant, contents.variant, {ShortId{}}};
       },
       [&](LedgerStatus& ledger) { ledger.lacking = bit(0); },
-      [&](wire::Clock& clock) { clock.minute = variant << (variant % 25); },
       [&](Height& ledger) { ledger.height = variant; },
       [&](Declined& declined) { declined.why = static_cast<Declined::Why>(variant % 3); },
       [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },

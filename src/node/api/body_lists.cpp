@@ -182,7 +182,7 @@ class BodyLists::Lookup final : public List {
     for (const Position position : pool().find_all(id.short_id())) {
       if (entry_at(pool(), position).id == id.fingerprint()) return position;
     }
-    return store().seems_expired(id);
+    return std::nullopt;
   }
   bool goes_on_without(std::size_t item) override {
     missing_.push_back((*ids_)[item]);

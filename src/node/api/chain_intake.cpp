@@ -4,7 +4,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "link/clock.hpp"
 #include "node/service/logging.hpp"
 
 namespace larkspur {
@@ -24,7 +23,12 @@ std::shared_ptr<T> boxed(T value) {
 
 ChainIntake::ChainIntake(boost::asio::io_context& io, StepJson json, Store& store, Watch& watch,
                          HearTime hear_time)
-    : io_(io), json_(std::move(json)), store_(store), watch_(watch), hear_time_(std::move(hear_time)) {}
+    : io_(io),
+      json_(std::move(json)),
+      store_(store),
+      watch_(watch),
+      hear_time_(std::move(hear_time)),
+      alarm_(io, [&store] { store.wake(); }) {}
 
 ChainIntake::~ChainIntake() {
   for (const Request& request : requests_) {
@@ -172,7 +176,8 @@ void ChainIntake::taken(const StepOutcome& outcome) {
               fmt::format("the chain has dropped blocks {} to {}", kept + 1, had));
   }
   is_taken_ = true;
-  has_told_time_ = false;
+  shows_by_.reset();
+  events_end_.reset();
   store_.wake();
 }
 
@@ -181,15 +186,23 @@ void ChainIntake::store_changed() {
   const Place request = turns_.front();
   watch_.block_ended();
   release_readers();
-  if (!std::exchange(has_told_time_, true)) {
-    auto time = store_.ledger().chain_head().time;
-    if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - request->came_at);
-    hear_time_(time, request->newest && request->has_blocks, request->newest);
+  if (!shows_by_) {
+    shows_by_ = monotonic_time() + kLongestWaitForEvents;
+    has_new_block_ |= request->has_blocks;
+    hear_time_(request->newest && std::exchange(has_new_block_, false), monotonic_time() - request->came_at);
+    if (request->newest && !request->is_outdated) watch_.block_taken(read_clocks(), request->came_at);
   }
   if (store_.is_saving_clock()) return;
+  if (!events_show() && monotonic_time() < *shows_by_) return alarm_.ring_by(*shows_by_);
   is_taken_ = false;
-  if (request->newest && !request->is_outdated) watch_.block_taken(read_clocks(), request->came_at);
   finish(request, chain_answer(store_.steps().chain_state()));
+}
+
+bool ChainIntake::events_show() {
+  store::ShopEvents& events = store_.events();
+  if (!events.follows_any()) return true;
+  if (!events_end_ && events.has_logged_all(0)) events_end_ = events.log().end();
+  return events_end_ && events.log().is_synced(*events_end_);
 }
 
 void ChainIntake::between_steps(std::function<void()> read) {

@@ -1,8 +1,8 @@
 // The chain's requests, from the request to its answer: GET and POST /v1/chain, and PUT /v1/chain/snapshot.
 //
 // Requests take turns at the store, in the order in which they came. A step is parsed on a thread of its own.
-// Its 200 follows once the store has it and the relay has reviewed the pool by it. A read takes a turn too,
-// so that it shows what became of a step whose answer the chain has lost.
+// Its 200 follows once the store has it, the relay has reviewed the pool by it, and shops can read its
+// events. A read takes a turn too, so that it shows what became of a step whose answer the chain has lost.
 //
 // A snapshot takes one turn when its first line has come, and one after its last. In between it streams into
 // the store. A later snapshot takes the place of one that is still streaming, whose sender may have hung.
@@ -15,7 +15,9 @@
 #include <list>
 #include <thread>
 
+#include "link/clock.hpp"
 #include "node/api/snapshot_reader.hpp"
+#include "store/events/shop_events.hpp"
 #include "store/store.hpp"
 #include "watch/watch.hpp"
 
@@ -29,8 +31,11 @@ class ChainIntake {
   // With the one that has its turn, and one that is still arriving.
   static constexpr std::size_t kAllBodies = kMostWaitingBytes + 2 * kLargestStep;
 
+  // A flood of sales must not hold up the chain. A page of events that is behind says so.
+  static constexpr Duration kLongestWaitForEvents = std::chrono::seconds(1);
+
   // As `Relay::hear_time`.
-  using HearTime = std::function<void(std::optional<std::chrono::sys_seconds>, bool fresh, bool newest)>;
+  using HearTime = std::function<void(bool fresh, Duration waited)>;
 
   ChainIntake(boost::asio::io_context& io, StepJson json, Store& store, Watch& watch, HearTime hear_time);
   ~ChainIntake();
@@ -83,6 +88,7 @@ class ChainIntake {
   void answer(Request& request, HttpResponse response);
   // Answers it, ends any turn that it has, and forgets it.
   void finish(Place request, HttpResponse response);
+  bool events_show();
   void release_readers();
   void refuse_all(const std::function<HttpResponse()>& refusal);
 
@@ -94,10 +100,13 @@ class ChainIntake {
   std::function<HttpResponse()> closed_;  // the answer to everything, once it is set
   std::deque<Place> turns_;               // the first is having its turn
   bool is_taken_ = false;                 // that one, by the store
-  bool has_told_time_ = false;
+  std::optional<Time> shows_by_;          // once the relay has heard its time
+  std::optional<store::Place> events_end_;
+  bool has_new_block_ = false;                  // which no step has called the newest yet
   bool has_failed_ = false;                     // the disk
   std::vector<std::function<void()>> readers_;  // one for each connection at most
   std::size_t waiting_bytes_ = 0;
+  Alarm alarm_;
   Requests requests_;
 };
 

@@ -89,8 +89,7 @@ HttpResponse Health::status() const {
                        {"final", head.final_height}};
   if (const auto current = is_ledger_current()) document["chain"].as_object()["current"] = *current;
   const ClockStatus clock = relay.clock(read_clocks());
-  const char* own_source = clock.instead ? "chain" : "wall";
-  if (clock.dated) document["clock"] = {{"source", clock.by_peers ? "peers" : own_source}};
+  if (clock.dated) document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
   if (clock.in_doubt) document["clock"].as_object()["in_doubt"] = true;
   if (clock.wall_ahead) document["clock"].as_object()["wall_ahead_seconds"] = *clock.wall_ahead / 1s;
   if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);

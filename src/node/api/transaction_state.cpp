@@ -54,11 +54,6 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
     return HttpResponse::problem(503, "disk-failed",
                                  "The disk failed. Ask again later, or ask another node.");
   }
-  if (history.state == State::kSeemsExpired && !is_settled(history.fate)) {
-    return HttpResponse::problem(503, "ledger-behind",
-                                 "It has expired by this node's clock, which no block has borne out yet. Ask "
-                                 "again later, or ask another node.");
-  }
   if (history.state == State::kUnknown && history.is_undecided) {
     return HttpResponse::problem(404, "not-found",
                                  "It has expired, and this node can't tell whether it was made.",

@@ -393,7 +393,7 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   if (setup.chain == nullptr) return tl::make_unexpected("the program has no chain for these options");
   config.chain = setup.chain;
   config.settings.chain_ledger = setup.checks_accounts;
-  config.settings.dated_blocks = setup.checks_accounts && !config.for_tests;
+  config.settings.dated_blocks = setup.checks_accounts;
   config.settings.boot = this_boot();
   return config;
 }

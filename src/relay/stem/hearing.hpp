@@ -42,8 +42,7 @@ class Hearing {
   // A hop that passed the payment on just before its block came says nothing.
   bool lag_explains(Now now, const Header& payment, const OwnPayment::Attempt& attempt, PeerId hop) const {
     if (attempt.unable()) {
-      return admission_.may_be_too_late(now, payment) ||
-             (admission_.clock().in_doubt() && !is_live_at_a_source(now.time, payment));
+      return admission_.may_be_too_late(now, payment) || admission_.clock().in_doubt();
     }
     return sources_side_with(hop) || (!attempt.refused() && is_behind(now.time));
   }
@@ -72,19 +71,6 @@ class Hearing {
     const auto is_ahead = [&](PeerId peer) { return links_[peer].height > links_.height(); };
     return is_ahead(hop) && std::ranges::all_of(links_.sources(), is_ahead);
   }
-  // An honest one's clock may be off by `kClocksAgree`.
-  bool is_live_at_a_source(Time now, const Header& payment) const {
-    return std::ranges::any_of(links_.outbound(), [&](PeerId peer) {
-      const auto clock = links_[peer].clock;
-      if (!clock) return false;
-      const auto range_in = [&](Duration ahead) {
-        return ExpiryRange::from_peer(Now::at(now, now.time_since_epoch() + *clock + ahead).minute);
-      };
-      return payment.expiry >= range_in(tuning::kClocksAgree + tuning::kPromisedSpread).earliest &&
-             payment.expiry <= range_in(-tuning::kClocksAgree).latest;
-    });
-  }
-
   const Links& links_;
   const TallyChecker& checker_;
   const Admission& admission_;

@@ -229,7 +229,7 @@ void ShopEvents::tell(Telling& telling, Event event) {
   event.stream = telling.stream;
   event.payee = telling.payee;
   event.previous = telling.last;
-  const std::uint64_t seq = log_.add(event, options_.stamp_ms());
+  const std::uint64_t seq = log_.add(event, options_.wall_ms());
   const bool is_of_key = log_.head(telling.stream).kind == EventLog::StreamHead::Kind::kOfKey;
   telling.last = !is_of_key || event.hash ? seq : 0;
   telling.reached = telling.last != 0 ? log_.notes().reached : 0;
@@ -382,9 +382,7 @@ void ShopEvents::follow_clock() {
   if (std::exchange(final_minute_, pool_.synced_final_minute()) != pool_.synced_final_minute())
     forget_unpaid(final_minute_);
   const Minute before = std::exchange(clock_, now);
-  const Minute surely = pool_.surely_lapsed_through();
-  const bool same_time = std::exchange(sure_clock_, surely) == surely && now == before;
-  if (std::exchange(lacks_ledger_, ledger_.is_lacking()) == ledger_.is_lacking() && same_time) return;
+  if (std::exchange(lacks_ledger_, ledger_.is_lacking()) == ledger_.is_lacking() && now == before) return;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
          if (!record.sale) return false;
          const Told told = record.sale->told();
@@ -499,9 +497,7 @@ void ShopEvents::compare(Fingerprint id, const IsCovered& covered) {
       telling.told = Told::kOpen;
       tell(telling, {.type = EventType::kUnsettled, .id = record.id});
     }
-    // While the time is in doubt, an expiry is neither told nor taken back.
-    const Minute minute = telling.told < Told::kExpired ? sure_clock_ : clock_;
-    const Told truth = to_be_told(state_of(record, minute, lacks_ledger_), is_covered, telling.told);
+    const Told truth = to_be_told(state_of(record, clock_, lacks_ledger_), is_covered, telling.told);
     while (const auto type = next_event(telling, truth, rivals)) {
       Event event{.type = *type, .id = record.id};
       if (type == EventType::kConflict) event.others = rivals;

@@ -35,7 +35,6 @@ class ShopEvents {
   struct Options {
     std::function<void()> wake;  // for when there is more to do
     std::function<std::int64_t()> wall_ms;
-    std::function<std::int64_t()> stamp_ms;
     std::size_t kept_bytes = 0;
     std::function<Time()> monotonic;
   };
@@ -106,7 +105,7 @@ class ShopEvents {
 
  private:
   bool idle() const { return queue_.empty() && settlements_.idle(); }
-  void add(const Event& event) { log_.add(event, options_.stamp_ms()); }
+  void add(const Event& event) { log_.add(event, options_.wall_ms()); }
   void tell(Telling& telling, Event event);
   StreamNumber begin_stream(const std::function<StreamNumber()>& add_to_log);
   StreamNumber change_keys(const Recipient& name, std::vector<Recipient> added,
@@ -155,7 +154,6 @@ class ShopEvents {
   std::uint64_t rollbacks_ = 0;
   Minute hidden_from_scans_ = 0;
   Minute clock_ = 0;
-  Minute sure_clock_ = 0;
   bool lacks_ledger_ = false;
   Minute final_minute_ = 0;
   Place written_through_;            // the end of the last batch

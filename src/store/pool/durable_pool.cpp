@@ -7,11 +7,9 @@ namespace larkspur::store {
 static_assert(PoolLogOptions::kMostSegmentBytes <= std::size_t{1} << PoolIndex::kOffsetBits);
 
 DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
-                         std::function<std::int64_t()> wall_ms, PoolListener* listener,
-                         std::function<std::int64_t()> stamp_ms)
+                         std::function<std::int64_t()> wall_ms, PoolListener* listener)
     : chain_(chain),
       wall_ms_(std::move(wall_ms)),
-      stamp_ms_(stamp_ms ? std::move(stamp_ms) : wall_ms_),
       wake_(options.wake),
       listener_(listener),
       most_set_aside_(options.most_set_aside),
@@ -151,9 +149,7 @@ DetachedBodies DurablePool::detach(std::span<const Position> positions) const {
   DetachedBodies bodies = log_.none_detached();
   for (const Position position : positions) prefetch(position);
   for (std::size_t index = 0; index < positions.size(); ++index) {
-    PoolIndex::Row entry = index_.at(positions[index]);
-    if (!entry.present && seems_expired(index_.stored_at(positions[index]).id) == positions[index])
-      entry = index_.stored_at(positions[index]);
+    const PoolIndex::Row entry = index_.at(positions[index]);
     if (entry.present)
       log_.detach(positions[index],
                   {.index = index, .id = entry.id, .offset = entry.offset, .size = entry.size()}, bodies);
@@ -249,7 +245,7 @@ void DurablePool::append(const Transaction& transaction, bool backlog) {
   const bool own = owner_ != nullptr && owner_->is_own(transaction.id());
   const bool again = may_have_dropped(transaction.header());
   index_.add(position, transaction.header(), chain_.recipient(transaction.raw()),
-             log_.append(transaction.raw(), stamp_ms_(), own, again, backlog), backlog);
+             log_.append(transaction.raw(), wall_ms_(), own, again, backlog), backlog);
   if (own) index_.mark_own(position);
   if (id_checks_.size() == kMostIdChecks) id_checks_.pop_front();
   id_checks_.push_back(static_cast<std::uint32_t>(id_hasher_(transaction.id())));
@@ -412,7 +408,7 @@ Minute DurablePool::minute() const {
 bool DurablePool::is_stale() const {
   const auto since_ms = log_.unsynced_since_ms();
   if (!since_ms) return false;
-  const std::chrono::milliseconds age(stamp_ms_() - *since_ms);
+  const std::chrono::milliseconds age(wall_ms_() - *since_ms);
   return age > PoolWriter::kSyncInterval || age.count() < 0;  // the clock may have been set back
 }
 
@@ -451,12 +447,6 @@ Page DurablePool::page(const PageQuery& query) const {
   return page;
 }
 
-std::optional<Position> DurablePool::seems_expired(Fingerprint id) const {
-  const auto stored = clock_memory().in_doubt ? index_.find_stored(id) : std::nullopt;
-  if (!stored || index_.at(*stored).present) return std::nullopt;
-  return index_.stored_at(*stored).expiry > surely_lapsed_through() ? stored : std::nullopt;
-}
-
 TxHistory DurablePool::history(const TxId& id) const {
   using State = TxHistory::State;
   const auto position = find(id);
@@ -468,8 +458,6 @@ TxHistory DurablePool::history(const TxId& id) const {
                       leaving && is_doubtful(index_.stored_at(index_.find_stored(id.fingerprint()).value())));
     // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.
     if (gone_through() > minute()) return {.fate = fate.value_or(Fate::kOpen)};
-    if (seems_expired(id.fingerprint()))
-      return {.state = State::kSeemsExpired, .fate = fate.value_or(Fate::kOpen)};
     return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
   }
   TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,

@@ -67,8 +67,7 @@ class DurablePool final : public Pool {
 
   // Recovers what the folder holds.
   DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
-              std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr,
-              std::function<std::int64_t()> stamp_ms = {});
+              std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr);
 
   Position begin() const override { return index_.empty() ? end() : index_.begin(); }
   Position end() const override { return log_.end(); }
@@ -152,8 +151,6 @@ class DurablePool final : public Pool {
   Page page(const PageQuery& query) const;
   DetachedBodies detach(std::span<const Position> positions) const;
   TxHistory history(const TxId& id) const;
-  // An entry that only a clock in doubt hides. `detach` reads those too.
-  std::optional<Position> seems_expired(Fingerprint id) const;
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // `history` is no longer to call this merely expired.
@@ -197,8 +194,6 @@ class DurablePool final : public Pool {
   Minute lapsed_through() const {
     return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
   }
-  // The same, but without what only a clock that is in doubt calls expired.
-  Minute surely_lapsed_through() const { return clock_memory().in_doubt ? final_minute_ : lapsed_through(); }
   // No entry expires later, hidden or not.
   Minute latest_expiry() const { return log_.latest_expiry(); }
   // Nothing that expires by this minute can come back.
@@ -245,7 +240,6 @@ class DurablePool final : public Pool {
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
-  std::function<std::int64_t()> stamp_ms_;  // for `at_ms`
   std::function<void()> wake_;
   PoolListener* listener_;
   std::size_t most_set_aside_;

@@ -210,9 +210,7 @@ void PoolLog::remember(ClockMemory memory) {
 void PoolLog::release(Minute expired_through, Minute minute) {
   const std::size_t unused =
       std::erase_if(latest_expiry_, [&](const auto& each) { return !counts_as_rival(each.second, minute); });
-  // A start has no use for it. The doubt is not stored, and also holds for payments that the pool lacks.
-  if (latest_expiry_.empty() && !manifest_.clock.dated)
-    manifest_.clock = {.in_doubt = manifest_.clock.in_doubt};
+  if (latest_expiry_.empty() && !manifest_.clock.dated) manifest_.clock = {};  // a start has no use for it
   const bool moved = std::exchange(manifest_.expired_through, expired_through) != expired_through;
   if (!std::exchange(clock_changed_, false) && !moved && unused == 0) return;
   const auto in_use = [&](const Segment& segment) { return latest_expiry_.contains(segment.first); };

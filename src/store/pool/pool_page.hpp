@@ -55,9 +55,8 @@ struct TxHistory {
     kOwn,      // one that is, and that no peer has shown
     kSyncing,  // in the pool, and it or a rival is on no page yet
     kSeen,
-    kExpired,       // it has a record, or is one of the last 131,072 to expire in the pool
-    kSeemsExpired,  // by a clock that is in doubt
-    kUnreadable,    // the pool may have it in a file that is damaged
+    kExpired,     // it has a record, or is one of the last 131,072 to expire in the pool
+    kUnreadable,  // the pool may have it in a file that is damaged
   };
   State state = State::kUnknown;
   Fate fate = Fate::kOpen;      // in any state

@@ -335,7 +335,7 @@ Outbox::News Outbox::poll() {
     const bool went_back = std::exchange(went_back_, false);
     // What the pool only hides, or has yet to hide after a leap, still needs its record.
     const bool hides = pool_.expired_through() > pool_.gone_through();
-    const Minute gone = std::min(*now, hides ? pool_.gone_through() : pool_.surely_lapsed_through());
+    const Minute gone = std::min(*now, hides ? pool_.gone_through() : pool_.lapsed_through());
     unneeded_through_ = give_up_old(gone, news);
     records_.running_time().save();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });

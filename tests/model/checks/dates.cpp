@@ -12,15 +12,10 @@ using namespace std::chrono_literals;
 constexpr std::size_t kBlocksOfChainTime = 5;
 // An answer takes a moment, and so does the turn of a minute. A block's time is in whole seconds.
 constexpr Duration kSlack = 3s;
-constexpr Duration kLeapBelievedWithin = 2min + kSlack;
 
 }  // namespace
 
-void Dates::set_wall_clock(Duration ahead) {
-  if (ahead_ <= 0s) ahead_since_ = true_date();
-  if (ahead > ahead_) leapt_from_ = surely_passed(), leapt_at_ = true_date();
-  set_wall_clock_ahead(ahead_ = ahead);
-}
+void Dates::set_wall_clock(Duration ahead) { set_wall_clock_ahead(ahead_ = ahead); }
 
 void Dates::newest_was_made_at(Duration time) { had_old_block_ |= time < true_date() - kSlack; }
 
@@ -37,7 +32,6 @@ void Dates::node_stops(bool machine_boots) {
 void Dates::node_stopped() {
   block_errors_.clear();
   blocks_taken_ = 0;
-  leapt_at_ = {};
 }
 
 void Dates::block_said(Duration time) {
@@ -46,8 +40,6 @@ void Dates::block_said(Duration time) {
 }
 
 Duration Dates::wall() const { return true_date() + ahead_; }
-Duration Dates::ahead_for() const { return ahead_ > 0s ? true_date() - ahead_since_ : 0s; }
-
 bool Dates::has_had_enough_blocks() const { return blocks_taken_ >= kBlocksOfChainTime; }
 
 std::ptrdiff_t Dates::wrong_blocks() const {
@@ -69,12 +61,6 @@ DateRange Dates::for_final_answers() const {
   // second clock").
   if (!had_old_block_) range.earliest = std::max(range.earliest, true_date() - 1min - kSlack);
   return range;
-}
-
-// Excuse: a leap of the clock hides nothing for two minutes, unless blocks bear it out (O10, O11).
-Duration Dates::surely_passed() const {
-  const bool in_doubt = !has_chain_time() && true_date() < leapt_at_ + kLeapBelievedWithin;
-  return std::min(believed().earliest, in_doubt ? leapt_from_ : Duration::max());
 }
 
 bool Dates::is_right() const { return believed().latest - believed().earliest < 1min; }

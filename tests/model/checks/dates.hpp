@@ -25,8 +25,6 @@ class Dates {
   void node_stopped();
 
   Duration wall() const;
-  // For how long the wall clock has been ahead without a break.
-  Duration ahead_for() const;
   // Whether enough blocks have told the true time since the machine booted.
   bool has_chain_time() const {
     return ((carried_ && (ahead_ <= Duration{} || blocks_taken_ > 2)) || has_had_enough_blocks()) &&
@@ -39,8 +37,6 @@ class Dates {
   bool last_blocks_were_right() const { return has_had_enough_blocks() && wrong_blocks() == 0; }
   // The date by which it admits payments and covers them.
   DateRange believed() const;
-  // What expires by this date, it must call expired.
-  Duration surely_passed() const;
   // The latest that any of its clocks shows.
   Duration latest() const { return of_all_clocks().latest; }
   bool is_right() const;
@@ -51,9 +47,6 @@ class Dates {
   DateRange of_all_clocks() const;
 
   Duration ahead_{};
-  Duration ahead_since_{};
-  Duration leapt_from_{};
-  Duration leapt_at_{};
   std::deque<Duration> block_errors_;
   std::size_t blocks_taken_ = 0;
   Duration learnt_at_{};

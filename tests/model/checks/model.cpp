@@ -19,18 +19,16 @@ std::uint64_t total_cost(const std::vector<const Payment*>& payments) {
   return total;
 }
 
+// Deleting takes the newest block and the wall clock.
+Duration deletable_through(const Model& model) {
+  return std::min(model.ledger.tip().time, model.dates.wall() + 3s);
+}
+
 void observe_expiry(Model& model, const Payment& payment) {
   History& history = model.of(payment);
-  const Duration now = true_date() + 3s;
-  const bool has_stood = model.dates.ahead_for() >= 69min || now - *history.given_at >= 69min;
-  const bool clock_may_be_trusted = has_stood && model.dates.wall() <= now + 1min;
-  // Excuse: a clock has no probation at a start on a short disk (known issues, "a fast clock on a disk").
-  const bool needs_room = model.disk_is_short && model.crashed_at >= model.squeezed_at;
-  const Duration date = clock_may_be_trusted || needs_room ? model.dates.latest() : now;
-  if (date >= payment.expiry) history.may_be_deleted = true;
-  if (date >= payment.expiry) model.closed_through = std::max(model.closed_through, payment.expiry);
+  history.may_be_deleted |= model.closed_through >= payment.expiry;
   // Excuse: a payment is followed for at least two hours after its expiry (S21).
-  if (date >= payment.expiry + 2h) history.may_be_unfollowed = true;
+  history.may_be_unfollowed |= model.closed_through >= payment.expiry + 2h;
 }
 
 }  // namespace
@@ -47,12 +45,11 @@ std::string names_of(States states) {
 }
 
 void Model::observe() {
-  if (!dates.is_right()) in_doubt_at = true_date();
+  closed_through = std::max(closed_through, deletable_through(*this));
   for (const Payment& payment : payments) {
     History& history = of(payment);
     if (!history.given_at && (history.submitted || peers.given[payment.number]))
       history.given_at = true_date();
-    history.called_expired &= dates.believed().earliest >= payment.expiry;
     if (history.given_at) observe_expiry(*this, payment);
 
     const Verdict verdict = ledger.verdict(payment);
@@ -73,7 +70,8 @@ void Model::tell(std::span<const ToldBlock> blocks) {
   for (const ToldBlock& block : blocks) {
     for (const Payment& payment : payments) {
       History& history = of(payment);
-      if (!history.given_at && (block.listed | block.failed)[payment.number]) history.given_at = true_date();
+      history.came_in_a_block |= (block.listed | block.failed)[payment.number];
+      if (!history.given_at && history.came_in_a_block) history.given_at = true_date();
       if (!block.listed[payment.number]) continue;
       history.listed_at = true_date();
       if (!history.first_listed_at) history.first_listed_at = true_date();
@@ -85,7 +83,6 @@ void Model::tell(std::span<const ToldBlock> blocks) {
 
 void Model::drop_above(std::uint64_t height) {
   observe();
-  forked_at = true_date();
   ledger.drop_above(height);
   observe();
 }
@@ -147,7 +144,7 @@ States Model::unvouched(const Payment& payment) const {
 }
 
 bool Model::may_be_expired(const Payment& payment) const {
-  return of(payment).may_be_deleted || dates.believed().latest >= payment.expiry;
+  return of(payment).may_be_deleted || !may_be_live(payment);
 }
 
 bool Model::is_own(const Payment& payment) const {
@@ -159,9 +156,7 @@ bool Model::is_tracked(const Payment& payment) const {
   return is_own(payment) || (of(payment).reported && !of(payment).may_be_unfollowed);
 }
 
-bool Model::may_be_live(const Payment& payment) const {
-  return (of(payment).called_expired ? dates.believed().earliest : dates.surely_passed()) < payment.expiry;
-}
+bool Model::may_be_live(const Payment& payment) const { return ledger.tip().time < payment.expiry; }
 
 bool Model::is_in_date(const Payment& payment) const {
   return !may_be_expired(payment) &&

@@ -36,12 +36,12 @@ struct History {
   Duration pooled_by{};
   bool reported = false;  // to a shop
 
-  bool called_expired = false;     // and no clock has gone back over its expiry since
   bool may_be_deleted = false;     // as expired
   bool may_be_unfollowed = false;  // for its shop
   bool expired_unsettled = false;  // perhaps, and untracked, before its present verdict
   bool called_replaced = false;    // under that verdict
   Duration aside_at{};             // when the pool last may have set it aside
+  bool came_in_a_block = false;    // confirmed or failed
   std::optional<Duration> first_listed_at;
   Duration listed_at{};  // when the node was told so, if it is confirmed
   States before_reset = 0;
@@ -74,10 +74,6 @@ struct Model {
   // `kUndecided` if a reset may have left it so, and otherwise nothing.
   States unvouched(const Payment& payment) const;
   bool may_be_expired(const Payment& payment) const;
-  // A node that has a second clock may hide such a payment sooner than it may say so.
-  bool may_be_called_expired(const Payment& payment) const {
-    return of(payment).may_be_deleted || dates.for_final_answers().latest >= payment.expiry;
-  }
   bool is_in_pool(const Payment& payment) const { return of(payment).seq != 0 && !may_be_expired(payment); }
   // Whether the node must still have its record, as an own payment, or as that or a sale.
   bool is_own(const Payment& payment) const;
@@ -98,12 +94,9 @@ struct Model {
   ToldLedger ledger;
   std::array<History, kMostPayments> histories;
   Duration closed_through{};  // the pool may refuse what expires by then
-  Duration in_doubt_at{};     // when its date last was
   Duration crashed_at{};
-  Duration forked_at{};
   Duration started_at{};
   bool disk_is_short = false;
-  Duration squeezed_at{};
   std::optional<Duration> current_at;  // when the last post came, if that was the chain's newest block
 };
 

@@ -102,10 +102,6 @@ void PoolReader::check_entry(const boost::json::object& entry) {
   if (payment == nullptr) return;
   States allowed = model_.states(*payment);
   if (model_.may_be_expired(*payment)) allowed |= kExpired;
-  // Excuse: an entry goes only when the wall clock and chain time agree that it has expired (R16, O11).
-  if ((model_.states(*payment) & (kExpired | kUndecided)) != 0 &&
-      (!model_.dates.has_chain_time() || model_.dates.wall() < payment->expiry + 3s))
-    allowed |= kSeen;
   if (const State state = parse_state(entry.at("state").as_string()); (allowed & state) == 0)
     model_.transcript.wrong(fmt::format("pool: {}, not {}", names_of(state), names_of(allowed)),
                             about(*payment));

@@ -102,8 +102,6 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
   } else if (type == "confirmed" || type == "replaced" || type == "expired" || type == "unknown") {
     const State state = parse_state(type);
     if ((history.could_be & state) == 0) wrong("a false " + names_of(state), &payment);
-    if (state == kExpired && !history.may_be_deleted && payment.expiry > true_date() + 63s)
-      wrong("expired by one clock", &payment);
     if ((sale.state & (kConfirmed | kReplaced | state)) != 0 && (history.could_be & ~sale.state) == 0)
       wrong(fmt::format("{} follows {}", type, names_of(sale.state)), &payment);
     if (state == kConfirmed && (history.could_be & state) != 0 &&
@@ -138,10 +136,6 @@ States Shop::allowed_states(const Payment& payment) const {
   States allowed = model_.states(payment) | model_.unvouched(payment);
   // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (S21).
   if (history.may_be_unfollowed) allowed |= kExpired | kReplaced | kUndecided;
-  // Excuse: an expiry is told only once a block has borne the node's clock out (known issues, "A machine
-  // boots while the chain has halted").
-  if ((model_.states(payment) & (kExpired | kUndecided)) != 0 && model_.dates.may_be_in_doubt())
-    allowed |= kSeen;
   // Excuse: after a reset, nothing more is said of an old `confirmed` (S16).
   if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
   return allowed;

@@ -81,9 +81,11 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
   const bool conflicts =
       model_.ledger.verdict(payment) != Verdict::kNone ||
       std::ranges::count(model_.unsettled_with(payment), payment.nonce, &Payment::nonce) > 1;
+  const Duration wall = model_.dates.wall();
+  const bool may_be_ill_dated = !suits_a_wallet(payment, date.latest, date.earliest);
   bool is_true = false;
   if (code == "bad-expiry") {
-    is_true = !suits_a_wallet(payment, date.latest, date.earliest) || payment.expiry <= model_.closed_through;
+    is_true = may_be_ill_dated && !suits_a_wallet(payment, wall + 3s, wall - 3s);
   } else if (code == "conflict") {
     is_true = conflicts;
   } else if (code == "unfunded") {
@@ -92,19 +94,17 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
       return "for higher nonces' sake";
     is_true = short_of_funds;
   } else if (code == "ledger-behind") {
-    // Excuse: it stands for `unfunded` while the ledger may be old, and for any answer that rests on a time
-    // in doubt (C11; known issues, "no block has yet borne its clock out").
-    is_true = (short_of_funds && ledger_age > kBlockTimeout - 3s) || model_.dates.may_be_in_doubt();
-  } else if (code == "pool-full") {
-    // Excuse: a pool that a wrong clock has closed (known issues, "a fast clock on a disk"; limits, "If
-    // blocks carry no `time`").
-    is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right();
+    // Excuse: it stands for `unfunded` while the ledger may be old (C11), for any answer until blocks have
+    // told the time (promise 4), and for a date on which the blocks and the wall clock differ ("Time").
+    const auto awaits_a_block = [&](const Payment* other) {
+      return other->is_rival_of(payment) && other->expiry <= date.latest;
+    };
+    is_true = (short_of_funds && ledger_age > kBlockTimeout - 3s) || model_.dates.may_be_in_doubt() ||
+              (may_be_ill_dated && std::chrono::abs(wall - true_date()) > 45s) ||
+              payment.expiry <= std::max(model_.closed_through, model_.ledger.tip().time) ||
+              std::ranges::any_of(model_.unsettled_with(payment), awaits_a_block);
   } else if (code == "queue-full") {
-    // Excuse: it stands for a final refusal while a new branch may go on, or the clock is in doubt (C21;
-    // known issues, "A machine boots with a fast clock").
-    const bool may_change = true_date() < model_.forked_at + 6s || true_date() < model_.in_doubt_at + 3min;
-    is_true = (may_change && (short_of_funds || conflicts || model_.dates.may_be_in_doubt())) ||
-              (short_of_funds && may_be_crowded_out(model_, payment, conflicts));
+    is_true = short_of_funds && may_be_crowded_out(model_, payment, conflicts);
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }
@@ -134,7 +134,7 @@ States Wallet::allowed_states(const Payment& payment) const {
   if (!history.given_at) allowed &= kConfirmed;
   if ((allowed & kSeen) != 0 && history.submitted) {
     // Excuse: a block shows a payment to every node, as a peer would (promise 2).
-    if (!model_.peers.shown[payment.number] && !history.first_listed_at)
+    if (!model_.peers.shown[payment.number] && !history.came_in_a_block)
       allowed = (allowed & ~kSeen) | kRelaying;
     // Excuse: `seen` can go back to `relaying` after a crash, or if the pool has set it aside (A6).
     if (said.state != kSeen || said.at <= std::max(model_.crashed_at, history.aside_at)) allowed |= kRelaying;
@@ -157,10 +157,6 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
   if (true_date() != asked_at) model_.observe();
   // Excuse: a payment that is not on the node's disk yet (A21).
   if (answer.code() == "queue-full" && model_.of(payment).submitted && !model_.of(payment).kept()) return;
-  // Excuse: only a clock that is in doubt calls it expired (known issues, "A machine boots while the chain
-  // has halted").
-  if (answer.code() == "ledger-behind" && model_.dates.may_be_in_doubt() && model_.may_be_expired(payment))
-    return;
   if (answer.status != 200 && answer.status != 404)
     return model_.transcript.wrong("lookup: " + answer.code());
 
@@ -177,10 +173,7 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
                   : fmt::format("lookup: {}, not {}", names_of(state), names_of(best != 0 ? best : allowed)),
         fmt::format("It is p{}.", payment.number));
   }
-  if (state == kExpired && !model_.may_be_called_expired(payment))
-    model_.transcript.wrong("lookup: expired by one clock", fmt::format("It is p{}.", payment.number));
   said = {state, true_date()};
-  model_.of(payment).called_expired |= state == kExpired || state == kUndecided;
   model_.of(payment).called_replaced |= state == kReplaced;
   if (answer.status == 200) check_details(payment, answer.body);
 }

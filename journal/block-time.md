@@ -1,0 +1,35 @@
+# Only a block's time expires a payment
+
+**Problem.** A payment could be hidden, gone, lapsed or seemingly expired. The time could stand, be in doubt, be contested, or be that of the peers. The index of bugs had 37 pages on clocks,
+and W26 to W29, W43, W44 and U5 of [the wrong answers](wrong-answers.md) were still open. In each, a clock decided what only the chain can: whether a payment may yet be confirmed.
+
+**Decision.** A payment is `expired` once the newest block's time has reached its expiry. Deleting it takes the wall clock too. Blocks still correct a wrong clock for admission, and peers have no say.
+
+| option | for | against |
+| --- | --- | --- |
+| [Two of three clocks](three-clocks.md), with the peers' time after a boot | A node with a wrong clock relays before its first block. Payments expire during a halt. | One silent or lying peer was a veto, and every fix of that added a state. A halted chain may still confirm what running time calls expired. |
+| Chain time alone | One clock. | One wild block deletes the pool. |
+| Call it expired only when the block and the wall clock both have passed it | One wild block changes nothing. | A node with a slow clock holds a nonce that the chain has freed, for hours. |
+| Hide by the wall clock, and only *say* `expired` by the block | The pool never holds what peers refuse. | It keeps the state "seemingly expired", and for up to a block's interval after every expiry. A maker with a fast clock would hide what it has pledged. |
+| **The block expires, and both delete** | Each answer is a fact about the chain. | Nothing expires in a halt. One wild block hides payments until the next. |
+
+## What each part gains
+
+- **Expiry by the block** ends the lookup's `503` for a doubtful clock, the second clock of the shops' events, and the wait of a third spend. A node that boots three hours fast now shows its pool at once.
+- **No say for peers** deletes the message `Clock`, the vetoes and their lingering, and the policy's `time_contradicted`.
+- **A new block after a boot** ends W26. The old rule let wallets through after `--block-timeout`, with a margin of five minutes.
+- **`ledger-behind` for a disputed date** ends U5. A replay of yesterday's blocks looks just like a clock that is a day fast, so no final refusal can be right.
+
+A node with no chain keeps the probation of the older design, in a class of its own.
+
+## What it costs
+
+- A node that boots with a wrong clock turns good payments away until its first block, or its third if the clock is fast. Its peers' time used to cover that, if none of them was silent.
+- Two first hops that lie can hold up a payment of a node that has had no block since its boot.
+- A new block can be old. If the chain has halted and the node's clock stood still for as long, the two agree and are both wrong. Only the peers showed that. It is a known issue.
+
+## Wrong guesses
+
+- We first meant to refuse every date that the wall clock rejects, even once three blocks have overruled it. Such a node would then serve no wallet until an operator came, so it still acknowledges by the blocks' time.
+- The API adds to a block's time how long its step has waited, to tell the clock. That sum must not expire anything, so the relay reads the time from the ledger itself.
+- `holds_expired` turned every refusal into `queue-full` while the pool held an entry whose time was up. On a chain that is now true for a part of every minute, so only a conflict with such an entry waits.
