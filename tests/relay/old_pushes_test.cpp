@@ -56,6 +56,26 @@ TEST_F(OldPushes, OfNewPaymentsCostNoLinkWhileWordToStopIsOnItsWay) {
   }
 }
 
+TEST(LatePushes, OfWhatOthersHaveJustBroughtCostNoLinkWhileWordToStopIsOnItsWay) {
+  Star star;
+  std::size_t pusher = 0;
+  while (star.pushed_by(pusher) == 0) ++pusher;
+  const wire::Slices share = star.pushed_by(pusher);
+  const auto in_its_share = [&](const RawTx& raw) {
+    return (wire::slice_of(raw.id().short_id()) & share) != 0;
+  };
+  std::vector<RawTx> news;
+  std::size_t bytes = 0;
+  for (std::uint64_t nonce = 2'000'000; std::cmp_less(bytes, 2 * tuning::kMostOverdrawn); ++nonce) {
+    if (const RawTx raw = payment(nonce); in_its_share(raw)) bytes += news.emplace_back(raw).size();
+  }
+  for (const RawTx& raw : news) star.leaf.pool.append(Transaction::checked_earlier(raw), false);
+  for (const RawTx& raw : news) {
+    star.network.say(*star.feeds[pusher], wire::Bodies{{raw}});
+    ASSERT_FALSE(star.feeds[pusher]->dropped);
+  }
+}
+
 TEST_F(OldPushes, CostItTheLinkAtOnceIfTheyAreRepeated) {
   for (int turn = 0; turn < 8; ++turn) push(0, 100);
   EXPECT_TRUE(star.feeds[pusher]->dropped);

@@ -1,6 +1,7 @@
 // The first steps of a fluff, which wait for no timer: `Feed::relaunch`.
 #include <set>
 
+#include "relay/fluff/exchange/feed.hpp"
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -67,6 +68,31 @@ TEST_F(Relaunch, IsRationedThoughAPeerCallsEverythingALaunch) {
   for (std::uint64_t first = 0; first < 3200; first += 100) bring(payments(first, 100), Step::kLaunch);
   EXPECT_EQ(node.pool.count(), 3200U);
   EXPECT_EQ(steps_to(next).size(), 3200 / tuning::kEntriesPerRelaunch + tuning::kRelaunchBurst);
+}
+
+// As when several timers of one stem run out, on a node whose upload has no room for spare copies.
+TEST(SpareCopies, ThatFindNoRoomAreOfferedInsteadOnlyOnce) {
+  const Settings settings = listening();
+  const PeerId peer{0};
+  Time now{};
+  NaivePool pool;
+  const Arrivals arrivals(now, 0);
+  Random random({1});
+  Links links(settings);
+  Budgets budgets(now, settings, pool, links);
+  Feed feed({settings, pool, arrivals, random, links, budgets});
+  links.open(now, peer, {Direction::kOutbound, AddressKey{1}}, 0);
+  budgets.connected(peer);
+  feed.connected(now, peer);
+  pool.append(Transaction::checked_earlier(payment(1)), true);
+  feed.subscribe(now, peer, {.offer = wire::kAllSlices});
+  int offers = 0;
+  for (int launch = 0; launch < 3; ++launch) {
+    feed.hand_over(peer, 0, now + 1s);
+    EXPECT_FALSE(feed.poll_handed_over(now += 2s, peer, true));
+    offers += feed.poll_subscription(now, peer) ? 1 : 0;
+  }
+  EXPECT_EQ(offers, 1);
 }
 
 }  // namespace
