@@ -65,7 +65,10 @@ std::vector<Span> beyond_the_promise(const Plan& plan) {
   for (const Scenario::Load& load : plan.scenario.load) {
     phase = {phase.end, phase.end + from_seconds(load.seconds)};
     const double rate = rate_of(plan, load);
-    if (rate <= kPeakRate) continue;
+    const auto cannot_carry = [&](const NodePlan& node) {
+      return node.honest() && node.cpu < rate * to_seconds(kPaymentTime);
+    };
+    if (rate <= kPeakRate && std::ranges::none_of(plan.nodes, cannot_carry)) continue;
     if (rate > kNationalRate || is_under_attack(plan.scenario) || !short_during(plan, load, phase).empty())
       spans.push_back(phase);
   }

@@ -1,8 +1,9 @@
 // The loads at which promise 4 lets a node refuse for the network's sake.
 //
-// Up to 3,000 payments a second it never may. Up to 10,000 it may only under attack, or if some honest node's
-// line or processor could not carry half as much again. What a node must carry is worked out from the plan
-// alone, so no waste or trouble of the node's own making can excuse it.
+// Up to 3,000 payments a second it may only if some honest node's processor can't carry them. Up to 10,000 it
+// may only under attack, or if some honest node's line or processor could not carry half as much again. What
+// a node must carry is worked out from the plan alone, so no waste or trouble of the node's own making can
+// excuse it.
 #pragma once
 
 #include "lab/scenario/plan/plan.hpp"
