@@ -1,5 +1,7 @@
 # Refusing wallets by measured lag
 
+[A congestion window](admission-window.md) has since replaced the cap that this page describes. The measure of lag stands.
+
 ## The problem
 
 [A constant](overload.md) held every network to 3,600 payments a second. With it raised, a network that was short of cores acknowledged payments and delivered them late.

@@ -57,6 +57,9 @@ class Relay final : public Endpoint {
 
   // A pool that drops entries must keep this one from now on, even if a peer brought it first.
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay);
+  // Whether an overload gets this payment `kQueueFull`, behind `ahead` others that are about to be submitted.
+  // That needs no signature. So a shell that checks those beforehand should ask first, and refuse it if so.
+  bool sheds(Time now, const RawTx& raw, std::size_t ahead = 0, bool of_guest = false);
   // Those of this sender that `submit` has taken, and the pool has yet to.
   const InFlight& in_flight(const Sender& sender) const;
   // The checks that `submit` makes of a new payment, for a node whose own payments leave by another way.

@@ -1,5 +1,7 @@
 # What is left open in an overload
 
+[A congestion window](../admission-window.md) has since replaced the cap, and cured the refusals for a lag of 0.3 s.
+
 A node sees only its own wallets, the pools' rate and the lag. Those look the same in an overload and in the rush after a fault. So each case here sets one promise against another.
 
 ## Quiet wallets

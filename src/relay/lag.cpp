@@ -50,7 +50,7 @@ Duration Lag::follow_samples(Time now, PeerId peer, std::span<const ShortId> ids
 Duration Lag::follow_input(Duration period) {
   bytes_.add(static_cast<double>(std::exchange(taken_, 0)), period);
   // With less traffic, a wait might tell of the node's own wallets.
-  const bool busy = 2 * fresh_entries_.per_second() > tuning::kHeavyRate;
+  const bool busy = 2 * fresh_entries_.per_second() > tuning::kHeavyRate || waiting_ > tuning::kMuchInput;
   const double seconds = busy ? static_cast<double>(waiting_) / std::max(bytes_.per_second(), 1.0) : 0;
   const auto waits = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
   return std::min(waits, std::exchange(waited_, waits));  // one stall is no lag
@@ -92,14 +92,15 @@ void Lag::tick(Time now, std::uint64_t deliveries) {
   const double own_rate = fresh_entries_.per_second();
   const double their_rate = reached_by_most(now, sources, &Peer::rate, &own_rate);
   network_rate_ = std::min(their_rate, entries_.per_second());
-  own_ = std::max(follow_input(period), reached_by_most(now, sources, &Peer::behind));
+  input_wait_ = follow_input(period);
+  own_ = std::max(input_wait_, reached_by_most(now, sources, &Peer::behind));
   of_network_ = std::min(reached_by_most(now, sources, &Peer::reported, &own_), tuning::kLongestLag);
 
   // A node that lags sees too low a rate. A home node speaks for as long as its sources do.
   if (excess_ == tuning::kHeavyBurst || own_ >= tuning::kUsualLag)
     heavy_until_ = now + tuning::kPromisedSpread;
   const bool heavy = context_.settings.listens ? now < heavy_until_ : 2 * their_rate > tuning::kHeavyRate;
-  deadline_ = heavy ? now + tuning::kPulseInterval : kNever;
+  deadline_ = heavy || waited_ >= tuning::kUsualLag ? now + tuning::kPulseInterval : kNever;
   if (heavy) send_pulses(now, std::max(first_new, context_.pool.begin()));
 }
 

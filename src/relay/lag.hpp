@@ -18,7 +18,7 @@
 //
 // So a few liars, a thin line and a node that is catching up all count for nothing. A report travels two hops
 // at most, and can't keep itself alive. Strangers who fill most public nodes' slots can feign any lag, and
-// overload.hpp limits what that gains them. Peers without `wire::kPulses` have no vote.
+// overload_floor.hpp limits what that gains them. Peers without `wire::kPulses` have no vote.
 //
 // A pulse is made from the pool and from peers' input, so it can't show a stem or an own payment. A source
 // can make it hold `tuning::kLongestLag` of samples, and look those up twice in a `tuning::kPulseInterval`.
@@ -48,6 +48,7 @@ class Lag {
   Time deadline() const { return deadline_; }
 
   Duration own() const { return own_; }
+  Duration input_wait() const { return input_wait_; }
   Duration of_network() const { return of_network_; }
   double network_rate() const { return network_rate_; }
 
@@ -94,6 +95,7 @@ class Lag {
   RecentRate fresh_entries_;
   double excess_ = 0;  // fresh entries, beyond `tuning::kHeavyRate`
   Time heavy_until_ = kLongAgo;
+  Duration input_wait_{};
   Duration own_{};
   Duration of_network_{};
   double network_rate_ = 0;

@@ -1,113 +1,132 @@
 #include "relay/overload.hpp"
 
 namespace larkspur {
+namespace {
 
-Overload::Overload(Time now, const Settings& settings)
-    : floor_(tuning::kOverloadFloor * static_cast<double>(settings.overload_per_second)),
-      measured_at_(now),
-      knows_wallets_from_(now + tuning::kGettingToKnow),
-      calm_at_(now) {}
+double kept_after(Duration period, Duration memory) { return std::exp(-1.0 * period / memory); }
 
-bool Overload::measure(Time now, Duration period, double network_rate) {
-  demand_.add(static_cast<double>(std::exchange(submitted_, 0)), period);
-  taken_.add(static_cast<double>(std::exchange(admitted_, 0)), period);
-  excess_ =
-      std::clamp(excess_ + (network_rate / floor_ - 1) * in_seconds(period), 0.0, tuning::kOverloadBurst);
-
-  demands_.push({now, demand_.per_second()});
-  while (now - demands_.front().first > tuning::kUsualSpread) demands_.pop();
-  // The wallets may have changed during a freeze.
-  if (period > tuning::kFreeze) knows_wallets_from_ = now + tuning::kGettingToKnow;
-  const bool refuses = now - refused_at_ < tuning::kOverloadPeriod;
-  if (refuses || (excess_ >= tuning::kOverloadBurst / 2 && now >= knows_wallets_from_))
-    return excess_ == tuning::kOverloadBurst;
-  calm_at_ = now;
-  calm_demand_ = demands_.front().second;
-  return false;
+// The lag uses up the room for chance, since thousands of nodes may each have that.
+double window_for(double rate, Duration wait, Duration lag) {
+  const double for_chance = tuning::kWindowDeviations * std::sqrt(rate) + tuning::kLeastWindow;
+  return rate * in_seconds(wait) + for_chance * std::max(0.0, 1 - 1.0 * lag / tuning::kDireLag);
 }
 
-double Overload::least_rate(Time now, double network_rate, bool may_rise) const {
-  double share = taken_.per_second() * floor_ / std::max(network_rate, floor_ / 4);
-  if (!may_rise) share = std::min(share, cap_->allowed);
-  const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
-  return is_dire() ? share : std::max({share, steady, tuning::kLeastWalletRate});
+}  // namespace
+
+Overload::Overload(Time now, const Settings& settings)
+    : floor_(now, settings),
+      past_{{now}},
+      level_at_(now),
+      coped_at_(now),
+      in_touch_at_(now),
+      credited_at_(now) {}
+
+double Overload::Progress::advance(double new_total, Duration period, bool refuses) {
+  const double count = std::max(new_total - total, 0.0);
+  total += count;
+  rate = std::lerp(count / in_seconds(period), rate, kept_after(period, tuning::kClearingMemory));
+  best = std::max(best * kept_after(period, tuning::kPromisedSpread), refuses ? 0 : rate);
+  return count;
+}
+
+double Overload::taken_by(Time time) const {
+  const auto next = std::ranges::upper_bound(past_, time, {}, &Past::at);
+  if (next == past_.begin()) return next->taken;
+  const Past& last = *std::prev(next);
+  if (next == past_.end()) return last.taken;
+  return std::lerp(last.taken, next->taken, 1.0 * (time - last.at) / (next->at - last.at));
+}
+
+double Overload::limit_by_lag(Time now, Duration period, Duration lag) {
+  cleared_.advance(taken_by(now - lag - tuning::kLagShows), period, refuses(now));
+  if (!refuses(now))
+    return cleared_.total + window_for(cleared_.best, tuning::kLagShows + tuning::kPassingLag, lag);
+  const double limit =
+      cleared_.total + window_for(cleared_.rate, tuning::kLagShows + tuning::kStandingLag, lag);
+  // Room is paced. Busy wallets would take it in one burst, which then clears in one, and so on for ever.
+  const double given = limit_ == kOpen ? taken_ : std::max(limit_, taken_);
+  const double pace = cleared_.rate + (limit - given) / in_seconds(tuning::kUsualSpread);
+  return std::min(limit, given + pace * in_seconds(period));
+}
+
+double Overload::limit_by_return(Time now, Duration period, const Signs& signs) {
+  returning_.add(returned_.advance(taken_ - static_cast<double>(signs.in_flight), period, refuses(now)),
+                 period);
+  const double rate = std::max(returned_.rate, returning_.per_second());
+  const double window = std::max(window_for(rate, tuning::kUsualReturn, signs.network_lag),
+                                 returned_.best * in_seconds(tuning::kLongestReturn));
+  // Once the lag is gone, it doubles each second.
+  return returned_.total +
+         window * std::exp2(in_seconds(std::min(now - lagged_at_, tuning::kPromisedCatchUp)));
 }
 
 void Overload::review(Time now, const Signs& signs) {
-  const Duration period = now - std::exchange(measured_at_, now);
-  // A network that has all but stopped shows no high rate, but is offered at least what we take.
-  const double rate = std::max(signs.network_rate, taken_.per_second());
-  const bool overloaded = measure(now, period, rate) && signs.network_lag >= tuning::kTooMuchLag;
-  if (!overloaded && now - refused_at_ > tuning::kUsualSpread) cap_.reset();
-  if (overloaded && !cap_) cap_ = Cap{taken_.per_second(), taken_.per_second()};
-  if (!cap_) return spell_.reset();
+  credit_ = credit(now);
+  credited_at_ = now;
+  const Duration period = std::max(now - past_.back().at, Duration{1});
+  offering_.add(std::exchange(offered_, 0), period);
+  taking_.add(taken_ - past_.back().taken, period);
+  past_.push_back({now, taken_});
+  while (past_[1].at < now - tuning::kLongestLag - tuning::kLagShows) past_.pop_front();
 
-  if (!signs.cut_off) in_touch_at_ = now;
-  const bool cut_off = signs.cut_off && now - in_touch_at_ < tuning::kPromisedCatchUp;
-  const bool begins = !spell_ && signs.network_lag >= tuning::kTooMuchLag;
-  if (signs.network_lag >= tuning::kUsualLag) {
-    cut(now, period, signs.network_lag);
-  } else if (!cut_off) {
-    ease(now, period);
-  }
-  if (spell_)
-    spell_->is_dire =
-        excess_ > 0 && (spell_->is_dire || std::min(signs.own_lag, signs.network_lag) >= tuning::kDireLag);
-  // A node that lags or is cut off sees too low a rate.
-  const bool may_rise = !cut_off && signs.own_lag < tuning::kTooMuchLag;
-  cap_->allowed = std::max(cap_->rate, least_rate(now, rate, may_rise));
-  if (!spell_) cap_->rate = cap_->allowed;
-  cap_->shut = cut_off && demand_.per_second() > tuning::kSteadyWallets * cap_->allowed;
-  if (begins && demand_.per_second() > cap_->allowed) {
-    // They have had that much of their burst. A steady wallet is over its rate by chance, and only a little.
-    const double had = (demand_.per_second() - cap_->allowed) * in_seconds(tuning::kLagShows);
-    credit_ = std::max(0.0, tuning::kWalletBurst - had);
-    credited_at_ = now;
+  if (signs.own_lag < tuning::kUsualLag) level_at_ = now;
+  if (signs.input_wait < tuning::kPassingLag || period > tuning::kFreeze) coped_at_ = now;
+  short_of_processor_ = now - coped_at_ > tuning::kUsualSpread || (short_of_processor_ && refuses(now));
+  const bool lags = signs.network_lag >= tuning::kUsualLag || now > coped_at_ ||
+                    (now > level_at_ && now - level_at_ < tuning::kUsualSpread);
+  if (lags) lagged_at_ = now;
+
+  const double by_lag = limit_by_lag(now, period, signs.network_lag);
+  const double by_return = limit_by_return(now, period, signs);
+  const bool returns_slowly =
+      static_cast<double>(signs.in_flight) > returning_.per_second() * in_seconds(tuning::kSlowLink);
+  floor_.review(now, period,
+                {.network = signs.network_rate,
+                 .offered = offering_.per_second(),
+                 .taken = taking_.per_second(),
+                 .returning = returning_.per_second(),
+                 .sure_lag = std::min(signs.own_lag, signs.network_lag),
+                 .refuses = (now - refused_at_ < tuning::kOverloadPeriod),
+                 .stuck = returns_slowly && signs.own_lag >= tuning::kPassingLag});
+
+  limit_ = kOpen;
+  if (refuses(now) || (floor_.exceeded() && signs.network_lag >= tuning::kTooMuchLag)) limit_ = by_lag;
+  if (refuses(now) || short_of_processor_ || (floor_.exceeded() && lags))
+    limit_ = std::min(limit_, by_return);
+  assured_ = short_of_processor_ ? tuning::kLeastWalletRate : floor_.assured();
+
+  if (!signs.cut_off) {
+    in_touch_at_ = now;
+    share_in_touch_ = std::max(floor_.share(), assured_);
+  } else if (refuses(now) && now - in_touch_at_ < tuning::kPromisedCatchUp &&
+             offering_.per_second() > tuning::kSteadyWallets * share_in_touch_) {
+    limit_ = 0;
+    assured_ = tuning::kLeastWalletRate;
   }
 }
 
-void Overload::cut(Time now, Duration period, Duration lag) {
-  if (!spell_ && cap_->eased_from != kNever) {
-    cap_->rate *= 1 - tuning::kTrimming * in_seconds(period);
-    cap_->growth = tuning::kSlowestEasing;
-    cap_->eased_from = now;
-  }
-  if (lag < tuning::kTooMuchLag) return;
-  if (!spell_) {
-    spell_ = {now - tuning::kLagShows, taken_.per_second() * in_seconds(tuning::kLagShows)};
-    cap_->rate = tuning::kFirstCut * std::min(cap_->rate, taken_.per_second());
-  }
-  const Duration grown = std::max(lag - spell_->worst_lag, Duration{});
-  spell_->worst_lag += grown;
-  cap_->rate /= std::exp2(1.0 * grown / tuning::kLagHalves + 1.0 * period / tuning::kLastingLagHalves);
+double Overload::credit(Time now) const {
+  return std::min(credit_ + assured_ * in_seconds(now - credited_at_), floor_.burst());
 }
 
-void Overload::ease(Time now, Duration period) {
-  Cap& cap = *cap_;
-  if (const auto spell = std::exchange(spell_, std::nullopt)) {
-    cap.rate = spell->admitted / in_seconds(now - spell->began_at);
-    cap.eased_from = now;
-  }
-  // What the network can carry may have grown.
-  if (now - cap.eased_from > tuning::kPromisedCatchUp) cap.growth = tuning::kQuickestEasing;
-  cap.rate *= 1 + cap.growth * in_seconds(period);
+bool Overload::has_room(Time now, std::size_t ahead) const {
+  return std::max(limit_ - taken_, credit(now)) >= static_cast<double>(ahead + 1);
+}
+
+void Overload::refused(Time now) {
+  ++offered_;
+  refused_at_ = now;
 }
 
 bool Overload::admit(Time now) {
-  ++submitted_;
-  if (cap_) {
-    const double rate = cap_->shut ? tuning::kLeastWalletRate : cap_->allowed;
-    const double at_once =
-        std::max<double>(is_dire() ? 1 : tuning::kWalletBurst, rate * in_seconds(tuning::kPulseInterval));
-    credit_ = std::min(credit_ + rate * in_seconds(now - std::exchange(credited_at_, now)), at_once);
-    if (credit_ < 1) {
-      refused_at_ = now;
-      return false;
-    }
-    --credit_;
+  if (!has_room(now)) {
+    refused(now);
+    return false;
   }
-  ++admitted_;
-  if (spell_) ++spell_->admitted;
+  ++offered_;
+  ++taken_;
+  credit_ = std::max(credit(now) - 1, 0.0);
+  credited_at_ = now;
   return true;
 }
 

@@ -1,28 +1,28 @@
-// Holds back busy wallets while the network as a whole can't keep up.
+// Holds back wallets while the network can't keep up. It is a congestion window, as in FAST TCP.
 //
-// All nodes hear of much the same lag (lag.hpp), so each cuts its wallets by the same share. The first cut is
-// small, and the cap then falls for as long as the lag grows. So it is as deep as the overload is. Once the
-// lag is gone, the network has carried all that was let in meanwhile, and the cap goes to that rate. From
-// there it rises slowly, and is trimmed at the first sign of lag. It is lifted when it refuses nobody.
+// By Little's law a new payment waits for those that are outstanding, over the rate at which they clear. A
+// node refuses its wallets while that is too long. It has two ways to tell what has cleared, and a window for
+// each:
 //
-// Lag can be feigned, and payments that a fault held back cause real lag when they come. Neither may get a
-// wallet refused while the true rate is within the designed peak. So there is a *floor*, a little above that:
+//   - What it took longer ago than the network lags (lag.hpp). That covers the nodes that it can't see. While
+//     the node refuses, this window is shorter, as in CoDel, and its room is paced.
+//   - What has come back to its own pool. That covers the stems, and shows a leap long before peers can
+//   report
+//     it. A first hop may be slow by itself, so this counts only beside a lag. The node's own lag is enough
+//     until peers have had time to say whether they share it.
 //
-//   - Lag counts only once the network's rate is above the floor.
-//   - The wallets keep their share of the floor, so liars can hold the network to that and no lower.
-//   - Wallets that go on as before the rate rose are not the cause. They are spared for ten seconds.
-//   - Quiet wallets are spared, whoever floods the network.
+// Each window has room for chance, which grows as the root of the rate. So the busiest wallets are cut first.
+// Nothing of this is told to peers.
 //
-// Thousands of such wallets can be the cause together. So nobody is spared once the lag is *dire*: this node
-// and most of its peers are so far behind that payments are about to be late.
-//
-// A node that loses half of its peers during an overload takes next to nothing from wallets that are still
-// too busy. It would have to send all that after the heal, on top of the overload.
+// No window refuses what overload_floor.hpp assures, but for two cases. A node whose input keeps waiting for
+// its processor can't carry the floor. And one that loses half of its peers during an overload takes next to
+// nothing from wallets that are still too busy, since it would have to send all that after the heal.
 #pragma once
 
-#include "larkspur/settings.hpp"
-#include "relay/containers/fifo.hpp"
-#include "relay/containers/recent_rate.hpp"
+#include <deque>
+#include <limits>
+
+#include "relay/overload_floor.hpp"
 
 namespace larkspur {
 
@@ -33,59 +33,67 @@ class Overload {
     Duration network_lag{};
     Duration own_lag{};
     bool cut_off = false;  // most sources are silent, so that neither a low rate nor a low lag means much
+    std::size_t in_flight = 0;  // of the payments that it has admitted, those that the pool has yet to take
+    Duration input_wait{};
   };
 
   Overload(Time now, const Settings& settings);
 
   // Call several times a second.
   void review(Time now, const Signs& signs);
-  // No payment has reached our pool or our peers' yet. So a new node need not guess what came before its
-  // start.
-  void found_idle() { knows_wallets_from_ = kLongAgo; }
-  // Whether a wallet's payment may be taken now.
+  void found_idle() { floor_.found_idle(); }
+  // Whether there is room for a payment, behind this many that are about to be admitted. Ask before its
+  // signature is checked, or to refuse it costs nearly as much as to take it.
+  bool has_room(Time now, std::size_t ahead = 0) const;
+  void refused(Time now);
+  // For a valid payment: takes its room, or refuses it.
   bool admit(Time now);
 
  private:
-  struct Cap {
-    double rate = 0;
-    double allowed = 0;  // that, or what the floor leaves
-    bool shut = false;
-    double growth = tuning::kQuickestEasing;  // the share by which it rises each second
-    Time eased_from = kNever;                 // when the lag last went
+  static constexpr double kOpen = std::numeric_limits<double>::infinity();
+  struct Past {
+    Time at{};
+    double taken = 0;  // in all
   };
-  // A stretch of time in which the network lags.
-  struct Spell {
-    Time began_at{};
-    double admitted = 0;
-    Duration worst_lag = tuning::kTooMuchLag;
-    bool is_dire = false;  // payments are about to be late
+  // How many payments have got past some point.
+  struct Progress {
+    // Returns how many more than at the last call.
+    double advance(double new_total, Duration period, bool refuses);
+
+    double total = 0;
+    double rate = 0;  // over about `tuning::kClearingMemory`
+    double best = 0;  // of that lately, while nobody was refused. So a stall does not shrink a window.
   };
 
-  // Returns whether the network is well ahead of the floor.
-  bool measure(Time now, Duration period, double network_rate);
-  // What the floor leaves to the wallets.
-  double least_rate(Time now, double network_rate, bool may_rise) const;
-  bool is_dire() const { return spell_ && spell_->is_dire; }
-  void cut(Time now, Duration period, Duration lag);
-  void ease(Time now, Duration period);
+  double taken_by(Time time) const;
+  // These return how many payments may have been taken in all.
+  double limit_by_lag(Time now, Duration period, Duration lag);
+  double limit_by_return(Time now, Duration period, const Signs& signs);
+  bool refuses(Time now) const { return now - refused_at_ < tuning::kUsualSpread; }
+  double credit(Time now) const;
 
-  double floor_;
-  Time measured_at_;
-  std::uint64_t submitted_ = 0;  // these two since then
-  std::uint64_t admitted_ = 0;
-  RecentRate demand_;
-  RecentRate taken_;
-  double excess_ = 0;                      // by how many seconds' traffic the network is ahead of the floor
-  Fifo<std::pair<Time, double>> demands_;  // over the last usual spread
-  Time knows_wallets_from_;
-  Time calm_at_;            // when there was last no excess to speak of
-  double calm_demand_ = 0;  // a usual spread before then
-  std::optional<Cap> cap_;
-  std::optional<Spell> spell_;
-  Time in_touch_at_ = kLongAgo;  // with most sources, under a cap
+  OverloadFloor floor_;
+  double taken_ = 0;
+  double limit_ = kOpen;   // of that
+  std::deque<Past> past_;  // at each review, for as long as a lag can be
+  Progress cleared_;
+  Progress returned_;
+  double offered_ = 0;  // since the last review
+  RecentRate offering_;
+  RecentRate taking_;
+  RecentRate returning_;
+
   Time refused_at_ = kLongAgo;
-  double credit_ = 0;  // in payments, since a `TokenBucket` would carry a low rate's debt into a higher one
-  Time credited_at_ = kLongAgo;
+  Time lagged_at_ = kLongAgo;
+  Time level_at_;     // when the node itself last had no lag
+  Time coped_at_;     // its input last had no wait
+  Time in_touch_at_;  // with most sources
+  double share_in_touch_ = 0;
+  bool short_of_processor_ = false;
+
+  double assured_ = 0;  // payments a second
+  double credit_ = 0;   // in payments, since a `TokenBucket` would carry a low rate's debt into a higher one
+  Time credited_at_;
 };
 
 }  // namespace larkspur

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "relay/overload.hpp"
 #include "tests/relay/confirmed.hpp"
 #include "tests/relay/star.hpp"
 #include "tests/relay/watched_node.hpp"
@@ -29,28 +28,6 @@ TEST(KnownIssue, PeersThatFeignLagGetNoWalletRefused) {
   };
   ASSERT_EQ(refused_beside(0), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_beside(3), 0), "refused_beside");
-}
-
-// One of ten like nodes. No payment is anywhere near its deadline.
-TEST(KnownIssue, ALagOfAThirdOfASecondGetsNoWalletRefusedAtTenThousandASecond) {
-  const auto refused_at = [](Duration lag) {
-    const Settings settings;
-    Overload overload(Time{}, settings);
-    RecentRate rate;
-    int refused = 0;
-    for (Duration since{}; since < 40s; since += 1ms) {
-      const bool offered = since >= 5s || since % 25ms == 0ms;
-      const bool admitted = offered && overload.admit(Time{} + since);
-      refused += offered && !admitted ? 1 : 0;
-      rate.add(admitted ? 10 : 0, 1ms);
-      const Duration heard = since >= 20s && since < 30s ? lag : Duration{};
-      if (since % tuning::kPulseInterval == 0ms)
-        overload.review(Time{} + since, {rate.per_second(), heard, heard, false});
-    }
-    return refused;
-  };
-  ASSERT_EQ(refused_at(0ms), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_at(330ms), 0), "refused_at");
 }
 
 // Links are not padded, and a home node sends no stem but its own.

@@ -56,6 +56,20 @@ TEST_P(Pulses, AreNotSentAtThePeakAndLiesThenCountForNothing) {
   for (const TestLink* feed : star.feeds) EXPECT_TRUE(feed->back.all<wire::Pulse>().empty());
 }
 
+TEST(Overloaded, ANodeRefusesANewPaymentBeforeItsSignatureButStillAnswersARepeat) {
+  Star star(home(), 3);
+  feign_lag(star, 3);
+  const RawTx first = payment(2'000'000);
+  ASSERT_TRUE(star.network.submit(star.leaf, first));
+  star.load(1s, kHeavy);
+  for (const RawTx& raw : payments(1'000'000, 100)) (void)star.network.submit(star.leaf, raw);
+  const RawTx genuine = payment(3'000'000);
+  Bytes forged(genuine.bytes().begin(), genuine.bytes().end());
+  forged.back() ^= 1;
+  EXPECT_EQ(answer(star.network, star.leaf, larkspur_tx(forged)), "queue-full");
+  EXPECT_TRUE(star.network.submit(star.leaf, first));
+}
+
 TEST(Lag, ANodeWhoseLineIsTooSlowSaysSoButRefusesNobodyAndIsNoMajority) {
   Star star(home(), 3);
   for (TestLink* feed : star.feeds) feed->back.bytes_per_second = 150'000;

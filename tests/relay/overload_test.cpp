@@ -75,7 +75,7 @@ TEST(KnownIssue, TheFirstCutLeavesWalletsAtLeastHalfOfWhatTheNetworkCarries) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(least, 4000), "least");
 }
 
-TEST(Overload, TheCapFollowsWhatTheNetworkCarriesDownAndUp) {
+TEST(Overload, TheWindowFollowsWhatTheNetworkCarriesDownAndUp) {
   Steady network = honest_network(20'000);
   network.run(40'000, 60s);
   network.capacity = 10'000;
@@ -105,6 +105,57 @@ TEST(Overload, ManyQuietWalletsCannotOverloadTheNetwork) {
   network.nodes = 4000;
   network.run(40'000, 30s);
   EXPECT_LT(network.worst_lag, tuning::kPromisedSpread);
+}
+
+// One of ten like nodes. No payment is anywhere near its deadline.
+TEST(Overload, ALagOfAThirdOfASecondGetsNoWalletRefusedAtTenThousandASecond) {
+  const auto refused_at = [](Duration lag) {
+    const Settings settings;
+    Overload overload(Time{}, settings);
+    RecentRate rate;
+    int refused = 0;
+    for (Duration since{}; since < 40s; since += 1ms) {
+      const bool offered = since >= 5s || since % 25ms == 0ms;
+      const bool admitted = offered && overload.admit(Time{} + since);
+      refused += offered && !admitted ? 1 : 0;
+      rate.add(admitted ? 10 : 0, 1ms);
+      const Duration heard = since >= 20s && since < 30s ? lag : Duration{};
+      if (since % tuning::kPulseInterval == 0ms)
+        overload.review(Time{} + since, {rate.per_second(), heard, heard, false});
+    }
+    return refused;
+  };
+  ASSERT_EQ(refused_at(0ms), 0);
+  EXPECT_EQ(refused_at(330ms), 0);
+}
+
+TEST(Overload, ANodeWhoseOwnLagNoPeerSharesRefusesNobodyThoughItsPaymentsAreSlowToReturn) {
+  Overload overload(Time{}, Settings{});
+  std::size_t in_flight = 0;
+  int refused = 0;
+  for (Duration since{}; since < 30s; since += 1ms) {
+    refused += overload.admit(Time{} + since) ? 0 : 1;
+    in_flight += since > 10s ? 1 : 0;
+    if (since % tuning::kPulseInterval == 0ms)
+      overload.review(Time{} + since, {9000, {}, since > 10s ? 3s : 0s, false, in_flight});
+  }
+  EXPECT_EQ(refused, 0);
+}
+
+TEST(Overload, BelowTheFloorOnlyInputThatKeepsWaitingGetsWalletsWithNoReturnsRefused) {
+  const auto refused_beside = [](Duration waits_for) {
+    Overload overload(Time{}, Settings{});
+    std::size_t in_flight = 0;
+    int refused = 0;
+    for (Duration since{}; since < 5s; since += 2ms) {
+      overload.admit(Time{} + since) ? void(++in_flight) : void(++refused);
+      if (since % tuning::kPulseInterval == 0ms)
+        overload.review(Time{} + since, {1000, 5s, 5s, false, in_flight, since < waits_for ? 2s : 0s});
+    }
+    return refused;
+  };
+  EXPECT_EQ(refused_beside(1900ms), 0);
+  EXPECT_GT(refused_beside(5s), 1000);
 }
 
 // From here on, all peers feign lag.

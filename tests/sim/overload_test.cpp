@@ -42,6 +42,23 @@ TEST(TwiceWhatANetworkCarries, OnItsProcessorsIsToo) {
   expect_early_refusals_and_nothing_late({"network.public_cpu=" + cpu, "network.home_cpu=" + cpu});
 }
 
+TEST(TenTimesWhatANetworkCarries, OnItsProcessorsMakesNothingLate) {
+  const std::string cpu = std::to_string(10'500 * to_seconds(kPaymentTime));
+  const WatchedRun run(
+      sudden_load(60'000, 2, {"network.public_cpu=" + cpu, "network.home_cpu=" + cpu, "drain=12"}));
+  const Result result = judge(run.plan, run.stage.record);
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.acknowledged, 2 * 6000);
+}
+
+TEST(Stalls, OfAThirdOfASecondAtMostNodesGetNobodyRefused) {
+  const WatchedRun run(
+      sudden_load(10'000, 8,
+                  {"network.public_cpu=0.5", "network.home_cpu=0.5", "fault.0.kind=pause", "fault.0.at=3",
+                   "fault.0.every=2", "fault.0.seconds=0.35", "fault.0.share=0.6"}));
+  EXPECT_EQ(std::ranges::count(run.stage.record.answers, "queue-full", &Answer::refusal), 0);
+}
+
 TEST(ASuddenSpike, ThatTheNetworkCarriesIsNotRefusedThoughSomeNodesFeignLag) {
   const WatchedRun run(sudden_load(30'000, 2, {"adversary.0.role=malingerer", "adversary.0.share=0.2"}));
   EXPECT_EQ(run.acknowledged(), run.plan.submissions.size());

@@ -32,6 +32,9 @@ class PaymentKeeper {
     return proxy_ ? proxy_->payments().submit(now, std::move(raw), intent)
                   : relay_.submit(now, std::move(raw), intent);
   }
+  bool sheds(Time now, const RawTx& raw, std::size_t ahead) {
+    return proxy_ == nullptr && relay_.sheds(now, raw, ahead, serves_guests_);
+  }
   const InFlight& in_flight(const Sender& sender) const {
     return proxy_ ? proxy_->payments().in_flight(sender) : relay_.in_flight(sender);
   }

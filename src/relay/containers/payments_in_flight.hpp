@@ -19,6 +19,7 @@ class PaymentsInFlight {
   explicit PaymentsInFlight(std::uint64_t salt) : by_sender_(0, SaltedHasher{salt}) {}
 
   std::size_t bytes() const { return bytes_; }
+  std::size_t count() const { return count_; }
   std::size_t senders() const { return by_sender_.size(); }
   const OfSender& of(const Sender& sender) const {
     static const OfSender kNone;
@@ -36,6 +37,7 @@ class PaymentsInFlight {
     same.headers.emplace(header.conflict_key, header);
     same.bytes += header.size;
     bytes_ += header.size;
+    ++count_;
     if (same.bytes > of(heaviest_).bytes) heaviest_ = header.sender;
   }
   // It must have been added.
@@ -46,12 +48,14 @@ class PaymentsInFlight {
     same.headers.erase(place);
     same.bytes -= header.size;
     bytes_ -= header.size;
+    --count_;
     if (same.headers.empty()) by_sender_.erase(header.sender);
   }
 
  private:
   boost::unordered_flat_map<Sender, OfSender, SaltedHasher> by_sender_;
   std::size_t bytes_ = 0;
+  std::size_t count_ = 0;
   Sender heaviest_{};  // the sender with the most bytes, when it last added any
 };
 

@@ -37,6 +37,7 @@ class GuestPayments {
                 Ways ways);
 
   std::size_t count() const { return payments_.size(); }
+  std::size_t on_their_way() const { return payments_.size() - stuck_; }
   bool has_room_for(const Header& header) const;
 
   void save(Time now, const Transaction& transaction);
