@@ -27,6 +27,7 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
     const bool is_full = folder.space().is_all_but_full();
     manifest_ = PoolManifest::recover(folder);
     recovered_expiry_ = manifest_.expired_through;
+    if (manifest_.clock.dated) now = std::min(now, manifest_.clock.minute);  // only a block expires them
     std::optional<RecordFile> last;
     for (Segment& segment : manifest_.segments) {
       auto use =

@@ -60,7 +60,8 @@ void Disk::remove_files(std::string_view prefix) {
 }
 
 std::string Disk::ruin_a_file() {
-  const std::vector<std::string> names = store::data_files(folder_, "outbox-");
+  if (ruined_series_.empty()) ruined_series_ = chance(2) == 0 ? "outbox-0" : "outbox-copy-";
+  const std::vector<std::string> names = store::data_files(folder_, ruined_series_);
   if (names.empty()) return "no file";
   std::mt19937_64 random(chance(UINT64_MAX));
   const std::string& name = names[random() % names.size()];

@@ -20,7 +20,7 @@ class Disk {
   void revive(bool power_failed);
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
-  // One copy of a file of the outbox. Returns its name.
+  // One copy of a file of the outbox, and always the same of the two. Returns its name.
   std::string ruin_a_file();
   using Files = std::map<std::string, Bytes>;
   Files copy();
@@ -40,6 +40,7 @@ class Disk {
  private:
   store::FragileFolder folder_;
   std::size_t operations_left_ = SIZE_MAX;
+  std::string ruined_series_;
 };
 
 }  // namespace larkspur::model
