@@ -261,8 +261,11 @@ def test_an_expired_payment_can_still_be_confirmed_by_a_late_block_and_unsettled
     chained.stop()
     chained.env = preloading("liblarkspur-shim.so", LARKSPUR_SHIM_SKEW_MS=str(11 * 60_000))
     chained.start()
-    shop.hears(("expired", payment))
-    chained.take_block(2, [payment], [wallet.account(699, 1)], hash=block_hash("2a"), parent=block_hash("1"))
+    assert chained.state(payment) == "seen"
+    chained.take_block(2, hash=block_hash("2c"), parent=block_hash("1"))
+    wait_for(lambda: [event for event in shop.page() if event["type"] == "expired"], "the expiry")
+    chained.take_block(2, [payment], [wallet.account(699, 1)], hash=block_hash("2a"), parent=block_hash("1"),
+                       time=chained.wall_seconds() - 11 * 60)
     shop.hears(("confirmed", payment))
     chained.kill()
     chained.start()

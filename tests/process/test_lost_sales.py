@@ -99,6 +99,7 @@ def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet,
     network.home(shop, env=clocks().env).accept([sale])
     wait_for(lambda: story(shop, sale) == ["seen", "confirmed"], "the confirmation")
     clock.set(clocks.minute + 5)
+    shop.take_block(3, **branch("3a", "2a"))
     wait_for(lambda: not shop.get("/v1/pool?settled=true")["entries"], "the sale to expire")
     shop.stop()
     if cause == "a reset of the ledger":

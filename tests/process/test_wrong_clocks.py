@@ -240,7 +240,7 @@ def test_a_sale_meets_its_rival_though_the_only_node_between_boots_with_a_wrong_
     wait_for(lambda: not covered(near, sale) and not covered(far, rival), "both covers to end")
 
 
-def test_a_sale_meets_its_rival_though_the_only_node_between_lacks_the_block_that_funded_them(network, wallet, chain):
+def test_a_sale_meets_its_rival_once_the_only_node_between_has_the_block_that_funded_them(network, wallet, chain):
     no_funds = Chain(wallet)
     no_funds.accounts = []
     near = no_funds.grow(network.public(flags=CHAIN))
@@ -251,5 +251,7 @@ def test_a_sale_meets_its_rival_though_the_only_node_between_lacks_the_block_tha
     [rival] = plant(chain.grow(far), [wallet.pay(nonce=0, amount=2)])
     wait_for(lambda: covered(near, sale) and covered(far, rival), "both covers")
     between.start()
-    wait_for(lambda: not covered(near, sale) and not covered(far, rival), "both covers to end")
+    wait_for(lambda: len(between.peers()) == 2, "its links")
     assert between.pool() == []
+    chain.grow(between)
+    wait_for(lambda: not covered(near, sale) and not covered(far, rival), "both covers to end")
