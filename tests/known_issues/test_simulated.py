@@ -48,7 +48,7 @@ def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
     simulate("own-backlog")
 
 
-@fails_by("late", "lost")
+@fails_by("late")
 def test_nodes_that_are_short_of_cpu_acknowledge_no_more_than_they_carry():
     simulate("short-of-cpu")
 
