@@ -37,12 +37,16 @@ double Overload::taken_by(Time time) const {
   return std::lerp(last.taken, next->taken, 1.0 * (time - last.at) / (next->at - last.at));
 }
 
+double Overload::growth(Time now) const {
+  return std::exp2(in_seconds(std::min(now - lagged_at_, tuning::kPromisedCatchUp)));
+}
+
 double Overload::limit_by_lag(Time now, Duration period, Duration lag) {
   cleared_.advance(taken_by(now - lag - tuning::kLagShows), period, refuses(now));
   if (!refuses(now))
     return cleared_.total + window_for(cleared_.best, tuning::kLagShows + tuning::kPassingLag, lag);
-  const double limit =
-      cleared_.total + window_for(cleared_.rate, tuning::kLagShows + tuning::kStandingLag, lag);
+  const double window = window_for(cleared_.rate, tuning::kLagShows + tuning::kStandingLag, lag);
+  const double limit = cleared_.total + window * growth(now);
   // Room is paced. Busy wallets would take it in one burst, which then clears in one, and so on for ever.
   const double given = limit_ == kOpen ? taken_ : std::max(limit_, taken_);
   const double pace = cleared_.rate + (limit - given) / in_seconds(tuning::kUsualSpread);
@@ -55,9 +59,7 @@ double Overload::limit_by_return(Time now, Duration period, const Signs& signs) 
   const double rate = std::max(returned_.rate, returning_.per_second());
   const double window = std::max(window_for(rate, tuning::kUsualReturn, signs.network_lag),
                                  returned_.best * in_seconds(tuning::kLongestReturn));
-  // Once the lag is gone, it doubles each second.
-  return returned_.total +
-         window * std::exp2(in_seconds(std::min(now - lagged_at_, tuning::kPromisedCatchUp)));
+  return returned_.total + window * growth(now);
 }
 
 void Overload::review(Time now, const Signs& signs) {

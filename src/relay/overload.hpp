@@ -66,6 +66,8 @@ class Overload {
   };
 
   double taken_by(Time time) const;
+  // Once the lag is gone, windows double each second. Or a wallet's batches might never fit again.
+  double growth(Time now) const;
   // These return how many payments may have been taken in all.
   double limit_by_lag(Time now, Duration period, Duration lag);
   double limit_by_return(Time now, Duration period, const Signs& signs);

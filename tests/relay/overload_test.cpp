@@ -129,6 +129,18 @@ TEST(Overload, ALagOfAThirdOfASecondGetsNoWalletRefusedAtTenThousandASecond) {
   EXPECT_EQ(refused_at(330ms), 0);
 }
 
+TEST(Overload, AWalletThatPostsOneBatchASecondIsNotRefusedForLongOnceTheLagIsGone) {
+  Overload overload(Time{}, Settings{});
+  Duration refused_at{};
+  for (Duration since{}; since < 60s; since += tuning::kPulseInterval) {
+    for (int each = 0; each < (since % 1s == 0s ? 1000 : 0); ++each)
+      refused_at = overload.admit(Time{} + since) ? refused_at : since;
+    overload.review(Time{} + since, {9000, since < 30s ? 2s : 0s});
+  }
+  EXPECT_GT(refused_at, 20s);
+  EXPECT_LT(refused_at, 35s);
+}
+
 TEST(Overload, ANodeWhoseOwnLagNoPeerSharesRefusesNobodyThoughItsPaymentsAreSlowToReturn) {
   Overload overload(Time{}, Settings{});
   std::size_t in_flight = 0;
