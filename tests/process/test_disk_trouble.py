@@ -171,7 +171,8 @@ def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(networ
 
     network.home(lone.start()).wait_holds(readable if both else own)
     assert "0000000001 is damaged" in lone.log.read_text()
-    assert path.read_bytes() == damaged
+    after = path.read_bytes()
+    assert after == damaged if both else all(payment in after for payment in own), "only a sound copy may mend it"
 
 
 @pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])

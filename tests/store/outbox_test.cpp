@@ -170,7 +170,7 @@ TEST(Outbox, ItGoesOnThoughNoThreadCanBeStarted) {
   EXPECT_TRUE(acknowledged);
 }
 
-TEST(Outbox, DamageToAnyByteIsReportedAtEveryStartAndCostsAPaymentOnlyIfItHitsBothCopies) {
+TEST(Outbox, DamageToAnyByteIsReportedUntilItIsMendedAndCostsAPaymentOnlyIfItHitsBothCopies) {
   for (const std::size_t copies : {1, 2}) {
     for (std::size_t at = 0; at < 3 * kSavedSize; at += 11) {
       FragileFolder folder;
@@ -182,11 +182,29 @@ TEST(Outbox, DamageToAnyByteIsReportedAtEveryStartAndCostsAPaymentOnlyIfItHitsBo
       if (copies == 2) left.erase(make({at / kSavedSize}).id());
       for (int start = 0; start < 2; ++start) {
         RunningOutbox node(folder);
-        EXPECT_THAT(node.store.loss(), testing::Optional(testing::HasSubstr("0000000001 is damaged")));
+        if (start == 0 || copies == 2)
+          EXPECT_THAT(node.store.loss(), testing::Optional(testing::HasSubstr("0000000001 is damaged")));
+        else
+          EXPECT_EQ(node.store.loss(), std::nullopt);
         ASSERT_EQ(node.ids(), left) << at;
         node.set_clock(1);
       }
     }
+  }
+}
+
+TEST(Outbox, AStartMendsARuinedOrMissingFileSoThatItsTwinMayBeRuinedNext) {
+  FragileFolder folder;
+  std::mt19937_64 random(1);
+  RunningOutbox(folder).save_three();
+  for (std::size_t round = 0; round < 6; ++round) {
+    const std::string& name = kBothFiles.at(round % 2);
+    if (round < 3)
+      folder.tamper(name, [](Bytes& bytes) { std::ranges::fill(bytes, 0); });
+    else
+      folder.remove(name);
+    ASSERT_EQ(RunningOutbox(folder).ids().size(), 3U) << round;
+    folder.lose_power(random);
   }
 }
 

@@ -46,6 +46,34 @@ void demand_one_readable(Folder& folder, const std::string& name, const std::str
   }
 }
 
+// Writes a damaged file anew, with the records of both, so that damage to its twin will cost nothing either.
+// It leaves the file alone if the two lack a record, or the disk has no room.
+bool mend_from_twin(Folder& folder, const std::string& damaged, const std::string& twin,
+                    std::size_t largest) {
+  std::map<std::size_t, Bytes> records;
+  std::size_t synced = 0;
+  for (const std::string& name : {twin, damaged}) {
+    const auto file = folder.open(name);
+    const RecordFile::Survey found = RecordFile::salvage(
+        name, file ? read_what_remains(*file) : Bytes(), largest,
+        [&](std::size_t offset, ByteView record) {
+          records.try_emplace(offset, record.begin(), record.end());
+        },
+        [] {}, [](ByteView) { return false; });
+    synced = std::max(synced, found.synced);
+  }
+  std::size_t end = RecordFile::kHeaderSize;
+  for (const auto& [offset, record] : records) {
+    if (offset != end) return false;
+    end += RecordFile::kRecordOverhead + record.size();
+  }
+  if (records.empty() || end < synced || !folder.space().has_room_for(end)) return false;
+  RecordFile mended = RecordFile::draft(folder, damaged);
+  for (const auto& [offset, record] : records) mended.add(record, {});
+  mended.sync();
+  return true;
+}
+
 }  // namespace
 
 KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
@@ -116,6 +144,9 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
   if (summed.has_copy) demand_one_readable(folder_, names_.front().of(number), names_.back().of(number));
   std::size_t readable_to = RecordFile::kHeaderSize;
   std::size_t longest = 0;
+  const std::size_t largest = sizeof(ItemHead) + options_.largest_value;
+  std::vector<std::string> damaged;
+  std::vector<std::string> sound;
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
     const std::string name = series.of(number);
     const auto file = folder_.open(name);
@@ -123,7 +154,7 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
     longest = std::max(longest, contents.size());
     std::vector<std::pair<std::size_t, std::size_t>> intact;  // runs of records
     const RecordFile::Survey found = RecordFile::salvage(
-        name, contents, sizeof(ItemHead) + options_.largest_value,
+        name, contents, largest,
         [&](std::size_t offset, ByteView item) {
           if (intact.empty() || intact.back().second != offset) intact.emplace_back(offset, offset);
           intact.back().second += RecordFile::kRecordOverhead + item.size();
@@ -132,6 +163,7 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
         },
         [] {}, [](ByteView) { return false; });
     summed.needs_copy |= found.damaged;
+    (found.damaged ? damaged : sound).push_back(name);
     // A crash may come between the making of the two.
     summed.is_known_damaged |= found.damaged && file;
     if (found.damaged && file)
@@ -149,6 +181,7 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
   if (readable_to < longest && !summed.is_known_damaged)
     torn_tail_ =
         fmt::format("{} ends in {} unreadable bytes", names_.front().of(number), longest - readable_to);
+  if (!damaged.empty() && !sound.empty()) mend_from_twin(folder_, damaged.front(), sound.front(), largest);
 }
 
 bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
@@ -302,6 +335,13 @@ void KeyedLog::remove_copy(std::uint32_t file) {
   readers_.clear();
   if (std::exchange(files_.at(file).has_copy, false))
     afterwards([&folder = folder_, name = names_.back().of(file)] { folder.remove(name); });
+}
+
+void KeyedLog::restore_copy(std::uint32_t file) {
+  const auto found = files_.find(file);
+  if (found == files_.end() || found->second.has_copy || found->second.is_known_damaged) return;
+  found->second.has_copy = mend_from_twin(folder_, names_.back().of(file), names_.front().of(file),
+                                          sizeof(ItemHead) + options_.largest_value);
 }
 
 bool KeyedLog::has_room(std::size_t sixteenths_of_reserve) const {

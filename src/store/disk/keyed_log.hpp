@@ -10,6 +10,7 @@
 // A plain log keeps a batch whole or not at all, and damage raises the alarm. A
 // *mirrored* log is for what nobody else may have. It writes each file twice, until the owner removes the
 // copy. It takes whatever can be read in either, and damage costs only the items that it hits in both.
+// A start writes a damaged file anew, if its twin is sound.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -127,6 +128,8 @@ class KeyedLog {
   void begin_file(std::uint32_t number = 0) { next_file_ = number; }
   // That of the file which this run is writing, if any.
   std::optional<std::uint32_t> open_file() const { return open_; }
+  // Gives a file its copy again, if that is missing and the disk has room. Only for a start.
+  void restore_copy(std::uint32_t file);
   // These three happen once the batch is on disk. The file must not be open.
   void remove(std::uint32_t file);
   void remove_copy(std::uint32_t file);

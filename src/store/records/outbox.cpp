@@ -27,12 +27,15 @@ Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements
       pool_(pool),
       alarm_(alarm),
       wake_(std::move(wake)) {
+  std::set<std::uint32_t> needed_twice;
   for (const Fingerprint id :
        records_.select([](const PaymentRecord& record) { return record.own.has_value(); })) {
     const PaymentRecord::Own& own = records_.active(id)->own.value();
     recount(std::nullopt, own);
+    if (own.in_outbox) needed_twice.insert(own.body.file);
     if (const auto position = own.proxied ? std::nullopt : pool_.find(id)) pool_.mark_own(*position);
   }
+  for (const std::uint32_t file : needed_twice) log_.restore_copy(file);
   look_for_missing();
 
   // A pool that has been removed starts again from position 0.
