@@ -91,7 +91,7 @@ class Chain:
             payer = self.changed[payment[5:37].hex()]
             payer[0], payer[1] = payer[0] - len(payment) - 1, payer[1] + 1
             self.changed[payment[37:69].hex()][0] += 1
-        keys = {payment[first : first + 32].hex() for payment in payments for first in (5, 37)}
+        keys = {key.hex() for payment in payments for key in (payment[5:37], payment[37:69])}
         accounts = [{"key": key, "balance": self.changed[key][0], "next_nonce": self.changed[key][1]} for key in keys]
         self.height += 1
         step = json.dumps(self.head(node, self.height - 1) | {"blocks": [self.block(payments)], "accounts": accounts})
@@ -101,6 +101,10 @@ class Chain:
         return time.monotonic() - started
 
 
+def in_groups(payments: list[bytes], size: int) -> list[list[bytes]]:
+    return [payments[slice(first, first + size)] for first in range(0, len(payments), size)]
+
+
 def peak_mib(node: Any) -> float:
     return int(Path(f"/proc/{node.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
 
@@ -108,7 +112,7 @@ def peak_mib(node: Any) -> float:
 def carry(chain: Chain, node: Any, source: Any, rate: int) -> int:
     """Returns how many payments were late or refused."""
     size, start = rate // BATCHES_A_SECOND, time.time() + 1
-    batches = [chain.payments[first : first + size] for first in range(0, len(chain.payments), size)]
+    batches = in_groups(chain.payments, size)
 
     def send(number: int) -> int:
         body = json.dumps({"transactions": [payment.hex() for payment in batches[number]]})
@@ -120,13 +124,13 @@ def carry(chain: Chain, node: Any, source: Any, rate: int) -> int:
     in_block = rate * BLOCK_SECONDS
     with ThreadPoolExecutor(BATCHES_A_SECOND) as wallets:
         refusals = wallets.map(send, range(len(batches)))
-        for number, first in enumerate(range(0, len(chain.payments), in_block)):
+        for number, block in enumerate(in_groups(chain.payments, in_block)):
             time.sleep(max(0, start + (number + 2) * BLOCK_SECONDS - time.time()))
             by_block[number] = time.time()
-            steps.append(chain.confirm(node, chain.payments[first : first + in_block]))
+            steps.append(chain.confirm(node, block))
         refused = sum(refusals)
     loop, others = (1e6 * seconds / len(chain.payments) for seconds in cpu_by_thread(node))
-    arrived = {}
+    arrived: dict[str, float] = {}
     page = node.get("/v1/pool?after=0&settled=true&limit=10000")
     while page["entries"]:
         arrived |= {entry["id"]: entry["at_ms"] / 1000 for entry in page["entries"]}
@@ -136,14 +140,16 @@ def carry(chain: Chain, node: Any, source: Any, rate: int) -> int:
     late = sum(delay > PROMISED_SECONDS for delay in delays)
     brought = sum(at > by_block[index // in_block] for index, at in enumerate(times))
     print(f"{len(delays)} payments: {refused} refused, {late} late, {brought} no sooner than their block")
-    print(f"to the pool, s: median {quantile(delays, 0.5):.2f}, p99 {quantile(delays, 0.99):.2f}, most {max(delays):.2f}")
+    print(f"pooled, s: median {quantile(delays, 0.5):.2f}, p99 {quantile(delays, 0.99):.2f}, most {max(delays):.2f}")
     print(f"a step, s: median {quantile(steps, 0.5):.2f}, most {max(steps):.2f}")
     print(f"CPU for each payment, the snapshot included: event loop {loop:.0f} us, other threads {others:.0f} us")
-    return refused + late
+    return int(refused + late)
 
 
 def main() -> int:
-    options = parse_options(__doc__, accounts=(2_000_000, "at least"), rate=(10_000, "a second"), seconds=(60, "of load"))
+    options = parse_options(
+        __doc__, accounts=(2_000_000, "at least"), rate=(10_000, "a second"), seconds=(60, "of load")
+    )
     chain = Chain(options.accounts, options.rate * options.seconds)
     with started_network(options) as (network, flags):
         source = network.public(flags=flags)
@@ -155,7 +161,7 @@ def main() -> int:
             answer = connection.getresponse()
             assert answer.status == 200, answer.read()
         disk = sum(file.stat().st_size for file in node.data.rglob("*")) / 2**20
-        print(f"snapshot: {time.monotonic() - started:.1f} s, {disk:.0f} MiB of disk, {peak_mib(node):.0f} MiB of memory")
+        print(f"snapshot: {time.monotonic() - started:.1f} s, {disk:.0f} MiB on disk, {peak_mib(node):.0f} in memory")
         source.wait_ready()
         failures = carry(chain, node.wait_ready(), source, options.rate)
         print(f"most memory: {peak_mib(node):.0f} MiB")

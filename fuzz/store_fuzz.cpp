@@ -47,6 +47,9 @@ Transaction sample(std::uint64_t nonce) {
   return Transaction::checked_earlier(testing::make({.nonce = nonce, .expiry = Minute(kToday + nonce)}));
 }
 
+// A start, nine sales, and the block's three verdicts.
+constexpr std::uint64_t kEventsLogged = 13;
+
 std::map<std::string, Bytes> sound_files() {
   FragileFolder folder;
   {
@@ -126,7 +129,8 @@ void use(Opened& opened, bool forged) {
             "the relay gets only what was saved, and what was retired only if damage is reported");
   if (opened.store.events().follows_any()) {
     for (const LoggedEvent& logged : opened.store.events().page(0, {}, SIZE_MAX).events)
-      require(forged || logged.cursor.seq <= 9, "a shop reads only what was logged");
+      require(forged || logged.cursor.seq <= kEventsLogged || logged.event.type == EventType::kGap,
+              "a shop reads only what was logged, and of what was lost");
   }
   if (const Transaction next = sample(100); next.expiry() > pool.expired_through() && !pool.find(next.id()))
     pool.append(next, false);
