@@ -29,6 +29,7 @@ RocksDB does not notice all damage. `tests/store/engine_test.cpp` harms each fil
 | A flipped bit in the log | By default it takes that for the log's end, and lost batches in 100 of the study's 100 trials. | `kTolerateCorruptedTailRecords` |
 | A log that is cut short | It passes in every mode. | The file `COMMITS` counts the commits, at one more sync for each. |
 | A manifest that is cut short | It forgets the files that the lost part named. A later log still applies, so the count is right and rows are missing. | Each commit stamps every column family, and erases the last stamp. A family's first commit leaves a row for good. |
+| A backup that is unpacked over it | It opens the old manifest, and deletes the newer files. | Each run leaves its first commit's number in the name of an empty file, which no backup overwrites. |
 
 We guessed that the count would be enough, and the test showed the manifest's case at its first run. We then guessed that the stamps would be, and it showed that losing *all* earlier commits leaves no old stamp.
 
@@ -62,3 +63,15 @@ Peers refill a pool and the chain refills a ledger. Only followed keys can't be 
 - Loading the shared library adds about 9 MiB of shared pages to a node. An open database adds 2 MiB of its own, three threads and a dozen descriptors, and opens in about 30 ms.
 - Left alone, a table's memory fills to its limit however light the traffic. So the engine flushes after 32 commits.
 - We aged a block by its own date, and then by that of any later one. The store's model showed that one block dated hours back then made a shallow fork need a snapshot. Now the block before it must be old too, or the node must have had it that long.
+
+## What it carries
+
+`bench/many_accounts.py` with 20 million accounts, for 30 s, once at each rate. The node, the node that took the wallets' payments, and the script shared three cores of a busy machine.
+The snapshot took about 30 s, 1.1 GiB of disk and 36 MiB of memory. Nobody has run 200 million, or for long enough to see the compactions settle.
+
+| payments a second | refused by the wallets' node | late | p99 to the pool, s | median step, s | most memory, MiB | answers after a kill, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 | 0 | 0 | 0.12 | 0.28 | 174 | 2.3 |
+| 10,000 | 832 of 300,000 | 0 | 0.32 | 0.59 | 289 | 1.7 |
+
+A node with a thousand accounts has 25 MiB resident, 11 threads and 33 descriptors. It had 12, 8 and 22. It restarts in 0.1 s, and did in 0.03 s.

@@ -63,7 +63,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | U6 | The chain is stuck far behind, and a funded payer gets `unfunded`. | A ledger below its peers' is not current. | `test_a_ledger_that_stays_below_its_peers…` | cured |
 | U7 | Two peers are on different forks, and nothing shows it. | The status has the newest block's hash. | `test_each_step_and_each_start…` | cured |
 | C1 | **Loss.** After a snapshot, `complete_through` passes a sale that is not fetched yet, and the processor never ships it. | A block brings its transactions. | `test_what_only_a_block_brought…`, the store's model | cured: the search and its gap are gone |
-| C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | A step and all its verdicts are one commit. | | open |
+| C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | The events count the ledger's steps, and each run leaves its count of commits in a file's name. | `test_a_backup_that_is_unpacked_over_a_fork…` | cured |
 | C3 | The documented way to forget shops' keys does nothing. | The second copy of the keys is named like the other files of events. | `test_the_guides_way_to_make_a_node_forget…` | cured |
 | C4 | A watch's page pairs one block's `height` with another's `hash`. | The ledger shows its height and hash together. |  | cured by construction, with no test of its own |
 | C5 | A copy of a running node that spans a fork has wrong accounts. | The accounts and the blocks are in one database. | `DamagedEngine.*` | cured: a copy that lacks part of a commit is damage |

@@ -208,6 +208,18 @@ def test_a_backup_that_is_unpacked_over_a_newer_ledger_gives_the_answers_of_one_
     assert shop.state(shop.own[0]) in (["confirmed"] if account["height"] == 8 else ["relaying", "seen"])
 
 
+def test_a_backup_that_is_unpacked_over_a_fork_does_not_confirm_a_replaced_sale_again(shop, wallet, tmp_path):
+    backup = shutil.copytree(shop.data, tmp_path / "backup")
+    rival = wallet.pay(nonce=5)
+    block(shop.start(), "b7", "a6", rival, accounts=[wallet.account(10**6, 6)])
+    wait_for(lambda: any(event["type"] == "replaced" for event in read(shop)[0]), "the sale to be replaced")
+    cursor = read(shop)[0][-1]["cursor"]
+    shop.stop(), shop.start(), shop.stop()
+    shutil.copytree(backup, shop.data, dirs_exist_ok=True)
+    assert shop.start().state(shop.sales[5]) != "confirmed"
+    assert [event["type"] for event in read(shop, f"after={cursor}")[0]][:1] == ["gap"]
+
+
 def test_no_reader_goes_on_across_a_loss_of_entries_and_every_reader_can_start_again(pair, wallet):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(20)))

@@ -171,6 +171,18 @@ TEST_F(DamagedEngine, SoIsAManifestThatIsCutAnywhere) {
   }
 }
 
+TEST_F(DamagedEngine, ABackupThatIsUnpackedOverItTakesNoCommitBackInSilence) {
+  const fs::path backup = scratch_.path / "backup";
+  fs::copy(sound_, backup);
+  change_at_random(*open_rocks_engine(sound_), 40, 100);
+  // As a flush does, sooner or later.
+  for (const fs::directory_entry& file : fs::directory_iterator(sound_)) {
+    if (file.path().extension() == ".log") fs::remove(file);
+  }
+  fs::copy(backup, sound_, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  EXPECT_THROW(open_rocks_engine(sound_), DamagedTables);
+}
+
 TEST_F(DamagedEngine, AMissingFileIsNoticedOrHarmless) {
   EXPECT_GE(harm_each_file([](const fs::path& path) { fs::remove(path); }), 4);
 }

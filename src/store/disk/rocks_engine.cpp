@@ -307,10 +307,13 @@ class RocksEngine final : public Engine {
     check(db_->Write(options, &rows));
     stamp_ = stamp;
     count_.write(stamp.commits);
+    const bool is_first_of_run = !std::exchange(has_committed_, true);
+    if (is_first_of_run) count_.leave_in_a_name(stamp.commits);
     unflushed_bytes_ += rows.GetDataSize();
     note_room();
     const bool is_due = ++unflushed_commits_ >= kCommitsPerFlush && unflushed_bytes_ >= kLeastFlushedBytes;
-    if (!is_due && (std::exchange(has_flushed_, true) || stamp.commits == 1)) return;
+    // The first also flushes what earlier runs left in their logs.
+    if (!is_due && (!is_first_of_run || stamp.commits == 1)) return;
     unflushed_bytes_ = unflushed_commits_ = 0;
     rocksdb::FlushOptions soon;
     soon.wait = false;
@@ -328,7 +331,7 @@ class RocksEngine final : public Engine {
   RocksStamp stamp_;
   std::uint64_t unflushed_commits_ = 0;
   std::size_t unflushed_bytes_ = 0;
-  bool has_flushed_ = false;  // what earlier runs left in their logs
+  bool has_committed_ = false;
 };
 
 }  // namespace
