@@ -8,12 +8,12 @@ W is from the known issues and a review of them, U from trying each job as a new
 
 | | what went wrong | rule | test | state |
 | --- | --- | --- | --- | --- |
-| W1 | The only node between a shop and a rival boots with a wrong clock, and a peer lies. | Ship only on the signatures of all who may make the block. | | open |
-| W2 | Decoys queue the news of a rival on a slow link. | Ship only on the signatures of all who may make the block. | | open |
-| W3 | Only full pools lie between two rivals. | Ship only on the signatures of all who may make the block. | | open |
-| W4 | The news of a rival loses a race of 0.2 s. | Ship only on the signatures of all who may make the block. | | open |
-| W5 | The rival goes straight to a maker, or the only node between is hostile. | Ship only on the signatures of all who may make the block. | | open |
-| W6 | The customer cancels after the shop has shipped. | Ship only on the signatures of all who may make the block. | | open |
+| W1 | The only node between a shop and a rival boots with a wrong clock, and a peer lies. | Ship only on the signatures of all who may make the block. | `NoShopShipsThoughItTurnsAwayBoth…`, `NoShopShipsWhileDecoysFill…`, `NoShopShipsIfTheSaleIsOlder…` | cured |
+| W2 | Decoys queue the news of a rival on a slow link. | Ship only on the signatures of all who may make the block. | `NoShopShipsWhileTheyAreQueued…` | cured |
+| W3 | Only full pools lie between two rivals. | Ship only on the signatures of all who may make the block. | `NoShopShipsBehindThem`, `NoShopShipsThoughOnlyTheyLie…` | cured |
+| W4 | The news of a rival loses a race of 0.2 s. | Ship only on the signatures of all who may make the block. | `NoShopShipsIfTheCheatPaysJustAs…`, `test_no_pledged_sale_is_left_unpaid…` | cured |
+| W5 | The rival goes straight to a maker, or the only node between is hostile. | Ship only on the signatures of all who may make the block. | `NoShopShipsThoughTheRivalGoesStraight…` | cured |
+| W6 | The customer cancels after the shop has shipped. | Ship only on the signatures of all who may make the block. | `OfASaleThatTheShopHasShipped…`, `test_a_maker_that_is_killed…` | cured |
 | W7 | **Loss.** A retry with no order id pays again. | Every order has its caller's id. | `test_a_caller_that_fails_after…`, `test_nothing_is_signed_without_an_id` | cured |
 | W8 | **Loss.** A proxy's second node refuses what its first took, and a late retry pays again. | What was signed may be confirmed, until a final block gives its nonce to another. | `TestARefusalThatSeemsFinal`, `test_each_order_reaches_every_node…` | cured |
 | W9 | **Loss.** The example wallet does so too. | What was signed may be confirmed, until a final block gives its nonce to another. | `test_the_example_wallet_finds_a_refused…` | cured |

@@ -181,6 +181,23 @@ TEST_F(Makers, UnderANewRosterTheNewcomerMustSignTooAndTheOthersSignAgain) {
   EXPECT_TRUE(becomes_pledged({spend(2, 0)}, kSettle));
 }
 
+// The shop misses the old roster's sheets, and the newcomer is not yet signing when the others sign again.
+TEST_F(Makers, ANewcomerSignsWhatItHasSeenPledgedUnderTheLastRoster) {
+  const Roster all{2, head.makers->keys};
+  head.makers = Roster{1, {key_of(*makers[0]), key_of(*makers[1])}};
+  confirm();
+  restart(2);
+  network.dial(*makers[2], network.add(chained()));  // it has no roster, so the maker waits for its answer
+  network.hang_up(*to_shop);
+  pay({spend(1, 0)});
+  network.run(2s);
+  ASSERT_NE(makers[2]->relay->pledged_since(spend(1, 0).id()), kNever);
+  head.makers = all;
+  confirm();
+  network.dial(shop, hub);
+  EXPECT_TRUE(becomes_pledged({spend(1, 0)}, kSettle));
+}
+
 TEST_F(Makers, ASaleIsPledgedWhenAMakerReturnsLongAfterTheOthersSignedItAndStaysSo) {
   set_cut_off(0, true);
   pay(spends(1, 0, 2));

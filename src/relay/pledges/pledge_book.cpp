@@ -115,7 +115,7 @@ void PledgeBook::release(Fingerprint id) {
   if (--payment.uses > 0) return;
   const auto position = payment.pledged_at != kNever ? find_entry(pool_, id) : std::nullopt;
   if (!position || is_settled(entry_at(pool_, *position).fate)) return payments_.erase(id);
-  payment = {.pledged_at = payment.pledged_at, .uses = 1};
+  payment.uses = 1;
   outlasting_.push(id);
 }
 

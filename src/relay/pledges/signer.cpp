@@ -110,7 +110,7 @@ void Signer::queue_passed_over(MakerIndex own) {
   for (const Position position : spendable_.policy.best(most).value_or(std::vector<Position>{})) {
     if (bytes >= most) return;
     const Fingerprint id = entry_at(pool, position).id;
-    const auto raw = !book_.has_named(own, id) && !book_.is_pledged(id) ? pool.body(position) : std::nullopt;
+    const auto raw = book_.has_named(own, id) ? std::nullopt : pool.body(position);
     const Marks::Entry* mark = raw ? marks_.find(slot_of(raw->header())) : nullptr;
     if (!raw || (mark != nullptr && mark->pledged)) continue;
     again_.push_back(slot_of(raw->header()));
