@@ -51,3 +51,15 @@ A first search, of the first design, gave the cheat the whole network and the ch
 
 [The search among the tests](../tests/watch/pledge_rules_test.cpp) has the rules as they were built. It finds none in 573,000 states of seven worlds with two makers, and one for each of thirteen weakenings.
 We also expected that a follower must name its leader's signature, and not just its id. The search found no world that needs that. The code keeps it, since the proof is simpler so.
+
+## What was measured
+
+| where | payments a second | pledged | median wait, by seed | 99th percentile |
+| --- | --- | --- | --- | --- |
+| 16 real nodes, 3 makers, the world's latencies, a busy machine | 400 | 100% | 0.82, 0.60, 0.83 s | 1.17, 0.96, 1.36 s |
+| 64 simulated nodes | 10,000 | 100% | 0.79, 0.55, 0.82 s | 1.15, 0.91, 1.12 s |
+
+In one real run at 400 a second, a shop's node moved 23% more bytes through its sockets, or 28% with the packets' headers. A home node with no shop moved the same as before.
+We have no valid figure for real nodes at 10,000 a second: three shared cores did not carry that load even without makers.
+
+[The recorder](../tests/process/pledge_recorder.py) saw 2,867 sales pledged in four runs with faults, and none unpaid. In them 47 blocks were dropped, and 153 cancellations came after a pledge.
