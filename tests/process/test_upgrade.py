@@ -22,6 +22,7 @@ class OldFolder:
         self.flags = ["--send-proxy", proxy.address] if path.name.endswith("proxied") else []
         self.said = json.loads(lzma.decompress((path / "answers.json.xz").read_bytes()))
         self.env = clock_at(network.folder / "clock", self.said["clock"])
+        self.unprovable = self.ids(GUESSED)
 
     def start(self, *peers):
         return start_on_copy(self.network, self.path / "data", self.env, *peers, flags=self.flags)
@@ -37,7 +38,7 @@ class OldFolder:
             if old
             for event in events_of(node, key, old[-1]["cursor"])
         ]
-        news = [(event["type"], event.get("id")) for event in events if event.get("id") not in self.ids(GUESSED)]
+        news = [(event["type"], event.get("id")) for event in events if event.get("id") not in self.unprovable]
         return Counter(each for each in news if each[0] not in ("covered", "uncovered"))
 
     def bodies(self, *roles):
@@ -62,6 +63,8 @@ class OldFolder:
             111: ("unheard of", []),
             112: ("another", []) if drops_the_last else ("last", last),
         }
+        if not held[101][1]:  # a rotated folder has lost those bytes, so this chain is not quite the story's
+            self.unprovable += self.ids("confirmed, then past its expiry")
         accounts = {key: only(("key", "balance", "next_nonce"), each) for key, each in self.said["accounts"].items()}
         for raw in last * drops_the_last:
             accounts[raw[5:37].hex()] |= {"balance": BALANCE, "next_nonce": 0}

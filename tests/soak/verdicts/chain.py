@@ -60,11 +60,16 @@ class Chain:
         self.add([], {key: (RICH, 0) for key in keys}, time)
 
     def add(self, txs, accounts, time):
-        self.tip = Block(self.tip, txs, accounts, time)
+        self.tip = self.make(txs, accounts, time)
+
+    def make(self, txs, accounts, time):
+        """A block on the tip."""
+        block = Block(self.tip, txs, accounts, time)
         for tx in txs:
-            self.spends[tx.payer, tx.nonce].append((self.tip, tx.id))
+            self.spends[tx.payer, tx.nonce].append((block, tx.id))
         for key in accounts:
-            self.history[key].append(self.tip)
+            self.history[key].append(block)
+        return block
 
     def account(self, key, hashes):
         """The balance and the next nonce, on the branch that has those hashes."""
