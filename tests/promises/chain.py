@@ -71,7 +71,7 @@ class Chain:
         bodies = [self.economy.bodies[tx].hex() for tx in block.confirmed]
         return {"height": height, "hash": hash_of(number), "time": int(block.made), "transactions": bodies, "failed": []}
 
-    def step(self, held, kept, height, whole):
+    def step(self, held, kept, height, whole, more_keys):
         """From the branch `held`, of which `kept` blocks stand, to that height of the best one."""
         numbers, after = self.branch[kept:height], self.accounts[self.branch[height - 1]]
         changed = {key for number in held[kept:] + numbers for key in self.record.blocks[number - 1].accounts}
@@ -79,5 +79,5 @@ class Chain:
             "keep": {"height": kept, "hash": hash_of(held[kept - 1] if kept else 0)},
             "blocks": [self.described(number, at) for at, number in enumerate(numbers, kept + 1)],
             "accounts": [dict(zip(("key", "balance", "next_nonce"), (key, *after.get(key, (0, 0)))))
-                         for key in (after if whole else changed)],
+                         for key in (after if whole else changed.union(more_keys))],
         }

@@ -120,14 +120,15 @@ class ChainCluster(Cluster):
         held, branch = self.chain.ancestors(int(head["hash"], 16)), self.chain.branch
         kept = sum(ours == theirs for ours, theirs in zip(branch, held))
         height = len(branch) if self.random.random() < 0.3 else min(kept + 1, len(branch))
-        how = "snapshot" if head["needs_snapshot"] or self.random.random() < 0.05 else "next"
-        number = branch[height - 1]
-        for whole in range(how == "snapshot", 2):  # A plain step can't drop a block that came in a snapshot.
-            step = heartbeat(head, **self.chain.step(held, kept, height, whole))
-            answer = await self._post(name, api, ("next", "snapshot")[whole], step, number, held[kept - 1] if kept else 0)
-            if answer.status != 409 or answer.outcome[1] != "needs-snapshot" or kept == len(held):
+        whole = head["needs_snapshot"] or self.random.random() < 0.05
+        number, parent, keys = branch[height - 1], held[kept - 1] if kept else 0, []
+        for _ in range(3):  # A fork may have to restate more accounts, or to come as a snapshot.
+            step = heartbeat(head, **self.chain.step(held, kept, height, whole, keys))
+            answer = await self._post(name, api, "snapshot" if whole else "next", step, number, parent)
+            code = answer.status == 409 and kept < len(held) and not whole and answer.outcome[1]
+            if code != "needs-snapshot" and (code != "missing-accounts" or keys):
                 break
-            self.notes.posts[name][-1].how = "too-deep"
+            self.notes.posts[name][-1].how, whole, keys = "too-deep", code == "needs-snapshot", answer.json.get("keys")
         if answer.status != 200:
             await asyncio.sleep(0.5)
             return

@@ -19,25 +19,26 @@ void Settlements::check_branches(BlockMark shops_branch) {
   const auto oldest = ledger_.oldest_kept();
   if (!oldest) return;
   const LedgerState& state = ledger_.committed();
-  // A ledger that has begun anew has none of the blocks below its oldest.
+  // A ledger that has begun anew has none of the blocks below its oldest. Or the fork was among those.
   const auto floor_for = [&](BlockMark branch) {
-    return state.head.era != 0 && branch.mark >> 32 != state.head.era ? 0 : *oldest - 1;
+    const bool has_begun_anew = state.head.era != 0 && branch.mark >> 32 != state.head.era;
+    return has_begun_anew || (branch.height < *oldest && !state.may_have_had(branch)) ? 0 : *oldest - 1;
   };
   // Only an older release can have left this note of a rollback.
   const std::uint64_t fork = records_.notes().fork;
   const auto [height, mark] = records_.own_branch();
   if (records_.own_log().loss() || !state.may_have_had({height, mark}) || fork != PaymentRecords::kNoFork)
     check_log(records_.own_log(), height == 0 ? *oldest - 1 : floor_for({height, mark}));
-  if (!state.may_have_had(shops_branch) || fork != PaymentRecords::kNoFork) {
-    check_log(records_.shop_log(), floor_for(shops_branch));
-  } else if (shops_branch.height != 0 && shops_branch.height < state.head.heard_through &&
-             shops_branch.height + 1 < *oldest) {
+  if (shops_branch.height != 0 && shops_branch.height < state.head.heard_through &&
+      shops_branch.height + 1 < *oldest) {
     // It lacks blocks that the ledger has forgotten too, and any of those may have forked or paid a sale.
     check_log(records_.shop_log(), 0);
     for (const Fingerprint id : records_.select([](const PaymentRecord& each) {
            return each.sale && each.settlement.kind == SettlementKind::kNone;
          }))
       settle(*records_.active(id), {.kind = SettlementKind::kUnjudged});
+  } else if (!state.may_have_had(shops_branch) || fork != PaymentRecords::kNoFork) {
+    check_log(records_.shop_log(), floor_for(shops_branch));
   }
 }
 
