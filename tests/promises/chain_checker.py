@@ -44,7 +44,7 @@ def ledgers(record, history):
         if look.value not in (views := history.views(look.node, look.sent, look.answered)):
             yield Violation("wrong-height", look.node, "", look.sent, f"block {look.value}, at blocks {views}")
     for look in (*_looks(record, "status"), *_looks(record, "account")):
-        views = history.views(look.node, look.sent, look.answered)
+        views = history.views(look.node, look.sent, look.answered, forks=look.what == "status")
         height = look.value.get("chain", look.value)["height"]
         if not (blocks := [block for block in views if history.height[block] == height]):
             yield Violation("wrong-height", look.node, "", look.sent, f"{height}, at blocks {views}")

@@ -147,17 +147,18 @@ class History:
         posts = self.chain.posts[node]
         return [post for post in posts if first <= post.sent < last and post.how in ("next", "snapshot")]
 
-    def views(self, node, sent, answered):
+    def views(self, node, sent, answered, forks=False):
         """The blocks that may have been the node's newest between a question and its answer.
 
         While a block is being posted the node may be at its old one or at the new one, and never between them.
+        Only its status, which waits for nothing, may name the block at which a step `forks`.
         """
         views = {0}
         for post in self.blocks_posted(node, sent):
             if post.status == 200 and post.answered <= sent:
                 views = {post.block}
             elif post.sent <= answered:
-                views.add(post.block)
+                views |= {post.block, post.parent if forks else post.block}
         return views
 
     def heard(self, node, holds, time):
@@ -197,6 +198,7 @@ class History:
         restarted = any(fault.kind not in ("partition", "pause") and node in fault.nodes
                         and fault.start <= refusal.answered and since <= fault.end for fault in self.record.faults)
         return restarted or any(post.catching_up or post.status in (400, 409)
+                                or (post.how == "snapshot" and post.answered >= refusal.sent)
                                 for post in self.chain.posts[node] if since <= post.sent <= refusal.answered)
 
     def excuses(self, refusal):
