@@ -135,7 +135,8 @@ class Judge:
         posts = [post for post in self.node.posts if post.asked < b and (post.status or post.asked > start)]
         posts = [post for post in posts if post.answered > start]
         last = max((i for i, post in enumerate(posts) if post.answered < a and post.status == 200), default=None)
-        return {post.behind for post in posts[last:]} | ({True} if last is None else set())
+        is_told_of_more = any(post.is_refused_or_streamed and post.answered >= a for post in posts)
+        return {post.behind for post in posts[last:]} | ({True} if last is None or is_told_of_more else set())
 
     def may_hold(self, id, t):
         """Its pool had the payment by then, or the node soon stopped and may have lost the entry unread."""
@@ -254,7 +255,7 @@ class Judge:
             self.flag("keys-got-different-gaps", self.r.end)
         self.counts.update(f"gaps: {gap['reason']}" for gap in gaps[0])
         steps = {step for view, _, _ in self.views for step in view.steps}
-        partial = {step.top.height for step in steps if step.since > step.base}
+        partial = {step.since + 1 for step in steps if step.since > step.base}
         skipped = {height for reason, height in told[0] if reason == "skipped-blocks"}
         self.counts["snapshots"] += sum(step.snapshot for step in steps)
         for height in partial - skipped - self.cut_short(partial):
@@ -269,7 +270,7 @@ class Judge:
 
     def cut_short(self, heights):
         """Those snapshots that never got their answer."""
-        return heights - {post.height for post in self.node.posts if post.status == 200 and not post.behind}
+        return heights - {post.since + 1 for post in self.node.posts if post.status == 200 and not post.behind}
 
     def ending(self):
         """Each open payment that any node acknowledged is in this pool, and none was delivered twice."""

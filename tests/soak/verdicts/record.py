@@ -140,7 +140,7 @@ class Run:
         self.add_block(0.7 * (now() < self.calm + 5))
 
     def next_posts(self, node):
-        """Each is a step, and the view that the node has once it has taken that."""
+        """Each is a step, what it keeps, and the view that the node has once it has taken it."""
         tip, view, posts = self.chain.tip, node.view.shared_with(self.chain.tip), []
         base = view.steps[-1].top.height if view.steps else 0
         if tip.height - base > 2 and not node.old and (not base or self.draw.random() < 0.6):
@@ -149,7 +149,7 @@ class Run:
         else:
             steps = [Step(block.height - 1, block, block.height - 1) for block in tip.branch[base:]]
         for step in steps:
-            posts.append((step, view := View(view.steps + (step,))))
+            posts.append((step, view, view := View(view.steps + (step,))))
         return posts
 
     async def feed(self, node):
@@ -157,11 +157,12 @@ class Run:
             await asyncio.sleep(self.draw.uniform(2, 8))
         posts = node.posts = node.posts or self.next_posts(node)
         while posts and node.posts is posts and not node.down:
-            step, view = posts[0]
+            step, kept, view = posts[0]
             post = types.SimpleNamespace(asked=now(), answered=NEVER, status=None, height=step.top.height,
-                                         behind=len(posts) > 1)
+                                         since=step.since, behind=len(posts) > 1,
+                                         is_refused_or_streamed=step.snapshot or kept.hashes != node.view.hashes)
             node.r.posts.append(post)
-            node.r.views.append([view, now(), NEVER])
+            node.r.views += [[kept, now(), NEVER], [view, now(), NEVER]]
             since = step.since if step.since > step.base else 0
             post.status, post.text = await feeding.bring(node, step.top, not post.behind, since, step.snapshot)
             post.answered = now()
