@@ -127,7 +127,7 @@ class Judge:
                     pass
                 elif code == "conflict" and id in r.rivals or code == "bad-expiry" and not 5 < r.txs[id].expiry - (answered + self.clock[n]) // 60 < 60:
                     pass
-                elif code == "ledger-behind" and not any(p[:2] == [n, life] and p[5] == 200 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
+                elif code == "ledger-behind" and not any(p[:2] == [n, life] and p[5] == 200 and not p[6] and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
                     pass  # An empty ledger has been told of no account yet.
                 elif code != "no-answer" and not stopped and not self.excuses(n, code, asked, answered):
                     self.flag("R19", f"refused-{code}", n, asked)
