@@ -49,8 +49,6 @@ constexpr Duration kLongestWaitForEvents = std::chrono::seconds(2);
 // For a page that has some events already. The clients give a node five seconds, and a page that
 // nothing wakes is looked at only once a second.
 constexpr Duration kLongestWaitToCatchUp = std::chrono::milliseconds(3500);
-// The same for a key's page. It is enough for one sync, so a page that follows a step has that step's events.
-constexpr Duration kWaitForTheRest = std::chrono::milliseconds(200);
 
 // How things stood at some moment after a request, when every change so far had its event.
 struct Standing {
@@ -86,8 +84,7 @@ class EventReader final : public FeedReader {
     const bool is_at_end = outcome == EventWalk::Outcome::kAtEnd && walk_.place().after.seq <= last_seq();
     if (live() && is_at_end) send_change_of_keys(out);
     caught_up_ = is_at_end && standing_ && walk_.place().after.seq >= standing_->last_seq;
-    const bool awaits_the_rest = is_watch_ || (!live() && monotonic_time() < asked_at_ + kWaitForTheRest);
-    if (caught_up_ || (!empty_ && !awaits_the_rest)) return Next::kDone;
+    if (caught_up_ || (!empty_ && !is_watch_)) return Next::kDone;
     return wait_or_give_up();
   }
 
