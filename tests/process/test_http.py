@@ -2,6 +2,7 @@
 
 import re
 import stat
+import time
 
 import pytest
 
@@ -28,6 +29,8 @@ def test_status_and_peers_describe_the_links(network, wallet):
         "line_too_thin": False,
         "closed_minutes": 0,
         "missed_payments": 0,
+        "makers": [],
+        "minute": pytest.approx(time.time() / 60, abs=2),
         "network": "test",
         "peers": {"outbound": 0, "inbound": 0},
         "pool": {"transactions": 0, "bytes": 0},
