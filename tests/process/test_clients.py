@@ -231,6 +231,7 @@ def test_a_wait_for_a_confirmed_payment_ends_after_its_expiry_too(client, networ
     node.take_block(1, plant(node, [payment, to_another]))
     wait_for(lambda: "confirmed" in str(node.get(f"/v1/events?payee={SHOP.hex()}")), "the event")
     clock.set(expiry)
+    node.take_block(2)
     wait_for(lambda: "payee" not in node.get(f"/v1/transactions/{tx_id(to_another)}"), "the expiry")
     safe = client.wait(node, payment, timeout=5).result()
     assert (safe.get("state"), safe.get("payee")) == ("confirmed", SHOP.hex())
