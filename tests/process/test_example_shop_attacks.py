@@ -27,6 +27,7 @@ def confirmed_and_expired(network, wallet, clocks):
     node.take_block(1, **branch("1a", "0a"))
     node.take_block(2, [sale], **branch("2a", "1a"))
     clock.set(clocks.minute + 5)
+    node.take_block(3, **branch("3a", "2a"))
     wait_for(lambda: "hex" not in node.get(f"/v1/transactions/{tx_id(sale)}"), "the sale to expire")
     return node, sale
 

@@ -6,7 +6,7 @@ from nodes import wait_for
 from payments import Wallet
 from raw_peer import plant
 from test_events import CHAIN, SHOP, Shop
-from test_unpaid_sales import about, clocks, covered, fund  # noqa: F401, `clocks` is a fixture
+from test_unpaid_sales import clocks, covered, fund  # noqa: F401, `clocks` is a fixture
 
 
 def set_aside(network, hub, wallet, rivals, **options):
@@ -29,8 +29,7 @@ def set_aside(network, hub, wallet, rivals, **options):
 
 def must_hear_in_time(shop, sale):
     shop.wait_holds([sale])
-    wait_for(lambda: not covered(shop, sale) or about(shop, sale)["covered_for_ms"] >= 10_000, "a rival, or a sale")
-    assert not covered(shop, sale), "the shop would ship"
+    wait_for(lambda: not covered(shop, sale), "the shop to hear of the rival", seconds=10)
 
 
 def test_a_decoy_that_has_expired_does_not_hide_a_rival(network, wallet, clocks):
@@ -39,8 +38,9 @@ def test_a_decoy_that_has_expired_does_not_hide_a_rival(network, wallet, clocks)
     decoy, rival = (clocks.pay(wallet, minutes, nonce=1, amount=18_000) for minutes in (5, 40))
     accounts = set_aside(network, hub, wallet, [decoy, rival], env=clocks().env)
     clock.set(clocks.minute + 5)
+    hub.take_block(3)
     wait_for(lambda: hub.state(decoy) == "expired", "the decoy to expire")
-    shop = network.home(hub, flags=CHAIN, env=clock.env).wait_watching(2, accounts=accounts, since=0)
+    shop = network.home(hub, flags=CHAIN, env=clock.env).wait_watching(3, accounts=accounts, since=0)
     (sale,) = hub.accept([clocks.pay(wallet, 30, nonce=1, amount=9000, payee=SHOP)])
     must_hear_in_time(shop, sale)
 

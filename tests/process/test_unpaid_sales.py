@@ -72,12 +72,14 @@ def test_a_rival_counts_for_two_minutes_after_it_has_expired(network, wallet, cl
     shop.resume()
     shop.wait_holds([rival, sale])
     clock.set(clocks.minute + 5)
+    shop.take_block(2)
     wait_for(lambda: shop.state(rival) == "expired", "the rival to expire")
     assert covered(shop, sale) is False
     for minute in 6, 7:
         time.sleep(1)  # a clock that skips a minute is not believed
         assert covered(shop, sale) is False
         clock.set(clocks.minute + minute)
+        shop.take_block(minute - 3)
     wait_for(lambda: covered(shop, sale), "cover")
 
 
