@@ -79,6 +79,7 @@ class Site:
         self.node = (network.home if peers else network.public)(*peers, flags=FLAGS, env=env)
         self.gate, self.given = Gate(self.node), []
         self.repeats = None  # the blocks that a connector which is stuck has
+        self.posting = threading.Lock()
         self.gets_blocks, self.is_slow, self.ended = True, False, threading.Event()
         self.threads = [threading.Thread(target=work) for work in (self._connect, self._pass_slow_syncs)]
         for thread in self.threads:
@@ -88,7 +89,7 @@ class Site:
         while not self.ended.wait(0.1):
             blocks = self.repeats or self.chain.blocks
             shared = sum(ours is given for ours, given in zip(blocks[:-1], self.given))
-            with suppress(*LOST):
+            with self.posting, suppress(*LOST):
                 for block in blocks[shared:] if self.gets_blocks else ():
                     status = self.node.offer_block(**block, catching_up=block is not blocks[-1]).status
                     self.given = blocks[:block["height"] if status == 200 else 0]
