@@ -186,7 +186,8 @@ class Node {
   bool take_store_news() {
     const StoreNews news = store_.poll(relay_.reviewing());
     const Now now = read_clocks();
-    if (news.undone || news.taken) watch_.block_begun(now.time);
+    // A fork's accounts show before its first piece comes.
+    if (news.undone || news.taken || store_.ledger_busy()) watch_.block_begun(now.time);
     if (news.undone) tell_submissions(&Submissions::reorganisation_begun);
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
