@@ -23,7 +23,6 @@ macro(known_issue name seed kind)
   add_test(NAME KnownIssueOfTheModel.${name} COMMAND store-model --seeds ${seed}..${seed})
   set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
 endmacro()
-known_issue(NoLateKeyFollowsARestore 317027227 "events: a needless gap late-key")
 known_issue(ARivalOfAnOwnPaymentGetsNoQueueFull 17026380 "submit: queue-full needlessly")
 
 # Each of these seeds once showed a wrong answer.

@@ -131,17 +131,32 @@ TEST(KnownIssue, ASaleOfTheFirstReleaseIsReplacedThoughItsSeenEventHadGone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.state(sale.id()), "replaced"), "expired");
 }
 
-TEST(KnownIssue, AFastClockOnAFullDiskDoesNotCloseThePool) {
-  FragileFolder folder;
+// Its payments expire at minute 100, and its last agreed minute is 50.
+void fill_disk_at_minute_50(FragileFolder& folder, bool is_on_a_chain) {
   {
     RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/50);
     while (node.pool.end() < 100) node.pool.append(make({.serial = node.pool.end(), .expiry = 100}), false);
-    node.pool.remember({.minute = 50, .dated = true});
+    node.pool.remember({.minute = 50, .dated = is_on_a_chain});
     node.pool.expire(50);
   }
   folder.set_capacity(folder.total_size());
+}
+
+TEST(KnownIssue, AFastClockOnAFullDiskDoesNotCloseThePool) {
+  FragileFolder folder;
+  fill_disk_at_minute_50(folder, /*is_on_a_chain=*/false);
   const RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/200);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(node.pool.gone_through(), 50U), "gone_through");
+}
+
+TEST(FullDisk, OnAChainAFastClockDeletesNothingToMakeRoomForAStart) {
+  FragileFolder folder;
+  fill_disk_at_minute_50(folder, /*is_on_a_chain=*/true);
+  EXPECT_THROW(RunningPool(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/200), DiskError);
+  folder.set_capacity(folder.total_size() + (std::size_t{1} << 20));
+  const RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/200);
+  EXPECT_LE(node.pool.gone_through(), 50U);
+  EXPECT_EQ(node.pool.count(), 100U);
 }
 
 TEST(PoolPage, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {

@@ -45,8 +45,7 @@ void PoolReader::read_on(Cursor& cursor, const Answer& news, const PaymentSet& l
     if (std::exchange(cursor.after, seq) >= seq)
       model_.transcript.wrong("pool: a reader gets an entry twice");
   }
-  // Excuse: a page may step over what a wrong clock hides, if it says where to read again (O11; limits, "If
-  // blocks carry no `time`").
+  // Excuse: a page may step over what a wrong clock hides, if it says where to read again (O11).
   for (const char* name : {"next_after", "read_again_after"}) {
     if (const auto* after = news.body.if_contains(name)) cursor.after = after->to_number<std::uint64_t>();
   }

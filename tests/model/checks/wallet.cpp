@@ -85,7 +85,11 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
   const bool may_be_ill_dated = !suits_a_wallet(payment, date.latest, date.earliest);
   bool is_true = false;
   if (code == "bad-expiry") {
-    is_true = may_be_ill_dated && !suits_a_wallet(payment, wall + 3s, wall - 3s);
+    // Excuse: if the wall clock and its only block are both wrong, both reject a good date ("Time").
+    const Duration block = model_.ledger.tip().time;
+    const bool is_misled =
+        model_.dates.may_be_in_doubt() && block > true_date() && !suits_a_wallet(payment, block, block);
+    is_true = (may_be_ill_dated || is_misled) && !suits_a_wallet(payment, wall + 3s, wall - 3s);
   } else if (code == "conflict") {
     is_true = conflicts;
   } else if (code == "unfunded") {
