@@ -25,6 +25,11 @@ class FarMaker {
     maker_.relay->ledger_current_until(kNever);
     shop_.relay->want_pledges(true);
   }
+  // A node on a chain takes a wallet's payment only once a block has told it the time.
+  bool pay_at_the_shop(const RawTx& sale) {
+    network_.settle(shop_, network_.dated());
+    return network_.submit(shop_, sale).has_value();
+  }
   // Whether the shop may ship on it, though the next block would not hold it.
   bool is_unpaid(Watch& watch, const RawTx& sale) {
     const bool ships = shop_.relay->pledged_since(sale.id()) != kNever ||

@@ -156,7 +156,7 @@ TEST_P(RivalAtTheEdge, LeavesNoSaleUnpaidThoughTheSaleIsTurnedAwayThereAsWell) {
   town.settle(town.all, funding(kCheat, 5000));
   town.network.inject(*town.hubs[0], {spend(kCheat, 0)});
   town.run(1s);
-  ASSERT_TRUE(town.network.submit(town.shop, sale));
+  ASSERT_TRUE(town.maker->pay_at_the_shop(sale));
   for (TestNode* peer : town.peers) town.network.inject(*peer, {sale});
   EXPECT_FALSE(town.is_unpaid_after(15s, sale));
   EXPECT_TRUE(covered(town.shop, sale));

@@ -56,7 +56,7 @@ TEST_F(Watching, APaymentThatPeersGetLateDoesNotCountBeforeItIsPledgedNorBesideI
   }
   run(kSettle);
   block();
-  network.submit(shop, late_sale);
+  ASSERT_TRUE(maker.pay_at_the_shop(late_sale));
   run(30s);
   ASSERT_TRUE(watch.watching(now()));
   EXPECT_GE(covered_for(), 10s);
@@ -64,9 +64,10 @@ TEST_F(Watching, APaymentThatPeersGetLateDoesNotCountBeforeItIsPledgedNorBesideI
 
   held_up = false;
   for (TestNode* hub : hubs) network.inject(*hub, {late_sale});
-  const auto says_yes = [&] { return watch.covered_for(now(), late_sale.id()) > 0s; };
-  EXPECT_FALSE(network.run_until(says_yes, 20s));
+  // The pledge may reach the shop before the rival does. A yes in between must be true.
+  EXPECT_FALSE(network.run_until([&] { return maker.is_unpaid(watch, late_sale); }, 20s));
   EXPECT_TRUE(shop.has(rival));
+  EXPECT_EQ(watch.covered_for(now(), late_sale.id()), 0s);
 }
 
 TEST_F(Watching, ShowsNoCoverThatBeganWithHalfABlockAndKeepsWhatWasThereBefore) {
