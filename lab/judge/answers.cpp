@@ -62,7 +62,10 @@ void judge_answers(const Evidence& evidence, Result& result) {
       return one.answered > due && due <= evidence.record.end &&
              !any_touches(evidence.cohorts.of(submission.node).stopped, one.sent, due);
     };
-    const auto earlier = std::ranges::find_if(answer.earlier, was_left_waiting);
+    // A light wallet's earlier tries went to other gateways, which may have failed.
+    const auto earlier = evidence.plan.is_light(index)
+                             ? answer.earlier.end()
+                             : std::ranges::find_if(answer.earlier, was_left_waiting);
     if (const Answer& slow = earlier != answer.earlier.end() ? *earlier : answer; was_left_waiting(slow)) {
       report(Broken::kUnanswered, slow.answered == kForever
                                       ? "never answered"
