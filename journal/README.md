@@ -31,6 +31,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
 | [Wallets with no node pay through gateways](gateway.md) | A phone moves under 100 MB a month, where a node moves 330 GB. With fresh keys, about 12% are named. |
 | [A light wallet believes no refusal](light-wallets.md) | An order gets one nonce, so no gateway can have it paid twice. |
+| [A light wallet goes on to further gateways](further-gateways.md) | With a third of the gateways down none is lost, where 28 in 7,900 were. Spies name up to a point more. |
 | [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |
 | [A link pays for every byte](one-budget.md) | A hostile peer costs a home node 2 GB a day, where it could cost 1,000. |
 | [Links leave out what the receiver can work out](compact-encoding.md) | With fewer packets too, overhead on a real wire fell from 14.5 to 6.5%. |
@@ -40,8 +41,10 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Dead peers are dropped together](outages.md) | In a harsh outage, 37 runs of 300 broke a promise, where 62 had. |
 | [Peers that date a home node's questions](one-way-delays.md) | Not kept. Beside another program's upload it cut a minute to about 11 s, but it showed a proxied sender's bursts, and kept dead links too long. |
 | [The receiver decides what a full download brings](full-download.md) | A line that is five times too thin keeps its links, and its own payments are in time. |
+| [Serving a slow node oldest first](falling-behind.md) | Not merged yet. At a public node that is short of processor, the slowest payment fell from 52 to 30 s. |
 | [A node catches up newest first](newest-first.md) | After a return in a spike on long links, nothing is late and the catch-up takes half as long. |
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
+| [A result has figures that nothing excuses](plain-figures.md) | The judge had passed a run in which 71% of the payments took over 10 s. |
 | [The simulator can run TCP](simulated-tcp.md) | It shows the late payments of thin lines as real TCP does. Of 100 seeds with thin uploads 21 fail, where the ideal line failed one. |
 | [Wallets are refused by a congestion window](admission-window.md) | At ten times what the processors carry, nearly all that was acknowledged was late. Now none is, and stalls get nobody refused. |
 | [Wallets are refused by measured lag](admission-by-lag.md) | A constant had held every network to 3,600 a second. Five nodes on three cores, offered 24,000, took 13,000 with none late. |

@@ -16,7 +16,7 @@ what no relay could do. `tests/judge` stands on both sides of each line below.
 | Within 10 s of a partition's start | Before or after it. The clock stops at the start and resumes at the heal with what it had left. It is the acknowledgement that must be near, not the sender's return. |
 | Across the cut | Those nodes have the 30 s after the heal, and no 10 s deadline. |
 | 30 s after a heal, restart or resume | Each starts a clock for everything acknowledged so far. It binds a wiped node again, on its new disk. It needs a source that stays connected: the sender with its disk, or a pool that has the transaction. |
-| The chain settles it | Only being replaced ends a clock. A confirmed payment keeps its deadlines, except at a node that was wiped and came back after that block. |
+| The chain settles it | Only being replaced ends a clock. A confirmed payment keeps its deadlines, which its block can meet, except at a node that was wiped and came back after that block. |
 | Hostile peers hold all its outbound slots | As if the node were down, for as long as all `network.outbound` links lead to adversaries. Only the simulator records links, so real runs have no such excuse. |
 | A wiped sender | Excused if no other honest pool ever gets it. If one does, the clock starts at the sender's return or at that delivery, whichever is later. |
 | A link too slow | The payload alone, with no overhead, would keep the node's download busy for over 5 s without a break. It is excused until that queue would be empty, and then has 30 s. A slow *upload* excuses no acknowledgement: the node should have refused. |

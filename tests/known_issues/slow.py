@@ -143,6 +143,11 @@ def test_a_short_pause_of_a_far_home_nodes_only_peer_makes_no_payment_late():
     script("far_peer_pauses")
 
 
+@fails_by("late", "lost")
+def test_a_slow_node_among_four_gets_its_oldest_payments_first():
+    simulate("slow-node-among-four")
+
+
 def test_a_node_that_is_short_of_cpu_gets_payments_and_passes_them_on_in_time():
     script("starved_peer")
 

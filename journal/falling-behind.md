@@ -1,0 +1,76 @@
+# Serving a slow node oldest first
+
+**This is built and measured, but not merged.** It adds a message to the wire, and has not been through the swarms. Only the charge for copies and [the last section](#a-return-to-a-thin-line) are in the tree.
+
+## The problem
+
+On twenty machines at 10,000 payments a second, one public node was short of processor. It had to lag. But it got most payments in 3.5 s, and others in 50, when the load had ended.
+
+- A public node is sent each payment about four times, by two pushers and by launches. It could not unsubscribe from launches, and they go first.
+- What overflowed was left to tallies. Those list the newest first, and their answers go last.
+- It checked the signatures of payments that a block had confirmed. Blocks now bring their transactions, which ended that.
+
+The simulator could not judge a cure, since it put a payment's whole 15 µs on its signature. It now charges 2 for each copy, 9 for the check and 4 for storing. Those are the shares of a real node that catches up.
+
+## Pushing or fetching
+
+An earlier prototype had one pusher for each slice stream to the slow node, with tallies suspended. In the old simulator that cut p99 from 46 to 12 s.
+On real nodes it was worse than nothing: 61,000 lost, against 22,000 to 37,000. With the checks of confirmed payments skipped too, none was lost and p99 was 17 s. Skipping alone lost 2,520.
+But a pusher could withhold its slice, and the full sockets held up tallies and stems.
+
+We chose fetching. A home node on a thin line already takes no pushes, and fetches what tallies show. In this design a public node does the same. Every peer's tallies cover everything, so none can withhold anything.
+One message is new, `Behind`. Peers answer it by leaving the node out of launches, and by listing their oldest entries first.
+
+## What each change gains
+
+Four public nodes take 3,000 payments a second for 50 s, with no chain. One has a twentieth of a processor. These are single runs of seed 8, on which we tuned.
+
+| | p50, s | slowest, s | over 30 s |
+| --- | --- | --- | --- |
+| Before, with no charge for copies | 4.8 | 46.6 | 25,373 |
+| Before | 5.0 | 52.4 | 34,060 |
+| Take no pushes | 4.8 | 54.5 | 33,465 |
+| That, and no launches | 5.1 | 56.4 | 27,011 |
+| That, and oldest first | 8.0 | 30.3 | 59 |
+
+So only the three together help. The median rises, as it must when nothing jumps the queue. With 25 s of load, the rest gained this:
+
+| | slowest, s |
+| --- | --- |
+| Before | 27.0 |
+| Oldest first alone, with no message | 26.3 |
+| All three, begun by a home node's test of rates | 22.3 |
+| All three, begun once the node is 5 s behind and its peers answer late | 18.4 |
+| That, without a home node's patience for a full line | 15.8 |
+
+On fresh seeds the slowest went from 25.7, 28.1 and 24.9 s to 13.5, 30.8 and 11.7. Among 18 nodes it went from 30.5 to 21.2 s, in one run.
+
+Four real nodes took 1,300 a second for 30 s with no chain, and one was stopped for nine tenths of the time. The old and the new took turns on a busy machine, whose load varied widely.
+The slowest payment took 33.7 and 22.0 s in the first pair, 8.3 and 9.7 in the second, and 46.2 and 46.0 in the third. Over 30 s were 3,929 and none, none, and 23,785 and 17,121.
+Those figures are from just before the last threshold rose to 2.5 s. That took the third seed from 11.7 to 12.1 s, and left the first alone.
+
+## Wrong guesses
+
+- **A home node's test would do.** It compares what peers announce with what comes in. A node that is slow to read sees both alike, and began 16 s late.
+- **Only pushers need vote.** The late one is demoted, and the rest then outvote it. So any late peer counts, which took one seed from 21.3 to 11.7 s.
+- **A second's delay is a sign of a slow node.** So is a longer route, and a home node behind such a peer then waited 11 s. It takes 2.5 s, as at home. Demanding that a backlog has come lost the whole gain, since that is what starves.
+- **Peers must demote a pusher that says it is behind.** They notice by themselves, and a liar could have used the word to escape being judged.
+
+## What is left
+
+The second fresh seed gained nothing. Its slow node fetches little, and still takes in most fresh payments at once. We think that most stems pass through it, which takes a tiny network, but have not confirmed that.
+The prototype dropped stems while behind. In a general overload that would end the stem everywhere, so we did not.
+
+## A return to a thin line
+
+The charge for copies changed the dice of a test, and a fresh payment took 64 s at a home node that returns to 1.3 Mbit/s. With nearly the old costs, five seeds of six failed too.
+A backlog's answers wait behind all pushes, and the node took that wait for its pushers'. It gave up pushes that its line could carry, and no tally covered the fresh payments until the backlog had come.
+
+| option | slowest fresh payment on three seeds, s |
+| --- | --- |
+| Before | 66, 67, 64 |
+| Demand that the load has not fitted for 2 s | 63, 67, 64 |
+| Take the network's rate from the median peer | 65, 67, 68 |
+| In a catch-up, go by the pushes' own lag | 10.8, 8.3, 9.7 |
+| That, and judge no pusher while the line is crowded | 9.7, 10.6, 8.8 |
+| **That, and leave an offer to its pusher for 2.5 s at most, not 5** | 9.5, 7.7, 7.4; and 7.2, 5.0, 5.9 on three fresh ones |
