@@ -17,4 +17,4 @@ Or a node could replace the peers that lack what it holds. Honest peers that hav
 
 **What it costs.** The sale is still confirmed, and no answer is wrong. If a tenth of the public nodes lie, about one node in 2,300 has five liars among eight peers. About one shop in 30 has three. So about one in 14,000 has both.
 
-**Test.** `test_honest_sales_are_counted…` in tests/known_issues/test_simulated.py.
+**Test.** `test_honest_sales_are_counted…` in tests/known_issues/test_now_passing.py.

@@ -58,7 +58,7 @@ def test_a_scenario_that_came_to_keep_every_promise_on_its_own_seed_still_does(s
     simulate(scenario)
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
 def test_on_other_seeds_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
     simulate("return-beside-a-backlog", "--seed", str(seed))
 
@@ -74,3 +74,12 @@ def test_on_another_seed_a_burst_on_a_thin_upload_is_in_time_after_a_heal():
 
 def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
     swarm("--shops --seed 14109502")
+
+
+# Fixed: a sale no longer needs its shop's peers to vouch for it.
+def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth():
+    swarm("--shops --seed 31100585")
+
+
+def test_honest_sales_are_counted_among_such_liars_at_the_edges_too():
+    simulate("liars-around-a-peer", "--seed", "14")

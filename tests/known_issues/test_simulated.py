@@ -11,7 +11,7 @@ def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", [4])
+@pytest.mark.parametrize("seed", [14])
 @fails_by("late")
 def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
     simulate("return-beside-a-backlog", "--seed", str(seed))
@@ -56,16 +56,6 @@ def test_nodes_that_are_short_of_cpu_acknowledge_no_more_than_they_carry():
 @fails_by("late")
 def test_a_wiped_node_is_in_time_in_a_network_of_four_public_nodes_and_one_seed():
     simulate("only-seed-gone")
-
-
-@fails_by("late")
-def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth():
-    swarm("--shops --seed 31100585")
-
-
-@fails_by("late")
-def test_honest_sales_are_counted_among_such_liars_at_the_edges_too():
-    simulate("liars-around-a-peer", "--seed", "14")
 
 
 @fails_by("late")
