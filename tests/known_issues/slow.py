@@ -62,6 +62,17 @@ def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
 
 
 @fails_by("late")
+@pytest.mark.parametrize(("scenario", "seed"), [("home-10x", "701"), ("flood", "702")])
+def test_a_leap_to_many_times_what_lines_carry_makes_no_payment_late(scenario, seed):
+    simulate(f"../../../scenarios/overload/{scenario}", "--seed", seed)
+
+
+@fails_by("refused_needlessly")
+def test_a_longer_route_gets_nobody_refused():
+    simulate("../../../scenarios/overload/longer-route", "--seed", "702")
+
+
+@fails_by("late")
 def test_an_overload_by_quiet_wallets_makes_no_payment_late():
     simulate("overload-by-quiet-wallets")
 
