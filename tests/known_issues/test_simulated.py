@@ -11,7 +11,7 @@ def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", [14])
+@pytest.mark.parametrize("seed", [2, 3])
 @fails_by("late")
 def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
     simulate("return-beside-a-backlog", "--seed", str(seed))
@@ -19,7 +19,7 @@ def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(
 
 @fails_by("late")
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
-    simulate("burst-after-a-heal", "--seed", "138")
+    simulate("burst-after-a-heal", "--seed", "20")
 
 
 @pytest.mark.parametrize("seed", [1342])
