@@ -137,7 +137,8 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [other-systems](other-systems.md) | Monero and gossipsub, on the same work |
 | [stand-in-chain](stand-in-chain.md) | Blocks, double spends and spam that can't hide a broken relay |
 | [judging-shops](judging-shops.md) | Overspenders, reorganisations, and checks of what a shop is promised |
-| [judging-unpaid-sales](judging-unpaid-sales.md) | How the lab tests `covered_for_ms`, and the holes that it found |
+| [pledges-in-the-lab](pledges-in-the-lab.md) | A stand-in chain with makers, the weakenings that it catches, and the time to a pledge |
+| [judging-unpaid-sales](judging-unpaid-sales.md) | How the lab once tested `covered_for_ms`, and the holes that it found |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes after `a106f72f` cost in speed, availability, formats and protocol |
 | [reviewed-checks](reviewed-checks.md) | Each loosened check, read by somebody who did not write it |
 | [cluster](cluster.md) | The testnet across machines, and what it costs |

@@ -1,5 +1,7 @@
 # Judging "no unpaid sale"
 
+This is about the count, which [pledges](pledges-in-the-lab.md) have replaced. Its tricks remain.
+
 An outside check got unpaid goods from the example shop in six ways, while 10,000 swarm seeds had passed. The judge knew only of rivals that were
 both covered, and the lab's cheats all signed with the usual expiry. So the lab now reads `covered_for_ms`, and has the tricks that the check used.
 [docs/stand-in-chain.md](../docs/stand-in-chain.md) has the keys and the rules.

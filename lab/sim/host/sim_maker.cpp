@@ -38,8 +38,8 @@ void SimMaker::ask_for_draft(Relay& relay, BlockNumber parent) {
 
 MakerMemory SimMaker::recover() const {
   if (saves_.empty()) return {};
-  MakerMemory memory = saves_.back().marks;
-  memory.marks.clear();
+  const MarksToSave& last = saves_.back().marks;
+  MakerMemory memory{last.secret, last.save, last.sheet, {}};
   for (const Save& save : saves_) std::ranges::copy(save.marks.marks, std::back_inserter(memory.marks));
   return memory;
 }

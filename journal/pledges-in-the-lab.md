@@ -1,0 +1,64 @@
+# Steps and pledges in the lab
+
+[Pledges](pledges.md) rest on what makers put in their blocks. The stand-in chain had no makers: it read one pool, and took the first spend that it saw.
+It had to keep a maker's rules without making the test empty. [docs/stand-in-chain.md](../docs/stand-in-chain.md) has the result.
+
+## Choices
+
+| problem | options | choice |
+| --- | --- | --- |
+| Who keeps a pledge | The chain could read what shops were told, but then no bug in a maker would show. It could build every block from a draft, but a draft stops at a skipped nonce, and would list 35 s of waiting payments every block. | Only cheats' payments need a draft. Honest ones have no rival, and are confirmed from the pools as before. |
+| `confirms_after` against expiry | Confirming pledges at once would let blocks stand in for the relay. Confirming all that is about to expire would hide a maker that signs too late. | A payment goes into a block of its last 90 s only if the chain knew of it before. That is the least that the rules demand. |
+| "Never confirmed" in a run of a minute | Waiting for the expiry would take 20 minutes a seed. | A sale is also unpaid once a later draft could not take it. |
+| A fork's draft | The maker would need a step back, and then a step forward, which the record of who heard what does not have. | A fork's first block takes no cheat's payment. The next one does. |
+| When a newcomer builds | The first design asked only for a confirmed `complete` draft. A fork could drop that block. | Final blocks must have settled the draft. |
+| One slow pool | The chain followed one node, and replaced what that lacked for 35 s. One run passed over 303,038 payments. | It follows three, and two must have lacked the payment. |
+
+## What it found
+
+- **Makers with megabytes of room left half of all sales unpledged.** They signed only what paid the suggested fee. The estimator assumes blocks of 16 KiB until it has seen larger ones, so 20 KB of backlog raised it.
+  At 10 payments a second and `confirms_after = 35`, 53.5% were pledged, with a median of 34 s. A maker now ignores fees while the whole pool fits in its block. We first suspected the flood of sheets, since the run had a partition.
+- **A payment made in the first 10 s of a spike is pledged at the old fee,** and can't be bumped. That is as designed, and it is in the next block.
+- **A maker that rejoins with its old disk can leave a few sales unpledged** at some shops: 0.02% and 0.17% in two runs of three. They ship on `confirmed`. This is not traced.
+
+## Can the judge fail?
+
+Each weakening was planted in the real code, and run in the simulator on seeds 1 to 3. Without one, the same runs had no violation. `scripts/plant-bug NAME` repeats the first seed.
+
+| weakening | unpaid sales |
+| --- | --- |
+| `pledge-by-majority` | 73, 42, 67 |
+| `pledge-unfunded` | 29, 48, 39 |
+| `pledge-near-expiry` | 12, 9, 7 |
+| `forget-marks` at a restart | 8, 8, 8 |
+| `unmark-at-confirmation` | 18, 5, **0** |
+| `newcomer-builds` | 9, 1, 7 |
+| `build-unmarked` | **0, 0, 0** on pledges.toml, whose rivals wait too long; 78, 39, 76 on drafts.toml |
+| A maker's own pledge of the earlier nonce is enough | **0, 0, 0** |
+
+The last needs two makers that disagree on two nonces, and blocks that take one from each. No cheat of the lab does that.
+Three more were not planted. The lab's `BYTES` cover every payment, its roster never goes back with a fork, and no adversary replays an old roster's sheets. [The search](../tests/watch/pledge_rules_test.cpp) has such cases.
+
+## Figures
+
+The machine was busy with other work throughout. Every run has three makers, the world's latencies and a block every 2 s. Times are from the wallet's first try.
+
+| run | pledged | p50 | p99 | max |
+| --- | --- | --- | --- | --- |
+@@REAL
+| Simulated normal.toml, 1,400 nodes, fresh keys, seed 211 | 100% | 0.71 s | 1.08 s | 1.38 s |
+| Simulated spike.toml, 200 nodes, fresh keys, seed 212 | 100% | 0.65 s | 0.97 s | 1.38 s |
+
+**An absent maker.** Sixty simulated nodes took 50 payments a second for a minute, and one maker failed at 11 s. Each row has three seeds. The wait is that of the sales made just after the fault.
+
+| fault | p99 | longest wait |
+| --- | --- | --- |
+| none | 0.9 to 1.1 s | 1.3 s |
+| A restart of 1 s, so it stays on the roster | 1.1 to 1.4 s | 2.4 s |
+| Crashed or wiped for 30 s | 5.2 to 5.3 s | 6.3 s |
+| The same, where blocks are final three blocks later | 11.3 s | 12.3 s |
+| The same, with a block every 10 s | 9.2 s | 10.3 s |
+
+So the cost is the 5 s that the chain waits, the next block, and the time to finality.
+
+@@REST
