@@ -38,8 +38,19 @@ def test_its_node_is_watching_at_once_and_confirmed_money_can_be_spent_again():
 def test_it_can_hold_payments_back_so_that_a_shop_sees_their_cover_grow():
     with dev_chain("--confirm-after", "3600") as dev:
         node = ApiOnly(dev["api"])
-        [payment] = node.accept([wallet_of(dev["accounts"][1]).pay()])
+        shop = dev["accounts"][0]["key"]
+        node.get(f"/v1/events?payee={shop}")
+        [payment] = node.accept([wallet_of(dev["accounts"][1]).pay(bytes.fromhex(shop))])
         wait_for(lambda: node.get(f"/v1/transactions/{tx_id(payment)}")["covered_for_ms"] > 2500, "a block to pass it by")
+        assert node.get(f"/v1/transactions/{tx_id(payment)}")["pledged"] and len(node.status()["makers"]) == 3
+
+
+def test_without_makers_it_pledges_nothing_and_still_confirms():
+    with dev_chain("--makers", "0") as dev:
+        node = ApiOnly(dev["api"])
+        [payment] = node.accept([wallet_of(dev["accounts"][1]).pay()])
+        wait_for(lambda: node.state(payment) == "confirmed", "the block")
+        assert node.status()["makers"] == []
 
 
 def test_off_loopback_it_prints_the_token():
