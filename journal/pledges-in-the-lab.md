@@ -19,7 +19,7 @@ It had to keep a maker's rules without making the test empty. [docs/stand-in-cha
 - **Makers with megabytes of room left half of all sales unpledged.** They signed only what paid the suggested fee. The estimator assumes blocks of 16 KiB until it has seen larger ones, so 20 KB of backlog raised it.
   At 10 payments a second and `confirms_after = 35`, 53.5% were pledged, with a median of 34 s. A maker now ignores fees while the whole pool fits in its block. We first suspected the flood of sheets, since the run had a partition.
 - **A payment made in the first 10 s of a spike is pledged at the old fee,** and can't be bumped. That is as designed, and it is in the next block.
-- **A maker that rejoins with its old disk can leave a few sales unpledged** at some shops: 0.02% and 0.17% in two runs of three. They ship on `confirmed`. This is not traced.
+- **A maker that rejoined after a restart held some payers up until their block.** It did not sign what the others had pledged without it, and so could not sign those payers' later nonces. It now signs those too.
 
 ## Can the judge fail?
 
@@ -45,9 +45,12 @@ The machine was busy with other work throughout. Every run has three makers, the
 
 | run | pledged | p50 | p99 | max |
 | --- | --- | --- | --- | --- |
-@@REAL
+| scenarios/till.toml on 30 real nodes, 400 a second, seeds 101 to 105 | 100% | 0.62 to 1.03 s | 1.06 to 1.99 s | 4.7 s |
+| The same on 6 real nodes at 10,000 a second, with **four cores for all** | 100% of those acknowledged | 3.2 s | 6.4 s | 7.1 s |
 | Simulated normal.toml, 1,400 nodes, fresh keys, seed 211 | 100% | 0.71 s | 1.08 s | 1.38 s |
 | Simulated spike.toml, 200 nodes, fresh keys, seed 212 | 100% | 0.65 s | 0.97 s | 1.38 s |
+
+The run at 10,000 a second was short of cores, and refused a fifth of its payments. So it shows that pledges keep up with the relay, and not how fast they can be.
 
 **An absent maker.** Sixty simulated nodes took 50 payments a second for a minute, and one maker failed at 11 s. Each row has three seeds. The wait is that of the sales made just after the fault.
 
@@ -59,6 +62,19 @@ The machine was busy with other work throughout. Every run has three makers, the
 | The same, where blocks are final three blocks later | 11.3 s | 12.3 s |
 | The same, with a block every 10 s | 9.2 s | 10.3 s |
 
-So the cost is the 5 s that the chain waits, the next block, and the time to finality.
+So the cost is the 5 s that the chain waits, the next block, and the time to finality. These runs still had the fault of the rejoining maker, which left up to 0.17% unpledged.
 
-@@REST
+**Bytes at a home node,** for each byte of payments, in the simulator on till.toml. Seeds 401 to 403 agree to 0.002.
+
+| | messages | with packet headers |
+| --- | --- | --- |
+| `96436352`, with vouching | 0.941 | 1.074 |
+| No shop; it gets no sheet | 0.841 | 0.968 |
+| A shop | 1.036 | 1.259 |
+
+So a shop moves 23% more than a node without one, or 30% with headers. Against `96436352` that is 10% and 17%.
+
+**Privacy.** On spies.toml with 1,170 nodes, a chain and a shop at every fifth node, the best estimator named 10.3% of senders (seed 213).
+
+**The swarm.** 780 fresh seeds of `swarm --shops --edges` had no unpaid sale among 221,596 pledged payments, of which 42,696 were cheats'. Twenty were excused, since a fork had taken back an earlier nonce.
+The first 500 ran before evidence and the old rules for time were deleted, and before the cheat that cancels was added. One of those, 7300464, had late and lost payments in full pools, as it has at `96436352`. The aim of 20,000 seeds is not met: a seed takes about 3 CPU seconds.

@@ -1,11 +1,9 @@
-// What `covered` means, held against a node's own pool. A shop's first promise rests on it.
+// What `covered` means, held against a node's own pool.
 //
 // A payment may not show as covered while, for its own nonce or a lower one that is unsettled at the node,
 //   - the pool has taken two spends, whether they are open, set aside, or expired under 2 minutes ago; or
 //   - its one spend expires in under 2 or over 65 minutes, by the node's clock.
 // The node has a second of running time to say so.
-//
-// Rivals that it heard of and never took are not in the record, so only the fourth promise judges those.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"

@@ -7,7 +7,7 @@
 // and excuses. Like those, it ends when the chain settles either payment. Nodes are taken to have the same
 // blocks, so it also ends with any block that chooses between spends of this payer, or undoes a settlement of
 // its. The 10 s are lifted only if one of the two nodes has been away or cut off since a payment was sent.
-// A full pool is no excuse, since evidence of a rival takes no room in it.
+// A full pool is no excuse.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"
