@@ -62,7 +62,7 @@ def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
 
 
 @fails_by("late")
-@pytest.mark.parametrize(("scenario", "seed"), [("home-10x", "701"), ("flood", "702")])
+@pytest.mark.parametrize(("scenario", "seed"), [("home-10x", "701"), ("flood", "702"), ("uploads-2x", "702")])
 def test_a_leap_to_many_times_what_lines_carry_makes_no_payment_late(scenario, seed):
     simulate(f"../../../scenarios/overload/{scenario}", "--seed", seed)
 
