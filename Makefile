@@ -21,7 +21,7 @@ CODE = $(shell find include src lab tests bench fuzz examples -name '*.cpp' -o -
 PYTEST_FOLDERS = tests/tree tests/process tests/promises
 QUICK_PROCESS_TESTS = $(patsubst %,tests/process/test_%.py,submission durability chain cli dev)
 # A test of real processes runs several nodes, and some hold them to the clock.
-TEST_WORKERS = $(shell expr $(JOBS) / 4)
+TEST_WORKERS = $(shell expr 3 \* $(JOBS) / 8)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
 TEST_TIMES = Testing/Temporary/CTestCostData.txt
 

@@ -43,6 +43,9 @@ But the tests of real nodes are held to the clock, and must not share the machin
 
 Starting the long fault tests first was considered, and left. They run almost alone, and they are held to the clock.
 
+**Later: two lanes.** By `96436352` a run took 35 to 42 minutes. The stages that no clock holds now run in two lanes, each with three quarters of the cores: the plain build, its tests and the linters in one, and the static and sanitized builds in the other.
+The tests of real nodes still run alone, on three workers for every eight cores in place of two. With twenty workers on 32 overloaded cores they took 11 minutes, and what failed by timing was traced to races.
+
 ## A quick loop
 
 **Problem.** By `185ce3b3`, `make test` took 23 minutes on 32 cores. Nobody runs that after each edit.
