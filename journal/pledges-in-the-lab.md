@@ -23,7 +23,7 @@ It had to keep a maker's rules without making the test empty. [docs/stand-in-cha
 
 ## Can the judge fail?
 
-Each weakening was planted in the real code, and run in the simulator on seeds 1 to 3. Without one, the same runs had no violation. `scripts/plant-bug NAME` repeats the first seed.
+Each weakening was planted in the real code behind a switch, and run in the simulator on seeds 1 to 3. Without one, the same runs had no violation. `scripts/plant-bug NAME` has each of the first seven as a patch.
 
 | weakening | unpaid sales |
 | --- | --- |

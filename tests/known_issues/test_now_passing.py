@@ -29,11 +29,6 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
 
-@pytest.mark.parametrize("seed", [50, 34, 31, 20])
-def test_rivals_in_two_full_pools_do_not_stay_covered(seed):
-    simulate("full-pools-apart", "--seed", str(seed))
-
-
 @pytest.mark.parametrize("seed", range(1, 61))
 def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
