@@ -24,12 +24,15 @@ Three choices follow from asking what a node may be told:
 ## What the checks found
 
 `tests/process/test_feeder.py` plays random stories of forks, kills, wipes and restores against both clients. `tests/soak/processor.py` runs the example processor behind it.
-Three seeds of that had 854 paid orders among some 190 faults and forks. Each shipped once, and no other did. Neither check found a fault in a feeder.
+Three seeds of that had 854 paid orders among 174 faults and forks. Each shipped once, and no other did. Neither check found a fault in a feeder.
 
-Porting the older tests to steps found two faults of the new store, which its model had passed:
+Porting the older tests to steps found three faults of the new store, which its model had passed:
 
 - After an upgrade, the chain's snapshot made each sale of formats 1 to 4 `unsettled` and then `confirmed` again, 51 of them in each stored folder. Those releases kept no link from a sale to its last event, and no link was taken for "moved". An audit of the log now finds the event.
 - Events that were put back from before a fork, over 80 minutes earlier, kept a dropped sale `confirmed` and a paid one `replaced`. The start looked for the fork only among the blocks whose ids it still had.
+- An account that was read during a fork had the new branch's balance and the old branch's height, in two runs of five. Its reader now waits from the moment that the accounts show.
+
+A fork is one commit on disk, but the pool follows it in pieces. So until the `200`, a lookup can call a payment `seen` that both branches confirm. A stricter checker met that in one run of two.
 
 **Wrong guess.** A fork was expected to need just the accounts that the dropped blocks had changed. The node keeps the keys of each *step*, and an earlier fork's step also has those that it restated. So every chain must handle `missing-accounts`.
 

@@ -41,7 +41,7 @@ def block_answers(record, history):
 def ledgers(record, history):
     """A block that got 200 outlasts any crash, one that was turned down changes nothing, and accounts follow."""
     for look in _looks(record, "head"):
-        if look.value not in (views := history.views(look.node, look.sent, look.answered)):
+        if look.value not in (views := history.views(look.node, look.sent, look.answered, forks=False)):
             yield Violation("wrong-height", look.node, "", look.sent, f"block {look.value}, at blocks {views}")
     for look in (*_looks(record, "status"), *_looks(record, "account")):
         views = history.views(look.node, look.sent, look.answered, forks=look.what == "status")

@@ -7,6 +7,7 @@ from typing import NamedTuple
 CAP = 512 << 10
 BLOCK_TIMEOUT = 60
 OVERDUE = 5  # A block is overdue once it has taken this many seconds longer than the last.
+NO_NEW_BLOCK = "ledger-behind, with no new block yet"
 CHEATS = {"many-spends", "overspender", "flooder", "swamper", "syndicate", "trickster"}
 
 
@@ -147,11 +148,11 @@ class History:
         posts = self.chain.posts[node]
         return [post for post in posts if first <= post.sent < last and post.how in ("next", "snapshot")]
 
-    def views(self, node, sent, answered, forks=False):
+    def views(self, node, sent, answered, forks=True):
         """The blocks that may have been the node's newest between a question and its answer.
 
-        While a block is being posted the node may be at its old one or at the new one, and never between them.
-        Only its status, which waits for nothing, may name the block at which a step `forks`.
+        While a block is being posted the node may be at its old one, at the new one, or at the parent between them.
+        An answer that waits for the whole step never shows where that `forks`.
         """
         views = {0}
         for post in self.blocks_posted(node, sent):
@@ -187,6 +188,11 @@ class History:
             due, last = post.sent + wait + OVERDUE, post
         return time >= due or self.record.disturbed(node, last.sent, time)
 
+    def lacks_a_new_block(self, refusal):
+        """Whether the chain had so far only been catching this disk up. Old blocks don't tell what has expired."""
+        return not any(post.status == 200 and post.answered <= refusal.sent and not post.catching_up
+                       for post in self.blocks_posted(refusal.node, refusal.sent))
+
     def may_be_behind(self, refusal):
         """Whether the node had had no block since its start or for a minute, or may have known of a newer one."""
         node = refusal.node
@@ -203,7 +209,7 @@ class History:
 
     def excuses(self, refusal):
         """Its payer cheats, the node had not heard of its funds, or the chain had given its nonce to another."""
-        if self.cheats(refusal.tx):
+        if self.cheats(refusal.tx) or refusal.code == NO_NEW_BLOCK:
             return True
         views = self.views(refusal.node, refusal.sent, refusal.answered)
         if refusal.code == "unfunded":

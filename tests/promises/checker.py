@@ -6,13 +6,13 @@ import itertools
 import math
 
 from . import chain_checker, shipping_checker, shop_checker
-from .chain_record import History
+from .chain_record import NO_NEW_BLOCK, History
 from .deadlines import Deadlines
 from .record import Violation
 from .wallet import JUNK, SPAM
 from .wire import short_id
 
-BUSY = {"pool-full", "queue-full", "disk-failed", "first-hop-away"}
+BUSY = {"pool-full", "queue-full", "disk-failed", "first-hop-away", NO_NEW_BLOCK}
 TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded", "ledger-behind", "first-hop-away"}
 # The promise is "about 100 ms", which test_api.py holds a quiet node to. This bound is for a node under load.
 SLOWEST_SHOWING = 1
@@ -38,11 +38,16 @@ def deadlines(record):
 
 
 def _as_judged(record):
-    """The submissions. `ledger-behind` stands for `unfunded` where the ledger may be old, and for nothing elsewhere."""
+    """The submissions. `ledger-behind` stands for `unfunded` where the ledger may be old.
+
+    Otherwise it is allowed only on a new disk, until the chain has caught that up.
+    """
     history = record.chain and History(record)
     for one in record.submissions:
         stands_in = one.code == "ledger-behind" and one.status == 503 and one.retry_after
-        if stands_in and history and history.may_be_behind(one):
+        if stands_in and history and history.lacks_a_new_block(one):
+            one = dataclasses.replace(one, code=NO_NEW_BLOCK)
+        elif stands_in and history and history.may_be_behind(one):
             one = dataclasses.replace(one, status=422, code="unfunded")
         yield one
 

@@ -85,6 +85,12 @@ def behind(record, funded, announced=True):
     return amend(refuse(record, 503, "ledger-behind"), REFUSED, funded=funded)
 
 
+def only_old_blocks(record):
+    for posts in record.chain.posts.values():
+        posts[0].catching_up = True
+    return behind(record, funded=1)
+
+
 def hand_on(record, time, block):
     """The hub, which pools A at 102 s, also sent its body at that earlier time, and then took a block."""
     record.forwarded[0].sightings[0] = (time, "body", A)
@@ -243,6 +249,7 @@ CASES = {
     "funded by a block to come": (lambda r: amend(refuse(r, 422, "unfunded"), REFUSED, funded=3), set()),
     "ledger-behind, with a block to come that has been announced": (lambda r: behind(r, funded=3), set()),
     "ledger-behind, though the ledger funds it": (lambda r: behind(r, funded=1), {"refused-needlessly"}),
+    "ledger-behind, on a disk that has had only old blocks": (only_old_blocks, set()),
     "ledger-behind, by a current ledger": (
         lambda r: behind(r, funded=3, announced=False), {"wrong-answer", "refused-needlessly"}),
     "unfunded on both branches, and held between them": (
