@@ -50,7 +50,7 @@ class OldFolder:
         """The story's own are not in the folder. A node checks no signature in a block."""
         return [raw[:37] + bytes(32) + raw[69:] for raw in self.bodies(*roles)]
 
-    def snapshot(self, node, drops_the_last=False, since=0):
+    def snapshot(self, node, drops_the_last=False, since=0, **more):
         """The story's chain, as its software would give it after the upgrade."""
         last = self.bodies("confirmed last", "own confirmed last") + self.rivals("replaced last")
         sales = self.bodies("confirmed", "own confirmed", "own confirmed elsewhere")
@@ -70,7 +70,7 @@ class OldFolder:
             accounts[raw[5:37].hex()] |= {"balance": BALANCE, "next_nonce": 0}
         if not held[101][1]:  # the folder has lost those bodies, so the blocks begin with one that it knows
             since = max(since, 101)
-        step = node.step(112, accounts=accounts.values(), snapshot=True, since=since, parent="0" * 64)
+        step = node.step(112, accounts=accounts.values(), snapshot=True, since=since, parent="0" * 64, **more)
         for block in step["blocks"]:
             name, transactions = held.get(block["height"], (str(block["height"]), []))
             block |= {"hash": name_of(name), "transactions": [raw.hex() for raw in transactions]}
@@ -196,6 +196,9 @@ def test_a_new_block_settles_old_sales_and_the_shop_hears_of_each_once(old):
 def test_a_day_later_the_shop_hears_only_that_its_open_sales_have_expired(old, network):
     clock_at(network.folder / "clock", old.said["clock"] + 86_400)
     node, sales = old.start(), old.ids("open", "own seen", "reopened")
+    assert states(node, sales) == {"seen"}, "only a block's time expires them"
+    old.snapshot(node, time=old.said["clock"])
+    node.take_block(113)
     wait_for(lambda: {("expired", each) for each in sales} <= set(old.news(node)), "the shop to hear")
     assert {kind for kind, each in old.news(node) if each not in old.ids(*WAITING)} == {"expired"}
     assert states(node, old.ids("confirmed", "own confirmed", "confirmed last")) <= {"confirmed", None}

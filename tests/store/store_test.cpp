@@ -176,6 +176,7 @@ TEST_F(StoreOnDisk, AnOwnPaymentStaysReplacedLongAfterItsExpiryThoughOneWithNoRe
   minute = 130;
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   minute = 200;
+  take_in(*store, {.height = 51});  // only its time expires them
   store.reset();
   store = Store::open(*chain, options).value();
   const Settings settings;

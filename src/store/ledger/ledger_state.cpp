@@ -23,8 +23,10 @@ ChainHead LedgerState::chain_head() const {
   if (head.makers_epoch) shown.makers = Roster{*head.makers_epoch, head.makers};
   if (blocks.empty()) return shown;
   shown.hash = blocks.back().hash;
-  if (head.needs_snapshot) return shown;  // an imported block's time is the node's own guess
+  // An imported block is dated by the old program's clock. That keeps expired what it had called so, until
+  // the snapshot comes, but it makes nothing final.
   shown.time = blocks.back().date();
+  if (head.needs_snapshot) return shown;
   if (const std::size_t finals = blocks.size() - above(head.final_height).size(); finals > 0)
     shown.final_time = blocks[finals - 1].date();
   return shown;

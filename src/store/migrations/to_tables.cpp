@@ -3,6 +3,7 @@
 #include "store/disk/own_files.hpp"
 #include "store/ledger/ledger_tables.hpp"
 #include "store/migrations/old_ledger_files.hpp"
+#include "store/pool/pool_manifest.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -17,6 +18,13 @@ void import_accounts(const OldAccounts& accounts, LedgerTables::Snapshot& into) 
     if (!into.add_accounts(std::span(all).subspan(first, std::min(kAtOnce, all.size() - first))))
       throw NoRoom("the disk has no room for the ledger");
   }
+}
+
+// The old program expired payments by its clock, and now only the newest block's time does. So that block is
+// dated no earlier than this, or what had expired would be open again until the chain's snapshot comes.
+std::int64_t time_reached(Folder& old) {
+  const PoolManifest pool = PoolManifest::peek(old).value_or(PoolManifest{});
+  return std::max(pool.expired_through, pool.clock.minute) * std::int64_t{60};
 }
 
 void import_blocks(Folder& old, const OldLedgerHead& head, LedgerTables::Snapshot& into) {
@@ -43,8 +51,10 @@ void import_blocks(Folder& old, const OldLedgerHead& head, LedgerTables::Snapsho
     for (const FateRecord& one : record.later)
       one.fate == Fate::kReplaced ? ids.replaced.push_back(one) : block.count(one.expiry);
   });
+  const std::int64_t newest = std::max<std::int64_t>(block.time, time_reached(old));
+  if (block.height >= head.height) block.time = newest;
   end_block();
-  if (block.height < head.height) into.add_imported({.height = head.height, .mark = 1}, {});
+  if (block.height < head.height) into.add_imported({.height = head.height, .time = newest, .mark = 1}, {});
 }
 
 // Returns whether there was one.

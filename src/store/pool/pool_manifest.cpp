@@ -152,6 +152,13 @@ PoolManifest PoolManifest::recover(Folder& folder) {
   return manifest;
 }
 
+std::optional<PoolManifest> PoolManifest::peek(Folder& folder) try {
+  const auto records = read_records(folder, kFileName);
+  return records ? std::optional(decode_manifest(*records)) : std::nullopt;
+} catch (const Damage&) {
+  return std::nullopt;
+}
+
 std::optional<PoolManifest> PoolManifest::from_spare(Folder& folder) {
   const auto records = read_spare(folder);
   if (!records) return std::nullopt;

@@ -37,6 +37,8 @@ struct PoolManifest {
 
   // Starts a new pool if the folder has none.
   static PoolManifest recover(Folder& folder);
+  // Touches no other file. Nothing if it is missing or damaged.
+  static std::optional<PoolManifest> peek(Folder& folder);
   // For a manifest that is lost. Nothing if the spare is lost too.
   static std::optional<PoolManifest> from_spare(Folder& folder);
   // For when both are. Each segment's `end` is the most that it can be.
