@@ -167,6 +167,7 @@ TEST(KnownIssue, ANewNodeWithAWrongClockRefusesNoWalletAfterItsFirstBlock) {
   };
   EXPECT_GT(found.total(), 0);
   EXPECT_EQ(std::ranges::count_if(found.examples(), in_doubt), std::ssize(found.examples()));
+  EXPECT_EQ(found.count(Broken::kRefusedNeedlessly), found.total());
 }
 TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
   for (const std::uint64_t seed : {9200848, 9210001})

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <boost/json/basic_parser_impl.hpp>
 #include <boost/json/value_stack.hpp>
 
@@ -22,7 +23,9 @@ class StrictJsonBuilder {
   static constexpr std::size_t max_string_size = boost::json::string::max_size();
   // NOLINTEND(readability-identifier-naming)
 
-  boost::json::value_stack values;
+  // A snapshot has millions of small documents, which then need no heap.
+  alignas(boost::json::value) std::array<unsigned char, 512> room;
+  boost::json::value_stack values{{}, room.data(), room.size()};
   std::optional<std::string> repeated;
 
   bool on_key_part(Text part, std::size_t /*size*/, Error& /*error*/) {
@@ -34,7 +37,7 @@ class StrictJsonBuilder {
     return true;
   }
   bool on_object_end(std::size_t members, Error& /*error*/) {
-    const std::span own = std::span(names_).last(members);
+    const std::span own = std::span(names_.data(), names_.size()).last(members);
     std::ranges::sort(own);
     if (const auto twice = std::ranges::adjacent_find(own); twice != own.end()) repeated = *twice;
     names_.resize(names_.size() - members);
@@ -65,8 +68,8 @@ class StrictJsonBuilder {
   static bool on_comment(Text /*part*/, Error& /*error*/) { return true; }
 
  private:
-  std::string name_;                // the part that has come
-  std::vector<std::string> names_;  // of the objects that have not ended
+  std::string name_;                                      // the part that has come
+  boost::container::small_vector<std::string, 8> names_;  // of the objects that have not ended
 };
 
 }  // namespace
