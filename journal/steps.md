@@ -34,6 +34,16 @@ and about 68 pages of [bugs](bugs/README.md): 28 on snapshots, 22 on forks and 1
 - **The peers' height counts only while they still have it.** Taken literally, "10 s ago" would make every ledger stale for 10 s after a fork to a shorter branch.
 - **A roster with no keys counts as none.** All of no makers would have pledged anything.
 
+## Speed
+
+On four cores of a machine with a load of 50 to 60, through HTTP, in three runs each:
+
+| request | time |
+| --- | --- |
+| A heartbeat | 4 ms |
+| A step of 20,000 payments that the pool lacks, with 40,000 accounts | 0.7 to 1.0 s |
+| A snapshot of three million accounts, 307 MiB | 3.3 to 3.7 s, after which the node had 82 MiB. It took 3.9 to 4.2 s while each line's parser used the heap. |
+
 ## Wrong guesses
 
 - Failed payments first stayed out of the pool. The store's model then showed a sale that a fork had opened again, and that nobody relayed.

@@ -51,7 +51,8 @@ def step(node, *blocks, **members):
 
 
 def lines(node, *blocks, accounts=(), **members):
-    every = [head(node, **members), *blocks, *sorted(accounts, key=lambda each: each["key"]), {"accounts": len(accounts)}]
+    rising = sorted(accounts, key=lambda each: each["key"])
+    every = [head(node, **members), *blocks, *rising, {"accounts": len(accounts)}]
     return [json.dumps(each).encode() + b"\n" for each in every]
 
 
@@ -250,7 +251,8 @@ def test_a_snapshot_that_hangs_or_breaks_off_keeps_nothing_out(node, wallet):
     def begin():
         body = b"".join(lines(node, block(2, branch="b"), accounts=crowd(1000)))
         line = connect(node.api)
-        line.sendall(f"PUT {PUT} HTTP/1.1\r\nHost: {node.api}\r\nAuthorization: {node.chain_header()['Authorization']}\r\n"
+        token = node.chain_header()["Authorization"]
+        line.sendall(f"PUT {PUT} HTTP/1.1\r\nHost: {node.api}\r\nAuthorization: {token}\r\n"
                      f"Content-Length: {1 << 40}\r\n\r\n".encode() + body)
         wait_for(lambda: not node.status()["chain"]["current"], "the snapshot to begin")
         return line
