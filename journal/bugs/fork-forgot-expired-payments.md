@@ -17,4 +17,4 @@
 That fix failed on the second seed, where the kill comes after the ledger has dropped the blocks, and before the notes are on disk. Memory has only hashes of those ids, so the notes can't be written before the ledger has read them back.
 Two other cures were weighed, and not built. Reading the blocks first, and syncing the notes before the rollback, makes a fork wait for the shops' log, which may have no room. Noting every confirmed payment as it leaves costs a shop an item for each payment on the network.
 
-The gap is needless, but hides nothing. `KnownIssueOfTheModel.NoGapFollowsAKillInsideAFork` is expected to fail.
+The gap was needless, but hid nothing. It went when blocks came to [bring their payments](../engine.md#the-tables).
