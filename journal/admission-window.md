@@ -94,7 +94,7 @@ A batch that is refused whole costs nothing. So [the limit of batches](../src/no
 
 - **A leap to five or ten times what lines carry still makes payments late.** About half a second of it gets in before any lag shows, which is 4 to 7 s of work.
   Public nodes then go on taking the floor, since they can't tell this lag from a lie. Fresh payments overtake the burst at slow nodes, so it drains slowly. Serving those nodes oldest first should help, and was not measured with the window.
-- **`uploads-2x` is worse than with the cap on time.** It takes a fifth more, but its median is 3.2 s in place of 1.1, and a few payments are late. The lag that pulses show is far under the true one there.
+- **`uploads-2x` is worse than with the cap on time.** It takes a fifth more, but its median is 3.2 s in place of 1.1, and a few payments are late. Its fault test passed with the cap, and now has 3 late by under 0.2 s. The lag that pulses show is far under the true one there.
   In one run each, a standing lag of 0.15 s took the slowest from 10.1 s to 9.2 for 4% less taken. Half the room for chance as well gave 9.0 s and a median of 1.9, for 10% less. The other cases were not run with those.
 - **`longer-route` still refuses up to 0.6%,** and its slowest payments take 8 to 10 s.
 - **Where most processors can't carry the floor,** only nodes whose input waits refuse, and only after 2 s. On seeds 1 to 3 of `short-of-cpu`, 1,139 to 14,221 are late in place of 22,514 to 29,478, and none misses the 30 s.

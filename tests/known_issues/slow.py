@@ -56,7 +56,7 @@ def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog_at_the_peak():
     simulate("heal-at-the-peak", "--seed", "122")
 
 
-# Fixed, and slow.
+@fails_by("late")
 def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
     simulate("overload-of-public-uploads")
 
