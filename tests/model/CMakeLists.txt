@@ -24,6 +24,11 @@ macro(known_issue name seed kind)
   set_tests_properties(KnownIssueOfTheModel.${name} PROPERTIES PASS_REGULAR_EXPRESSION "${kind}")
 endmacro()
 known_issue(ARivalOfAnOwnPaymentGetsNoQueueFull 17026380 "submit: queue-full needlessly")
+known_issue(AnExpiredPaymentIsReplacedOnceAForkConfirmsItsRival 7000628 "lookup: expired, not replaced")
+known_issue(AnOwnPaymentIsKnownIfTheBlocksTimeGoesBack 7003765 "lookup: absent, not relaying")
+known_issue(AWildBlockBeforeAKillGetsNoPaymentRefusedForGood 7003904 "submit: bad-expiry needlessly")
+known_issue(ABlockWithAnOldDateAfterASleepMakesNoForkNeedASnapshot 7004755 "chain: a step gets needs-snapshot")
+known_issue(ARepeatedPaymentIsFinalWithItsBlock 407001903 "lookup: not final, though it is")
 
 # Each of these seeds once showed a wrong answer.
 macro(cured name seed)
