@@ -24,7 +24,7 @@ Three choices follow from asking what a node may be told:
 ## What the checks found
 
 `tests/process/test_feeder.py` plays random stories of forks, kills, wipes and restores against both clients. `tests/soak/processor.py` runs the example processor behind it.
-Three seeds of that had 854 paid orders among 174 faults and forks. Each shipped once, and no other did. Neither check found a fault in a feeder.
+Four seeds of that had 1,182 paid orders among 233 faults and forks. Each shipped once, and no other did. Neither check found a fault in a feeder.
 
 Porting the older tests to steps found three faults of the new store, which its model had passed:
 

@@ -235,26 +235,10 @@ class ServiceJudge(Judge):
                 self.from_height(height, events, told, start, asks[-1].answered)
 
     def safe(self, events):
-        last, owed = {}, set()
+        """This chain names no makers, so nothing is pledged."""
         for event in events:
-            owed.add(event["id"]) if event["type"] == "covered" else owed.discard(event.get("id"))
-            if event["type"] == "safe":
-                self.counts["safe"] += 1
-                before = last.get(event["id"], {})
-                if before.get("type") != "covered" or not self.r.plan.wrong_clocks and self.too_soon(event):
-                    self.flag("safe-too-soon", event["at_ms"] / 1000, (before, event))
-            elif event["type"] in MOVES:
-                last[event["id"]] = event
-        for id in owed if self.dated else ():
-            if last[id]["at_ms"] / 1000 < self.r.end - 20:
-                self.flag("never-safe", self.r.end, id)
-
-    def too_soon(self, event):
-        """It was signed under 10 s before, or this pool had long listed a rival."""
-        tx, at = self.r.txs[event["id"]], event["at_ms"] / 1000
-        return at - self.time(self.r.terms[tx.id].known) < 10 or any(
-            self.time(self.listed.get(other.id, NEVER)) < at and other.expiry * 60 > at
-            for other in self.rivals[tx.payer, tx.nonce] if other.id != tx.id)
+            if event["type"] in ("safe", "pledged") and event["at_ms"] / 1000 > self.node.new_from:
+                self.flag("safe-without-makers", event["at_ms"] / 1000, event)
 
     def from_height(self, height, events, told, a, b):
         gap = events[0] if events and events[0]["type"] == "gap" and "seq" not in events[0] else {}
