@@ -133,6 +133,11 @@ bool OrderFate::may_be_forgotten(std::uint64_t nonce) const {
 }
 
 bool OrderFate::has_lost(std::uint64_t nonce) const {
+  // A later nonce that this file lacks was used by a copy, or since this backup, and perhaps for this order.
+  const NonceQuery& used = ledger_->terms().nonces;
+  for (std::uint64_t later = nonce + 1; later < std::max(used.next_nonce, used.pending_nonce); ++later) {
+    if (!ledger_->book().holders.contains(later)) return false;
+  }
   const Winner* saved = ledger_->book().winner_of(nonce);
   if (saved != nullptr && saved->by == Winner::By::kNode) return !order_.has(saved->payment.id());
   // A copy of the wallet may have bumped or cancelled the same order.

@@ -112,6 +112,14 @@ def test_an_order_gets_another_nonce_only_once_its_own_node_shows_a_final_rival(
 
 
 @only("gateways", 0)
+def test_an_order_gets_no_other_nonce_if_a_copy_or_a_newer_file_has_used_a_later_one(stage):
+    stage.paid(25)
+    stage.chain.spend_elsewhere(final=True)
+    stage.chain.spend_elsewhere(final=True, amount=25)
+    assert not stage.pay(25).id and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
 @only("minutes", 0, 30)
 def test_a_final_rival_with_equal_or_forgotten_terms_may_be_a_copys_bump_of_the_order(stage, minutes):
     stage.paid(25)

@@ -62,7 +62,7 @@ TEST(Overloaded, ANodeRefusesANewPaymentBeforeItsSignatureButStillAnswersARepeat
   const RawTx first = payment(2'000'000);
   ASSERT_TRUE(star.network.submit(star.leaf, first));
   star.load(1s, kHeavy);
-  for (const RawTx& raw : payments(1'000'000, 100)) (void)star.network.submit(star.leaf, raw);
+  for (const RawTx& raw : payments(1'000'000, 100)) std::ignore = star.network.submit(star.leaf, raw);
   const RawTx genuine = payment(3'000'000);
   Bytes forged(genuine.bytes().begin(), genuine.bytes().end());
   forged.back() ^= 1;

@@ -143,7 +143,9 @@ class OrderFate:
         return all(self._state(payment.id) == "replaced" for payment in self._versions(spend.nonce))
 
     def _has_lost(self, spend: Spend) -> bool:
-        """Whether the user's own node has shown that a final block gave its nonce to another order."""
+        """Whether the user's own node has shown that a final block gave its nonce to another order, and no more."""
+        if not self._ledger.knows_all_above(spend.nonce):  # one of those may have paid this order
+            return False
         if (saved := self._book.winners.get(spend.nonce)) and saved.by == "node":
             return True
         if not isinstance(self._backend, Node) or not self._is_replaced(spend):

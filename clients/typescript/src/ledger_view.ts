@@ -72,6 +72,12 @@ export class LedgerView {
     }
   }
 
+  /** Whether the book has each later nonce that is in use. If not, a copy or a newer book has paid since. */
+  knowsAllAbove(nonce: bigint): boolean {
+    while (this.#holders.has(++nonce));
+    return nonce >= pendingNonceOf(this.account);
+  }
+
   /** The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest. */
   async freeNonce(): Promise<bigint> {
     let nonce = pendingNonceOf(this.account);

@@ -157,6 +157,7 @@ export class OrderFate {
   /** Whether the user's own node has shown that a final block gave its nonce to another order. */
   async #hasLost(spend: Spend): Promise<boolean> {
     const { backend, book } = this.ledger;
+    if (!this.ledger.knowsAllAbove(spend.nonce)) return false; // one of those may have paid this order
     if (book.winners.get(spend.nonce)?.by === "node") return true;
     if (!(backend instanceof LarkspurNode) || !this.#isReplaced(spend)) return false;
     const reports = this.#versions(spend.nonce).map(({ id }) => this.#reports.get(id)!);
