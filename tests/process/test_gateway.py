@@ -202,7 +202,8 @@ def test_a_payee_is_told_of_a_gap_when_the_chain_skips_blocks(network, wallet):
     payments = "/v1/payments?payee_prefix=&after="
     before = ask(node, payments).body
     node.take_block(1, [unheard := wallet.pay()])
-    shown = wait_for(lambda: (page := ask(node, payments + before["next_after"] + "&wait=5").body)["entries"] and page, "it")
+    later = payments + before["next_after"] + "&wait=5"
+    shown = wait_for(lambda: (page := ask(node, later).body)["entries"] and page, "it")
     assert "gap" not in before | shown and [entry["id"] for entry in shown["entries"]] == [tx_id(unheard)]
     node.take_block(3)
     wait_for(lambda: ask(node, payments + before["next_after"] + "&wait=5").body.get("gap"), "the gap")
