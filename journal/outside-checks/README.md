@@ -50,3 +50,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The store's and the proxy's fixes](store-and-proxy-fixes.md) | Marks of verdicts, corrected snapshots, the pace through a proxy, and the model's excuses |
 | [Doubt, and missing blocks](doubt-and-missing-blocks.md) | Liars beside a wrong clock, evidence of what a node turns away, and older peers |
 | [Dates, and clusters](dates-and-clusters.md) | The cure for a slow way up, which it undid, and seven recorded clusters at `05f46d50` |
+| [The ported tests](ported-tests.md) | Tests and judges that steps, pledges and order ids changed, by reading, at `ec3dab51` |
