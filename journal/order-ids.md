@@ -70,3 +70,8 @@ Both planted bugs stay in [the quick test](../tests/process/test_wallet_cases.py
 | A replaced payment was `seen` after the chain returned to a branch over 70 minutes old | A node takes such a branch as a snapshot. If that lists the rival, the payment is `replaced`. If not, the payment itself may have spent the nonce, so it stays `seen`, and is not pledged. A test shows both. The wallet goes by the account, and reports no success. The old run's program is gone, so it was not replayed. |
 | `lookup` missed three payments | All were in one soak whose clocks leapt. A pool hid what a fast clock called expired, and `lookup` listed that as missing. Such a miss was reproduced and mended later. That these three were of its kind is only likely, since the soak's record is gone. |
 | Damage made a guest's payment the gateway's own | It was real, and a test shows it. It takes the loss of the payment's record, and damage on both sides of its entry in the pool. The payment then left by the node's own first hops, where the guest could trace them. A gateway now sends all that it rescues as guests' payments. |
+
+## A restored file took a third nonce
+
+A recorder found a wrong guess in the rule for a second nonce. An order lost its nonce to a copy of the wallet, was signed again, and was confirmed. A backup from before the second try then had the same proof, and paid the order again.
+The proof showed that the first try was dead, but not that there had been no second. So a wallet now also demands that it knows each later nonce that is in use. Otherwise the order is in doubt, and its owner asks the payee.

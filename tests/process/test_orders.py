@@ -302,7 +302,10 @@ class TestTwoOrdersOfOneNonce:
         if asks_first:
             assert stage.paid(40, order="food") == payments[1]
             stage.let_minutes_pass(200)
-        assert payments[0] not in (stage.pay(25, order="rent").id, stage.pay(25, order="rent", was_paid=payments[0]).id)
+        again = stage.pay(25, order="rent").id
+        assert again != payments[0] and stage.pay(25, order="rent", was_paid=payments[0]).id in (None, again)
+        # A final block has given its nonce to the other order, so it may have exactly one more.
+        assert stage.chain.nonces_signed(25) == ({0, 1} if again else {0}) and stage.chain.times_paid(25) == 0
 
     @only("is_first_wrong", False, True)
     def test_a_later_word_corrects_an_earlier_one(self, stage, payments, is_first_wrong):
@@ -523,6 +526,9 @@ def test_an_old_ledger_on_a_lost_branch_calls_no_order_cancelled(stage, has_seen
     stage.heal()
     stage.chain.confirmed = [payment]
     assert stage.paid(25, order="rent") == first
+    stage.let_minutes_pass(200)  # it was never final, and nodes have forgotten it
+    late = stage.pay(25, order="rent")
+    assert not late.id and payment_to_give_up(late.said) == first and stage.chain.nonces_signed(25) == {0}
 
 
 @only("gateways", 0)
