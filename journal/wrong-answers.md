@@ -53,8 +53,11 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | `test_peers_have_no_say_in_the_time…` | explicit: both go by the clock until blocks correct it, and shops ship on pledges |
 | W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | `test_in_a_halt_nothing_expires…` | cured |
 | W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its verdicts are one commit. | | open |
-| W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | open |
+| W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | gone: no answer has `undone` any more |
 | W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
+| W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |
+| W49 | While a fork is being taken, a lookup shows its parent. | Readers see one committed ledger. | | open |
+| W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | Not traced. | `KnownIssueOfTheModel.*` | open |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |
 | U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | `test_a_fork_with_no_block…` | cured |
 | U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |
