@@ -1,7 +1,59 @@
 # Where things stand
 
 Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
-The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
+The newest sections come first, and name their commits. The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
+
+## With steps, RocksDB, pledges and the congestion window
+
+Rows with a letter were run at `22482638` on 32 idle EPYC cores, on fresh seeds. *Before* is `96436352` with its own lab, in turns with it, on the same seeds. No failure of those runs is traced.
+The other rows come from the pages that they link to. Those ran at earlier commits, on a busy machine. *Not run* means that the journal has no such run.
+
+| aim | measured | verdict |
+| --- | --- | --- |
+| **The main number** (C) | 0.45 / 1.11 / 3.36, 0.44 / 1.10 / 3.36 and 0.45 / 1.06 / 3.60, as before. From the first try, the slowest took 3.37, 3.36 and 3.60. Named: 10.8 to 11.0%. Overhead: −0.036 at home, 0.12 with headers, 0.17 in all. | Unchanged, so still over twice the 1.5 s of `83f8e7ba` |
+| The swarm keeps its promises (D) | 3 of 450 seeds fail, and 1 did before. 91431082 and 91432081 now refuse 11 and 48 needlessly. 91432051 has 18 late with both. | **Worse** |
+| **Wallets.** Paid once, through kills and a repeating proxy | [Tested on real nodes](wrong-answers.md) (W8). Old files' orders have tests, and no figure. | Met |
+| 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model). Planted, W7 fails 19 of 20, and W8 2 of 48. A restored wallet still paid twice, until `e56b1e53`. | Met |
+| No known wrong answer is open | [None of the wallets'](wrong-answers.md), though W14 and W15 can have no cure. W22, W45 and W46 are open, and W32 is unknown. | **Missed** in the store |
+| **The ledger.** 30,000 a second are all in time (A) | 29,932, 29,936 and 29,944. None was late, but 0.23, 0.21 and 0.19% got `queue-full`. Before: 30,000 each time. | **Missed; worse** |
+| What that costs (A) | µs a payment, on the deciding thread and on others: 16 to 19 and 123 to 139 at home (before, 15 to 16 and 115 to 122); 18 to 24 and 110 to 168 at a public node (17 to 23 and 101 to 162). Memory: 446 to 574 MiB (193 to 289). Disk: 808 to 889 MiB (1,458 to 1,496). The median block took 1.2 to 1.6 s of its 2 s (0.5 to 0.6). | Twice the memory, and 0.6 of the disk |
+| 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | [20 million, for 30 s](engine.md#what-it-carries): loaded in 30 s, none late, 832 of 300,000 refused, 289 MiB, and 1.7 s after a kill. | **Not run** at size |
+| 200,000 seeds of the store's model pass | [10 of 15,100 have a wrong answer](../docs/known-issues.md). | **Missed** |
+| The engine through real power cuts | [Each file was damaged in turn](engine.md#damage), but no power was cut. | **Not run** |
+| The processor ships each paid order once | [1,182 orders among 233 faults and forks](feeder.md#what-the-checks-found), and no other. | Met |
+| A small node has under 32 MiB, and starts as quickly | [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |
+| The package, the tarball and an embedder build and run | | **Not run** |
+| src/store halves; the chain's page has 900 words | 12,919 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
+| **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 | [30 real nodes at 400 a second](pledges-in-the-lab.md#figures): 100%, in 0.62 to 1.03 s and 1.06 to 1.99 s. | Met |
+| The same at 10,000 a second (B) | 100%, in 0.96 / 1.69 / 2.24, 0.75 / 1.26 / 4.74 and 0.61 / 1.12 / 1.55. None was refused, or took over 10 s. But wallets skipped 9.3, 10.0 and 8.9% of their turns, as they do while their node is 0.2 s behind the chain. | Met only at **about 9,050** a second |
+| No unpaid sale in 20,000 seeds (E) | **Seed 91441115 has two unpaid sales.** These 360 seeds had 103,020 pledged payments, and 24 other unpaid ones were excused by forks. 91441017 has a `silent_rival`. [780 earlier seeds](pledges-in-the-lab.md#figures) had no unpaid sale. | **Missed** |
+| Each weakening makes an unpaid sale | [7 of 8 do](pledges-in-the-lab.md#can-the-judge-fail). Three more were not planted. | **Missed** |
+| None on real nodes under faults | [0 of 2,867](pledges.md#what-was-measured). | Met |
+| p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
+| No more bytes at home, and a quarter more at a shop | [0.841 and 1.036 for each byte, from 0.941](pledges-in-the-lab.md#figures). A shop moves 23% more than its neighbour, or 30% with headers. | Met against `96436352` |
+| What an absent maker costs | [A wait of up to 6.3 s](pledges-in-the-lab.md#figures), or 12.3 s if finality takes three blocks. | |
+| **Overload.** None late at twice and ten times, with 85% of the capacity taken | [Processors, and home lines at twice](admission-window.md#results): none late, and 89% or more taken. Late in `home-10x`: 10,236 to 13,978; `uploads-2x`: 0, 21 and 6; `uploads-10x`: 11,475 to 23,379. All are simulated. | **Missed** in three of six; **not run** on real nodes |
+| Quiet wallets keep 99% in a flood | [The quietest kept all, and the next 93%](admission-window.md#results), in one tuning run. One fresh seed of three had 12,487 late. | **Partly** |
+| Under 0.1% refused, and under 2% in `near` | [`stalls`, the heals and one seed of `national`](admission-window.md#results): none. `near`: up to 1.3%. `longer-route`: 0, 0.6 and 0.25%. | **Missed** in `longer-route` |
+| A node that is offered double takes 85% of its best, and answers in 1 s | [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
+| A slow node shows no fault | [The cure is not merged](falling-behind.md). Without it the slowest took 25 to 28 s on fresh seeds. | **Missed** |
+| After 90 s away at 10,000 a second, a node catches up in 10 s | | **Not run** |
+| Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
+| Spies name under 20% in an overload | [28%, within 16 to 46%](admission-window.md#what-remains), in one run that was too small to judge. | **Not shown** |
+
+A and B ran alone. C, D and E ran side by side. On the first seed of A and B, the virtual cores waited most for their host.
+
+```sh
+for n in 1 2 3; do
+  build/larkspur-lab capacity network --rate 30000 --seconds 40 --seed 9140$n       # A
+  build/larkspur-lab testnet scenarios/till.toml --seed 9141$n --set network.public=3 --set network.home=3 \
+    --set load.rate=10000 --set load.seconds=20 --set chain.keys=1000 --set chain.shops=0.5 \
+    --set 'network.public_mbit=[10000,10000]' --set 'network.home_mbit=[1000,1000]' # B
+  build/larkspur-lab sim scenarios/black-holes.toml --seed 9142$n                   # C
+  build/larkspur-lab swarm --seeds 9143${n}001..9143${n}150                         # D
+  build/larkspur-lab swarm --shops --edges --seeds 9144${n}001..9144${n}120         # E
+done
+```
 
 ## With a reserve hop
 
