@@ -26,7 +26,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | src/store halves; the chain's page has 900 words | 12,919 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
 | **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 | [30 real nodes at 400 a second](pledges-in-the-lab.md#figures): 100%, in 0.62 to 1.03 s and 1.06 to 1.99 s. | Met |
 | The same at 10,000 a second (B) | 100%, in 0.96 / 1.69 / 2.24, 0.75 / 1.26 / 4.74 and 0.61 / 1.12 / 1.55. None was refused, or took over 10 s. But wallets skipped 9.3, 10.0 and 8.9% of their turns, as they do while their node is 0.2 s behind the chain. | Met only at **about 9,050** a second |
-| No unpaid sale in 20,000 seeds (E) | **Seed 91441115 has two unpaid sales.** These 360 seeds had 103,020 pledged payments, and 24 other unpaid ones were excused by forks. 91441017 has a `silent_rival`. [780 earlier seeds](pledges-in-the-lab.md#figures) had no unpaid sale. | **Missed** |
+| No unpaid sale in 20,000 seeds (E) | **Seed 91441115 has two unpaid sales.** It wipes every node at once, the only maker too, which the promise assumes away. The judge does not know that assumption. These 360 seeds had 103,020 pledged payments, and 24 other unpaid ones were excused by forks. 91441017 has a `silent_rival`. [780 earlier seeds](pledges-in-the-lab.md#figures) had no unpaid sale. | **Missed** |
 | Each weakening makes an unpaid sale | [7 of 8 do](pledges-in-the-lab.md#can-the-judge-fail). Three more were not planted. | **Missed** |
 | None on real nodes under faults | [0 of 2,867](pledges.md#what-was-measured). | Met |
 | p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
