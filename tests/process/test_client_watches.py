@@ -51,6 +51,8 @@ def test_it_goes_on_at_the_other_node_and_gives_a_wiped_one_its_keys_again(read_
     hub.accept([old])
     for node in one, two:
         node.wait_holds([old])
+    # The sale makes the reader remove a key. A spare that is a block behind just then would keep it for a while.
+    wait_for(lambda: seen() and "place" in reader.lines[-1], "the reader to change its keys")
     for node in hub, one, two:
         node.take_block(2, [old], [wallet.account(10**5, 1)])
         node.take_block(3)
