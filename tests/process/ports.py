@@ -9,7 +9,7 @@ import socket
 from contextlib import suppress
 from pathlib import Path
 
-LOWEST = 10_000
+LOWEST = 10_081  # browsers and Node.js refuse to fetch from 10,080, and from no port above it
 KERNELS_LOWEST = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
 
 locks = []
