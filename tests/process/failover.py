@@ -62,7 +62,11 @@ class Failover(ExitStack):
         self.callback(self.processor.stop)
         self.settle()
         self.processor.come_back()
-        self.wait_read(self.sites[0])
+        first, spare = self.sites
+        wait_for(lambda: max(first.gate.pages, spare.gate.pages) > 5, "the processor to read a node", PATIENCE)
+        if spare.gate.pages:  # one slow page is enough to send it there for good
+            self.send_reader_to(first, spare)
+            self.wait_in_touch(spare)
         return self
 
     def settle(self):
@@ -73,6 +77,12 @@ class Failover(ExitStack):
     def wait_read(self, site):
         pages = site.gate.pages
         wait_for(lambda: site.gate.pages > pages + 5, "the processor to read a node", PATIENCE)
+
+    def send_reader_to(self, site, other):
+        """A reader rightly stays at a node that is current, even if another stands higher."""
+        other.suffer("closed")
+        self.wait_read(site)
+        other.gate.state = "open"
 
     def wait_in_touch(self, site):
         """The last episode's victim may still count as failed, and would then miss this one's keys."""

@@ -93,11 +93,11 @@ def test_a_spare_that_lags_keeps_a_shipped_orders_key_until_it_has_seen_the_sale
 
 
 def test_a_height_that_no_node_has_any_more_stops_the_shipping_only_while_they_may_be_on_a_lost_branch(failover):
-    first, wallet = failover.sites[0], failover.funded_wallet()
+    (first, spare), wallet = failover.sites, failover.funded_wallet()
     first.gets_blocks = False
     with first.posting:  # a step that is still on its way would drop the high block again
         first.node.take_block(10**5, snapshot=True, hash="7" * 64, parent="0" * 64)
-    failover.wait_read(first)
+    failover.send_reader_to(first, spare)
     first.gets_blocks = True
     first.lose_folder(restores=False)
     failover.confirm(wallet, *failover.spread([failover.sign(wallet, failover.processor.order("tea"))]))
