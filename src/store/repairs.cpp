@@ -6,6 +6,7 @@
 #include "store/disk/patient_folder.hpp"
 #include "store/events/key_copy.hpp"
 #include "store/ledger/ledger_tables.hpp"
+#include "store/pool/durable_pool.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/records/records.hpp"
 #include "tx/validity.hpp"
@@ -98,6 +99,11 @@ struct Repairs {
     mend_ledger(error);
   } catch (const DamagedLog&) {
     mend_events(error);
+  } catch (const NoRoom&) {
+    if (lasts) throw;
+    // The tables open first, but only a start of the pool makes room.
+    Alarm alarm([] {});
+    const DurablePool pool(chain, folder, alarm, {.wake = [] {}}, options.wall_ms);
   }
 
   void tell(std::string_view event, std::string_view damage, std::string_view outcome) const {

@@ -48,7 +48,7 @@ struct Store::Parts final : store::PoolListener {
               .most_expired = options.most_expired,
               .warm_segments = options.warm_segments},
              wall_ms, this),
-        ledger(*folder, pool, alarm, options.wake,
+        ledger(tables, pool, alarm, options.wake,
                {options.most_strays, options.most_accounts, options.needs_ledger,
                 [this](const RawTx& raw) { return events.follows(raw); }, [this] { return has_room(); }}) {
     ledger.restore_pool();
@@ -108,6 +108,7 @@ struct Store::Parts final : store::PoolListener {
   std::function<void()> wake;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
+  store::LedgerTables tables{*folder};
   std::optional<store::MarkLog> marks;
   std::uint64_t reported_marks = 0;
   std::optional<store::Outbox> outbox;

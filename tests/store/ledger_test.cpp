@@ -214,7 +214,8 @@ TEST(Strays, BeyondTheirLimitAreForgottenTheOldestFirst) {
   Minute minute = 0;
   DurablePool pool(larkspur_chain(), folder, alarm, {.wake = [] {}}, [&] { return minute * kMinuteMs; });
   for (int life = 0; life < 2; ++life) {
-    DurableLedger ledger(folder, pool, alarm, [] {}, {.most_strays = 3});
+    LedgerTables tables(folder);
+    DurableLedger ledger(tables, pool, alarm, [] {}, {.most_strays = 3});
     ledger.restore_pool();
     for (std::uint64_t height = ledger.height(); height < 5; ++height) {
       TestChain chain;

@@ -60,10 +60,11 @@ class MapEngine final : public Engine {
     View(MapEngine& engine, std::shared_ptr<Undo> undo) : engine_(engine), undo_(std::move(undo)) {}
 
     std::optional<Bytes> get(Table table, ByteView key) const override { return at(key_in(table, key)); }
-    void scan(Table table, ByteView prefix, const Visitor& visit) const override {
+    void scan_from(Table table, ByteView prefix, ByteView from, const Visitor& visit) const override {
       const Bytes first = key_in(table, prefix);
-      for (auto key = next_key(first); key && key->size() >= first.size() &&
-                                       std::ranges::equal(ByteView(*key).first(first.size()), first);) {
+      for (auto key = next_key(key_in(table, from));
+           key && key->size() >= first.size() &&
+           std::ranges::equal(ByteView(*key).first(first.size()), first);) {
         if (const auto value = at(*key); value && !visit(ByteView(*key).subspan(1), *value)) return;
         key->push_back(0);
         key = next_key(*key);

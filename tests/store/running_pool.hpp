@@ -18,7 +18,8 @@ struct RunningPool {
               .most_expired = most_expired,
               .warm_segments = warm_segments},
              [this] { return wall_ms; }),
-        ledger(folder, pool, alarm, [] {}) {
+        tables(folder),
+        ledger(tables, pool, alarm, [] {}) {
     ledger.restore_pool();
   }
 
@@ -47,6 +48,7 @@ struct RunningPool {
   Alarm alarm{[] {}};
   TestChain chain;
   DurablePool pool;
+  LedgerTables tables;
   DurableLedger ledger;
 };
 

@@ -12,13 +12,19 @@
 
 namespace larkspur::store {
 
-// ledger/ledger_rows.hpp has each one's keys and values. These numbers are on disk.
+// ledger/ledger_rows.hpp and events/shop_rows.hpp have each one's keys and values. These numbers are on disk.
 enum class Table : std::uint8_t {
   kHead,
   kBranch,
   kBlocks,
   kSpends,  // its keys begin with a hash of `kSpendHashSize` bytes, and a scan stays within one hash
   kAccounts,
+  kStreams,  // this and the rest are the shops'
+  kKeys,
+  kEvents,
+  kOpenSales,
+  kClosedSales,
+  kSaleLists,
 };
 inline constexpr std::size_t kSpendHashSize = 16;
 
@@ -72,7 +78,11 @@ class TableView {
   virtual ~TableView() = default;
   virtual std::optional<Bytes> get(Table table, ByteView key) const = 0;
   // Visits the rows whose keys begin with `prefix`, by rising key, for as long as `visit` returns true.
-  virtual void scan(Table table, ByteView prefix, const Visitor& visit) const = 0;
+  void scan(Table table, ByteView prefix, const Visitor& visit) const {
+    scan_from(table, prefix, prefix, visit);
+  }
+  // The same, from the first key that is not below `from`, which begins with `prefix` too.
+  virtual void scan_from(Table table, ByteView prefix, ByteView from, const Visitor& visit) const = 0;
 };
 
 // A table of accounts that nobody sees yet. It may be larger than memory, and goes if it is given up.

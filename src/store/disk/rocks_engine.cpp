@@ -16,8 +16,8 @@
 namespace larkspur::store {
 namespace {
 
-// The column families are `default`, `spends` and `accounts-N`. A key begins with its table's number, or with
-// one of these.
+// The column families are `default`, `spends`, `shops` and `accounts-N`. A key begins with its table's
+// number, or with one of these.
 constexpr std::string_view kBirthKey = "\xfe the first of its rows";  // it stays for good
 constexpr std::string_view kStampPrefix = "\xff";
 constexpr std::string_view kDraftPrefix = "draft-";
@@ -51,16 +51,19 @@ std::string accounts_family(std::uint64_t number) { return "accounts-" + std::to
 struct RocksFamilies {
   rocksdb::ColumnFamilyHandle* of(Table table) const {
     if (table == Table::kAccounts) return accounts.get();
+    if (table >= Table::kStreams) return shops.get();
     return table == Table::kSpends ? spends.get() : rest.get();
   }
-  std::vector<rocksdb::ColumnFamilyHandle*> all() const { return {rest.get(), spends.get(), accounts.get()}; }
+  std::vector<rocksdb::ColumnFamilyHandle*> all() const {
+    return {rest.get(), spends.get(), shops.get(), accounts.get()};
+  }
   static rocksdb::Slice key_in(Table table, ByteView key, Bytes& buffer) {
     buffer.assign(1, static_cast<std::uint8_t>(table));
     buffer.insert(buffer.end(), key.begin(), key.end());
     return slice_of(buffer);
   }
 
-  RocksFamily rest, spends, accounts;
+  RocksFamily rest, spends, shops, accounts;
 };
 
 class RocksEngine final : public Engine {
@@ -130,15 +133,23 @@ class RocksEngine final : public Engine {
       return Bytes(view_of(value).begin(), view_of(value).end());
     }
 
-    void scan(Table table, ByteView prefix, const Visitor& visit) const override {
+    void scan_from(Table table, ByteView prefix, ByteView from, const Visitor& visit) const override {
       const DiskWait wait;
       Bytes buffer;
       const rocksdb::Slice first = RocksFamilies::key_in(table, prefix, buffer);
       rocksdb::ReadOptions options = options_;
+      // Or the scan would end only after all the erased rows that follow it.
+      std::string end = first.ToString();
+      end.resize(end.find_last_not_of('\xff') + 1);
+      ++end.back();
+      const rocksdb::Slice bound(end);
+      if (table != Table::kSpends) options.iterate_upper_bound = &bound;
+      Bytes start;
       (table == Table::kSpends ? options.prefix_same_as_start : options.total_order_seek) = true;
       const std::unique_ptr<rocksdb::Iterator> row(engine_.db_->NewIterator(options, families_.of(table)));
       // One damaged file among several leaves the iterator invalid, so no row is skipped in silence.
-      for (row->Seek(first); row->Valid() && row->key().starts_with(first); row->Next()) {
+      for (row->Seek(RocksFamilies::key_in(table, from, start));
+           row->Valid() && row->key().starts_with(first); row->Next()) {
         if (!visit(view_of(row->key()).subspan(1), view_of(row->value()))) break;
       }
       engine_.check(row->status());
@@ -234,12 +245,14 @@ class RocksEngine final : public Engine {
     remove_drafts();
     rocksdb::DBOptions options = rocks_options(can_bypass_kernel());
     options.create_if_missing = options.create_missing_column_families = is_new;
-    std::vector<std::string> names{rocksdb::kDefaultColumnFamilyName, "spends", accounts_family(0)};
+    std::vector<std::string> names{rocksdb::kDefaultColumnFamilyName, "spends", "shops", accounts_family(0)};
     if (!is_new) check(rocksdb::DB::ListColumnFamilies(options, folder_, &names));
     std::vector<rocksdb::ColumnFamilyDescriptor> wanted;
     wanted.reserve(names.size());
     for (const std::string& name : names) {
-      const auto options_of = name == "spends" ? rocks_options_of_spends : rocks_options_of_accounts;
+      const auto options_of = name == "spends"  ? rocks_options_of_spends
+                              : name == "shops" ? rocks_options_of_shops
+                                                : rocks_options_of_accounts;
       wanted.emplace_back(
           name, name == rocksdb::kDefaultColumnFamilyName ? rocks_options_of_blocks() : options_of());
     }
@@ -256,8 +269,9 @@ class RocksEngine final : public Engine {
     families_.rest = take(rocksdb::kDefaultColumnFamilyName);
     stamp_ = stamp_in(*families_.rest);
     families_.spends = take("spends");
+    families_.shops = take("shops");
     families_.accounts = take(accounts_family(stamp_.accounts));
-    if (stamp_in(*families_.spends) != stamp_ || stamp_in(*families_.accounts) != stamp_)
+    if (std::ranges::any_of(families_.all(), [&](auto* family) { return stamp_in(*family) != stamp_; }))
       throw DamagedTables("a column family has lost commits");
     // A crash has interrupted `replace_accounts`.
     for (const auto& [name, unused] : found) check(db_->DropColumnFamily(unused.get()));
@@ -292,7 +306,9 @@ class RocksEngine final : public Engine {
     const RocksStamp stamp{stamp_.commits + 1, accounts};
     rocksdb::WriteBatch rows(batch.size() + kDiskPage);
     Bytes buffer;
+    bool is_of_shops = true;
     batch.visit([&](Table table, ByteView key, std::optional<ByteView> value) {
+      is_of_shops &= table >= Table::kStreams;
       const rocksdb::Slice whole = RocksFamilies::key_in(table, key, buffer);
       check(value ? rows.Put(families.of(table), whole, slice_of(*value))
                   : rows.Delete(families.of(table), whole));
@@ -311,7 +327,8 @@ class RocksEngine final : public Engine {
     if (is_first_of_run) count_.leave_in_a_name(stamp.commits);
     unflushed_bytes_ += rows.GetDataSize();
     note_room();
-    const bool is_due = ++unflushed_commits_ >= kCommitsPerFlush && unflushed_bytes_ >= kLeastFlushedBytes;
+    if (!is_of_shops || stamp.commits % kShopsCommitsAsOne == 0) ++unflushed_commits_;
+    const bool is_due = unflushed_commits_ >= kCommitsPerFlush && unflushed_bytes_ >= kLeastFlushedBytes;
     // The first also flushes what earlier runs left in their logs.
     if (!is_due && (!is_first_of_run || stamp.commits == 1)) return;
     unflushed_bytes_ = unflushed_commits_ = 0;

@@ -1,5 +1,6 @@
 #include "store/disk/rocks_options.hpp"
 
+#include <rocksdb/cache.h>
 #include <rocksdb/env.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/slice_transform.h>
@@ -19,7 +20,7 @@ class NoRocksLog final : public rocksdb::Logger {
 };
 
 rocksdb::ColumnFamilyOptions rocks_options_of_table(rocksdb::BlockBasedTableOptions files) {
-  files.no_block_cache = true;
+  files.no_block_cache = files.block_cache == nullptr;
   files.checksum = rocksdb::kXXH3;
   rocksdb::ColumnFamilyOptions options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(files));
@@ -82,6 +83,18 @@ rocksdb::ColumnFamilyOptions rocks_options_of_accounts() {
   rocksdb::ColumnFamilyOptions options = rocks_options_of_table(rocks_files_with_filters());
   options.optimize_filters_for_hits = true;  // filters for all 200 million would take 250 MB
   return options;
+}
+
+// Indexes and filters are read in parts, through a cache, so memory does not grow with the events that are
+// kept.
+rocksdb::ColumnFamilyOptions rocks_options_of_shops() {
+  constexpr std::size_t kCachedBytes = std::size_t{16} << 20;
+  rocksdb::BlockBasedTableOptions files = rocks_files_with_filters();
+  files.block_cache = rocksdb::NewLRUCache(kCachedBytes, /*num_shard_bits=*/0);
+  files.cache_index_and_filter_blocks = files.partition_filters = true;
+  files.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  files.block_size = std::size_t{16} << 10;
+  return rocks_options_of_table(files);
 }
 
 }  // namespace larkspur::store

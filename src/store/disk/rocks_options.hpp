@@ -10,6 +10,8 @@ inline constexpr std::size_t kMostMemtableBytes = std::size_t{32} << 20;
 // So memory and the log hold what the traffic of this many commits needs, or `kLeastFlushedBytes`.
 inline constexpr std::uint64_t kCommitsPerFlush = 32;
 inline constexpr std::size_t kLeastFlushedBytes = std::size_t{256} << 10;
+// The shops' own commits are small and many, so this many count as one.
+inline constexpr std::uint64_t kShopsCommitsAsOne = 128;
 // Each file takes a descriptor.
 inline constexpr std::size_t kTableFileBytes = std::size_t{128} << 20;
 inline constexpr std::size_t kMostCompactedBytes = std::size_t{1} << 30;  // at once
@@ -19,5 +21,6 @@ rocksdb::DBOptions rocks_options(bool bypasses_kernel);
 rocksdb::ColumnFamilyOptions rocks_options_of_blocks();
 rocksdb::ColumnFamilyOptions rocks_options_of_spends();
 rocksdb::ColumnFamilyOptions rocks_options_of_accounts();
+rocksdb::ColumnFamilyOptions rocks_options_of_shops();
 
 }  // namespace larkspur::store

@@ -85,15 +85,15 @@ struct DurableLedger::Taking {
   std::vector<Fingerprint> undone{};  // fates that the pool's absent entries may still have
 };
 
-DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
-                             LedgerOptions options)
+DurableLedger::DurableLedger(LedgerTables& tables, DurablePool& pool, Alarm& alarm,
+                             std::function<void()> wake, LedgerOptions options)
     : chain_(pool.chain()),
       pool_(pool),
       alarm_(alarm),
       wake_(std::move(wake)),
       options_(std::move(options)),
       damage_(wake_),
-      tables_(folder),
+      tables_(tables),
       accounts_(tables_.state(), options_.most_accounts, [this] { fail(); }),
       version_(drawn_version()),
       writer_(alarm, {std::bind_front(&DurableLedger::perform, this), [](auto) { return Duration(); }}) {

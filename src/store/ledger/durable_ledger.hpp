@@ -49,7 +49,7 @@ class DurableLedger final : public Ledger, public StepTaker {
   };
 
   // `wake` is called, from any thread, when `poll` may have news.
-  DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
+  DurableLedger(LedgerTables& tables, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
                 LedgerOptions options = {});
   ~DurableLedger() override;
   // Gives the pool its fates back, and the payments that only a block had brought. Call it once, at the
@@ -107,6 +107,12 @@ class DurableLedger final : public Ledger, public StepTaker {
 
   // The pool and the records have on disk all that the blocks up to this one brought.
   void heard(BlockMark block);
+  // Whether a step has come, and is not done yet.
+  bool has_step() const { return taking_ != nullptr; }
+  // Has the writer do this, before any later step.
+  void between_steps(std::function<void()> job) { enqueue(std::move(job)); }
+  // Call it while a `DiskError` of the tables is being handled.
+  void fail() const;
   const AccountCache& accounts() const { return accounts_; }
   const Strays& strays() const { return strays_; }
 
@@ -139,8 +145,6 @@ class DurableLedger final : public Ledger, public StepTaker {
   // It is done once `done_` reaches what this returns.
   std::uint64_t enqueue(Job job);
   void perform(std::vector<Job> jobs);
-  // Call it while a `DiskError` is being handled.
-  void fail() const;
 
   const Chain& chain_;
   DurablePool& pool_;
@@ -148,7 +152,7 @@ class DurableLedger final : public Ledger, public StepTaker {
   std::function<void()> wake_;
   LedgerOptions options_;
   mutable Alarm damage_;
-  LedgerTables tables_;  // the writer's, but for a snapshot's sink
+  LedgerTables& tables_;  // the writer's, but for a snapshot's sink
   std::shared_ptr<const LedgerState> state_;
   AccountCache accounts_;
   ChainHead head_;

@@ -150,6 +150,7 @@ LedgerTables::LedgerTables(Folder& folder) : folder_(folder), engine_(folder.ope
     state->blocks.push_back(decode_row<KeptBlock>(value));
     return true;
   });
+  if (state->head.steps == 0) state->view.reset();  // a view keeps what is erased after it
   next_serial_ = std::max(state->head.next_serial, unswept_.empty() ? 0 : *unswept_.rbegin() + 1);
 }
 
@@ -157,6 +158,13 @@ Engine& LedgerTables::engine() {
   const std::lock_guard lock(mutex_);
   if (!engine_) engine_ = folder_.open_tables(/*creates=*/true);
   return *engine_;
+}
+
+std::shared_ptr<const TableView> LedgerTables::view() {
+  std::unique_lock lock(mutex_);
+  if (!engine_) return nullptr;
+  lock.unlock();
+  return engine_->view();
 }
 
 std::uint64_t LedgerTables::next_serial() {
@@ -204,11 +212,12 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   change.set_head(step, state_->head.final_height);
   // A heartbeat.
   if (change.batch.empty() && change.state.chain_head() == state_->chain_head()) return {};
-  if (!horizon.has_room || !has_room_for(change.batch.size())) {
+  if (!horizon.has_room ||
+      !has_room_for(change.batch.size() + (rider_ != nullptr ? rider_->bytes_for(step) : 0))) {
     make_room(horizon);
     return refused_as(StepRefusal::Kind::kNoRoom);
   }
-  commit(change);
+  commit_step(change, step);
   return {};
 }
 
@@ -236,7 +245,7 @@ StepOutcome LedgerTables::take(Snapshot& snapshot, const LedgerHorizon& horizon)
   // Its accounts name no keys, so no plain step may go back beyond it.
   if (!change.state.blocks.empty()) change.forbid_dropping_newest();
   change.state.head.snapshot_accounts = snapshot.account_count_;
-  commit(change, snapshot.accounts_ ? std::move(snapshot.accounts_) : engine().draft_accounts());
+  commit_step(change, step, snapshot.accounts_ ? std::move(snapshot.accounts_) : engine().draft_accounts());
   snapshot.blocks_.clear();
   return {};
 }
@@ -265,6 +274,13 @@ void LedgerTables::make_room(const LedgerHorizon& horizon) {
   change.forget_old(horizon, state_->height());
   if (!change.batch.empty() && folder_.space().available > 2 * change.batch.size() + kDiskPage)
     commit(change);
+}
+
+void LedgerTables::commit_step(Change& change, const Step& step, std::unique_ptr<AccountsDraft> snapshot) {
+  change.state.view = state_->view;
+  if (rider_ != nullptr) rider_->ride(*state_, change.state, step, snapshot != nullptr, change.batch);
+  commit(change, std::move(snapshot));
+  if (rider_ != nullptr) rider_->arrived();
 }
 
 void LedgerTables::commit(Change& change, std::unique_ptr<AccountsDraft> accounts) {

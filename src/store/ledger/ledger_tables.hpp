@@ -15,7 +15,7 @@
 #include <mutex>
 #include <set>
 
-#include "store/ledger/ledger_state.hpp"
+#include "store/ledger/step_rider.hpp"
 
 namespace larkspur::store {
 
@@ -65,6 +65,11 @@ class LedgerTables {
   explicit LedgerTables(Folder& folder);
 
   const std::shared_ptr<const LedgerState>& state() const { return state_; }
+  // It must outlive the last `take`.
+  void set_rider(StepRider& rider) { rider_ = &rider; }
+  // For rows that are not the ledger's. The view is of the newest commit, or null if there is no file.
+  void commit_rows(const Batch& batch) { engine().commit(batch); }
+  std::shared_ptr<const TableView> view();
   // Whether `keep` lets this state take it. That reads no disk.
   static StepOutcome check_parent(const LedgerState& state, const Step& step, bool is_snapshot);
   // `keeps_body` has flags for each block, as in `put_block`. Neither call looks at the version.
@@ -89,9 +94,11 @@ class LedgerTables {
   bool has_room_for(std::size_t bytes) const { return folder_.space().has_room_for(2 * bytes); }
   StepOutcome check_accounts(const Step& step) const;
   void commit(Change& change, std::unique_ptr<AccountsDraft> accounts = nullptr);
+  void commit_step(Change& change, const Step& step, std::unique_ptr<AccountsDraft> snapshot = nullptr);
   void make_room(const LedgerHorizon& horizon);
 
   Folder& folder_;
+  StepRider* rider_ = nullptr;
   std::atomic<bool> had_blocks_ = false;
   std::mutex mutex_;  // for these three
   std::unique_ptr<Engine> engine_;
