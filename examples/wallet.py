@@ -40,7 +40,7 @@ def pay_and_follow() -> None:
     if args.give_up:
         wallet.give_up(args.give_up)
     if args.was_paid:
-        wallet.mark_paid(args.was_paid)
+        wallet.mark_paid(args.was_paid, order=args.order)
     shown = None
     while True:
         payment = wallet.pay(args.payee, args.amount, args.memo, order=args.order)

@@ -75,3 +75,18 @@ Both planted bugs stay in [the quick test](../tests/process/test_wallet_cases.py
 
 A recorder found a wrong guess in the rule for a second nonce. An order lost its nonce to a copy of the wallet, was signed again, and was confirmed. A backup from before the second try then had the same proof, and paid the order again.
 The proof showed that the first try was dead, but not that there had been no second. So a wallet now also demands that it knows each later nonce that is in use. Otherwise the order is in doubt, and its owner asks the payee.
+
+That rule first asked only whether the file had some payment with each later nonce. But the second try may have taken the nonce of another order's expired payment, which the backup has. So the file must have the very payment that holds the nonce.
+
+## A restored file could not finish an order
+
+A backup from before a bump lacks the bump. Once that was confirmed, the node called the file's payment `replaced`, and the wallet refused both ids as the payee's word. Only giving up was left, which pays twice.
+
+| way | verdict |
+| --- | --- |
+| Adopt a confirmed rival that has equal terms | It is the old guess of matching by terms: a copy may have paid an equal order. |
+| Take the payment's bytes from the node or the payee, and put them in the file | It needs no new record. But nodes forget the bytes long before most restores, gateways don't give them by id, and a payee may have kept only the id. |
+| Save the payee's id with the order | Chosen. It is checked against the node at every call, and is never called `final`. |
+
+The model now backs a file up, bumps or retries, lets a final block confirm the new payment, and restores the file. The payee's id must then finish the order.
+A backup also lacks what its owner has given up since. If that order was then paid with a lower nonce, the restored file finds its own nonce unspent, and pays again. That was found by reading, and is neither reproduced nor cured.

@@ -24,9 +24,9 @@ Each is listed as a known issue or a limit. Each is a regression all the same.
 | --- | --- | --- | --- |
 | `ThinDownloads.ThatFreshPaymentsNearlyFill…` | It sets `chain.makers=0`. With the default, about every other seed is late. | Its load was changed to pass. An expected failure admits that. | Smaller sheets, then the default. |
 | Marks beyond 262,144 | A maker forgets those whose nonce a final block has spent. No test reaches that, though 10,000 payments a second do in 27 s. | Only a final block's time was to end a mark. It is sound unless a snapshot lowers `final`. | Test it with such a snapshot and a restart, and name it in the promise. |
-| `…mistaken_word…` | Both calls had to fail. Now either may succeed with any other payment. | Looser, just where a wallet takes a second nonce. | Demand the exact answers, and count the nonces that were signed. |
-| `…lost_branch_calls_no_order_cancelled` | Its wait of 200 minutes has gone. | A fault was removed. | Wait, and demand doubt and never "cancelled". |
-| The seventh wallet of `test_each_wallet_repeats_no_confirmation…` | Its answer is not looked at. | Lost. | Demand doubt, and that nothing new is signed. |
+| `…mistaken_word…` | Both calls had to fail. Now either may succeed with any other payment. | Looser, just where a wallet takes a second nonce. | Restored: it demands the exact answers, and counts what was signed. At its own node the order now gets one more nonce, since a final block gave its first to the other. |
+| `…lost_branch_calls_no_order_cancelled` | Its wait of 200 minutes has gone. | A fault was removed. | Restored: it waits, and demands doubt and no second nonce. |
+| The seventh wallet of `test_each_wallet_repeats_no_confirmation…` | Its answer is not looked at. | Lost. | Restored: it must say `ledger-behind`, the other six must be in doubt, and no file may have a second payment. |
 | `beyond_the_promise` | One honest node with too slow a processor excuses refusals everywhere, under 3,000 a second too. | Wider than promise 4, and against V2 of [the list](../../tests/promises/LIST.md). | Excuse only that node, or demand a majority. |
 | The excuse for a fork, in `judge_pledges` and the pledges' recorder | Any dropped earlier nonce of the payer will do, even one that was confirmed again before the pledge. | Wider than it need be. It is counted. | Demand a drop after the pledge, and another spend in its place. |
 | `expect_promises_kept`, and the swarm | A block now counts as a delivery, and the bound of 1% is not applied. | Allowed, but a pinned seed with a quick chain can't see a slow relay. | Apply `passed()` to the seeds that pin a late payment. |

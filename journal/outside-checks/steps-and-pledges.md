@@ -40,7 +40,7 @@ Each showed in both the command line and the Python wallet.
 
 1. **A restored wallet paid an order twice, though its backup had that order. Fixed in `e56b1e53`.** Pay, and back up. Let a final block give the nonce to another order. Pay again, restore, and pay once more.
    The order is now in doubt, whether its second payment is open or confirmed.
-2. **A restored wallet can't finish an order that was bumped after the backup. Open.** Pay, back up, bump, let the bump become final, restore, and pay.
+2. **A restored wallet can't finish an order that was bumped after the backup. [Fixed](../order-ids.md#a-restored-file-could-not-finish-an-order).** Pay, back up, bump, let the bump become final, restore, and pay.
    The wallet says that it has "no proof that this is final", and to try again later, though the node says `replaced` and `final`. `--was-paid` and `mark_paid` refuse both ids.
    That leaves only giving up, which would pay twice. A cancellation, and the cure of the first find, give the same message.
 3. **A backup that is older than an order pays it again.** [The wallet's page](../../docs/shops-and-wallets/wallet.md) says so.

@@ -76,6 +76,12 @@ class BookReader {
         return note_winner(line, named, Winner::By::kReport);
       case kWasPaid:
         return note_winner(line, named, Winner::By::kPayee);
+      case kPaidBy:
+        for (auto& [id, order] : orders_) {
+          if (order.paid_by == line.paid_by) order.paid_by.reset();
+        }
+        orders_[named.order].paid_by = line.paid_by;
+        break;
       case kReplaced:
       case kUnsettled:
         if (const auto won = winners_.find(line.nonce);

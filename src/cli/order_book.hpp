@@ -17,6 +17,8 @@ struct WalletOrder {
   std::optional<std::string> fee_flags;  // of the command that last signed it, unless the oldest programs did
   std::vector<NonceUse> attempts;        // at least one. The struck out come first, and then the oldest.
   bool finished = false;                 // a command has come to its end, since it was last signed
+  // What its payee has got, if the file lacks that payment. A copy signed it, or a newer file.
+  std::optional<TxId> paid_by;
 
   const NonceUse& newest() const { return attempts.back(); }
   const RawTx& payment() const { return newest().payment.value(); }

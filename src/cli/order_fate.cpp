@@ -71,7 +71,31 @@ tl::expected<OrderFate, std::string> OrderFate::ask(LedgerView& ledger, const Wa
     fate.has_winner_[use.nonce] = winner.has_value();
     if (winner && fate.order_.has(winner->payment.id()) && !fate.is_paid()) fate.confirmed_ = winner;
   }
-  return fate;
+  if (!fate.order_.paid_by || fate.confirmed_) return fate;
+  return fate.ask_about_word(*fate.order_.paid_by).map([&] { return fate; });
+}
+
+Outcome OrderFate::ask_about_word(const TxId& id) {
+  return may_be_paid_by(id).and_then([&](bool stands) -> Outcome {
+    if (stands) return {};
+    if (ledger_->terms().nonces.is_stale) return tl::make_unexpected(kOldLedger);
+    order_.paid_by.reset();
+    return ledger_->add(note_line(WalletLine::Kind::kPaidBy, order_.payment()));
+  });
+}
+
+tl::expected<bool, std::string> OrderFate::may_be_paid_by(const TxId& id) const {
+  const auto has_it = [&](const WalletOrder& order) { return order.has(id); };
+  if (confirmed_ || !ledger_->may_give_up(order_.newest()) || ledger_->is_dead(order_.newest()) ||
+      std::ranges::any_of(ledger_->book().orders, has_it))
+    return false;
+  const auto said = ledger_->backend().look_up(id);
+  if (!said) return tl::unexpected(said.error().message);
+  const RawTx& ours = order_.payment();
+  if (said->payment &&
+      (said->payment->header().sender != ours.header().sender || !have_same_terms(*said->payment, ours)))
+    return false;
+  return !ledger_->terms().chained || said->state == "confirmed" || said->state == "unknown";
 }
 
 OrderFate::Found OrderFate::ask_about(std::uint64_t nonce) {
@@ -132,11 +156,23 @@ bool OrderFate::may_be_forgotten(std::uint64_t nonce) const {
          !is_replaced(nonce);
 }
 
+// Whether the payment that has it is in the file. If not, a copy or a newer file has paid since.
+bool OrderFate::knows(std::uint64_t nonce) const {
+  const auto has_the_nonce = [&](const RawTx& payment) {
+    const std::string state = ledger_->backend().glance(payment).state;
+    return state == "relaying" || state == "seen" || state == "confirmed";
+  };
+  return ledger_->book().winner_of(nonce) != nullptr ||
+         std::ranges::any_of(ledger_->book().orders, [&](const WalletOrder& order) {
+           return std::ranges::any_of(with_nonce(order.payments(), nonce), has_the_nonce);
+         });
+}
+
 bool OrderFate::has_lost(std::uint64_t nonce) const {
-  // A later nonce that this file lacks was used by a copy, or since this backup, and perhaps for this order.
+  if (!ledger_->backend().is_trusted()) return false;
   const NonceQuery& used = ledger_->terms().nonces;
   for (std::uint64_t later = nonce + 1; later < std::max(used.next_nonce, used.pending_nonce); ++later) {
-    if (!ledger_->book().holders.contains(later)) return false;
+    if (!knows(later)) return false;  // it may have paid this order
   }
   const Winner* saved = ledger_->book().winner_of(nonce);
   if (saved != nullptr && saved->by == Winner::By::kNode) return !order_.has(saved->payment.id());
@@ -155,7 +191,7 @@ bool OrderFate::has_lost(std::uint64_t nonce) const {
     if (report.state != "replaced" || !report.is_final) return false;
     std::ranges::copy(report.conflicts, std::back_inserter(rivals));
   }
-  return ledger_->backend().is_trusted() && std::ranges::any_of(rivals, is_other_order);
+  return std::ranges::any_of(rivals, is_other_order);
 }
 
 }  // namespace larkspur

@@ -25,6 +25,10 @@ class OrderFate {
   Report report_of(const RawTx& payment) const;
   // Whether it has ended, and nothing shows that a block did not take a payment with this nonce.
   bool may_be_forgotten(std::uint64_t nonce) const;
+  // For a payment that the file lacks: whether the order's nonce is gone, and nothing speaks against it.
+  tl::expected<bool, std::string> may_be_paid_by(const TxId& id) const;
+  // The order's `paid_by`, unless a ledger has now shown it to be wrong.
+  const std::optional<TxId>& paid_by() const { return order_.paid_by; }
   // Whether the user's own node has shown that a final block gave this nonce to another order.
   bool has_lost(std::uint64_t nonce) const;
 
@@ -34,6 +38,8 @@ class OrderFate {
   using Found = tl::expected<std::optional<Sent>, std::string>;
   Found ask_about(std::uint64_t nonce);
   Found take_confirmation(const Sent& sent, const std::optional<Winner>& saved);
+  Outcome ask_about_word(const TxId& id);
+  bool knows(std::uint64_t nonce) const;
   std::vector<RawTx> versions(std::uint64_t nonce) const;
   bool is_replaced(std::uint64_t nonce) const;
 

@@ -48,7 +48,8 @@ class Paying {
 
   Outcome run() {
     const WalletOrder* known = ledger_.book().find(request_.order);
-    if (known == nullptr && !request_.was_paid.empty()) return not_its_payment();
+    if (known == nullptr && !request_.was_paid.empty())
+      return signed_nothing("--was-paid names no payment of this order.");
     if (known == nullptr) return check_no_unnamed_twin().and_then([&] { return pay_anew(); });
     if (!has_the_terms(known->payment())) {
       return signed_nothing(fmt::format("that --order has another payee, amount or memo. Its payment is {}.",
@@ -59,8 +60,6 @@ class Paying {
   }
 
  private:
-  static Outcome not_its_payment() { return signed_nothing("--was-paid names no payment of this order."); }
-
   // A copy, since each new line changes the book.
   WalletOrder order() const { return *ledger_.book().find(request_.order); }
   PublicKey payee() const { return load<PublicKey>(from_hex(request_.payee).value(), 0); }
@@ -88,15 +87,20 @@ class Paying {
 
   Outcome take_payees_word() {
     const std::vector<RawTx> payments = order().payments();
-    const auto named = std::ranges::find(payments, TxId::parse(request_.was_paid).value(), &RawTx::id);
-    if (named == payments.end() || !has_the_terms(*named)) return not_its_payment();
+    const TxId id = TxId::parse(request_.was_paid).value();
+    const auto named = std::ranges::find(payments, id, &RawTx::id);
     const auto fate = OrderFate::ask(ledger_, order());
     if (!fate) return signed_nothing(fate.error());
-    if (!fate->is_paid() && !fate->may_be_forgotten(named->header().conflict_key))
+    if (fate->is_paid()) return look_back();
+    const bool is_own = named != payments.end();
+    const auto may_be = is_own ? has_the_terms(*named) && fate->may_be_forgotten(named->header().conflict_key)
+                               : fate->may_be_paid_by(id);
+    if (!may_be) return signed_nothing(may_be.error());
+    if (!*may_be)
       return signed_nothing("that payment is not in doubt, or is known not to have paid its order.");
-    return ledger_.add(fate->is_paid() ? "" : note_line(WalletLine::Kind::kWasPaid, *named)).and_then([&] {
-      return look_back();
-    });
+    return ledger_
+        .add(is_own ? note_line(WalletLine::Kind::kWasPaid, *named) : paid_by_line(order().payment(), id))
+        .and_then([&] { return look_back(); });
   }
 
   Outcome resume() {
@@ -140,6 +144,7 @@ class Paying {
       if (ledger_.book().winner_of(use.nonce) != nullptr) return cancelled();
       return unfinished("it was cancelled, but by a block that is not final.", newest);
     }
+    if (const std::optional<TxId>& lacked = fate->paid_by()) return report_word(*lacked);
     if (const Outcome dead = ledger_.is_dead(use) ? ledger_.check_clock(use) : Outcome(); !dead)
       return signed_nothing(dead.error());
     const auto has_ended = [&](const NonceUse& each) { return each.given_up || fate->has_lost(each.nonce); };
@@ -156,9 +161,9 @@ class Paying {
       return in_doubt("the payment can no longer be made, and it is unknown whether it was.", true);
     if (ledger_.may_give_up(use))
       return in_doubt(
-          "not paid, as far as the wallet knows: the chain has spent the payment's nonce otherwise. But it "
-          "has "
-          "no proof that this is final, so try again later.");
+          "not paid by any payment in this file: the chain has spent its nonce otherwise. But a fork may "
+          "undo that, or a payment that this file lacks may have paid the order.",
+          true);
     if (use.is_cancelled())
       return unfinished(
           "a cancellation was signed, but is not confirmed. `larkspur wallet cancel` finishes that.", newest);
@@ -278,8 +283,26 @@ class Paying {
                          ? " The chain may confirm another of its versions instead."
                          : "",
                      payment.id().hex()));
+    return finish(payment, request_.wait && in_flight);
+  }
+
+  // The file lacks that payment, so its fee and nonce are unknown.
+  Outcome report_word(const TxId& id) {
+    boost::json::object document = receipt(order(), {order().payment(), {.state = "confirmed"}});
+    document["id"] = id.hex();
+    boost::json::array& versions = document["versions"].as_array();
+    versions.emplace(versions.begin(), id.hex());
+    for (const char* unknown : {"fee", "nonce"}) document.erase(unknown);
+    document.insert({{"network", name(terms_.nonces.network)}, {"resumed", true}});
+    show(context_, document,
+         fmt::format("Paid {} on network {}; the payee has got it. Its id is\n{}", request_.amount,
+                     name(terms_.nonces.network), id.hex()));
+    return finish(order().payment(), false);
+  }
+
+  Outcome finish(const RawTx& payment, bool waits) {
     if (std::ferror(stdout) != 0) return unfinished("cannot print the result", payment);
-    if (Outcome seen = request_.wait && in_flight ? wait_until_seen(payment) : Outcome(); !seen) return seen;
+    if (Outcome seen = waits ? wait_until_seen(payment) : Outcome(); !seen) return seen;
     const Outcome saved =
         ledger_.add(order().finished ? "" : note_line(WalletLine::Kind::kReported, payment));
     return saved ? saved : unfinished(saved.error(), payment);

@@ -64,7 +64,7 @@ tl::expected<Report, ApiError> NodeBackend::look_up(const TxId& id) {
   if (!answer && answer.error().code == "not-found") return Report();
   if (!answer) return tl::unexpected(answer.error());
   boost::json::object& found = answer->as_object();
-  Report report{.state = text(found.at("state")),
+  Report report{.state = found["outcome"] == "unknown" ? "unknown" : text(found.at("state")),
                 .is_final = found["final"] == true,
                 .is_current = found["current"] != false};
   if (const RawTx raw = larkspur_tx(from_hex(text(found["hex"])).value_or(Bytes())); raw.readable())

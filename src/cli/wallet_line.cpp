@@ -34,6 +34,7 @@ constexpr auto kFirstWords = std::to_array<FirstWord>({{"order", Kind::kUsed},
                                                        {"final", Kind::kFinal},
                                                        {"confirmed", Kind::kConfirmed},
                                                        {"was-paid", Kind::kWasPaid},
+                                                       {"paid-by", Kind::kPaidBy},
                                                        {"replaced", Kind::kReplaced},
                                                        {"unsettled", Kind::kUnsettled},
                                                        {"withdrawn", Kind::kWithdrawn}});
@@ -64,6 +65,11 @@ bool read_end(Kind kind, Words words, WalletLine& line) {
     std::istringstream in(std::string(names.begin(), names.end()));
     line.gateways.assign(std::istream_iterator<std::string>(in), {});
     if (line.gateways.empty() && !line.cut_short) return false;
+    words = words.first(1);
+  }
+  if (kind == Kind::kPaidBy && words.size() == 2) {
+    line.paid_by = TxId::parse(words[1]);
+    if (!line.paid_by && !line.cut_short) return false;
     words = words.first(1);
   }
   if (words.size() > 1 || !is_hex(line.id) || line.id.size() > kIdDigits) return false;
@@ -165,6 +171,10 @@ std::string final_line(const RawTx& payment, const std::vector<std::string>& gat
   const std::string names = fmt::format("{}", fmt::join(gateways, " "));
   return fmt::format("final {} {}{}{} .\n", payment.header().conflict_key, payment.id().hex(),
                      names.empty() ? "" : " ", to_hex(Bytes(names.begin(), names.end())));
+}
+
+std::string paid_by_line(const RawTx& payment, const TxId& other) {
+  return fmt::format("paid-by {} {} {} .\n", payment.header().conflict_key, payment.id().hex(), other.hex());
 }
 
 std::string note_line(Kind kind, const RawTx& payment) {

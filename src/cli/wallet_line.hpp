@@ -6,9 +6,11 @@
 //   replacement N EXPIRY HEX .  so was this bump or cancellation of it
 //   reported N ID .             a command has come to its end with it
 //   given-up N ID .             its order may have another nonce
-//   final N ID [GATEWAYS] .     a final block has confirmed it. GATEWAYS, in hex, are those whose word that
-//   is. was-paid N ID .             so the payee says unsettled N ID .            a ledger has shown such a
-//   word to be wrong was-sent N ID .             it holds its nonce again, after `free-nonce`
+//   final N ID [GATEWAYS] .     a final block has confirmed it, on the word of any GATEWAYS, in hex
+//   was-paid N ID .             so the payee says
+//   unsettled N ID .            a ledger has shown such a word to be wrong
+//   paid-by N ID [OTHER] .      its order's payee has got OTHER, which the file lacks. None ends that word.
+//   was-sent N ID .             it holds its nonce again, after `free-nonce`
 //
 // Older programs wrote these too. Their ORDER may be `-` for the payment's own id, and their HOW `again`.
 //
@@ -44,6 +46,7 @@ struct WalletLine {
     kFinal,
     kConfirmed,
     kWasPaid,
+    kPaidBy,
     kReplaced,
     kUnsettled,
     kWithdrawn
@@ -58,6 +61,7 @@ struct WalletLine {
   std::optional<RawTx> payment;
   std::string id;  // or as much as there is of it
   std::vector<std::string> gateways;
+  std::optional<TxId> paid_by;
   std::optional<std::string> fee_flags;
   std::string order;  // its id, unless that is the payment's
 
@@ -74,6 +78,7 @@ std::vector<WalletLine> parse_lines(std::string_view lines);
 std::string order_line(const RawTx& payment, std::string_view order, std::string_view fee_flags);
 std::string replacement_line(const RawTx& payment);
 std::string final_line(const RawTx& payment, const std::vector<std::string>& gateways);
+std::string paid_by_line(const RawTx& payment, const TxId& other);
 // Any of the other lines that name a payment by its id.
 std::string note_line(WalletLine::Kind kind, const RawTx& payment);
 

@@ -1,6 +1,7 @@
 """Light wallets at real gateways: the guide, a web page, finding gateways, and a proxy."""
 
 import json
+import re
 import signal
 import socket
 import subprocess
@@ -22,6 +23,7 @@ from test_clients import installed  # noqa: F401
 from test_clock_jumps import WallClock
 from test_reorganisations import block, hash_of, take
 from web_wallet import WebWallet, front_of, site_of
+from wallet_stage import payment_to_give_up
 
 GUIDE = ROOT / "docs/shops-and-wallets/light-wallets.md"
 GATEWAY = ["--public-api", "127.0.0.1:0"]
@@ -193,7 +195,7 @@ def test_each_wallet_repeats_no_confirmation_that_a_fork_undid_unseen(installed,
 
     def pay_all():
         with ThreadPoolExecutor() as threads:
-            return list(threads.map(lambda it: it[0].pay(25, order="rent", **it[1]).id, wallets))
+            return list(threads.map(lambda it: it[0].pay(25, order="rent", **it[1]), wallets))
 
     clock, keys = WallClock(tmp_path / "clock"), [Wallet() for _ in range(7)]
     flags = ["--ledger", "chain", "--block-timeout", 600]
@@ -205,9 +207,9 @@ def test_each_wallet_repeats_no_confirmation_that_a_fork_undid_unseen(installed,
     ]
     for each in peer, node:
         each.wait_watching(1, accounts=accounts(0), hash=hash_of("a1"), parent=hash_of("a0"))
-    paid = pay_all()
+    paid = [each.id for each in pay_all()]
     take(node, block("a2", "a1", bodies := node.bodies(paid), accounts(1)))
-    assert pay_all() == paid
+    assert [each.id for each in pay_all()] == paid
     take(node, block("b2", "a1", bodies[-1:], accounts(1)))
     clock.set(clock.true_minute + 200)
     node.stop()
@@ -216,7 +218,11 @@ def test_each_wallet_repeats_no_confirmation_that_a_fork_undid_unseen(installed,
     node.restart()
     for wallet, _ in wallets:
         wallet.let_minutes_pass(200)
-    assert pay_all()[:6] == [None] * 6
+    *undone, last = pay_all()
+    assert [(each.id, payment_to_give_up(each.said)) for each in undone] == [(None, each) for each in paid[:-1]]
+    # Both branches confirm the last, but it is not final, and the node has had no block since its start.
+    assert not last.id and "ledger-behind" in last.said and paid[-1] in last.said
+    assert [len(re.findall(r"[0-9a-f]{326}", wallet.file.read_text())) for wallet, _ in wallets] == [1] * 7
 
 
 def test_a_gateway_calls_a_payment_final_only_once_the_block_that_now_confirms_it_is(network, wallet):

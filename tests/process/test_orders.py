@@ -1,6 +1,7 @@
 """The rules of docs/shops-and-wallets/orders.md, which hold for all three wallets at a node and through gateways."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -117,6 +118,67 @@ def test_an_order_gets_no_other_nonce_if_a_copy_or_a_newer_file_has_used_a_later
     stage.chain.spend_elsewhere(final=True)
     stage.chain.spend_elsewhere(final=True, amount=25)
     assert not stage.pay(25).id and len(stage.chain.posted) == 1
+
+
+@only("gateways", 0)
+def test_a_restored_file_takes_no_third_nonce_though_it_has_another_orders_payment_for_the_second(stage):
+    stage.paid(25)
+    stage.paid(40)
+    stage.let_minutes_pass(27)
+    stage.chain.spend_elsewhere(final=True)
+    with stage.restored():
+        second = stage.paid(25)
+        stage.chain.block()
+    assert payment_to_give_up(stage.pay(25).said) and stage.chain.nonces_signed(25) == {0, 1}
+    assert stage.paid(25, was_paid=second) == second
+
+
+class TestAFileThatIsRestoredFromBeforeAConfirmedBump:
+    @pytest.fixture
+    def payments(self, stage, gateways):
+        first = stage.paid(25, order="rent")
+        with stage.restored():
+            bump = stage.call("bump", first)[0]["id"]
+            stage.chain.block(final=False)
+        stage.let_minutes_pass(30 if gateways else 0)
+        return first, bump
+
+    @only("minutes", 0, 200)
+    def test_the_payees_id_finishes_the_order_for_good(self, stage, payments, minutes):
+        (first, bump), stage.chain.final = payments, 1
+        stage.let_minutes_pass(minutes)
+        said = stage.pay(25, order="rent").said
+        assert payment_to_give_up(said) == first and re.search("was-paid|mark_paid|markPaid", said)
+        answer = stage.pay(25, order="rent", was_paid=bump).answer
+        assert (answer["id"], answer["state"], answer["final"]) == (bump, "confirmed", False)
+        stage.let_minutes_pass(200)
+        assert stage.paid(25, order="rent", give_up=first) == bump and len(stage.chain.posted) == 2
+
+    @only("gateways", 0)
+    def test_the_word_ends_once_a_fork_has_undone_the_bump(self, stage, payments):
+        stage.paid(25, order="rent", was_paid=payments[1])
+        stage.chain.confirmed.pop()
+        stage.chain.spend_elsewhere()
+        for minutes in 0, 200:
+            stage.let_minutes_pass(minutes)
+            assert payment_to_give_up(stage.pay(25, order="rent").said) == payments[0]
+
+    @only("gateways", 0)
+    def test_no_word_is_taken_for_a_payment_that_is_known_not_to_have_paid(self, stage, payments):
+        with stage.restored():
+            unconfirmed = stage.paid(25, order="food")
+        stage.chain.spend_elsewhere()
+        strangers, of_another_order = f"{1:064x}", stage.paid(40)
+        for wrong in payments[0], unconfirmed, strangers, of_another_order:
+            assert "known not to have paid" in stage.pay(25, order="rent", was_paid=wrong).said
+
+    @only("gateways", 0)
+    def test_one_payment_finishes_only_the_order_that_was_named_last(self, stage, payments):
+        stage.paid(25, order="food")
+        stage.chain.spend_elsewhere(amount=25)
+        for order in "food", "rent":
+            stage.paid(25, order=order, was_paid=payments[1])
+        assert not stage.pay(25, order="food").id and stage.paid(25, order="rent") == payments[1]
 
 
 @only("gateways", 0)
@@ -295,17 +357,20 @@ class TestTwoOrdersOfOneNonce:
         assert "known not to have paid" in stage.pay(25, order="rent", was_paid=payments[0]).said
 
     @only("asks_first", False, True)
-    def test_a_mistaken_word_ends_once_a_node_shows_the_other_confirmed(self, stage, payments, asks_first):
+    def test_a_mistaken_word_ends_once_a_node_shows_the_other_confirmed(self, stage, gateways, payments, asks_first):
         known, stage.chain.out = stage.chain.out, {}
         stage.paid(25, order="rent", was_paid=payments[0])
         stage.chain.out = known
         if asks_first:
             assert stage.paid(40, order="food") == payments[1]
             stage.let_minutes_pass(200)
-        again = stage.pay(25, order="rent").id
-        assert again != payments[0] and stage.pay(25, order="rent", was_paid=payments[0]).id in (None, again)
-        # A final block has given its nonce to the other order, so it may have exactly one more.
-        assert stage.chain.nonces_signed(25) == ({0, 1} if again else {0}) and stage.chain.times_paid(25) == 0
+        again = stage.pay(25, order="rent")
+        if gateways:  # whose word frees no nonce
+            assert payment_to_give_up(again.said) == payments[0]
+        else:
+            assert stage.chain.posted[again.id].nonce == 1
+        assert "known not to have paid" in stage.pay(25, order="rent", was_paid=payments[0]).said
+        assert len(stage.chain.posted) == (2 if gateways else 3)
 
     @only("is_first_wrong", False, True)
     def test_a_later_word_corrects_an_earlier_one(self, stage, payments, is_first_wrong):

@@ -35,6 +35,8 @@ def test_a_book_may_be_laid_out_anew_but_its_ids_may_not_change(stage):
     first = stage.paid(25, order=NAME)
     resave(stage, str)
     assert stage.paid(25, order=NAME) == first
+    stage.wallet.file.write_text(stage.wallet.file.read_text(), "utf-8-sig", newline="\r\n")
+    assert stage.paid(25, order=NAME) == first
     resave(stage, lambda text: unicodedata.normalize("NFD", text))
     assert "another Unicode form" in stage.pay(25, order=NAME).said and len(stage.chain.posted) == 1
     resave(stage, lambda text: unicodedata.normalize("NFC", text))

@@ -6,7 +6,8 @@ A case is a user who pays, retries, bumps and cancels while things go wrong. The
 - No nonce has three live spends, or live spends of two orders.
 - Each success was true when it was given, of the very payment that it names. What it called final is final.
 - Only what gateways said has `reported_by`.
-- Once the faults end, retries and the wallet's own advice finish each order.
+- Once the faults end, retries and the wallet's own advice finish each order, even one whose payment a restored file
+  lacks.
 
 Orders are repeated after a success too. Those of an odd seed may have equal terms.
 """
@@ -35,6 +36,7 @@ class Order:
     give_ups: int = 0
     ended: str | None = None  # an attempt after which it was signed anew. Giving that up must change nothing.
     may_be_cancelled: bool = False
+    is_restored: bool = False  # from a backup that lacks the payment that the chain has confirmed
 
 
 class Case:
@@ -43,6 +45,7 @@ class Case:
         self.has_payees_word = False
         self.orders, self.log, self.balancer = [], [], random.Random(f"balancer {seed}")
         self.turns, self.has_twins = random.Random(f"turns {seed}"), seed % 2 == 1
+        self.backups = random.Random(f"backups {seed}")
 
     def play(self):
         calls = [self.new_order] * 4 + [self.retry] * 4 + [self.two_at_once, self.bump, self.bump, self.cancel]
@@ -55,6 +58,8 @@ class Case:
             for event in self.random.sample(events, self.random.choice([0, 0, 1, 2])):
                 event()
                 self.log.append(f"{event.__name__}: minute {self.chain.minute}, chain {self.chain}")
+            if self.backups.random() < 0.2:
+                self.restore()
         self.finish()
 
     def fault(self):
@@ -71,7 +76,7 @@ class Case:
             stage.set_all(refuses_after=refusal(422, "unfunded"))
         elif name in ("answers", "payments"):
             stage.set_all(**{f"loses_{name}": True})
-        elif name == "stale" and all(each.id for each in chain.confirmed):  # no wallet could know of a rival
+        elif name == "stale" and self.has_all_spends():  # no wallet could know of another
             changes = {"stale_at": self.random.randint(0, len(chain.confirmed))}
             place = 0
             if pick([False, True]):
@@ -90,6 +95,26 @@ class Case:
         options = {"die_at_sync": self.random.randint(1, 6)} if name == "kill" else {}
         self.log.append(f"fault: {name}, clock {skew:+} {options or ''} {changes and (place, changes) or ''}")
         return options
+
+    def has_all_spends(self):
+        return all(each.id for each in self.chain.confirmed) and not any(each.is_restored for each in self.orders)
+
+    def restore(self):
+        """From a backup that has an order, but not the bump or the second try that a final block has confirmed."""
+        chain, file = self.chain, self.stage.wallet.file
+        if not (orders := [each for each in self.orders if each.payment and not each.may_be_cancelled]):
+            return
+        order = self.backups.choice([orders[-1], self.backups.choice(orders)])
+        backup, before = file.read_bytes(), set(chain.posted)
+        self.stage.call("bump", order.payment)
+        answer = self.stage.pay(order.amount, order=order.id)
+        chain.block()
+        self.log.append(f"bump and pay {order.id} after a backup: {answer}, chain {chain}")
+        self.check_signatures()
+        if set(chain.posted) - before == {answer.id} and chain.posted[answer.id] in chain.confirmed:
+            file.write_bytes(backup)
+            order.payment, order.is_restored = answer.id, True
+            self.log.append("the backup is restored")
 
     def new_order(self, **options):
         self.pay(self.add_order(), **options)
@@ -201,6 +226,12 @@ class Case:
     def finish(self):
         self.log.append("the faults end")
         self.chain.final = len(self.chain.confirmed)
+        for order in (each for each in self.orders if each.is_restored):
+            self.stage.let_minutes_pass(self.backups.choice([30, 120]) if self.stage.servers[0].is_gateway else 0)
+            self.has_payees_word, paid = True, order.payment
+            result = self.pay(order)  # a bump that is signed again in the same minute has the same id
+            assert result.id == paid or payment_to_give_up(result.said), "it gives no advice"
+            assert self.pay(order, was_paid=paid).id == paid == self.pay(order).id, "the payee's word is refused"
         for _ in range(3):
             for order in self.owed():
                 doubtful = payment_to_give_up(self.pay(order).said)

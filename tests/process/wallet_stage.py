@@ -3,7 +3,7 @@
 import json
 import re
 from collections import namedtuple
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack, contextmanager, nullcontext
 from itertools import count
 from operator import itemgetter
 from subprocess import PIPE, Popen
@@ -50,6 +50,13 @@ class Stage(ExitStack):
         self.chain.after_post = self.chain.after_request = lambda *_: None
         for server in self.servers:
             server.heal()
+
+    @contextmanager
+    def restored(self):
+        """The wallet's file is backed up before, and restored afterwards."""
+        backup = self.wallet.file.read_bytes()
+        yield
+        self.wallet.file.write_bytes(backup)
 
     def wait_for_posts(self, number):
         wait_for(lambda: len(self.chain.posted) >= number, "the wallet's payments")

@@ -52,9 +52,9 @@ class LedgerView:
             if (state := self._backend.state(payment.id)) in (*HELD, "confirmed"):
                 raise InDoubt(payment.id, f"has expired by this machine's clock, but is {state}. Check the clocks")
 
-    def knows_all_above(self, nonce: int) -> bool:
-        """Whether the book has each later nonce that is in use. If not, a copy or a newer book has paid since."""
-        return all(later in self._holders for later in range(nonce + 1, self._pending_nonce))
+    def nonces_above(self, nonce: int) -> range:
+        """Those that are in use."""
+        return range(nonce + 1, self._pending_nonce)
 
     def free_nonce(self) -> int:
         """The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest."""

@@ -5,6 +5,7 @@ shows anything. Nodes soon forget, so a confirmation is saved, but only once it 
 """
 
 from bisect import bisect_left
+from dataclasses import replace
 from functools import cache
 from typing import Any
 
@@ -64,6 +65,19 @@ class OrderFate:
         self.confirmed = max(won, key=lambda each: terms_of(each.payment) == order.terms, default=None)
         """It may be the cancellation."""
         self.paid = self.confirmed if self.confirmed and terms_of(self.confirmed.payment) == order.terms else None
+        if order.paid_by and not self.confirmed:
+            self.paid = self._ask_about_word(order.paid_by)
+
+    def may_be_paid_by(self, payment_id: str) -> bool:
+        """For one that the book lacks: whether the order's nonce is gone, and nothing speaks against that payment."""
+        spend, ledger = self._spends[-1], self._ledger
+        if self.confirmed or not ledger.may_give_up(spend) or ledger.is_dead(spend) or self._book.find(payment_id):
+            return False
+        if isinstance(self._backend, Node) and (shown := (self._backend.transaction(payment_id) or {}).get("hex")):
+            payment = Payment.from_hex(shown)
+            if (payment.payer, terms_of(payment)) != (spend.payment.payer, self._order.terms):
+                return False
+        return not ledger.has_chain or look_up(self._backend, payment_id).state in ("confirmed", "unknown")
 
     def may_be_forgotten(self, spend: Spend) -> bool:
         """Whether it has ended, and nothing shows that a block did not take it. The payee's word shows nothing."""
@@ -90,12 +104,11 @@ class OrderFate:
         report = self._reports.get(spend.newest.id, Report("replaced"))
         if ledger.is_spent(spend) and report.state in HELD and not spend.is_over(ledger.minute):
             raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")
-        if self.may_be_forgotten(spend):
-            why = "can no longer be made, and it is unknown whether it was"
-            raise InDoubt(first, f"{why}. Ask the payee, and then call mark_paid or give_up")
         if ledger.may_give_up(spend):
-            why = "has lost its nonce, but the wallet has no proof that this is final"
-            raise InDoubt(first, f"{why}. Try again later. Or else: Ask the payee, and then call give_up")
+            why = "can no longer be made, and it is unknown whether it was"
+            if not self.may_be_forgotten(spend):
+                why = "has lost its nonce, but a fork may undo that, or a payment that this book lacks may have paid"
+            raise InDoubt(first, f"{why}. Ask the payee, and then call mark_paid with the payee's id, or give_up")
         if spend.is_cancelled:
             raise InDoubt(first, "is being cancelled; finish that first")
         judge(Sent(spend.newest, report))
@@ -121,6 +134,16 @@ class OrderFate:
         self._note(nonce, None, None)
         return None
 
+    def _ask_about_word(self, payment_id: str) -> Sent | None:
+        if self.may_be_paid_by(payment_id):
+            lacked = replace(self._spends[-1].payment, id=payment_id, hex="", fee=0, nonce=0, expiry=0)
+            return Sent(lacked, Report("confirmed"))
+        if not self._ledger.is_watching:
+            raise _old_ledger(payment_id)
+        self._order.paid_by = None
+        self._book.save()
+        return None
+
     def _note(self, nonce: int, final: Winner | None, confirmed: Payment | None) -> None:
         """What is only a word ends once a ledger shows otherwise."""
         saved = self._book.winners.get(nonce)
@@ -142,13 +165,18 @@ class OrderFate:
         """One alone may have lost to another of them, which nodes have forgotten."""
         return all(self._state(payment.id) == "replaced" for payment in self._versions(spend.nonce))
 
+    def _knows(self, nonce: int) -> bool:
+        """Whether the payment that has it is in the book. If not, a copy or a newer book has paid since."""
+        states = (glance(self._backend, each).state for it in self._book.spends_with(nonce) for each in it.payments)
+        return nonce in self._book.winners or any(state in (*HELD, "confirmed") for state in states)
+
     def _has_lost(self, spend: Spend) -> bool:
         """Whether the user's own node has shown that a final block gave its nonce to another order, and no more."""
-        if not self._ledger.knows_all_above(spend.nonce):  # one of those may have paid this order
-            return False
+        if not isinstance(self._backend, Node) or not all(map(self._knows, self._ledger.nonces_above(spend.nonce))):
+            return False  # one of those may have paid this order
         if (saved := self._book.winners.get(spend.nonce)) and saved.by == "node":
             return True
-        if not isinstance(self._backend, Node) or not self._is_replaced(spend):
+        if not self._is_replaced(spend):
             return False
         reports = [self._reports[payment.id] for payment in self._versions(spend.nonce)]
         strangers = {rival for report in reports for rival in report.conflicts} - set(self._reports)

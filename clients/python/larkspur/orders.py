@@ -18,6 +18,8 @@ class Order:
     terms: Terms
     finished: bool = False
     """A call has come to the point of returning it. That decides only whether `unfinished` lists it."""
+    paid_by: str | None = None
+    """The id that its payee has got, if the book lacks that payment. A copy signed it, or a newer book."""
 
 
 @dataclass(eq=False)

@@ -5,6 +5,7 @@ docs/shops-and-wallets/orders.md has the rules, which the command line and the T
 
 import operator
 import os
+import re
 from contextlib import AbstractContextManager, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -74,15 +75,28 @@ class Wallet:
             named.order.finished |= named is spends[-1]
             book.save()
 
-    def mark_paid(self, payment_id: str) -> None:
-        """Ends the doubt about an order whose payee has got this payment. `pay` then returns it."""
+    def mark_paid(self, payment_id: str, *, order: str | None = None) -> None:
+        """Ends the doubt about an order whose payee has got this payment. `pay` then returns it.
+
+        Name the `order` if the book may lack the payment, as a restored backup lacks a later bump.
+        """
+        if not re.fullmatch("[0-9a-f]{64}", payment_id := payment_id.strip().lower()):
+            raise ValueError("a payment's id must be 64 hex digits")
         with self._open() as book:
-            spend, named = _find(book, payment_id)
-            if (fate := self._fate(book, spend.order, self._ledger(book))).paid:
+            orders = {each.id: each for each in book.newest_spends()}
+            if not (meant := _find(book, payment_id)[0].order if order is None else orders.get(order)):
+                raise ValueError("the wallet has no such payment or order")
+            if (fate := self._fate(book, meant, self._ledger(book))).paid and fate.confirmed:
                 return
-            if terms_of(named) != spend.order.terms or not fate.may_be_forgotten(spend):
-                raise InDoubt(named.id, "is not in doubt, or is known not to have paid its order")
-            book.winners[named.nonce] = Winner(named.id, "payee")
+            own = book.find(payment_id)
+            if own and (own[0].order, terms_of(own[1])) == (meant, meant.terms) and fate.may_be_forgotten(own[0]):
+                book.winners[own[0].nonce] = Winner(payment_id, "payee")
+            elif fate.may_be_paid_by(payment_id):
+                for other in (each for each in orders.values() if each.paid_by == payment_id):
+                    other.paid_by = None
+                meant.paid_by = payment_id
+            else:
+                raise InDoubt(payment_id, "is not in doubt, or is known not to have paid its order")
             book.save()
 
     def bump(self, payment_id: str, fee: int | None = None) -> Payment:
@@ -246,10 +260,8 @@ def _receipt(book: Book, order: Order, sent: Sent) -> Payment:
 
 
 def _find(book: Book, payment_id: str) -> tuple[Spend, Payment]:
-    for spend in reversed(book.spends):
-        for payment in spend.payments:
-            if payment.id == payment_id.strip().lower():
-                return spend, payment
+    if found := book.find(payment_id.strip().lower()):
+        return found
     raise ValueError("the wallet has no such payment")
 
 

@@ -19,7 +19,7 @@ from .orders import Order, Spend, Winner, terms_of
 from .payment import Payment, this_minute
 
 FORMAT = 3
-SPEND = "order", "finished", "payment", "replacement", "given_up", "struck_out"
+SPEND = "order", "finished", "payment", "replacement", "given_up", "struck_out", "paid_by"
 WINNER = "nonce", "id", "by", "reported_by"
 
 
@@ -41,14 +41,15 @@ def _check_of(saved: dict[str, Any]) -> str:
 
 def _read(saved: dict[str, Any]) -> tuple[list[Spend], dict[int, Winner]]:
     if saved["format"] != FORMAT:
-        raise ValueError("a newer client has written it")
+        raise ValueError(f"its format is {json.dumps(saved['format'])}, not {FORMAT}. A newer client may have written it")
     if saved["check"] != _check_of(saved):
         raise ValueError("its ids or payments have changed, as when a tool saves text in another Unicode form")
     orders: dict[str, Order] = {}
     spends = []
     for each in saved["signed"]:
         payment = Payment.from_hex(each["payment"])
-        order = orders.setdefault(each["order"], Order(each["order"], terms_of(payment), each["finished"]))
+        name = each["order"]
+        order = orders.setdefault(name, Order(name, terms_of(payment), each["finished"], each["paid_by"]))
         replacement = each["replacement"] and Payment.from_hex(each["replacement"])
         spends.append(Spend(order, payment, replacement, each["given_up"], each["struck_out"]))
     return spends, {int(it["nonce"]): Winner(it["id"], it["by"], tuple(it["reported_by"])) for it in saved["winners"]}
@@ -84,6 +85,9 @@ class Book:
     def spends_with(self, nonce: int) -> list[Spend]:
         return [spend for spend in self.spends if spend.nonce == nonce]
 
+    def find(self, payment_id: str) -> tuple[Spend, Payment] | None:
+        return next(((it, each) for it in reversed(self.spends) for each in it.payments if each.id == payment_id), None)
+
     def newest_spends(self) -> dict[Order, Spend]:
         """The oldest order first."""
         return {spend.order: spend for spend in self.spends}
@@ -95,7 +99,7 @@ class Book:
     def save(self) -> None:
         signed = [
             (it.order.id, it.order.finished, it.payment.hex, it.replacement and it.replacement.hex, it.given_up,
-             it.struck_out)
+             it.struck_out, it.order.paid_by)
             for it in self.spends
         ]
         winners = [(str(nonce), it.id, it.by, it.reported_by) for nonce, it in self.winners.items()]

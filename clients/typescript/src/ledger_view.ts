@@ -72,10 +72,9 @@ export class LedgerView {
     }
   }
 
-  /** Whether the book has each later nonce that is in use. If not, a copy or a newer book has paid since. */
-  knowsAllAbove(nonce: bigint): boolean {
-    while (this.#holders.has(++nonce));
-    return nonce >= pendingNonceOf(this.account);
+  /** Those that are in use. */
+  *noncesAbove(nonce: bigint): Iterable<bigint> {
+    while (++nonce < pendingNonceOf(this.account)) yield nonce;
   }
 
   /** The lowest, since a chain takes them in order. A stale ledger may only extend the book's highest. */

@@ -8,7 +8,7 @@ import { InDoubt, NotPaid, TimedOut } from "./errors.js";
 import type { LedgerView } from "./ledger_view.js";
 import { LarkspurNode } from "./node.js";
 import { haveSameTerms, type OrderRecord, type Spend, type Winner } from "./orders.js";
-import type { Payment } from "./payment.js";
+import { type Payment, readPayment } from "./payment.js";
 import { glance, isCurrent, isHeld, isTrusted, judge, lookUp, type Sent } from "./sending.js";
 import type { Book } from "./wallet_book.js";
 
@@ -56,11 +56,13 @@ export class OrderFate {
   readonly #reports = new Map<string, Report>();
   readonly #winners = new Map<bigint, Sent | undefined>();
   readonly #spends: Spend[];
+  #paidByWord?: Sent;
 
   /** Asks about its payments and their rivals, and saves what is final. */
   static async ask(ledger: LedgerView, order: OrderRecord): Promise<OrderFate> {
     const fate = new OrderFate(ledger, order);
     for (const nonce of new Set(fate.#spends.map((spend) => spend.nonce))) fate.#winners.set(nonce, await fate.#askAbout(nonce));
+    if (order.paidBy && !fate.confirmed) fate.#paidByWord = await fate.#askAboutWord(order.paidBy);
     return fate;
   }
 
@@ -69,12 +71,22 @@ export class OrderFate {
   }
 
   get paid(): Sent | undefined {
-    return this.#won.find(({ payment }) => haveSameTerms(payment, this.order.terms));
+    return this.#paidByWord ?? this.#won.find(({ payment }) => haveSameTerms(payment, this.order.terms));
   }
 
   /** It may be the cancellation. */
   get confirmed(): Sent | undefined {
-    return this.paid ?? this.#won[0];
+    return this.#won[0] && (this.paid ?? this.#won[0]);
+  }
+
+  /** For one that the book lacks: whether the order's nonce is gone, and nothing speaks against that payment. */
+  async mayBePaidBy(id: string): Promise<boolean> {
+    const [{ ledger }, { backend, book }, spend] = [this, this.ledger, this.#spends.at(-1)!];
+    if (this.confirmed || !ledger.mayGiveUp(spend) || ledger.isDead(spend) || book.find(id)) return false;
+    const hex = backend instanceof LarkspurNode ? (await backend.transaction(id))?.hex : undefined;
+    const shown = hex === undefined ? undefined : readPayment(hex);
+    if (shown && (shown.payer !== book.payer || !haveSameTerms(shown, this.order.terms))) return false;
+    return !ledger.hasChain || ["confirmed", "unknown"].includes((await lookUp(backend, id)).state);
   }
 
   /** Whether it has ended, and nothing shows that a block did not take it. The payee's word shows nothing. */
@@ -104,9 +116,11 @@ export class OrderFate {
     if (ledger.isSpent(spend) && isHeld(report.state) && !spend.isOver(ledger.minute)) {
       throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);
     }
-    if (this.mayBeForgotten(spend)) throw new InDoubt(first, "can no longer be made, and it is unknown whether it was. Ask the payee, and then call markPaid or giveUp");
     if (ledger.mayGiveUp(spend)) {
-      throw new InDoubt(first, "has lost its nonce, but the wallet has no proof that this is final. Try again later. Or else: Ask the payee, and then call giveUp");
+      const why = this.mayBeForgotten(spend)
+        ? "can no longer be made, and it is unknown whether it was"
+        : "has lost its nonce, but a fork may undo that, or a payment that this book lacks may have paid";
+      throw new InDoubt(first, `${why}. Ask the payee, and then call markPaid with the payee's id, or giveUp`);
     }
     if (spend.isCancelled) throw new InDoubt(first, "is being cancelled; finish that first");
     judge({ payment: spend.newest, report });
@@ -136,6 +150,14 @@ export class OrderFate {
     return undefined;
   }
 
+  async #askAboutWord(id: string): Promise<Sent | undefined> {
+    if (await this.mayBePaidBy(id)) return { payment: { ...this.#spends.at(-1)!.payment, id, hex: "", fee: 0n, nonce: 0n, expiry: 0 }, report: reportOf("confirmed") };
+    if (!this.ledger.isWatching) throw oldLedger(id);
+    this.order.paidBy = undefined;
+    await this.ledger.book.save();
+    return undefined;
+  }
+
   /** What is only a word ends once a ledger shows otherwise. */
   async #note(nonce: bigint, final?: Winner): Promise<void> {
     const { book } = this.ledger;
@@ -154,12 +176,24 @@ export class OrderFate {
     return this.#versions(nonce).every(({ id }) => this.#reports.get(id)?.state === "replaced");
   }
 
+  /** Whether the payment that has it is in the book. If not, a copy or a newer book has paid since. */
+  async #knows(nonce: bigint): Promise<boolean> {
+    const { backend, book } = this.ledger;
+    if (book.winners.has(nonce)) return true;
+    for (const payment of book.spendsWith(nonce).flatMap((spend) => spend.payments)) {
+      const { state } = await glance(backend, payment);
+      if (isHeld(state) || state === "confirmed") return true;
+    }
+    return false;
+  }
+
   /** Whether the user's own node has shown that a final block gave its nonce to another order. */
   async #hasLost(spend: Spend): Promise<boolean> {
     const { backend, book } = this.ledger;
-    if (!this.ledger.knowsAllAbove(spend.nonce)) return false; // one of those may have paid this order
+    if (!(backend instanceof LarkspurNode)) return false;
+    for (const later of this.ledger.noncesAbove(spend.nonce)) if (!(await this.#knows(later))) return false; // it may have paid this order
     if (book.winners.get(spend.nonce)?.by === "node") return true;
-    if (!(backend instanceof LarkspurNode) || !this.#isReplaced(spend)) return false;
+    if (!this.#isReplaced(spend)) return false;
     const reports = this.#versions(spend.nonce).map(({ id }) => this.#reports.get(id)!);
     for (const rival of new Set(reports.every(({ final }) => final) ? reports.flatMap(({ conflicts }) => conflicts) : [])) {
       if (!this.#reports.has(rival) && isOtherOrder(await backend.transaction(rival), spend.payment)) return true;

@@ -13,6 +13,8 @@ export interface OrderRecord {
   readonly terms: Purchase;
   /** A call has come to the point of returning it. That decides only whether `unfinished` lists it. */
   finished: boolean;
+  /** The id that its payee has got, if the book lacks that payment. A copy signed it, or a newer book. */
+  paidBy?: string;
 }
 
 /** An order's use of a nonce. */

@@ -109,15 +109,28 @@ export class Wallet {
     });
   }
 
-  /** Ends the doubt about an order whose payee has got this payment. `pay` then gives it. */
-  markPaid(id: string): Promise<void> {
-    return this.#book.open(async () => {
-      const [spend, named] = this.#find(id);
-      const fate = await OrderFate.ask(await this.#ledger(), spend.order);
-      if (fate.paid) return;
-      if (!haveSameTerms(named, spend.order.terms) || !fate.mayBeForgotten(spend)) throw new InDoubt(id, "is not in doubt, or is known not to have paid its order");
-      this.#book.winners.set(named.nonce, { id: named.id, by: "payee", reported_by: [] });
-      await this.#book.save();
+  /**
+   * Ends the doubt about an order whose payee has got this payment. `pay` then gives it.
+   * Name the `order` if the book may lack the payment, as a restored backup lacks a later bump.
+   */
+  markPaid(paymentId: string, order?: string): Promise<void> {
+    const book = this.#book;
+    return book.open(async () => {
+      const [id, orders] = [bytesToHex(keyBytes("a payment's id", paymentId.trim())), book.newestSpends().map((spend) => spend.order)];
+      const meant = order === undefined ? this.#find(id)[0].order : orders.find((each) => each.id === order);
+      if (!meant) throw new RangeError("the wallet has no such payment or order");
+      const fate = await OrderFate.ask(await this.#ledger(), meant);
+      if (fate.paid && fate.confirmed) return;
+      const own = book.find(id);
+      if (own?.[0].order === meant && haveSameTerms(own[1], meant.terms) && fate.mayBeForgotten(own[0])) {
+        book.winners.set(own[0].nonce, { id, by: "payee", reported_by: [] });
+      } else if (await fate.mayBePaidBy(id)) {
+        for (const other of orders) if (other.paidBy === id) other.paidBy = undefined;
+        meant.paidBy = id;
+      } else {
+        throw new InDoubt(id, "is not in doubt, or is known not to have paid its order");
+      }
+      await book.save();
     });
   }
 
@@ -247,10 +260,9 @@ export class Wallet {
   }
 
   #find(id: string): [Spend, Payment] {
-    for (const spend of [...this.#book.spends].reverse()) {
-      for (const payment of spend.payments) if (payment.id === id.trim().toLowerCase()) return [spend, payment];
-    }
-    throw new RangeError("the wallet has no such payment");
+    const found = this.#book.find(id.trim().toLowerCase());
+    if (!found) throw new RangeError("the wallet has no such payment");
+    return found;
   }
 
   #replaceable(id: string): Spend {

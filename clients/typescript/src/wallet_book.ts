@@ -7,13 +7,13 @@ import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils";
 import { BookLost } from "./errors.js";
 import { type OldBook, readOldBook } from "./old_books.js";
 import { type OrderRecord, type Records, Spend, type Winner } from "./orders.js";
-import { isSigned, LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, readPayment, thisMinute } from "./payment.js";
+import { isSigned, LATE_BLOCK_MINUTES, LONGEST_LIFE_MINUTES, type Payment, readPayment, thisMinute } from "./payment.js";
 import { durable, inTurn, type WalletStorage } from "./wallet_storage.js";
 
 const FORMAT = 3;
 
 interface Contents {
-  signed: { order: string; finished: boolean; payment: string; replacement: string | null; given_up: boolean; struck_out: boolean }[];
+  signed: { order: string; finished: boolean; payment: string; replacement: string | null; given_up: boolean; struck_out: boolean; paid_by: string | null }[];
   winners: (Winner & { nonce: string })[];
 }
 
@@ -22,7 +22,7 @@ type Saved = Contents & { format: number; check: string };
 /** It does not depend on how the JSON is laid out. */
 function checkOf({ signed, winners }: Contents): string {
   const rows = [
-    ...signed.map((each) => [each.order, each.finished, each.payment, each.replacement, each.given_up, each.struck_out]),
+    ...signed.map((each) => [each.order, each.finished, each.payment, each.replacement, each.given_up, each.struck_out, each.paid_by]),
     ...winners.map((each) => [each.nonce, each.id, each.by, each.reported_by]),
   ];
   return bytesToHex(sha256(utf8ToBytes(JSON.stringify(rows))));
@@ -33,12 +33,12 @@ function textOf(contents: Contents): string {
 }
 
 function read(saved: Saved): Records {
-  if (saved.format !== FORMAT) throw new RangeError("a newer client has written it");
+  if (saved.format !== FORMAT) throw new RangeError(`its format is ${JSON.stringify(saved.format)}, not ${FORMAT}. A newer client may have written it`);
   if (saved.check !== checkOf(saved)) throw new RangeError("its ids or payments have changed, as when a tool saves text in another Unicode form");
   const orders = new Map<string, OrderRecord>();
   const spends = saved.signed.map(({ order: id, finished, ...each }) => {
     const payment = readPayment(each.payment);
-    const order = orders.get(id) ?? { id, terms: payment, finished };
+    const order = orders.get(id) ?? { id, terms: payment, finished, paidBy: each.paid_by ?? undefined };
     orders.set(id, order);
     return new Spend(order, payment, each.replacement === null ? undefined : readPayment(each.replacement), each.given_up, each.struck_out);
   });
@@ -87,6 +87,13 @@ export class Book implements Records {
     return this.spends.filter((spend) => spend.nonce === nonce);
   }
 
+  find(id: string): [Spend, Payment] | undefined {
+    for (const spend of [...this.spends].reverse()) {
+      for (const payment of spend.payments) if (payment.id === id) return [spend, payment];
+    }
+    return undefined;
+  }
+
   /** That of each order, the oldest order first. */
   newestSpends(): Spend[] {
     return [...new Map(this.spends.map((spend) => [spend.order, spend])).values()];
@@ -101,8 +108,8 @@ export class Book implements Records {
     if ((await this.#storage.getItem(this.#name)) !== this.#stored) {
       throw new RangeError(`another process has changed ${this.#name} during this call. Only one at a time may use it`);
     }
-    const signed = this.spends.map(({ order: { id, finished }, payment, replacement, givenUp, struckOut }) => {
-      return { order: id, finished, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, struck_out: struckOut };
+    const signed = this.spends.map(({ order: { id, finished, paidBy }, payment, replacement, givenUp, struckOut }) => {
+      return { order: id, finished, payment: payment.hex, replacement: replacement?.hex ?? null, given_up: givenUp, struck_out: struckOut, paid_by: paidBy ?? null };
     });
     const text = textOf({ signed, winners: [...this.winners].map(([nonce, winner]) => ({ nonce: String(nonce), ...winner })) });
     await this.#storage.setItem(this.#name, text);
@@ -113,7 +120,7 @@ export class Book implements Records {
   async #load(): Promise<void> {
     this.#stored = await this.#storage.getItem(this.#name);
     try {
-      const saved = this.#stored === null ? { spends: [] } : (JSON.parse(this.#stored) as Saved | OldBook);
+      const saved = this.#stored === null ? { spends: [] } : (JSON.parse(this.#stored.replace(/^\uFEFF/, "")) as Saved | OldBook);
       const isOld = !("format" in saved) || saved.format === 2;
       ({ spends: this.spends, winners: this.winners } = isOld ? readOldBook(saved as OldBook) : read(saved as Saved));
       const isSound = (spend: Spend) => {

@@ -31,7 +31,7 @@ const shown = ({ id, state, versions, final, reported_by }) => ({ id, state, ver
 const calls = {
   async pay(payee, amount) {
     if (given.give_up) await wallet.giveUp(given.give_up);
-    if (given.was_paid) await wallet.markPaid(given.was_paid);
+    if (given.was_paid) await wallet.markPaid(given.was_paid, given.order);
     return shown(await wallet.pay({ payee, amount: BigInt(amount), order: given.order }));
   },
   unfinished: async () => (await wallet.unfinished()).map(({ order }) => order),

@@ -26,7 +26,7 @@ def pay(payee, amount):
     if "give_up" in given:
         wallet.give_up(given["give_up"])
     if "was_paid" in given:
-        wallet.mark_paid(given["was_paid"])
+        wallet.mark_paid(given["was_paid"], order=given["order"])
     return shown(wallet.pay(payee, int(amount), order=given["order"]))
 
 
