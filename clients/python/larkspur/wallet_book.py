@@ -41,7 +41,7 @@ def _check_of(saved: dict[str, Any]) -> str:
 
 def _read(saved: dict[str, Any]) -> tuple[list[Spend], dict[int, Winner]]:
     if saved["format"] != FORMAT:
-        raise ValueError(f"its format is {json.dumps(saved['format'])}, not {FORMAT}. A newer client may have written it")
+        raise ValueError(f"its format is {saved['format']!r}, not {FORMAT}. A newer client may have written it")
     if saved["check"] != _check_of(saved):
         raise ValueError("its ids or payments have changed, as when a tool saves text in another Unicode form")
     orders: dict[str, Order] = {}
