@@ -89,5 +89,6 @@ A backup from before a bump lacks the bump. Once that was confirmed, the node ca
 | Save the payee's id with the order | Chosen. It is checked against the node at every call, and is never called `final`. |
 
 The model now backs a file up, bumps or retries, lets a final block confirm the new payment, and restores the file. The payee's id must then finish the order.
+That found one more loss, with seed 711151. The wallets saved that a payment had lost its nonce, and then saved the second try. A backup from between the two signed a third without any proof. Both are now one save.
 A backup also lacks what its owner has given up since. If that order was then paid with a lower nonce, the restored file finds its own nonce unspent, and pays again. That is open, and shows before the model's node: pay two orders, let both expire, back up, give the second up and pay it, make a block, restore, and pay it again.
 Once nodes have forgotten the first order's payment, the file and every answer are the same as if that had been confirmed. Only doubt in both cases would be safe, and through gateways the harmless one is common.

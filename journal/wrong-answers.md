@@ -58,7 +58,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |
 | W49 | While a fork is being taken, a lookup shows its parent. | Readers see one committed ledger. | | open |
 | W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | Not traced. | `KnownIssueOfTheModel.*` | open |
-| W51 | **Loss.** A restored file takes a third nonce, if it has another order's expired payment with the second. | A later nonce counts as known only if the payment that has it is in the file. | `test_a_restored_file_takes_no_third_nonce…` | cured |
+| W51 | **Loss.** A restored file takes a third nonce, if it has another order's expired payment with the second, or was backed up just before the second try was saved. | A later nonce counts as known only if the payment that has it is in the file. A try is given up only as the next is saved. | `…takes_no_third_nonce…`, twice | cured |
 | W52 | A file that is restored from before a confirmed bump refuses the payee's id, and giving up pays twice. | The payee's word may name a payment that the file lacks. | `TestAFileThatIsRestoredFromBefore…`, the wallets' model | cured |
 | W53 | **Loss.** An order is given up and paid with a lower nonce. A backup from before that pays it again. | None. |  | open: once nodes have forgotten, [it looks like an order that merely expired](order-ids.md#a-restored-file-could-not-finish-an-order) |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |

@@ -207,11 +207,13 @@ class Paying {
 
   Outcome give_up() {
     const bool is_noted = std::ranges::all_of(order().attempts, &NonceUse::given_up);
-    return ledger_.add(is_noted ? "" : note_line(WalletLine::Kind::kGivenUp, order().payment()))
-        .and_then([&] { return order().newest().is_cancelled() ? cancelled() : pay_anew(); });
+    const std::string line = is_noted ? "" : note_line(WalletLine::Kind::kGivenUp, order().payment());
+    if (!order().newest().is_cancelled()) return pay_anew(line);
+    return ledger_.add(line).and_then([&] { return cancelled(); });
   }
 
-  Outcome pay_anew() {
+  // `given_up` is saved only with the new payment. A backup from between the two would pay the order again.
+  Outcome pay_anew(const std::string& given_up = "") {
     resumed_ = false;
     const std::uint64_t nonce = choose_nonce(ledger_.book().holders, terms_.nonces);
     for (const auto& [used, use] : ledger_.book().holders) {
@@ -237,7 +239,8 @@ class Paying {
     const std::string finals = final_payments(ledger_);
     payment.expiry = read_clocks().minute + request_.expires_in;
     const RawTx raw = key_.sign(payment);
-    if (const Outcome saved = ledger_.add(order_line(raw, request_.order, fee_flags()) + finals); !saved)
+    if (const Outcome saved = ledger_.add(given_up + order_line(raw, request_.order, fee_flags()) + finals);
+        !saved)
       return unfinished(saved.error(), raw);
     const auto sent = ledger_.send(raw, Submission::kNew, true);
     return sent ? report(*sent) : refused(sent.error());

@@ -133,6 +133,17 @@ def test_a_restored_file_takes_no_third_nonce_though_it_has_another_orders_payme
     assert stage.paid(25, was_paid=second) == second
 
 
+@only("gateways", 0)
+def test_a_backup_from_after_a_second_try_that_signed_nothing_takes_no_third_nonce(stage):
+    stage.paid(25)
+    stage.chain.spend_elsewhere(final=True)
+    assert not stage.pay(25, max_fee=100).id
+    with stage.restored():
+        stage.paid(25)
+        stage.chain.block()
+    assert payment_to_give_up(stage.pay(25).said) and stage.chain.nonces_signed(25) == {0, 1}
+
+
 class TestAFileThatIsRestoredFromBeforeAConfirmedBump:
     @pytest.fixture
     def payments(self, stage, gateways):

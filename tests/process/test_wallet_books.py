@@ -26,7 +26,7 @@ def gateways():
 
 
 def resave(stage, change):
-    text = json.dumps(json.loads(stage.wallet.file.read_text()), ensure_ascii=False, indent=1, sort_keys=True)
+    text = json.dumps(json.loads(stage.wallet.file.read_bytes()), ensure_ascii=False, indent=1, sort_keys=True)
     stage.wallet.file.write_text(change(text))
 
 

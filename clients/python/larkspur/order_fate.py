@@ -86,21 +86,25 @@ class OrderFate:
         is_unpaid = is_beaten or self._ledger.is_dead(self._spends[-1]) or self._is_replaced(spend)
         return self._ledger.may_give_up(self._spends[-1]) and not is_unpaid
 
-    def demand_unpaid(self) -> None:
-        """Returns only if the order is to be signed again."""
+    def demand_unpaid(self) -> list[Spend]:
+        """Returns only if the order is to be signed again, with the spends that have lost.
+
+        They are given up only as the new one is saved. A backup from between the two would pay the order again.
+        """
         spend, ledger, first = self._spends[-1], self._ledger, self._spends[-1].payment.id
         if self.confirmed and not self.confirmed.report.final and spend.nonce not in self._book.winners:
             raise InDoubt(first, "was cancelled, but by a block that is not final. A fork could still confirm it")
         if is_dead := not self.confirmed and ledger.is_dead(spend):
             ledger.check_clock(spend)
-        for each in self._spends:
-            if not each.given_up and not self.confirmed and (self._has_lost(each) or (is_dead and each.is_cancelled)):
-                each.given_up = True
-                self._book.save()
+        standing = [] if self.confirmed else [each for each in self._spends if not each.given_up]
+        lost = [each for each in standing if (is_dead and each.is_cancelled) or self._has_lost(each)]
+        if spend.is_cancelled and spend in lost:
+            spend.given_up = True
+            self._book.save()
         if self.confirmed or (spend.is_cancelled and spend.given_up):
             raise NotPaid(f"payment {first} was cancelled. To pay after all, make a new order")
-        if is_dead or spend.given_up:
-            return
+        if is_dead or spend.given_up or spend in lost:
+            return lost
         report = self._reports.get(spend.newest.id, Report("replaced"))
         if ledger.is_spent(spend) and report.state in HELD and not spend.is_over(ledger.minute):
             raise TimedOut(f"the nonce of payment {first} is said to be spent, and it is not yet known on what")

@@ -143,16 +143,15 @@ class Wallet:
             ledger.clear_the_way(spend.nonce)
             if (sent := self._send(book, ledger, spend)).report.state not in SETTLED:
                 return check_may_win(self._backend, judge(sent)) if spend.replacement else judge(sent)
-        if spend:
-            if (fate := self._fate(book, order, ledger)).paid:
-                return fate.paid
-            fate.demand_unpaid()
-        return judge(self._send(book, ledger, self._sign(book, ledger, order), is_new=True))
+        if (fate := self._fate(book, order, ledger)).paid:
+            return fate.paid
+        lost = fate.demand_unpaid() if spend else []
+        return judge(self._send(book, ledger, self._sign(book, ledger, order, lost), is_new=True))
 
-    def _sign(self, book: Book, ledger: LedgerView, order: Order) -> Spend:
+    def _sign(self, book: Book, ledger: LedgerView, order: Order, lost: list[Spend]) -> Spend:
         (payee, amount, memo), nonce = order.terms, ledger.free_nonce()
         for spend in reversed(book.spends_of(order)):
-            if spend.nonce != nonce and not spend.given_up:
+            if spend.nonce != nonce and not spend.given_up and spend not in lost:
                 why = "is over, and a new one would have another nonce. Ask the payee, and then call give_up"
                 raise InDoubt(spend.payment.id, why)
         self._check_node()
@@ -165,6 +164,8 @@ class Wallet:
         payment = self._key.sign(network=self._network, payee=payee, amount=amount, memo=memo, nonce=nonce, fee=fee)
         note_final_payments(self._backend, book, ledger)
         book.winners.pop(nonce, None)  # whatever was said, the ledger has it unspent
+        for spend in lost:
+            spend.given_up = True
         book.spends.append(Spend(order, payment))
         order.finished = False
         book.save()

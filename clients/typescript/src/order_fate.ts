@@ -96,8 +96,11 @@ export class OrderFate {
     return ledger.mayGiveUp(newest) && !isBeaten && !ledger.isDead(newest) && !this.#isReplaced(spend);
   }
 
-  /** Resolves only if the order is to be signed again. */
-  async demandUnpaid(): Promise<void> {
+  /**
+   * Resolves only if the order is to be signed again, with the spends that have lost.
+   * They are given up only as the new one is saved. A backup from between the two would pay the order again.
+   */
+  async demandUnpaid(): Promise<Spend[]> {
     const [{ ledger, confirmed }, spend] = [this, this.#spends.at(-1)!];
     const first = spend.payment.id;
     if (confirmed && !confirmed.report.final && !ledger.book.winners.has(spend.nonce)) {
@@ -105,13 +108,14 @@ export class OrderFate {
     }
     const isDead = !confirmed && ledger.isDead(spend);
     if (isDead) await ledger.checkClock(spend);
-    for (const each of this.#spends) {
-      if (each.givenUp || confirmed || !((isDead && each.isCancelled) || (await this.#hasLost(each)))) continue;
-      each.givenUp = true;
+    const lost: Spend[] = [];
+    for (const each of this.#spends) if (!each.givenUp && !confirmed && ((isDead && each.isCancelled) || (await this.#hasLost(each)))) lost.push(each);
+    if (spend.isCancelled && lost.includes(spend)) {
+      spend.givenUp = true;
       await ledger.book.save();
     }
     if (confirmed || (spend.isCancelled && spend.givenUp)) throw new NotPaid(`payment ${first} was cancelled. To pay after all, make a new order`);
-    if (isDead || spend.givenUp) return;
+    if (isDead || spend.givenUp || lost.includes(spend)) return lost;
     const report = this.#reports.get(spend.newest.id) ?? reportOf("replaced");
     if (ledger.isSpent(spend) && isHeld(report.state) && !spend.isOver(ledger.minute)) {
       throw new TimedOut(`the nonce of payment ${first} is said to be spent, and it is not yet known on what`);

@@ -215,14 +215,13 @@ export class Wallet {
     }
     const fate = spend && (await OrderFate.ask(ledger, order));
     if (fate?.paid) return fate.paid;
-    await fate?.demandUnpaid();
-    const signed = await this.#sign(ledger, order);
+    const signed = await this.#sign(ledger, order, (await fate?.demandUnpaid()) ?? []);
     return judge(await this.#orBump(ledger, signed, send(this.#backend, signed.payment, { isNew: true })));
   }
 
-  async #sign(ledger: LedgerView, order: OrderRecord): Promise<Spend> {
+  async #sign(ledger: LedgerView, order: OrderRecord, lost: Spend[]): Promise<Spend> {
     const [book, { payee, amount, memo }, nonce] = [this.#book, order.terms, await ledger.freeNonce()];
-    const doubtful = book.spendsOf(order).reverse().find((spend) => spend.nonce !== nonce && !spend.givenUp);
+    const doubtful = book.spendsOf(order).reverse().find((spend) => spend.nonce !== nonce && !spend.givenUp && !lost.includes(spend));
     if (doubtful) throw new InDoubt(doubtful.payment.id, "is over, and a new one would have another nonce. Ask the payee, and then call giveUp");
     await this.#checkNode();
     const quote = await this.#backend.fees();
@@ -236,6 +235,7 @@ export class Wallet {
     const spend = new Spend(order, this.#key.sign({ network: book.network, payee, amount, memo, nonce, fee }));
     await noteFinalPayments(ledger);
     book.winners.delete(nonce); // whatever was said, the ledger has it unspent
+    for (const each of lost) each.givenUp = true;
     book.spends.push(spend);
     order.finished = false;
     await book.save();
