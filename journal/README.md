@@ -158,6 +158,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [traitors](traitors.md) | What one outbound peer can do, and the adversaries of the new fluff |
 | [attack-inbound](attack-inbound.md) | What strangers at a public node did to the new fluff and stem |
 | [build-time](build-time.md) | Compiling each module as one file, and how long the tests take |
+| [flaky-tests](flaky-tests.md) | Why tests of real processes failed now and then |
 | [linting](linting.md) | Linters and type checkers for new files |
 | [late-checks](late-checks.md) | The last checks for late payments and needless refusals |
 

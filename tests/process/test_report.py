@@ -26,12 +26,12 @@ def run_lab(folder, scenario, *arguments, command="sim"):
     return SimpleNamespace(url=page.as_uri(), figures=json.loads(run.stdout), text=run.stderr, status=run.returncode, folder=folder)
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def hostile(tmp_path_factory):
     return run_lab(tmp_path_factory.mktemp("hostile"), HOSTILE)
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="session")
 def sweep(tmp_path_factory):
     return run_lab(tmp_path_factory.mktemp("sweep"), HOSTILE, "--sweep=protocol.design=default,textbook", "--seeds=1..2")
 

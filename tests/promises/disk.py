@@ -3,6 +3,7 @@
 import atexit
 import collections
 import functools
+import os
 import shutil
 import struct
 import subprocess
@@ -13,10 +14,16 @@ ENTRY = struct.Struct("<4Q")
 WRITE, RESIZE, FILE_SYNCED, FOLDER_SYNCED = range(4)
 
 
+def folder_in_memory():
+    """None unless it has room, and programs may run from it."""
+    memory = "/dev/shm"
+    is_roomy = Path(memory).is_dir() and shutil.disk_usage(memory).free > 4 << 30
+    return memory if is_roomy and not os.statvfs(memory).f_flag & os.ST_NOEXEC else None
+
+
 def scratch_folder():
-    """In memory if there is room: the recorder decides what is durable, so a shared disk would only add stalls."""
-    roomy = Path("/dev/shm").is_dir() and shutil.disk_usage("/dev/shm").free > 4 << 30
-    return tempfile.TemporaryDirectory(prefix="promises-", dir="/dev/shm" if roomy else None)
+    """The recorder decides what is durable, so a shared disk would only add stalls."""
+    return tempfile.TemporaryDirectory(prefix="promises-", dir=folder_in_memory())
 
 
 @functools.cache
