@@ -88,10 +88,11 @@ asan tsan: packages
 	cmake --preset $@ --log-level=WARNING
 	ninja -C build-$@ -j$(JOBS) unit_tests
 
-# Given the times of the plain build's tests, CTest starts the longest first.
+# Given the times of the plain build's tests, CTest starts the longest first. The timeout is only for a test that hangs.
+# The longest simulation takes ten minutes under the sanitizers, beside the other lane.
 test-asan test-tsan: test-%: %
 	test ! -f build/$(TEST_TIMES) || install -D -m 644 build/$(TEST_TIMES) build-$*/$(TEST_TIMES)
-	$(CTEST) --test-dir build-$*
+	$(CTEST) --timeout 1800 --test-dir build-$*
 
 # Real nodes under load. Only they have the sanitizer, and the plain lab drives them. A report ends the node, and so
 # fails the test. No load is light under the sanitizer.
