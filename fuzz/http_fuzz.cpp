@@ -80,7 +80,7 @@ struct Node {
   Discovery discovery{Time{}, relay, {.discovers = false}, std::nullopt, RandomSeed{}};
   Batches batches{io, store->chain(), submissions, workers};
   ChainIntake blocks{io, StepJson(larkspur_node(), store->chain(), false), *store, watch,
-                     [](bool, Duration) {}};
+                     [](bool, bool, Duration) {}};
   PoolChanges changes{io, relay, store->pool(), store->chain(), [this] { server.resume_bodies(); }};
   Api api{larkspur_node(),
           keeper,

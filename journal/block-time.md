@@ -26,7 +26,28 @@ A node with no chain keeps the probation of the older design, in a class of its 
 
 - A node that boots with a wrong clock turns good payments away until its first block, or its third if the clock is fast. Its peers' time used to cover that, if none of them was silent.
 - Two first hops that lie can hold up a payment of a node that has had no block since its boot.
-- A new block can be old. If the chain has halted and the node's clock stood still for as long, the two agree and are both wrong. Only the peers showed that. It is a known issue.
+
+## Which block is new
+
+At first any block counted that the node lacked and the chain called its newest. But a machine can go off, the chain can make a few more blocks and halt, and the machine can boot with a clock that stood still.
+It then acknowledged payments that had expired. That takes no coincidence, since an old block that is ahead of a slow clock also passed for the time.
+
+| a block is new if | why not |
+| --- | --- |
+| It is dated after the node's start. | The node knows its start only by the clock that is in doubt. |
+| Peers' clocks agree. | Peers have no say. |
+| It is the second since the start. | After a halt, the first that is really new would not count. |
+| **The chain had called an earlier one its newest since the start.** | It costs a wait for the next block after each boot, which is 90 s at most. |
+
+We first gave the block of unknown age no say at all. Then a fast clock needed a fourth block, and peers' payments waited for that. So it still tells the time for peers, and only wallets wait.
+
+A node that has never had a block is the exception.
+Take any run with a right clock, in which a new node gets a block that was made a moment ago. Now play it again an hour later, with the chain halted since that block and the node's clock an hour slow.
+The disk is empty in both, and the step, the payment and every reading of both clocks are the same. Only peers differ, and they have no say. So the node answers the same, and is wrong in one of them.
+To refuse both would mean that no chain can start a node, post one step and pay. So it still takes that block for new, and this is a known issue.
+
+Swarm seeds 91431082 and 91432081 showed the opposite mistake. A restart remembered a block only if the wall clock or two more blocks had borne it out. So a node with a wrong clock that crashed after its first block waited for another.
+It now remembers that one block's word.
 
 ## Wrong guesses
 

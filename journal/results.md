@@ -11,7 +11,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | aim | measured | verdict |
 | --- | --- | --- |
 | **The main number** (C) | 0.45 / 1.11 / 3.36, 0.44 / 1.10 / 3.36 and 0.45 / 1.06 / 3.60, as before. From the first try, the slowest took 3.37, 3.36 and 3.60. Named: 10.8 to 11.0%. Overhead: −0.036 at home, 0.12 with headers, 0.17 in all. | Unchanged, so still over twice the 1.5 s of `83f8e7ba` |
-| The swarm keeps its promises (D) | 3 of 450 seeds fail, and 1 did before. 91431082 and 91432081 now refuse 11 and 48 needlessly. 91432051 has 18 late with both. | **Worse** |
+| The swarm keeps its promises (D) | 1 of 450 seeds fails, as before: 91432051 has 18 late. Two more refused needlessly, and [are cured](block-time.md#which-block-is-new). | As before |
 | **Wallets.** Paid once, through kills and a repeating proxy | [Tested on real nodes](wrong-answers.md) (W8). Old files' orders have tests, and no figure. | Met |
 | 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model). Planted, W7 fails 19 of 20, and W8 2 of 48. A restored wallet still paid twice, until `e56b1e53`. | Met |
 | No known wrong answer is open | [Of the wallets', only W53](wrong-answers.md), which takes a restored backup, though W14 and W15 can have no cure. W22, W45 and W46 are open, and W32 is unknown. | **Missed** in the store |

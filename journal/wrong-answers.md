@@ -33,7 +33,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W23 | A very slow holder of a confirmed payment causes a gap. | A block brings its transactions. | `test_what_only_a_block_brought…`, the store's model | cured: the search and its gap are gone |
 | W24 | So do expired payments on a full disk. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
 | W25 | So do they after a reset of the ledger. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
-| W26 | **Loss.** After a boot in a halt, a slow clock acknowledges an expired payment. | Only a block's time expires a payment. | `AfterABootInAHaltNothingIsAcknowledged…` | cured, but for a node whose first new block is as old as its clock is slow: `NothingIsAcknowledgedByASlowClockThatAnOldBlock…` |
+| W26 | **Loss.** After a boot in a halt, a slow clock acknowledges an expired payment. | After a boot, a block is new only if it follows a step with `newest`. | `AfterABootInAHaltNothingIsAcknowledged…`, `NothingIsAcknowledgedByASlowClockThatAnOldBlock…` | cured after a boot. It is open on a new disk: `ANewDisksFirstBlockIsNotTaken…` |
 | W27 | **Loss.** With undated blocks, a node acknowledges what no peer takes. | Only a block's time expires a payment. | `test_a_wrong_step_is_named…` | cured on a chain, where each block has a time. It stands without one |
 | W28 | One peer vetoes the time. | Only a block's time expires a payment. | `NoPeerMovesTheClock…` | cured |
 | W29 | An overloaded node shows entries long after their `at_ms`. | Only a block's time expires a payment. |  | explicit: `at_ms` is when the entry was taken |

@@ -85,8 +85,8 @@ class Relay final : public Endpoint {
   // The ledger has just taken this block.
   void settle(Now now, const Block& block);
   // The ledger has taken a whole step, which came `waited` ago. Its newest block's time now expires payments.
-  // That block is `fresh` if it is new to the node and no newer one exists, and then it also tells the time.
-  void hear_time(Now now, bool fresh, Duration waited = {});
+  // If the chain calls that block its `newest`, and a step has brought it, then it also tells the time.
+  void hear_time(Now now, bool newest, bool has_blocks, Duration waited = {});
   // Call before asking the pool or the policy for an answer. The clock may have jumped since the last tick.
   void follow_clock(Now now);
   // The time that the relay goes by. Don't pass it back to the relay.

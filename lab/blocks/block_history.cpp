@@ -65,7 +65,7 @@ bool BlockHistory::confirmed(const TxId& id, BlockNumber as_of) const {
 void LedgerView::take_next_block(Now now, Relay& relay, bool newest) {
   if (const Rollback* rollback = go_back()) relay.unsettle(now, *rollback);
   relay.settle(now, advance());
-  relay.hear_time(now, newest);
+  relay.hear_time(now, newest, /*has_blocks=*/true);
 }
 
 ChainHead LedgerView::chain_head() const {

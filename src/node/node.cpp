@@ -89,8 +89,8 @@ class Node {
         submissions_(io, program, keeper_, store, watch_.ledger_age(), workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
         chain_(io, StepJson(program, *config.chain, config.settings.chain_ledger), store, watch_,
-               [this](bool fresh, Duration waited) {
-                 relay_.hear_time(read_clocks(), fresh, waited);
+               [this](bool newest, bool has_blocks, Duration waited) {
+                 relay_.hear_time(read_clocks(), newest, has_blocks, waited);
                  relay_changed();
                }),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),

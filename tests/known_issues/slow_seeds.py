@@ -74,8 +74,3 @@ def test_a_node_on_a_very_thin_line_drops_no_honest_peer():
 
 def test_nothing_is_covered_too_near_its_expiry_among_wrong_clocks():
     swarm("--shops --seed 85011060")
-
-
-@pytest.mark.parametrize("seed", seeds([91431082, 91432081], "refused_needlessly"))
-def test_rare_swarms_refuse_nobody_needlessly(seed):
-    swarm(f"--seed {seed}")

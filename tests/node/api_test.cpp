@@ -89,7 +89,7 @@ class LaterAnswers : public testing::Test {
   WorkerPool workers{io, chain, 2};
   Submissions submissions{io, program, keeper, *store, watch.ledger_age(), workers, [] {}};
   Batches batches{io, chain, submissions, workers};
-  ChainIntake intake{io, StepJson(program, chain, false), *store, watch, [](bool, Duration) {}};
+  ChainIntake intake{io, StepJson(program, chain, false), *store, watch, [](bool, bool, Duration) {}};
   std::vector<HttpResponse> answers;
 };
 

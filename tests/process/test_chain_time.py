@@ -91,6 +91,7 @@ def test_a_start_takes_no_third_spend_until_a_block_shows_that_another_has_expir
         assert replace(node, first) == replace(node, second) == (202, None)
     assert replace(restart_at(node, clock, 15), third) == (409, "conflict")
     assert replace(boot_at(node, clock, 15), third) == (503, "ledger-behind")
+    node.beat()
     assert replace(chain.grow(node, 1), third) == (503, "ledger-behind")
     assert not in_pool or node.submit(third).body["code"] == "ledger-behind"
     node.accept([wallet.pay(nonce=1, minutes=55)])

@@ -40,12 +40,14 @@ def lookup(node, payment):
     return body.get("state") or body["code"]
 
 
-@pytest.mark.parametrize("blocks", [0, 1, 3])
-def test_a_start_with_a_slow_clock_acknowledges_nothing_that_has_expired(network, wallet, clock, chain, blocks):
+@pytest.mark.parametrize("blocks, catching_up", [(0, False), (0, True), (1, True), (3, True)])
+def test_a_start_with_a_slow_clock_acknowledges_nothing_that_has_expired(
+        network, wallet, clock, chain, blocks, catching_up):
     """Its clock stood still for the half hour that it was off, as on a machine with no battery."""
     clock.set(clock.true_minute - 30)
     node = chain.grow(network.public(flags=CHAIN, env=clock.env), minutes_ahead=-30)
-    boot_at(node, clock, -30).take_block(4, time=int(time.time()) - 1800, catching_up=True)
+    boot_at(node, clock, -30).take_block(4, time=int(time.time()) - 1800, catching_up=catching_up)
+    node.beat()
     chain.grow(node, blocks)
     assert node.submit(wallet.pay(minutes=-3)).body["code"] == "ledger-behind"  # its own clock would take that
     assert final_answer(node, wallet.pay(minutes=-33)) == "bad-expiry"
@@ -117,7 +119,8 @@ def test_a_shop_hears_of_an_expiry_only_once_a_block_bears_it_out(node, wallet, 
 
 def test_the_first_answers_after_a_fast_clock_is_put_back_are_right(node, wallet, clock, chain):
     [payment] = plant(node, [wallet.pay()])
-    chain.grow(boot_at(node, clock, 180), 1)
+    boot_at(node, clock, 180).beat()
+    chain.grow(node, 1)
     clock.set(time.time() / 60)
     assert lookup(node, payment) == "seen"
     assert final_answer(node, wallet.pay()) == "acknowledged"
@@ -218,6 +221,7 @@ def test_in_a_halt_nothing_expires_and_its_nonce_waits_for_a_block(node, wallet,
     again = wallet.pay(nonce=0, minutes=45)
     assert (lookup(node, payment), node.pool_ids()) == ("seen", {tx_id(payment)})
     assert node.submit(again).body["code"] == ("ledger-behind" if start is boot_at else "conflict")
+    node.beat()
     chain.grow(node, 1, minutes_ahead=30)
     assert (lookup(node, payment), final_answer(node, again)) == ("expired", "acknowledged")
 

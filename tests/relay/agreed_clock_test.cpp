@@ -47,7 +47,7 @@ struct Machine {
   }
   void block(Duration ahead = {}, bool fresh = true) {
     newest.emplace(std::chrono::floor<std::chrono::seconds>(kOrigin + elapsed + ahead));
-    clock->hear(wall(), newest, fresh);
+    clock->hear(wall(), newest, {.newest = fresh, .has_blocks = true});
     clock->follow(wall());
   }
   void blocks(int count, Duration ahead = {}) {
@@ -291,7 +291,7 @@ TEST(AgreedClock, AfterABootInAHaltNothingIsAcknowledgedUntilANewBlock) {
     machine.blocks(5);
     machine.error = error;
     machine.restart_after(30min);
-    machine.clock->hear(machine.wall(), machine.newest, /*fresh=*/false);
+    machine.clock->hear(machine.wall(), machine.newest, {.newest = true});
     machine.run(5min);
     for (int minutes = -60; minutes <= 60; ++minutes) EXPECT_FALSE(machine.acknowledges(minutes));
     machine.block();
@@ -324,6 +324,7 @@ TEST(AgreedClock, NothingFinalRestsOnAWrongWallClock) {
       if (act == 0) machine.error = draw(0, 1) * (draw(0, 1) * 2 - 1) * draw(2, 600) * 1min;
       if (act == 1) machine.restart_after(draw(0, 7200) * 1s);
       if (act == 2) machine.restart_in_the_same_boot(draw(0, 7200) * 1s);
+      if (act == 3 && machine.error == 0s) machine.block();  // after a boot, only the next one is new
       if (act == 3) machine.blocks(draw(1, 3));
       if (act == 4) machine.block(-draw(0, 600) * 1min, /*fresh=*/false);
       machine.run(act == 5 ? 3min : 1s);

@@ -137,6 +137,7 @@ struct ReturningSender : HeardSender {
     network.settle(leaf, network.dated());
     network.run(1s);
     network.restart(leaf);
+    network.heartbeat(leaf);
     network.settle(leaf, network.dated());
     EXPECT_TRUE(network.submit(leaf, payment));
     network.run(1s);

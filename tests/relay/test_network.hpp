@@ -176,8 +176,10 @@ class TestNetwork {
   void settle(TestNode& node, const Block& block) {
     node.ledger.take(block);
     node.relay->settle(now(node), block);
-    node.relay->hear_time(now(node), /*fresh=*/block.time.has_value());
+    node.relay->hear_time(now(node), /*newest=*/block.time.has_value(), /*has_blocks=*/true);
   }
+  // The chain has no block that the node lacks.
+  void heartbeat(TestNode& node) { node.relay->hear_time(now(node), /*newest=*/true, /*has_blocks=*/false); }
 
   void drop_blocks(TestNode& node, std::size_t count) {
     node.relay->unsettle(now(node), node.ledger.drop(count));

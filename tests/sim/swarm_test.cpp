@@ -158,16 +158,8 @@ TEST(SwarmFinding, ABusyKeyIsInTimeThoughOnlySpiesAnswerItsRoutes) {
 TEST(SwarmFinding, NoWalletIsRefusedWhileTorCarriesPaymentsToAnybody) {
   for (const std::uint64_t seed : {3959, 9489, 25576}) expect_promises_kept(random_scenario(seed));
 }
-// A node with a wrong clock waits for three blocks. No wallet may be refused for Tor's sake here either.
-TEST(KnownIssue, ANewNodeWithAWrongClockRefusesNoWalletAfterItsFirstBlock) {
-  const Plan plan = make_plan(random_scenario(30376, Cheats::kAlways));
-  const Violations found = simulate(plan, {.threads = 1, .estimators = false}).value().violations;
-  const auto in_doubt = [](const Violation& each) {
-    return each.detail.find("with ledger-behind") != std::string::npos;
-  };
-  EXPECT_GT(found.total(), 0);
-  EXPECT_EQ(std::ranges::count_if(found.examples(), in_doubt), std::ssize(found.examples()));
-  EXPECT_EQ(found.count(Broken::kRefusedNeedlessly), found.total());
+TEST(SwarmFinding, ANewNodeWithAWrongClockRefusesNoWalletAfterItsFirstBlock) {
+  expect_promises_kept(random_scenario(30376, Cheats::kAlways));
 }
 TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
   for (const std::uint64_t seed : {9200848, 9210001})
@@ -180,10 +172,16 @@ TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
 }
 // Its chain starts 9.87 s late, and then needs 0.2 s to reach the block that has confirmed them.
 TEST(KnownIssue, ConfirmedPaymentsAreInTimeAtAWipedNodeWhoseChainStartsJustBeforeTheDeadline) {
-  const Plan plan = make_plan(scenario_at_the_edges(9110361));
+  Scenario scenario = scenario_at_the_edges(9110361);
+  const Plan plan = make_plan(scenario);
   const Violations found = simulate(plan, {.threads = 1, .estimators = false}).value().violations;
   EXPECT_GT(found.total(), 0);
-  for (const Violation& each : found.examples()) EXPECT_EQ(each.promise, Broken::kLate) << each.detail;
+  EXPECT_EQ(found.count(Broken::kLate), found.total());
+  scenario.chain.restart_lag -= 0.1;  // none is later than that
+  expect_promises_kept(scenario);
+}
+TEST(SwarmFinding, AWrongClockAndACrashJustAfterTheFirstBlockGetNobodyRefused) {
+  for (const std::uint64_t seed : {91431082, 91432081}) expect_promises_kept(random_scenario(seed));
 }
 TEST(SwarmFinding, ANodeWhosePeersAllLackALedgerFindsOthers) {
   expect_no_wait_but_for_a_first_block(random_scenario(708652, Cheats::kAlways));

@@ -178,7 +178,7 @@ TEST(ExpiredEntries, AFloodUnderAFastClockDoesNotCloseThePool) {
   RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/1000);
   const Now wall{.minute = 121};
   AgreedClock clock(wall, Settings{}, {.minute = 90, .dated = true});
-  for (int block = 0; block < 3; ++block) clock.hear(wall, std::chrono::sys_seconds(90min), /*fresh=*/true);
+  for (int block = 0; block < 3; ++block) clock.hear(wall, std::chrono::sys_seconds(90min), {true, true});
   for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
   clock.follow({.time = Time(5min), .minute = 126});
   node.pool.expire(clock.gone());

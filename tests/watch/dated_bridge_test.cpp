@@ -291,6 +291,7 @@ struct FastShop : DatedBridge {
     network.restart(shop);
     network.dial(shop, *line.line[0]);
     network.inject(far, {sale});
+    network.heartbeat(shop);
     network.settle(shop, network.dated());
     network.run(kSettle);
     EXPECT_TRUE(covered(shop, sale));
@@ -369,7 +370,53 @@ struct SlowNewcomer {
   const RawTx sale = sized(kCheat, 1, 300, 1000, 0, kToday + 50);
 };
 
-TEST(KnownIssue, NothingIsAcknowledgedByASlowClockThatAnOldBlockAgreesWith) {
+// The machine goes off, and its clock stands still. The chain makes one more block, and halts.
+TEST(DatedBridge, NothingIsAcknowledgedByASlowClockThatAnOldBlockAgreesWith) {
+  for (const Duration until_halt : {0min, 1min, 10min}) {
+    SCOPED_TRACE(until_halt / 1min);
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    const auto told = [&](Minute expiry) {
+      return answer(network, node, sized(kCheat, 0, 300, 1000, 0, expiry));
+    };
+    const auto boot = [&] {
+      ++node.settings.boot;
+      network.restart(node);
+    };
+    node.clock_error = -30;
+    boot();
+    for (int count = 0; count < 3; ++count)
+      network.settle(node, network.dated(funding(kCheat, 5000), -30min));
+    boot();
+    network.settle(node, network.dated({}, until_halt - 30min));
+    for (const bool restarts : {false, true, false}) {
+      restarts ? network.restart(node) : network.heartbeat(node);
+      network.run(1s);
+      EXPECT_EQ(told(kToday - 10), "ledger-behind");
+    }
+    network.settle(node, network.dated());
+    EXPECT_EQ(told(kToday - 10), "ledger-behind");
+    EXPECT_EQ(told(kToday + 1), "ledger-behind");
+    EXPECT_EQ(told(kToday + 30), "after-sync");
+  }
+}
+
+TEST(DatedBridge, ARestartForgetsNoBlockThatAWrongClockDisputes) {
+  for (const int error : {-4, 4}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    node.settings.boot = 1;
+    node.clock_error = error;
+    network.restart(node);
+    network.settle(node, network.dated(funding(kCheat, 5000)));
+    network.restart(node);
+    network.run(1s);
+    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday + 71)), "ledger-behind") << error;
+    EXPECT_EQ(answer(network, node, sized(kCheat, 0, 300, 1000, 0, kToday + 30)), "after-sync") << error;
+  }
+}
+
+TEST(KnownIssue, ANewDisksFirstBlockIsNotTakenForNewThoughASlowClockAgreesWithIt) {
   SlowNewcomer town(30min);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer(town.network, town.node, town.expired), "ledger-behind"),
                           "after-sync");

@@ -188,8 +188,7 @@ void ChainIntake::store_changed() {
   release_readers();
   if (!shows_by_) {
     shows_by_ = monotonic_time() + kLongestWaitForEvents;
-    has_new_block_ |= request->has_blocks;
-    hear_time_(request->newest && std::exchange(has_new_block_, false), monotonic_time() - request->came_at);
+    hear_time_(request->newest, request->has_blocks, monotonic_time() - request->came_at);
     if (request->newest && !request->is_outdated) watch_.block_taken(read_clocks(), request->came_at);
   }
   if (store_.is_saving_clock()) return;

@@ -35,7 +35,7 @@ class ChainIntake {
   static constexpr Duration kLongestWaitForEvents = std::chrono::seconds(1);
 
   // As `Relay::hear_time`.
-  using HearTime = std::function<void(bool fresh, Duration waited)>;
+  using HearTime = std::function<void(bool newest, bool has_blocks, Duration waited)>;
 
   ChainIntake(boost::asio::io_context& io, StepJson json, Store& store, Watch& watch, HearTime hear_time);
   ~ChainIntake();
@@ -102,7 +102,6 @@ class ChainIntake {
   bool is_taken_ = false;                 // that one, by the store
   std::optional<Time> shows_by_;          // once the relay has heard its time
   std::optional<store::Place> events_end_;
-  bool has_new_block_ = false;                  // which no step has called the newest yet
   bool has_failed_ = false;                     // the disk
   std::vector<std::function<void()>> readers_;  // one for each connection at most
   std::size_t waiting_bytes_ = 0;

@@ -17,19 +17,27 @@ AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory,
                          bool holds_nothing)
     : needs_blocks_(settings.chain_ledger),
       is_on_a_chain_(newest || settings.dated_blocks || (memory.dated && needs_blocks_)),
-      chain_(wall.time, settings.boot, is_on_a_chain_ ? memory : ClockMemory{}),
+      chain_(wall, settings.boot, is_on_a_chain_ ? memory : ClockMemory{}),
       without_chain_(wall, settings.clock_probation, memory.minute, holds_nothing),
       // Without its ledger, the node still knows what blocks had expired.
       newest_block_(newest ? minute_of_block(*newest)
-                           : std::max<Minute>(1, memory.dated ? memory.minute : 0)) {
+                           : std::max<Minute>(1, memory.dated ? memory.minute : 0)),
+      awaits_new_block_(newest && !chain_.is_known()) {
   follow(wall);
 }
 
-void AgreedClock::hear(Now wall, BlockTime newest, bool fresh, Duration waited) {
+void AgreedClock::hear(Now wall, BlockTime newest, Step step) {
   newest_block_ = newest ? minute_of_block(*newest) : std::max<Minute>(1, gone());
+  has_untimed_block_ |= step.has_blocks;
+  const bool fresh = step.newest && std::exchange(has_untimed_block_, false);
+  const bool is_new = fresh && has_heard_newest_;
+  has_heard_newest_ |= step.newest;
   if (!newest) return;
   is_on_a_chain_ = true;
-  chain_.hear(wall, *newest + std::chrono::floor<std::chrono::seconds>(waited), fresh);
+  const auto time = *newest + std::chrono::floor<std::chrono::seconds>(step.waited);
+  // If that shows the block before it to have been old, then its word is forgotten.
+  if (is_new && std::exchange(awaits_new_block_, false)) chain_.hear(wall, time, /*fresh=*/false);
+  chain_.hear(wall, time, fresh);
 }
 
 bool AgreedClock::follow(Now wall) {
@@ -39,7 +47,7 @@ bool AgreedClock::follow(Now wall) {
     stands_ = chain_.stands(wall);
     expired_ = newest_block_;
     memory_ = {.minute = std::min(newest_block_, wall.minute), .dated = true};
-    chain_.remember(wall, memory_);
+    if (!awaits_new_block_) chain_.remember(wall, memory_);
   } else {
     const auto [expired, gone] = without_chain_.follow(wall);
     expired_ = expired;
@@ -54,7 +62,7 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
   const ExpiryRange by_either{std::min(by_wall.earliest, by_chain.earliest),
                               std::max(by_wall.latest, by_chain.latest)};
   const bool overruled = chain_.overrules(wall);
-  if (!is_on_a_chain_ || !needs_blocks_ || chain_.stands(wall)) {
+  if (!is_on_a_chain_ || !needs_blocks_ || (!awaits_new_block_ && chain_.stands(wall))) {
     if (overruled) return {by_either, by_chain};
     const bool differ =
         chain_.is_known() && std::chrono::abs(clock_offset(wall) - *chain_.offset()) > tuning::kClocksAgree;
@@ -62,7 +70,7 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
   }
   // The last block may be old, so no date is too late to be possible.
   const ExpiryRange from_either{by_either.earliest, UINT32_MAX};
-  if (!chain_.is_known()) return {from_either, {.earliest = UINT32_MAX}};
+  if (awaits_new_block_ || !chain_.is_known()) return {from_either, {.earliest = UINT32_MAX}};
   const ExpiryRange by_both{by_wall.earliest, by_chain.latest};
   if (!overruled) return {from_either, by_both};
   // Otherwise only the memory of an earlier run calls the wall clock fast.
@@ -71,7 +79,7 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
 }
 
 ClockStatus AgreedClock::status(Now wall) const {
-  ClockStatus status{.dated = is_on_a_chain_, .in_doubt = in_doubt()};
+  ClockStatus status{.dated = is_on_a_chain_, .in_doubt = in_doubt() || (needs_blocks_ && awaits_new_block_)};
   if (chain_.is_known()) status.wall_ahead = clock_offset(wall) - *chain_.offset();
   if (chain_.overrules(wall)) status.instead = wall.time.time_since_epoch() + *chain_.offset();
   return status;

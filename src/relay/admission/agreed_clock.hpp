@@ -6,7 +6,11 @@
 //
 // Admission goes by the wall clock, unless the blocks correct that: chain_time.hpp. A wallet is refused for
 // good only if both reject its payment's date. After a boot, a node that needs blocks acknowledges nothing
-// until a fresh one has come, since a slow clock in a long halt looks like a right one in a short halt.
+// until a new one has come, since a slow clock in a long halt looks like a right one in a short halt.
+//
+// The chain's newest block may be of any age. So a block is *new* only if the chain had called an earlier one
+// its newest since the start: it must have been made after that. A node that has never had a block takes its
+// first for new, or a chain could not begin with one.
 #pragma once
 
 #include "relay/admission/chain_time.hpp"
@@ -23,9 +27,14 @@ class AgreedClock {
 
   // The time to go by.
   Now read(Now wall) const { return chain_.overrules(wall) ? chain_.read(wall.time) : wall; }
-  // The ledger has taken a step. `newest` is the time of its newest block, if it has one. The step came
-  // `waited` ago.
-  void hear(Now wall, BlockTime newest, bool fresh, Duration waited = {});
+  // As the arguments of `Relay::hear_time`.
+  struct Step {
+    bool newest = false;
+    bool has_blocks = false;
+    Duration waited{};
+  };
+  // The ledger has taken a step. `newest` is the time of its newest block, if it has one.
+  void hear(Now wall, BlockTime newest, Step step);
   // Call it several times a second. Returns whether `expired` or `memory` has changed.
   bool follow(Now wall);
 
@@ -51,6 +60,9 @@ class AgreedClock {
   ChainTime chain_;
   WallExpiry without_chain_;
   Minute newest_block_;
+  bool has_untimed_block_ = false;  // which no step has called the newest yet
+  bool has_heard_newest_ = false;
+  bool awaits_new_block_;
   bool stands_ = false;
   Minute expired_ = 0;
   ClockMemory memory_;

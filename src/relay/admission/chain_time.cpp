@@ -18,12 +18,17 @@ Duration clock_offset(Time now, Duration unix_time) {
   return std::min(unix_time, tuning::kLatestChainTime) - now.time_since_epoch();
 }
 
-ChainTime::ChainTime(Time now, std::uint64_t boot, ClockMemory memory) : boot_(boot) {
+ChainTime::ChainTime(Now wall, std::uint64_t boot, ClockMemory memory) : boot_(boot) {
   if (!memory.dated) return;
   was_borne_out_ = boot != 0 && memory.boot == boot;
   has_quorum_ = was_borne_out_ && memory.by_quorum;
-  const Duration passed = clock_offset(now, std::chrono::minutes(memory.minute));
+  const Duration passed = clock_offset(wall.time, std::chrono::minutes(memory.minute));
   chain_ = passed_ = was_borne_out_ ? std::max(passed, memory.booted_at) : passed;
+  // What neither the wall clock nor a quorum bears out is one block's word.
+  if (was_borne_out_ && !has_quorum_ && !could_be_newest(*chain_, clock_offset(wall))) {
+    was_borne_out_ = false;
+    blocks_.push_back(*chain_);
+  }
 }
 
 bool ChainTime::overrules(Now wall) const {
@@ -46,7 +51,7 @@ void ChainTime::hear(Now wall, std::chrono::sys_seconds time, bool fresh) {
   const Duration offset = clock_offset(wall.time, time.time_since_epoch());
   if (!fresh) {
     const Duration believed = overrules(wall) ? *chain_ : clock_offset(wall);
-    if (was_borne_out_ && offset > std::max(believed, *passed_) + tuning::kClocksAgree) {
+    if (is_known() && offset > std::max(believed, *passed_) + tuning::kClocksAgree) {
       has_quorum_ = was_borne_out_ = false;
       blocks_.clear();
     }
@@ -86,7 +91,7 @@ void ChainTime::follow(Now wall) {
 }
 
 void ChainTime::remember(Now wall, ClockMemory& memory) const {
-  if (!was_borne_out_) return;
+  if (!is_known()) return;
   const bool by_newest = has_quorum_ && !blocks_.empty() && !overrules(wall) &&
                          !within(tuning::kClocksAgree, clock_offset(wall), *chain_);
   memory.boot = boot_;

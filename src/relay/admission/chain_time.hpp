@@ -1,7 +1,7 @@
 // What the chain's blocks say the time is, and whether that corrects the wall clock.
 //
 // Chain time is the median of the last five fresh blocks' `time`, each plus the monotonic time since it came.
-// A block is *fresh* if it is new and the chain knows of no later one. The wall clock is exact while it is
+// A block is *fresh* if we lacked it and the chain knows of no later one. The wall clock is exact while it is
 // right, so it is in charge unless chain time is over a minute away. A block can come late but not early. So
 // one block shows that the wall clock is slow, and it takes three to show that it is fast.
 //
@@ -28,7 +28,7 @@ inline Now read_offset(Time now, Duration offset) { return Now::at(now, now.time
 
 class ChainTime {
  public:
-  ChainTime(Time now, std::uint64_t boot, ClockMemory memory);
+  ChainTime(Now wall, std::uint64_t boot, ClockMemory memory);
 
   // Any but a `fresh` block shows only that its time has passed.
   void hear(Now wall, std::chrono::sys_seconds time, bool fresh);
