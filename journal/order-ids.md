@@ -91,5 +91,13 @@ A backup from before a bump lacks the bump. Once that was confirmed, the node ca
 
 The model now backs a file up, bumps or retries, lets a final block confirm the new payment, and restores the file. The payee's id must then finish the order.
 That found one more loss, with seed 711151. The wallets saved that a payment had lost its nonce, and then saved the second try. A backup from between the two signed a third without any proof. Both are now one save.
-A backup also lacks what its owner has given up since. If that order was then paid with a lower nonce, the restored file finds its own nonce unspent, and pays again. That is open, and shows before the model's node: pay two orders, let both expire, back up, give the second up and pay it, make a block, restore, and pay it again.
-Once nodes have forgotten the first order's payment, the file and every answer are the same as if that had been confirmed. Only doubt in both cases would be safe, and through gateways the harmless one is common.
+A backup also lacks what its owner has given up since. If that order was then paid with a lower nonce, the restored file finds its own nonce unspent, and pays again. That shows before the model's node: pay two orders, let both expire, back up, give the second up and pay it, make a block, restore, and pay it again.
+Once nodes have forgotten the first order's payment, the file and every answer are the same as if that had been confirmed. Two rules could end that one story:
+
+| rule | why not |
+| --- | --- |
+| Doubt any expired order that has an earlier nonce whose winner the file lacks | A light wallet sees few payments final, so nearly every expired order would need a call to its payee. |
+| Never give an order a lower nonce | Giving up would no longer let it be paid, until its owner had paid or cancelled other orders. |
+
+Neither would make a restore safe. An order that was first made after the backup is paid again too: its id never left the file, so the wallet sees what it would see if a copy had paid something else.
+`96436352` already said so in its guide. We left the story with that limit, and the guide now names the orders that it covers.
