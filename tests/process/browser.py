@@ -7,6 +7,8 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
+from ports import claim_port
+
 WIDE, NARROW = 1280, 390
 
 
@@ -19,7 +21,7 @@ class Browser:
                      "--disable-component-update", "--disable-sync"):
             options.add_argument(flag)
         options.set_capability("goog:loggingPrefs", {"browser": "ALL", "performance": "ALL"})
-        self.driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
+        self.driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver", port=claim_port()), options=options)
 
     def open(self, url, width=WIDE, dark=False):
         self.resize(width)

@@ -55,7 +55,7 @@ class Cluster:
                 task.cancel()
             self.attacker.close()
             for node in filter(None, [self.seed, *self.nodes.values()]):
-                node.kill()
+                node.close()
             for reservation in self.reserved:
                 reservation.close()
             if self.network:

@@ -49,7 +49,7 @@ class Bench:
         for peer in self.peers:
             peer.close()
         for node in self.nodes:
-            node.kill()
+            node.close()
 
 
 @pytest.fixture

@@ -48,13 +48,20 @@ class Node:
         self.clock_shift = clock_shift
         self.process = self.api = self.address = None
         self.teller = Teller()
+        self.reserved = []
+
+    def reserve_address(self):
+        """No other test gets it while this node is down, and its peers go on dialling."""
+        self.reserved.append(reserve_port("127.0.0.1"))
+        return f"127.0.0.1:{self.reserved[-1].getsockname()[1]}"
 
     async def start(self):
         serving = self.disk.folder / "api.address"
         serving.unlink(missing_ok=True)
         environment = os.environ | self.disk.environment() | {"CLOCK_SHIFT": str(self.clock_shift)}
+        flags = [self.reserve_address() if flag == "127.0.0.1:0" else flag for flag in self.flags]
         with self.log.open("ab") as log:
-            command = [PROGRAM, "node", "--data", self.disk.folder, *self.flags]
+            command = [PROGRAM, "node", "--data", self.disk.folder, *flags]
             self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log, start_new_session=True)
         await until(lambda: serving.exists() or self.process.poll() is not None, what="a node to start")
         assert self.process.poll() is None, f"the node did not start:\n{self.log.read_text()[-1000:]}"
@@ -85,6 +92,11 @@ class Node:
             self.process.wait()
         if self.api:
             self.api.close()
+
+    def close(self):
+        self.kill()
+        while self.reserved:
+            self.reserved.pop().close()
 
     async def exit_status(self, seconds=30):
         await until(lambda: self.process.poll() is not None, seconds, "the node to exit")

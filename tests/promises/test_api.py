@@ -39,8 +39,8 @@ async def test_junk_is_refused_with_a_problem_document_and_leaves_no_trace(bench
 
 
 async def test_a_wallets_expiry_must_lie_5_to_60_minutes_ahead(bench, wallet):
-    await until(lambda: 2 < time.time() % 60 < 55)
     node = await bench.node()
+    await until(lambda: 2 < time.time() % 60 < 55)
     answers = {minutes: (await node.api.submit(wallet.pay(minutes=minutes))).status for minutes in (0, 4, 6, 60, 61)}
     assert answers == {0: 422, 4: 422, 6: 202, 60: 202, 61: 422}
 
