@@ -196,6 +196,62 @@ TEST_F(SmallLedger, OneBlockUnderAClockThatIsFarAheadKeepsNoLaterOnesForLonger) 
   EXPECT_LT(node->ledger.strays().size(), 100U);
 }
 
+// A transaction is a number, and only the even ones are well signed.
+class NumbersChain final : public Chain {
+ public:
+  NumbersChain() : Chain({.min_size = sizeof(std::uint64_t), .max_size = sizeof(std::uint64_t)}) {}
+
+  RawTx make(std::uint64_t number) const { return {*this, encode_fields(number)}; }
+  std::optional<Header> read(ByteView bytes) const override {
+    const TxId id = TxId::of(bytes);
+    return Header{.id = id, .sender = id.bytes, .expiry = 60, .size = sizeof(std::uint64_t)};
+  }
+  bool verify(const RawTx& raw) const override { return ++checks, raw.bytes()[0] % 2 == 0; }
+
+  mutable std::atomic<std::size_t> checks = 0;
+};
+
+// The node is killed once the block is on disk, and before the pool has any of it.
+class StartAfterAHugeBlock : public testing::Test {
+ protected:
+  static constexpr std::size_t kCount = 2 * DurableLedger::kChecksAtStart;
+
+  void commit_and_restart(bool is_snapshot) {
+    Step step{.version = ledger->chain_state().version, .blocks = {{.height = 1}}};
+    for (std::uint64_t number = 0; number < kCount; ++number)
+      step.blocks[0].transactions.push_back(chain.make(number));
+    const auto ignore = [](const StepOutcome&) {};
+    is_snapshot ? TestChain::send_snapshot(*ledger, step, ignore) : ledger->take(step, ignore);
+    ASSERT_TRUE(eventually([&] { return ledger->poll(true), ledger->busy(); }));
+    chain.checks = 0;
+    ledger.reset();
+    ledger.emplace(tables.emplace(folder), pool, alarm, [] {}).restore_pool();
+    for (const RawTx& raw : step.blocks[0].transactions) {
+      ASSERT_TRUE(ledger->confirmed(raw.id()) || pool.has_confirmed(raw.id().fingerprint()));
+      ASSERT_TRUE(raw.bytes()[0] % 2 == 0 || !pool.find(raw.id())) << "a forgery is in the pool";
+    }
+  }
+
+  NumbersChain chain;
+  FragileFolder folder;
+  Alarm alarm{[] {}};
+  DurablePool pool{chain, folder, alarm, {.wake = [] {}}, [] { return 0; }};
+  std::optional<LedgerTables> tables{std::in_place, folder};
+  std::optional<DurableLedger> ledger{std::in_place, *tables, pool, alarm, [] {}};
+};
+
+TEST_F(StartAfterAHugeBlock, ChecksNoSignatureAndYetGivesThePoolAllThatIsGenuine) {
+  commit_and_restart(/*is_snapshot=*/false);
+  EXPECT_EQ(chain.checks, 0U);
+  EXPECT_EQ(pool.end(), kCount / 2);
+}
+
+TEST_F(StartAfterAHugeBlock, ChecksOnlySoManyOfASnapshots) {
+  commit_and_restart(/*is_snapshot=*/true);
+  EXPECT_EQ(chain.checks, DurableLedger::kChecksAtStart);
+  EXPECT_EQ(pool.end(), DurableLedger::kChecksAtStart / 2);
+}
+
 TEST(Strays, ThatAStartUnderAClockThatIsFarAheadFindsKeepNoBlocksForLonger) {
   FragileFolder folder;
   RunningPool(folder).take({1, {make({1}).id()}});

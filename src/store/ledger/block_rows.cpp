@@ -40,7 +40,8 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
     kept.count(header.expiry);
     if (keeps_body.empty() || keeps_body[spends.size()]) {
       bodies.copy(static_cast<std::uint32_t>(raw.size()));
-      bodies.copy(static_cast<std::uint8_t>(failed));
+      const std::optional<bool> verdict = raw.verdict();
+      bodies.copy(BodyFlags{failed, verdict.has_value(), verdict.value_or(false)});
       bodies.append(raw.bytes());
     }
     spends.emplace_back(spend_hash_of(header), SpendRow{header.id.fingerprint(), block.height, failed});
@@ -104,22 +105,29 @@ BlockIds read_ids(const TableView& view, const KeptBlock& block) {
   return block.spends == 0 ? BlockIds{} : read_part<BlockIds>(view, part_key(block.serial, BlockPart::kIds));
 }
 
-BlockBodies read_bodies(const TableView& view, const Chain& chain, const KeptBlock& block) {
-  BlockBodies bodies;
-  if (!block.has_bodies) return bodies;
+void visit_bodies(const TableView& view, const Chain& chain, const KeptBlock& block,
+                  const std::function<void(RawTx, BodyFlags)>& visit) {
+  if (!block.has_bodies) return;
   const auto row = view.get(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kBodies)));
   if (!row) throw DamagedTables("a block lacks its transactions");
   for (codec::Reader reader{*row}; !reader.rest.empty();) {
     std::uint32_t size = 0;
-    std::uint8_t failed = 0;
+    BodyFlags flags;
     reader.copy(size);
-    reader.copy(failed);
+    reader.copy(flags);
     if (!reader.sound || size > reader.rest.size())
       throw DamagedTables("a block's transactions make no sense");
     const ByteView body = reader.rest.first(size);
-    (failed != 0 ? bodies.failed : bodies.transactions).emplace_back(chain, Bytes(body.begin(), body.end()));
+    visit(RawTx(chain, Bytes(body.begin(), body.end())), flags);
     reader.rest = reader.rest.subspan(size);
   }
+}
+
+BlockBodies read_bodies(const TableView& view, const Chain& chain, const KeptBlock& block) {
+  BlockBodies bodies;
+  visit_bodies(view, chain, block, [&](RawTx raw, BodyFlags flags) {
+    (flags.failed ? bodies.failed : bodies.transactions).push_back(std::move(raw));
+  });
   return bodies;
 }
 

@@ -21,6 +21,8 @@ std::size_t sweep_block(Batch& batch, const TableView& view, std::uint64_t seria
 
 // The block must have a serial.
 BlockIds read_ids(const TableView& view, const KeptBlock& block);
+void visit_bodies(const TableView& view, const Chain& chain, const KeptBlock& block,
+                  const std::function<void(RawTx, BodyFlags)>& visit);
 BlockBodies read_bodies(const TableView& view, const Chain& chain, const KeptBlock& block);
 std::vector<Sender> read_changed_keys(const TableView& view, const KeptBlock& block);
 

@@ -1,6 +1,9 @@
 #include "store/ledger/durable_ledger.hpp"
 
+#include <future>
+
 #include "store/ledger/block_rows.hpp"
+#include "tx/check_group.hpp"
 #include "tx/validity.hpp"
 
 namespace larkspur::store {
@@ -23,6 +26,26 @@ Position visit_unconfirmed(const DurablePool& pool, Position from, std::size_t m
     if (const auto raw = pool.body(from)) visit(from, raw->header());
   }
   return from;
+}
+
+// Leaves a verdict in each. If there are many, every core helps.
+void check_signatures(const Chain& chain, std::span<const RawTx> transactions) {
+  constexpr std::size_t kShare = 1024;
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    CheckGroup checks(chain);
+    bool any_invalid = false;
+    for (std::size_t first = 0; (first = next.fetch_add(kShare)) < transactions.size();) {
+      for (const RawTx& raw : transactions.subspan(first, std::min(kShare, transactions.size() - first)))
+        checks.add(raw, any_invalid);
+    }
+    checks.finish();
+  };
+  std::vector<std::future<void>> helpers;
+  for (std::size_t count = 1;
+       count < transactions.size() / kShare && count < std::thread::hardware_concurrency(); ++count)
+    helpers.push_back(std::async(work));
+  work();
 }
 
 std::vector<AccountUpdate> differences(const AccountCache::Accounts& before,
@@ -71,6 +94,7 @@ struct DurableLedger::Taking {
   Done done;
   std::unique_ptr<Sink> sink{};
   std::vector<std::vector<bool>> keeps_body{};  // by block
+  std::vector<RawTx> lacking{};                 // in the pool, which will want their signatures checked
   // The pool's senders so far, for a snapshot whose changes can't be listed by comparing two tables in
   // memory.
   Position listed_through = 0;
@@ -108,7 +132,7 @@ DurableLedger::~DurableLedger() { pool_.on_settled({}); }
 void DurableLedger::restore_pool() {
   for (const KeptBlock& block : state_->with_contents()) restore(block);
   pool_.on_settled(std::bind_front(&DurableLedger::note_fate, this));
-  read_bodies(std::bind_front(&DurableLedger::restore_bodies, this));
+  restore_bodies();
   restore_replaced();
 }
 
@@ -125,24 +149,31 @@ void DurableLedger::restore(const KeptBlock& block) {
   for (const FateRecord& one : ids.replaced) {
     if (pool_.restore(one)) note_replaced(one.id, block.height);
   }
-  if (strays_.size() > options_.most_strays) strays_.forget_beyond(options_.most_strays);
+  limit_strays();
   while (sweep_strays()) continue;
 }
 
-void DurableLedger::restore_bodies(const Block& block) {
+void DurableLedger::restore_bodies() {
+  const std::span blocks = state_->with_contents();
+  auto first = blocks.end();
+  for (std::size_t bodies = 0; first != blocks.begin() && bodies < kBodiesReadAtStart;) {
+    if ((--first)->has_bodies) bodies += first->spends;
+  }
   const ExpiryRange range{pool_.expired_through() + 1, ExpiryRange::from_peer(pool_.minute()).latest};
-  const auto bring_back = [&](const RawTx& raw, Fate fate) {
-    if (pool_.find(raw.id().fingerprint()) || !pool_.takes_confirmed() ||
-        pool_.may_have_dropped(raw.header()))
-      return;
-    const auto transaction = validate(chain_, raw, range);
-    if (!transaction) return;
-    if (fate == Fate::kConfirmed) strays_.add(raw.id().fingerprint(), block.height);
-    pool_.append(*transaction, /*backlog=*/true);
-    pool_.settle(pool_.end() - 1, fate);
-  };
-  for (const RawTx& raw : block.transactions) bring_back(raw, Fate::kConfirmed);
-  for (const RawTx& raw : block.failed) bring_back(raw, Fate::kReplaced);
+  std::size_t checks = 0;
+  for (const KeptBlock& block : std::span(first, blocks.end())) {
+    visit_bodies(*state_->view, chain_, block, [&](const RawTx& raw, BodyFlags flags) {
+      const Header& header = raw.header();
+      if (header.expiry < range.earliest || header.expiry > range.latest || !pool_.takes_confirmed() ||
+          pool_.find(header.id.fingerprint()) || pool_.may_have_dropped(header))
+        return;
+      if (flags.is_checked ? !flags.is_genuine : ++checks > kChecksAtStart || !validate(chain_, raw, range))
+        return;
+      if (!flags.failed) strays_.add(header.id.fingerprint(), block.height);
+      pool_.append(Transaction::checked_earlier(raw), /*backlog=*/true);
+      pool_.settle(pool_.end() - 1, flags.failed ? Fate::kReplaced : Fate::kConfirmed);
+    });
+  }
 }
 
 // It also brings the accounts of the pool's senders into memory, many at a time.
@@ -281,8 +312,9 @@ bool DurableLedger::choose_bodies(Taking& taking) const {
       const std::vector<RawTx>& list = has_failed ? block->failed : block->transactions;
       const RawTx& raw = list[has_failed ? index - block->transactions.size() : index];
       pool_.prefetch(some_way_after(raw, list).id());
-      taking.keeps_body.back().push_back(pool_.find(raw.id().fingerprint()).value_or(synced) >= synced ||
-                                         options_.is_followed(raw));
+      const auto position = pool_.find(raw.id().fingerprint());
+      taking.keeps_body.back().push_back(position.value_or(synced) >= synced || options_.is_followed(raw));
+      if (!position && raw.header().expiry > pool_.expired_through()) taking.lacking.push_back(raw);
     }
   }
   return false;
@@ -297,6 +329,7 @@ bool DurableLedger::list_senders(Taking& taking) const {
 
 // On the writer's thread.
 void DurableLedger::commit(Taking& taking, const LedgerHorizon& horizon) {
+  check_signatures(chain_, std::exchange(taking.lacking, {}));
   taking.outcome = taking.sink ? tables_.take(taking.sink->snapshot, horizon)
                                : tables_.take(taking.step, taking.keeps_body, horizon);
   taking.after = tables_.state();
@@ -449,8 +482,7 @@ void DurableLedger::end_playback() {
   taking_->is_played = true;
   const std::uint64_t forgotten = oldest_kept().value_or(1) - 1;
   strays_.forget_through(forgotten);
-  if (strays_.size() > options_.most_strays + (options_.most_strays / 8))
-    strays_.forget_beyond(options_.most_strays);
+  limit_strays();
   replaced_.erase(replaced_.begin(), replaced_.upper_bound(forgotten));
 }
 
@@ -474,6 +506,11 @@ void DurableLedger::note_fate(const FateRecord& settled) {
 void DurableLedger::note_replaced(Fingerprint id, std::uint64_t height) {
   replaced_.emplace(height, id);
   pool_.note_replaced(id, height);
+}
+
+void DurableLedger::limit_strays() {
+  if (strays_.size() > options_.most_strays + (options_.most_strays / 8))
+    strays_.forget_beyond(options_.most_strays);
 }
 
 bool DurableLedger::sweep_strays() {

@@ -42,6 +42,10 @@ class DurableLedger final : public Ledger, public StepTaker {
   static constexpr Minute kKeptMinutes = LedgerTables::kKeptMinutes;
   // Lookups in the pool, before a step is written.
   static constexpr std::size_t kLookupsAtOnce = 16'384;
+  // A start gives the pool the bodies that a crash has kept from it. A plain step's were checked before its
+  // commit. A snapshot's were not, and may fill a disk, so the pool gets only some. All stay confirmed.
+  static constexpr std::size_t kBodiesReadAtStart = std::size_t{1} << 19;
+  static constexpr std::size_t kChecksAtStart = std::size_t{1} << 14;
 
   struct News {
     std::optional<Rollback> undone;
@@ -137,10 +141,11 @@ class DurableLedger final : public Ledger, public StepTaker {
   void finish(StepOutcome outcome);
   void sweep_soon();
   void restore(const KeptBlock& block);
-  void restore_bodies(const Block& block);
+  void restore_bodies();
   void restore_replaced();
   void note_fate(const FateRecord& settled);
   void note_replaced(Fingerprint id, std::uint64_t height);
+  void limit_strays();
   bool sweep_strays();
   // It is done once `done_` reaches what this returns.
   std::uint64_t enqueue(Job job);

@@ -96,10 +96,17 @@ struct BlockIds {
 };
 
 // Those of a block's transactions that a crash could keep from the pool or from a shop. On disk each is its
-// size in four bytes, a byte for whether it failed, and the body.
+// size in four bytes, a byte of `BodyFlags`, and the body.
 struct BlockBodies {
   std::vector<RawTx> transactions;
   std::vector<RawTx> failed;
+};
+
+struct BodyFlags {
+  std::uint8_t failed : 1 = 0;
+  std::uint8_t is_checked : 1 = 0;  // its signature, before the commit
+  std::uint8_t is_genuine : 1 = 0;
+  std::uint8_t unused : 5 = 0;
 };
 
 // Of a sender and a conflict key.
