@@ -1,6 +1,8 @@
 // A block of one of the lab's chains, and such a chain as one node should have it.
 #pragma once
 
+#include <functional>
+
 #include "chain/larkspur_chain.hpp"
 #include "larkspur/ledger.hpp"
 
@@ -26,6 +28,15 @@ class ChainView : public Ledger {
   virtual const MadeBlock* block_at(std::uint64_t height) const = 0;
   // In any order.
   virtual std::vector<AccountUpdate> all_accounts() const = 0;
+  // Gives them one at a time by rising key, as they are now, and then nothing.
+  using AccountCursor = std::function<std::optional<AccountUpdate>()>;
+  virtual AccountCursor accounts_by_key() const {
+    std::vector<AccountUpdate> all = all_accounts();
+    std::ranges::sort(all, {}, &AccountUpdate::key);
+    return [all = std::move(all), given = std::size_t{0}]() mutable {
+      return given < all.size() ? std::optional(all[given++]) : std::nullopt;
+    };
+  }
 };
 
 inline std::chrono::sys_seconds expiry_time(const RawTx& payment) {

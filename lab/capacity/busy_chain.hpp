@@ -21,7 +21,9 @@ class BusyChain final : public ChainView {
 
   std::uint64_t height() const override { return block_.height; }
   const MadeBlock* block_at(std::uint64_t at) const override { return at == height() ? &block_ : nullptr; }
+  // Only the second has the idle ones.
   std::vector<AccountUpdate> all_accounts() const override;
+  AccountCursor accounts_by_key() const override;
 
  private:
   void start_block();

@@ -11,6 +11,7 @@ namespace larkspur::lab {
 namespace {
 
 constexpr auto kPollEvery = std::chrono::milliseconds(100);
+constexpr auto kColdEvery = std::chrono::seconds(5);
 constexpr double kReadyWithinSeconds = 60;
 // Reading a pool costs its node time, so only the first is read during a run. But entries expire.
 constexpr double kReadAllPoolsFromSeconds = 1200;
@@ -26,8 +27,13 @@ class CapacityRun {
   CapacityResult run() {
     start_nodes();
     feed_all();
+    result_.snapshot_seconds = std::ranges::max(block_seconds_);
+    // By now the first block may be old.
+    chain_.make_block();
+    feed_all();
     block_seconds_.clear();
     for (const Member& member : members_) {
+      if (options_.shape == Shape::kAlone) break;  // it needs a peer that it has dialled to be ready
       const double give_up_at = wall_seconds() + kReadyWithinSeconds;
       for (; !member.node.get("/v1/status").at("ready").as_bool(); std::this_thread::sleep_for(kPollEvery)) {
         if (wall_seconds() > give_up_at) throw std::runtime_error("a node did not become ready");
@@ -77,7 +83,7 @@ class CapacityRun {
       add_node("home", {1}, false);
     } else {
       add_node("public", {}, true);
-      add_node("home", {0}, false);
+      if (options_.shape == Shape::kWallets) add_node("home", {0}, false);
     }
   }
 
@@ -115,8 +121,19 @@ class CapacityRun {
     }
   }
 
+  void keep_cold(const std::stop_token& stop) {
+    for (; options_.cold && !stop.stop_requested(); std::this_thread::sleep_for(kColdEvery)) {
+      for (Member& member : members_) {
+        double& most = member.figures.most_cached_mib;
+        most = std::max(most, static_cast<double>(member.node.drop_cached_files()) / (1 << 20));
+      }
+    }
+  }
+
+  bool has_stand_ins() const { return options_.shape == Shape::kRelay || options_.shape == Shape::kAlone; }
+
   void send() {
-    if (options_.shape == Shape::kRelay) return push_from_peers(workload_, members_[0].node.listen_address());
+    if (has_stand_ins()) return push_from_peers(workload_, members_[0].node.listen_address());
     const auto nodes = static_cast<std::uint32_t>(options_.shape == Shape::kNetwork ? members_.size() : 1);
     // One client has only so many connections.
     const std::uint32_t clients = options_.one_at_a_time ? 3 * nodes : nodes;
@@ -135,16 +152,17 @@ class CapacityRun {
     const std::stop_source stop;
     auto blocks = in_background([&] { make_blocks(stop.get_token()); });
     auto watching = in_background([&] { watch_nodes(stop.get_token()); });
-    const std::size_t stand_ins = options_.shape == Shape::kRelay ? options_.peers - 2 : 0;
-    auto listening = in_background([&] {
-      return listen_as_peers(workload_, members_[1].node.listen_address(), stand_ins, stop.get_token());
-    });
+    auto cooling = in_background([&] { keep_cold(stop.get_token()); });
+    const std::size_t stand_ins = has_stand_ins() ? options_.peers - 2 : 0;
+    const MeasuredNode& relay = members_[options_.shape == Shape::kRelay ? 1 : 0].node;
+    auto listening = in_background(
+        [&] { return listen_as_peers(workload_, relay.listen_address(), stand_ins, stop.get_token()); });
     auto sending = in_background([&] { send(); });
     // Waiting throws nothing, so the other threads are always told to stop.
     sending.wait();
     std::this_thread::sleep_for(std::chrono::seconds(2));
     stop.request_stop();
-    for (auto* work : {&sending, &blocks, &watching}) work->get();
+    for (auto* work : {&sending, &blocks, &watching, &cooling}) work->get();
     if (const Listened listened = listening.get(); stand_ins > 0) result_.stand_ins = listened;
 
     for (Member& member : members_) {
@@ -165,6 +183,7 @@ class CapacityRun {
     feed_all();
     for (Member& member : members_) member.audit.check_states();
     if (options_.restart) {
+      if (options_.cold) members_.front().node.drop_cached_files();
       const double killed_at = wall_seconds();
       members_.front().node.restart();
       result_.restart_seconds = wall_seconds() - killed_at;
@@ -188,7 +207,7 @@ class CapacityRun {
     }
     result_.sent = workload_.size();
     result_.from_first_try = Percentiles::of(std::move(from_first_try));
-    if (options_.shape != Shape::kRelay) result_.answer_seconds = Percentiles::of(std::move(answer_seconds));
+    if (!has_stand_ins()) result_.answer_seconds = Percentiles::of(std::move(answer_seconds));
     result_.block_seconds = Percentiles::of(block_seconds_);
     for (const Member& member : members_) {
       CapacityResult::Node& node = result_.nodes.emplace_back(member.figures);

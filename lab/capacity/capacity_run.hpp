@@ -12,6 +12,7 @@ struct CapacityOptions {
     kRelay,    // a peer feeds a source, which feeds the public node under test; a home node and stand-ins
                // listen to that
     kWallets,  // one public node and its wallets; a home node listens
+    kAlone,    // one public node, to which stand-ins push and listen. So only one ledger takes up the disk
   };
 
   Shape shape = Shape::kNetwork;
@@ -19,15 +20,16 @@ struct CapacityOptions {
   std::filesystem::path program;
   std::vector<std::string> node_flags;
   std::size_t homes = 2;  // in `kNetwork`
-  std::size_t peers = 8;  // of the node under test in `kRelay`
+  std::size_t peers = 8;  // of the node under test in `kRelay` and `kAlone`
   double block_seconds = 2;
   double drain_seconds = 30;
-  // These three measure a node on cores of its own, wallets that post one payment at a time, and a restart.
-  // They gain nothing but that figure, so they are off. Turn one on for its row in
-  // journal/capacity-benchmark.md.
+  // These measure a node on cores of its own, wallets that post one payment at a time, a restart, and a node
+  // whose files the kernel has no memory for. They gain nothing but that figure, so they are off. Turn one on
+  // for its row in journal/capacity-benchmark.md.
   std::size_t cores = 0;
   bool one_at_a_time = false;
   bool restart = false;
+  bool cold = false;
 };
 
 struct CapacityResult {
@@ -38,6 +40,7 @@ struct CapacityResult {
     double main_thread_us = 0;
     double other_threads_us = 0;
     double most_private_mib = 0;
+    double most_cached_mib = 0;  // of its files, in a cold run
     double disk_mib = 0;
   };
 
@@ -52,6 +55,7 @@ struct CapacityResult {
   Unexcused unexcused;
   ByBlockOnly by_block_only;
   std::optional<Listened> stand_ins;
+  double snapshot_seconds = 0;            // until every node had all accounts
   std::optional<double> restart_seconds;  // of the first node, after a kill, until it answers
   std::vector<Node> nodes;
 

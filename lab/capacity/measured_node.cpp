@@ -1,6 +1,8 @@
 #include "lab/capacity/measured_node.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
@@ -18,6 +20,17 @@ cpu_set_t own_cores() {
 }
 
 void move_to(const cpu_set_t& cores) { ::sched_setaffinity(0, sizeof cores, &cores); }
+
+std::size_t cached_bytes(int file) {
+  const auto page = static_cast<std::size_t>(::getpagesize());
+  const auto size = static_cast<std::size_t>(::lseek(file, 0, SEEK_END));
+  void* mapped = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file, 0);
+  if (mapped == MAP_FAILED) return 0;  // it is empty, or a folder
+  std::vector<unsigned char> pages((size + page - 1) / page);
+  ::mincore(mapped, size, pages.data());
+  ::munmap(mapped, size);
+  return page * std::ranges::count_if(pages, [](unsigned char state) { return (state & 1) != 0; });
+}
 
 }  // namespace
 
@@ -78,6 +91,18 @@ std::uintmax_t MeasuredNode::disk_bytes() const {
   for (const auto& file : std::filesystem::recursive_directory_iterator(folder_)) {
     std::error_code gone;
     if (const std::uintmax_t size = file.file_size(gone); !gone) bytes += size;
+  }
+  return bytes;
+}
+
+std::uintmax_t MeasuredNode::drop_cached_files() const {
+  std::uintmax_t bytes = 0;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(folder_)) {
+    const int file = ::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC);
+    if (file < 0) continue;
+    bytes += cached_bytes(file);
+    ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+    ::close(file);
   }
   return bytes;
 }

@@ -23,6 +23,8 @@ class MeasuredNode {
   std::string listen_address() const;
   ChildProcess::Usage usage() const { return process_->usage(); }
   std::uintmax_t disk_bytes() const;
+  // Has the kernel forget the pages of its files. Returns how many bytes those were.
+  std::uintmax_t drop_cached_files() const;
 
   // These wait for the answer, and any thread may call them.
   boost::json::value get(const std::string& target) const;

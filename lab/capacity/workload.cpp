@@ -38,31 +38,47 @@ void sleep_until_wall(double seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(seconds - wall_seconds()));
 }
 
-Workload::Workload(const Options& options)
-    : options_(options),
-      accounts_(options.accounts),
-      unsettled_(options.accounts),
-      entries_(static_cast<std::size_t>(options.rate * options.seconds)) {
-  std::vector<SigningKey> keys(options.accounts, SigningKey({}));
-  on_all_cores(keys.size(), [&](std::size_t account) {
-    SigningKey::Seed seed{};
-    fill_randomly(seed, options.seed, 0, account);
-    keys[account] = SigningKey(seed);
-    accounts_[account] = keys[account].public_key();
+void Workload::draw_accounts() {
+  Dice dice(options_.seed, "capacity");
+  std::vector<double> chances(entries_.size());
+  for (Index index = 0; index < size(); ++index) {
+    chances[index] = dice.uniform();
+    entries_[index].payee = dice.below(options_.accounts);
+    entries_[index].size = dice.between(250, 350);
+  }
+  const std::vector<double> popularity = cumulative_zipf(options_.accounts, options_.skew);
+  on_all_cores(entries_.size(), [&](std::size_t index) {
+    const auto payer = std::ranges::lower_bound(popularity, chances[index] * popularity.back());
+    entries_[index].payer = static_cast<std::uint32_t>(payer - popularity.begin());
   });
 
-  Dice dice(options.seed, "capacity");
-  const std::vector<double> popularity = cumulative_zipf(options.accounts, options.skew);
-  std::vector<std::uint32_t> nonces(options.accounts);
+  std::vector<std::uint32_t> places(options_.accounts);  // by rank
+  for (const Entry& entry : entries_) places[entry.payer] = places[entry.payee] = 1;
+  std::uint32_t kept = 0;
+  for (std::uint32_t& place : places) kept += std::exchange(place, kept);
+  for (Entry& entry : entries_)
+    std::tie(entry.payer, entry.payee) = std::tuple(places[entry.payer], places[entry.payee]);
+  accounts_.resize(kept);
+  unsettled_ = std::vector<std::atomic<std::int64_t>>(kept);
+}
+
+Workload::Workload(const Options& options)
+    : options_(options), entries_(static_cast<std::size_t>(options.rate * options.seconds)) {
+  draw_accounts();
+  std::vector<std::uint32_t> nonces(accounts_.size());
   std::size_t total = 0;
   for (Entry& entry : entries_) {
-    const auto payer = std::ranges::lower_bound(popularity, dice.uniform() * popularity.back());
-    entry.payer = static_cast<std::uint32_t>(payer - popularity.begin());
-    entry.payee = dice.below(options.accounts);
     entry.nonce = nonces[entry.payer]++;
-    entry.size = dice.between(250, 350);
     entry.offset = std::exchange(total, total + entry.size);
   }
+
+  std::vector<SigningKey> keys(accounts_.size(), SigningKey({}));
+  on_all_cores(keys.size(), [&](std::size_t account) {
+    fill_randomly(accounts_[account], options.seed, 0, account);
+    if (nonces[account] == 0) return;  // any bytes can be paid
+    keys[account] = SigningKey(accounts_[account]);
+    accounts_[account] = keys[account].public_key();
+  });
 
   bytes_.resize(total);
   const double signed_at = wall_seconds();

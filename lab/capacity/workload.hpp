@@ -1,7 +1,8 @@
 // The payments of a capacity run, signed beforehand, and what has become of each.
 //
 // Payers follow Zipf's law, so a few keys are far busier than the rest. Payees are drawn evenly from the same
-// accounts. A payment takes about 400 bytes of memory.
+// accounts. Only those that pay or are paid are kept, and the others are *idle*. A payment takes about 400
+// bytes of memory, and up to 200 more for its accounts.
 #pragma once
 
 #include <atomic>
@@ -46,6 +47,7 @@ class Workload {
   explicit Workload(const Options& options);
 
   const Options& options() const { return options_; }
+  // But for the idle ones. An entry's payer and payee are places here.
   const std::vector<PublicKey>& accounts() const { return accounts_; }
   Index size() const { return static_cast<Index>(entries_.size()); }
   Entry& operator[](Index index) { return entries_[index]; }
@@ -65,6 +67,8 @@ class Workload {
   void give_room_back(Index index) { unsettled_[entries_[index].payer] -= entries_[index].size; }
 
  private:
+  void draw_accounts();
+
   Options options_;
   std::vector<PublicKey> accounts_;
   std::vector<std::atomic<std::int64_t>> unsettled_;  // bytes, by account

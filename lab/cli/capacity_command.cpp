@@ -21,10 +21,15 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
   for (const auto& [code, count] : result.refused) fmt::print("  refused with {}: {}\n", code, count);
   if (result.answer_seconds) fmt::print("  wallets answered in {}\n", describe_spread(result.answer_seconds));
   fmt::print("  from the first try to every node in {}\n", describe_spread(result.from_first_try));
+  fmt::print("  {} accounts loaded in {:.1f}\n", options.load.accounts, result.snapshot_seconds);
   fmt::print("  blocks taken in {}\n", describe_spread(result.block_seconds));
   if (const auto& peers = result.stand_ins) {
     fmt::print("  stand-ins were pushed {} of {} and {} wrong ones, were offered {}, and lost {} links\n",
                peers->pushed, peers->pushes_wanted, peers->wrong, peers->offered, peers->links_lost);
+  }
+  if (options.cold) {
+    fmt::print("  the kernel cached up to {:.0f} MiB of a node's files\n",
+               std::ranges::max(result.nodes, {}, &CapacityResult::Node::most_cached_mib).most_cached_mib);
   }
   if (result.restart_seconds)
     fmt::print("  the first node answered {:.1f} s after a kill\n", *result.restart_seconds);
@@ -62,6 +67,7 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
                      {"main_thread_us", node.main_thread_us},
                      {"other_threads_us", node.other_threads_us},
                      {"peak_mib", node.most_private_mib},
+                     {"cached_mib", node.most_cached_mib},
                      {"disk_mib", node.disk_mib}});
   }
   boost::json::object json{{"sent", result.sent},
@@ -70,6 +76,7 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
                            {"in_time_everywhere", result.in_time_everywhere},
                            {"refused", boost::json::value_from(result.refused)},
                            {"answer_seconds", spread_to_json(result.answer_seconds)},
+                           {"snapshot_seconds", result.snapshot_seconds},
                            {"block_seconds", spread_to_json(result.block_seconds)},
                            {"nodes", std::move(nodes)}};
   json["reach99_from_first_try"] = spread_to_json(result.from_first_try);
@@ -94,11 +101,13 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command = *app.add_subcommand("capacity", "Measure how many payments a second real nodes carry");
   const auto options = std::make_shared<CapacityOptions>();
   const auto shape = std::make_shared<std::string>();
-  const std::map<std::string, Shape> shapes{
-      {"network", Shape::kNetwork}, {"relay", Shape::kRelay}, {"wallets", Shape::kWallets}};
+  const std::map<std::string, Shape> shapes{{"network", Shape::kNetwork},
+                                            {"relay", Shape::kRelay},
+                                            {"wallets", Shape::kWallets},
+                                            {"alone", Shape::kAlone}};
   command
       .add_option("SHAPE", *shape,
-                  "Five nodes with wallets; one that relays to many peers; or one with wallets")
+                  "Five nodes with wallets; one that relays to many peers; one with wallets; or one alone")
       ->required()
       ->check(CLI::IsMember(shapes));
   const auto number = [&](const std::string& name, auto& value, double least, double most,
@@ -110,7 +119,7 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   number("--rate", options->load.rate, 1, 500'000, "Payments a second");
   number("--seconds", options->load.seconds, 1, 7200,
          "How long they come. Each takes 400 bytes of memory here");
-  number("--accounts", options->load.accounts, 1, 1e8, "Funded accounts");
+  number("--accounts", options->load.accounts, 1, 2e9, "Funded accounts");
   number("--skew", options->load.skew, 0, 10, "Zipf exponent of the payers");
   number("--seed", options->load.seed, 0, 0x1p63, "Of the keys and the payments");
   number("--life", options->load.life, 6, 59, "Minutes until a payment expires, less the time to sign all");
@@ -122,6 +131,7 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   command.add_flag("--one-at-a-time", options->one_at_a_time, "Wallets post no batches");
   command.add_flag("--restart", options->restart,
                    "Kill the first node at the end, time its start, and check it again");
+  command.add_flag("--cold", options->cold, "Drop the nodes' files from the kernel's cache every 5 s");
   command.add_option("--program", options->program, "The node to run, such as an older release")
       ->type_name("FILE")
       ->check(CLI::ExistingFile.description(""));

@@ -26,14 +26,15 @@ def wrapped_node(folder, script):
     return program
 
 
-@pytest.mark.parametrize("shape", ["network --restart", "relay --peers 10", "wallets --one-at-a-time"])
+@pytest.mark.parametrize("shape", ["network --restart", "relay --peers 10", "wallets --one-at-a-time",
+                                   "alone --cold --restart"])
 def test_each_shape_carries_a_light_load(shape):
     lab = capacity(*shape.split(), *SMALL)
     output = lab.communicate(timeout=120)[0]
     assert lab.returncode == 0, output
     assert "600 sent, 600 acknowledged, 600 confirmed" in output
     assert output.endswith("\n200 payments a second were in time at every node.\n")
-    assert ("stand-ins were pushed" in output) == shape.startswith("relay")
+    assert ("stand-ins were pushed" in output) == shape.startswith(("relay", "alone"))
 
 
 def test_a_node_that_is_frozen_for_too_long_breaks_the_run(tmp_path):

@@ -27,8 +27,9 @@ void append_block(const MadeBlock& block, std::string& out) {
 
 void append_account(const AccountUpdate& update, std::string& out) {
   const Account account = Account::of(update.account);
-  fmt::format_to(std::back_inserter(append_hex(update.key, out += R"({"key":")")),
-                 R"(","balance":{},"next_nonce":{}}})", account.balance, account.next_nonce);
+  append_hex(update.key, out += R"({"key":")") += R"(","balance":)";
+  out.append(fmt::format_int(account.balance).c_str()) += R"(,"next_nonce":)";
+  out.append(fmt::format_int(account.next_nonce).c_str()) += '}';
 }
 
 void end_list(std::string& out) {
@@ -122,15 +123,19 @@ void ChainFeeder::send_snapshot(const BlockName& keep) {
     append_block(*chain.block_at(height), start);
     start += '\n';
   }
-  std::vector<AccountUpdate> accounts = chain.all_accounts();
-  std::ranges::sort(accounts, {}, &AccountUpdate::key);
 
-  auto next_chunk = [start = std::move(start), accounts = std::move(accounts),
+  auto next_chunk = [start = std::move(start), next = chain.accounts_by_key(),
                      sent = std::size_t{0}]() mutable {
     std::string chunk = std::exchange(start, {});
-    for (; sent < accounts.size() && chunk.size() < kSnapshotChunk; chunk += '\n')
-      append_account(accounts[sent++], chunk);
-    if (sent == accounts.size()) chunk += fmt::format("{{\"accounts\":{}}}\n", sent++);
+    for (; next && chunk.size() < kSnapshotChunk; chunk += '\n') {
+      if (const auto account = next()) {
+        append_account(*account, chunk);
+        ++sent;
+      } else {
+        chunk += fmt::format(R"({{"accounts":{}}})", sent);
+        next = nullptr;
+      }
+    }
     return chunk;
   };
   client_.put_lines(call_.node.api_port, "/v1/chain/snapshot", token_, std::move(next_chunk),
