@@ -21,7 +21,7 @@ CODE = $(shell find include src lab tests bench fuzz examples -name '*.cpp' -o -
 PYTEST_FOLDERS = tests/tree tests/process tests/promises
 QUICK_PROCESS_TESTS = $(patsubst %,tests/process/test_%.py,submission durability chain cli dev)
 # A test of real processes runs several nodes, and some hold them to the clock.
-TEST_WORKERS = $(shell expr 3 \* $(JOBS) / 8)
+TEST_WORKERS = $(shell expr $(JOBS) / 2)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
 TEST_TIMES = Testing/Temporary/CTestCostData.txt
 
@@ -33,7 +33,7 @@ THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
 endif
-.PHONY: all demo check test plain-lane other-lane racing-node test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
+.PHONY: all demo check test plain-lane building-lane linting-lane sanitized-lane racing-node test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -47,7 +47,7 @@ demo: configure
 check: test-packages configure
 	ninja -C build -j$(JOBS) all unit_tests
 	$(CTEST) --test-dir build --exclude-regex 'Swarm|Teeth' --progress
-	$(PYTHON) -m pytest --quiet --numprocesses=$(shell expr $(JOBS) / 2) tests/tree $(QUICK_PROCESS_TESTS)
+	$(PYTHON) -m pytest --quiet --numprocesses=$(TEST_WORKERS) tests/tree $(QUICK_PROCESS_TESTS)
 
 # The tests that hold real nodes to the clock must not share the machine with a compiler.
 ifneq ($(THOROUGH),yes)
@@ -55,17 +55,21 @@ test: test-packages test-unit test-simulated test-process lint
 	@echo "Left out the static build, the sanitizers and clang-tidy on older files: 'make test THOROUGH=yes' runs them."
 else
 test: test-packages
-	$(MAKE) --jobs=2 SIDE_BY_SIDE=yes plain-lane other-lane
+	$(MAKE) --jobs=2 SIDE_BY_SIDE=yes THOROUGH=yes sanitized-lane linting-lane
 	$(MAKE) test-process test-static test-dist test-races
 endif
 
-# What is held to no clock runs in two lanes, which share no build folder. Each fills the cores that the other's last
-# few jobs leave idle.
+# What is held to no clock runs two lanes at a time, which share no build folder. Each fills the cores that the other's
+# last few jobs leave idle. The sanitized tests wait for the plain ones, by whose times they are ordered.
 LANE = --jobs=1 SIDE_BY_SIDE= JOBS=$(shell expr \( 3 \* $(JOBS) + 3 \) / 4)
 plain-lane:
-	$(MAKE) $(LANE) test-unit test-simulated lint
-other-lane:
-	$(MAKE) $(LANE) static racing-node test-asan
+	$(MAKE) $(LANE) test-unit test-simulated
+building-lane:
+	$(MAKE) $(LANE) static racing-node asan
+linting-lane: plain-lane
+	$(MAKE) $(LANE) lint
+sanitized-lane: plain-lane building-lane
+	$(MAKE) $(LANE) JOBS=$(JOBS) test-asan
 
 test-unit: configure
 	ninja -C build -j$(JOBS) all unit_tests benchmarks
