@@ -65,13 +65,7 @@ class LogRecords {
       std::this_thread::sleep_for(std::chrono::microseconds(20));
     }
   }
-  void pass_a_second() {
-    time_ += std::chrono::seconds(1);
-    KeyedLog& log = records_.own_log();
-    for (const auto& [number, file] : log.files()) {
-      if (number + 4 < log.end().file) log.remove_copy(number);
-    }
-  }
+  void pass_a_second() { time_ += std::chrono::seconds(1); }
   // Its body, and the height of its block.
   std::optional<std::pair<TxId, std::uint64_t>> find(const TxId& id) {
     const auto record = records_.find(id.fingerprint());

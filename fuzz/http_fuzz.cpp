@@ -92,8 +92,8 @@ struct Node {
           changes,
           PolicyAnswers({io, larkspur_node(), settings, relay, keeper, *store, blocks, watch}),
           BodyLists(io, *store, [this] { server.resume_bodies(); }),
-          {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
-           config, link_log, discovery},
+          {larkspur_node(), settings, relay, watch, store->pool(), *store, links, submissions, config,
+           link_log, discovery},
           {"chain.token", kChainToken}};
   HttpServer server{
       io, io, 64, {std::bind_front(&Node::prepare, this), api.hooks().gate, api.hooks().headers}};

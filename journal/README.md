@@ -64,6 +64,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A snapshot says what it covers](snapshots.md) | No guess calls a paid sale `replaced`, and a restart at over 10,600 payments a second no longer does. |
 | [An old view says "try again"](old-ledgers.md) | In the store's model, runs with `unfunded` from a ledger that was behind fell from 27% to none. |
 | [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. [Steps](steps.md) have replaced it. |
+| [A payment's state is computed](computed-states.md) | No block or fork patches an answer, and a confirmed payment keeps its height after its expiry. |
 | [The store is held to a seeded model](store-model.md) | It found most of the known wrong answers by itself, and over a dozen in their cures. A seed takes 9 ms. |
 | [The store is plain append-only files](store.md) | A payment of 300 bytes writes 320, where RocksDB wrote 770 and SQLite 4,700. |
 | [One record for each tracked payment](records.md) | Seven kinds of wrong answer went, and so did the limit of 1,024 followed keys. |

@@ -147,9 +147,10 @@ SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_
         std::max<Coins>(pending.spends().at(each->first).cost, each->first == terms.nonce ? terms.cost : 0);
     Coins dearest = held;
     for (const std::uint64_t nonce = each->first; each != in_flight.end() && each->first == nonce; ++each) {
-      const Coins cost = Terms::of(each->second).cost;
+      const Terms other = Terms::of(each->second);
       // No pool holds a rival that its payer can no longer afford, so that may be cancelled.
-      if (nonce != terms.nonce || cost <= pending.balance()) dearest = std::max(dearest, cost);
+      if (nonce != terms.nonce || affords_with_lower(other, in_flight, pending))
+        dearest = std::max<Coins>(dearest, other.cost);
       more.bytes += each->second.size;
     }
     more.cost += dearest - held;

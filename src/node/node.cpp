@@ -106,8 +106,8 @@ class Node {
              PolicyAnswers(
                  {io, program, config.settings, relay_, keeper_, store, chain_, watch_, submissions_.run()}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
-             Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
-                    submissions_, config, link_log_, discovery_, send_proxy_.get()},
+             Health{program, config.settings, relay_, watch_, store.pool(), store, links_, submissions_,
+                    config, link_log_, discovery_, send_proxy_.get()},
              std::move(chain_token),
              {},
              FeedReaders(descriptors_.readers)},

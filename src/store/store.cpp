@@ -5,6 +5,7 @@
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
+#include "store/lookup.hpp"
 #include "store/marks/mark_log.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/records/outbox.hpp"
@@ -126,7 +127,7 @@ struct Store::Parts final : store::PoolListener {
   // Until the relay has reviewed the rest of the step. What is set aside meanwhile may be funded on both
   // branches.
   bool has_rolled_back = false;
-  Position reported_synced = pool.synced();
+  std::pair<Position, Minute> reported_synced{pool.synced(), pool.synced_expiry()};
   std::optional<std::string> reported_loss = records.own_log().loss();
 };
 
@@ -194,6 +195,7 @@ void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_route
 
 StepTaker& Store::steps() { return parts_->ledger; }
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
+ChainHead Store::head() const { return parts_->ledger.whole_head(); }
 std::optional<BlockHash> Store::tip() const {
   const BlockHash hash = parts_->ledger.chain_head().hash;
   return hash != BlockHash{} ? std::optional(hash) : std::nullopt;
@@ -212,7 +214,7 @@ void Store::wake() { parts_->wake(); }
 StoreNews Store::poll(bool reviewing) {
   Parts& parts = *parts_;
   const bool sweeping = parts.pool.sweep();
-  const Position synced = parts.pool.synced();
+  const std::pair synced(parts.pool.synced(), parts.pool.synced_expiry());
   const bool judging = parts.settlements.work(reviewing);
   parts.has_rolled_back &= reviewing || parts.ledger.busy();
   if (!parts.has_rolled_back) parts.pool.limit_set_aside();
@@ -236,7 +238,7 @@ StoreNews Store::poll(bool reviewing) {
   if (parts.marks && parts.marks->synced() > parts.reported_marks)
     news.marks_synced = parts.reported_marks = parts.marks->synced();
   if (parts.reported_loss != parts.records.own_log().loss()) news.loss = parts.reported_loss = loss();
-  if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
+  if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced.first;
   // After a piece, to look at what the relay sets aside for it.
   if (sweeping || judging || news.taken || news.undone) wake();
   return news;
@@ -257,72 +259,13 @@ bool Store::has_forgotten_drops() const { return parts_->pool.has_forgotten_drop
 std::uint64_t Store::seq_base() const { return parts_->pool.seq_base(); }
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
-bool Store::is_final(const TxId& id, const TxHistory& history) const {
-  const auto record = parts_->records.find(id.fingerprint());
-  std::uint64_t settled_by = history.height != 0 ? history.height : record ? record->settlement.height : 0;
-  if (const auto spend = settled_by == 0 && history.raw && is_settled(history.fate)
-                             ? parts_->ledger.spend_of(history.raw->header())
-                             : std::nullopt)
-    settled_by = spend->height;
-  if (settled_by == 0) settled_by = parts_->ledger.committed().height();
-  return is_settled(history.fate) && settled_by <= parts_->ledger.chain_head().final_height;
-}
-
 TxHistory Store::history(const TxId& id) const {
-  using State = TxHistory::State;
   Parts& parts = *parts_;
-  TxHistory history = parts.pool.history(id);
-  parts.settlements.review(id.fingerprint());
   auto record = parts.records.find(id.fingerprint());
-  if (!record && history.fate != Fate::kConfirmed) {
-    if (const auto old = parts.outbox->crowded_out(id.fingerprint()))
-      record = parts.settlements.brought_up_to_date(*old);
-  }
-  using enum store::PaymentState;
-  // A record that was made during a rollback has no verdict until that ends. An old one may have lost it.
-  const bool is_old = record && !record->sale && parts.records.has_outlasted(record->own.value().body.file);
-  const bool lags = record && record->settlement.kind == store::Settlement::Kind::kUnjudged &&
-                    (is_old || history.fate == Fate::kConfirmed || parts.ledger.confirmed(id));
-  const auto state =
-      record && record->id == id && !lags
-          ? std::optional(state_of(*record, parts.pool.lapsed_through(), parts.ledger.is_lacking()))
-          : std::nullopt;
-  const bool is_undecided = state >= kUnknown;
-  const auto if_exact = [&](std::uint64_t height) {
-    return parts.ledger.lists_several_blocks(height) ? 0 : height;
-  };
-  if (is_undecided || (history.state == State::kExpired && parts.ledger.is_lacking())) history = {};
-  if (!state || (is_undecided && parts.ledger.confirmed(id))) {
-    // If the pool knows it as confirmed, the ledger has it only from a snapshot that listed it again.
-    if (const std::uint64_t height =
-            history.fate == Fate::kConfirmed ? 0 : parts.ledger.height_of(id.fingerprint())) {
-      history.fate = Fate::kConfirmed;
-      history.height = height;
-    }
-    history.height = if_exact(history.height);
-    return history;
-  }
-
-  history.fate = state == kConfirmed ? Fate::kConfirmed : state == kReplaced ? Fate::kReplaced : Fate::kOpen;
-  history.height =
-      state == kConfirmed && !record->settlement.is_upper_bound ? if_exact(record->settlement.height) : 0;
-  if (history.state != State::kSyncing) history.state = State::kSeen;
-  if (state == kExpired) history.state = State::kExpired;
-  // A wallet that has had 202 takes anything but `expired` for a success.
-  if (is_undecided) history.state = state == kUnknown && record->own ? State::kExpired : State::kUnknown;
-  history.is_undecided = is_undecided;
-  history.hosted = record->own && record->own->hosted;
-  if (state == kRelaying) history.state = State::kOwn;
-  if (!is_settled(history.fate) && state != kSeen && record->own &&
-      !parts.records.own_log().is_synced(record->own->body))
-    history.state = State::kSaving;
-  if (const auto body = !history.raw && record->own ? parts.records.body(*record) : std::nullopt) {
-    history.raw = body->raw();
-    history.conflicts = parts.pool.conflicting_ids(body->raw());
-  }
-  history.rival_is_syncing = std::ranges::any_of(
-      history.conflicts, [&](const TxId& rival) { return parts.pool.find(rival) >= parts.pool.synced(); });
-  return history;
+  if (const auto old = record ? std::nullopt : parts.outbox->crowded_out(id.fingerprint()))
+    record = parts.settlements.brought_up_to_date(*old);
+  if (record && record->id != id) record.reset();
+  return store::look_up(id, record, parts.records, parts.pool, parts.ledger);
 }
 
 }  // namespace larkspur

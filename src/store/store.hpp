@@ -137,6 +137,8 @@ class Store {
   StepTaker& steps();
   // Whether some of a step shows, and some does not.
   bool ledger_busy() const;
+  // Of the newest step that shows whole. Meanwhile `ledger` may be at a fork's parent.
+  ChainHead head() const;
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
   // Whether `Ledger::account` may have to read the disk. If so, fetch a transaction's sender first.
@@ -168,11 +170,9 @@ class Store {
   bool has_forgotten_drops() const;
   // Of those that are present, each under its index here. It must not outlive the store.
   store::DetachedBodies detach(std::span<const Position> positions) const;
-  // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever
-  // a stem.
+  // Its state follows from the newest commit of the ledger, and the time. The conflicts are the pool's
+  // entries, so none is ever a stem.
   TxHistory history(const TxId& id) const;
-  // Whether a final block has settled it. `history` is what the call above gave.
-  bool is_final(const TxId& id, const TxHistory& history) const;
 
  private:
   struct Parts;

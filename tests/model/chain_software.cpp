@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "tests/model/checks/bystander.hpp"
 #include "tests/model/checks/crowd.hpp"
 
 namespace larkspur::model {
@@ -11,6 +12,7 @@ using namespace std::chrono_literals;
 namespace json = boost::json;
 
 constexpr std::ptrdiff_t kMostRecent = 1000;
+constexpr std::size_t kRoomForBlock = 256;
 
 // Only steps that must never count list this account.
 std::string ghost_key() { return std::string(64, 'f'); }
@@ -128,13 +130,14 @@ json::object ChainSoftware::head_of(TestedNode& node, std::uint64_t keep, bool n
 }
 
 Answer ChainSoftware::ask(TestedNode& node, json::object head, const json::array& blocks,
-                          const AccountList& accounts, bool is_snapshot) {
+                          const AccountList& accounts, bool is_snapshot,
+                          const TestedNode::Meanwhile& meanwhile) {
   json::array listed;
   for (const auto& [key, account] : accounts)
     listed.push_back({{"key", key}, {"balance", account.balance}, {"next_nonce", account.next_nonce}});
   if (!is_snapshot) {
     head.insert({{"blocks", blocks}, {"accounts", listed}});
-    return node.ask_as_chain("POST", "/v1/chain", serialize(head));
+    return node.ask_as_chain("POST", "/v1/chain", serialize(head), meanwhile);
   }
   std::string lines = serialize(head) + '\n';
   for (const json::array* list : {&blocks, &std::as_const(listed)}) {
@@ -142,7 +145,7 @@ Answer ChainSoftware::ask(TestedNode& node, json::object head, const json::array
   }
   // A snapshot with the ghost breaks off.
   if (!accounts.contains(ghost_key())) lines += serialize(json::object{{"accounts", listed.size()}});
-  return node.ask_as_chain("PUT", "/v1/chain/snapshot", lines);
+  return node.ask_as_chain("PUT", "/v1/chain/snapshot", lines, meanwhile);
 }
 
 Answer ChainSoftware::ask(TestedNode& node, const Plan& plan, const AccountList& accounts) {
@@ -150,8 +153,12 @@ Answer ChainSoftware::ask(TestedNode& node, const Plan& plan, const AccountList&
   for (const ToldBlock& block : model_.ledger.blocks()) {
     if (block.height > plan.keep) blocks.push_back(block.json(model_.payments, block.time));
   }
+  // Readers hurry the disk, and take time.
+  TestedNode::Meanwhile read;
+  if (chance(plan.keep < plan.before.tip().height ? 2 : 16) == 0)
+    read = [&] { read_during_step(node, model_, plan.before); };
   return ask(node, head_of(node, plan.keep, plan.last == chain_.tip().height), blocks, accounts,
-             plan.is_snapshot);
+             plan.is_snapshot, read);
 }
 
 void ChainSoftware::send(TestedNode& node, const Plan& plan) {
@@ -159,8 +166,8 @@ void ChainSoftware::send(TestedNode& node, const Plan& plan) {
   if (is_fresh) model_.dates.block_said(plan.last_time);
   if (newest) model_.dates.newest_was_made_at(chain_.tip().made_at);
   // Excuse: a step that would leave under 2 MiB gets 503 (C2).
-  const bool may_not_fit =
-      disk_.read().space().available < (with_crowd_ ? Crowd::kRoom : 0) + (std::size_t{2112} << 10);
+  const std::size_t size = (with_crowd_ ? Crowd::kRoom : 0) + ((plan.last - plan.keep) * kRoomForBlock);
+  const bool may_not_fit = disk_.read().space().available < size + (std::size_t{2112} << 10);
   AccountList accounts = accounts_for(plan);
   Answer answer = ask(node, plan, accounts);
   if (answer.code() == "missing-accounts" && !plan.is_snapshot && plan.keep < plan.before.tip().height) {

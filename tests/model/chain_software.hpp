@@ -47,7 +47,7 @@ class ChainSoftware {
   AccountList accounts_for(const Plan& plan) const;
   Answer ask(TestedNode& node, const Plan& plan, const AccountList& accounts);
   Answer ask(TestedNode& node, boost::json::object head, const boost::json::array& blocks,
-             const AccountList& accounts, bool is_snapshot);
+             const AccountList& accounts, bool is_snapshot, const TestedNode::Meanwhile& meanwhile = {});
   boost::json::object head_of(TestedNode& node, std::uint64_t keep, bool newest) const;
   void check_state(const boost::json::object& state) const;
   [[noreturn]] void diverge(const std::string& kind, const Answer& answer) const;

@@ -194,3 +194,22 @@ def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(paying, clock, is_ki
     assert [event["reason"] for event in events(node) if event["type"] == "gap"] == ["ledger-reset"]
     wait_for(lambda: "unsettled" in told(node, sale), "the confirmation to be taken back")
     assert "confirmed" not in [state for state, _ in said(node, own, sale, strangers)]
+
+
+@pytest.mark.parametrize("block_is_late", [False, True])
+def test_a_strangers_confirmed_payment_has_its_height_and_turns_final_after_its_expiry(
+        network, wallet, clock, block_is_late):
+    node = network.public(flags=CHAIN, env=clock.env)
+    node.take_block(1, accounts=[wallet.account(10**6)], time=clock.true_minute * 60)
+    [payment] = plant(node, [wallet.pay(minutes=7)])
+    path = "/v1/transactions/" + tx_id(payment)
+    if block_is_late:
+        pass_minutes(node, clock, 20)
+    height = node.chain()["height"] + 1
+    node.take_block(height, [payment], accounts=[wallet.account(10**5, 1)], time=clock.true_minute * 60)
+    pass_minutes(node, clock, 20)
+    wait_for(lambda: "hex" not in node.get(path), "the expiry")
+    for final in (height - 1, height):
+        node.beat(final=final)
+        answer = node.get(path)
+        assert (answer["state"], answer["height"], answer["final"]) == ("confirmed", height, final == height)

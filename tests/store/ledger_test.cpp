@@ -147,7 +147,7 @@ TEST_F(SmallLedger, AReplacedEntryStaysSoAfterItsRivalHasExpiredAndTheRivalStays
   for (int life = 0; life < 2; ++life, restart()) {
     EXPECT_EQ(node->pool.count(), 0U);
     EXPECT_EQ(fate_of(*node, loser), Fate::kReplaced);
-    EXPECT_EQ(fate_of(*node, winner), Fate::kConfirmed);
+    EXPECT_EQ(node->ledger.verdict(winner.header()).kind, LedgerVerdict::Kind::kConfirmed);
     EXPECT_EQ(node->ledger.strays().size(), 0U);
   }
 }

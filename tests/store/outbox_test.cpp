@@ -291,23 +291,5 @@ TEST(Outbox, ADamagedHeaderCostsNoPaymentAndLetsNoProxiedOneLeaveDirectly) {
   EXPECT_TRUE(node.ids().empty());
 }
 
-TEST(Outbox, AFileIsKeptTwiceOnlyWhileOneOfItsPaymentsIsBeingSent) {
-  FragileFolder folder;
-  RunningOutbox node(folder);
-  node.save_three();
-  for (std::uint64_t serial = 0; serial < 3; ++serial) {
-    node.time += std::chrono::minutes(2);
-    node.send(make({10 + serial}));
-    node.set_clock(static_cast<Minute>(1 + serial));
-    node.send(make({20 + serial}));
-    EXPECT_TRUE(folder.open(kBothFiles[1]));
-    node.pool.append(make({serial}), false);
-    node.store.retire({make({serial}).id()});
-  }
-  node.set_clock(10);
-  EXPECT_TRUE(eventually([&] { return !folder.open(kBothFiles[1]); }));
-  EXPECT_EQ(node.state(make({0}).id()), "relaying");
-}
-
 }  // namespace
 }  // namespace larkspur::store

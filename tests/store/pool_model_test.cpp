@@ -189,6 +189,8 @@ TEST(PoolExpiry, OfAHugeMinuteIsCompleteToReadersAtOnceAndIsSweptInSteps) {
       model.log.push_back({make({.serial = model.log.size(), .expiry = expiry, .nonce = random() % 50'000})});
       node.pool.append(model.log.back().transaction, false);
     };
+    append(100);
+    const Transaction first = model.log.back().transaction;
     while (model.log.size() < 4 * PoolIndex::kSweptAtOnce) append(random() % 10 == 0 ? 101 : 100);
     append(100);
     const Transaction last = model.log.back().transaction;
@@ -205,8 +207,7 @@ TEST(PoolExpiry, OfAHugeMinuteIsCompleteToReadersAtOnceAndIsSweptInSteps) {
       for (int probe = 0; probe < 20; ++probe)
         expect_same_entry(node.pool, model, random() % model.log.size());
       EXPECT_EQ(node.pool.last_expired(last.sender(), last.conflict_key()), 100U);
-      EXPECT_EQ(node.pool.history(last.id()).state, TxHistory::State::kExpired);
-      EXPECT_EQ(node.pool.history(last.id()).fate, Fate::kReplaced);
+      EXPECT_EQ(node.pool.expired_header(first.id()).value().conflict_key, first.conflict_key());
       ++steps;
     } while (node.pool.sweep());
     EXPECT_GE(steps, for_good ? 3 : 1) << "what is only hidden is not swept";
@@ -316,7 +317,8 @@ TEST_F(SmallPool, AnEntryShowsOnlyOnceItIsSynced) {
   EXPECT_EQ(pool.history(transaction.id()).state, State::kSeen);
   EXPECT_EQ(node.stream().size(), 1U);
   pool.expire(transaction.expiry());
-  EXPECT_EQ(pool.history(transaction.id()).state, State::kExpired);
+  EXPECT_EQ(pool.history(transaction.id()).state, State::kUnknown);
+  EXPECT_TRUE(pool.expired_header(transaction.id()));
 }
 
 TEST(LastExpired, IsKeptThroughRestartsWhileItCountsAsARivalAndThenLeavesTheDisk) {
@@ -341,7 +343,7 @@ TEST(LastExpired, IsKeptThroughRestartsWhileItCountsAsARivalAndThenLeavesTheDisk
 
 // With 32 bits for each spend, about 18 of these would be taken for one that has expired.
 TEST(LastExpired, TakesNoSpendForAnother) {
-  PoolIndex index([](const auto&) {});
+  PoolIndex index([](Position, const auto&) {});
   Header header{.expiry = 100};
   for (; header.conflict_key < 200'000; ++header.conflict_key)
     index.add_expired(header.sender, header.conflict_key, header.expiry);
@@ -437,23 +439,18 @@ TEST(PoolSyncs, WithNobodyWaitingNewsLiesForASecondAndPagesSayThatTheyAreStale) 
   EXPECT_FALSE(node.pool.page({}).stale);
 }
 
-TEST(ExpiredIds, AnIdThatWasGroundToResembleAConfirmedOneDoesNotPassForIt) {
-  ExpiredIds ids;
-  ids.add({.low = 7, .high = 1}, Fate::kConfirmed);
-  ids.add({.low = 7, .high = 2}, Fate::kOpen);
-  EXPECT_EQ(ids.find({.low = 7, .high = 2}), Fate::kOpen);
-}
-
-TEST(ExpiredIds, OnlyTheLatestAreRemembered) {
-  ExpiredIds ids;
-  for (std::uint64_t id = 0; id <= ExpiredIds::kCapacity; ++id) ids.add({id}, Fate::kOpen);
-  EXPECT_FALSE(ids.find({0}));
-  EXPECT_TRUE(ids.find({1}));
-  EXPECT_TRUE(ids.find({ExpiredIds::kCapacity}));
+TEST(ExpiredHeaders, OnlyTheLatestAreRemembered) {
+  const auto id = [](std::uint64_t serial) { return TxId::of(bytes_of(serial)); };
+  ExpiredHeaders headers;
+  for (std::uint64_t serial = 0; serial <= ExpiredHeaders::kCapacity; ++serial)
+    headers.add({.id = id(serial), .conflict_key = serial});
+  EXPECT_FALSE(headers.find(id(0)));
+  EXPECT_EQ(headers.find(id(1)).value().conflict_key, 1U);
+  EXPECT_EQ(headers.find(id(ExpiredHeaders::kCapacity)).value().conflict_key, ExpiredHeaders::kCapacity);
 }
 
 TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
-  PoolIndex index([](const PoolIndex::Row&) {});
+  PoolIndex index([](Position, const PoolIndex::Row&) {});
   const Position first = (Position{1} << 32) - 2000;
   for (std::uint64_t serial = 0; serial < 4000; ++serial)
     index.add(first + serial, make({serial}).header(), std::nullopt, 0, false);
@@ -467,7 +464,7 @@ TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
 TEST(PoolIndex, OneLastingEntryInAHundredKeepsNoMemoryOfThoseThatExpiredOrWereDropped) {
   constexpr Position kCount = 10 * 1024 + 1;
   for (const bool dropped : {false, true}) {
-    PoolIndex index([](const PoolIndex::Row&) {});
+    PoolIndex index([](Position, const PoolIndex::Row&) {});
     const auto sample = [](Position position) {
       return make({.serial = position,
                    .expiry = position % 100 == 0 ? 160U : 100U,
@@ -484,7 +481,7 @@ TEST(PoolIndex, OneLastingEntryInAHundredKeepsNoMemoryOfThoseThatExpiredOrWereDr
       index.hide_through(100);
       index.discard(100);
     }
-    while (index.sweep()) {
+    while (index.sweep(PoolIndex::kSweptAtOnce)) {
     }
     EXPECT_LE(index.rows(), 1024 + 2 * kCount / 100);
     for (Position position = 0; position < kCount; ++position) {

@@ -237,11 +237,11 @@ TEST_F(Branches, APaymentThatHasLeftThePoolIsNoLongerConfirmedOnceItsBlockIsDrop
   ASSERT_TRUE(node->take({1, {expired.id(), aside.id()}}));
   node->pool.expire(10);
   node->pool.set_aside(20);
-  ASSERT_EQ(node->pool.history(expired.id()).fate, Fate::kConfirmed);
+  ASSERT_EQ(node->ledger.verdict(expired.header()).kind, LedgerVerdict::Kind::kConfirmed);
   ASSERT_TRUE(node->take({1}, 0));
   ASSERT_TRUE(node->pool.bring_back(10));
   for (int life = 0; life < 2; ++life, restart()) {
-    EXPECT_EQ(node->pool.history(expired.id()).fate, Fate::kOpen);
+    EXPECT_EQ(node->ledger.verdict(expired.header()).kind, LedgerVerdict::Kind::kUnspent);
     EXPECT_EQ(node->pool.history(aside.id()).fate, Fate::kOpen);
     EXPECT_EQ(node->pool.count(), 1U);
   }

@@ -65,7 +65,7 @@ TEST(Safekeeping, ARepeatIsAnsweredFromTheRecordUntilThatGoesWhole) {
   node.time += 72min;
   node.set_clock(kOwn.expiry() + 72);
   EXPECT_FALSE(node.store.has_acknowledged(kOwn.raw()));
-  EXPECT_EQ(node.state(kOwn.id()), "unknown");
+  EXPECT_FALSE(node.store.history(kOwn.id()).raw);
 }
 
 TEST(Safekeeping, AFirstRepeatDuringARollbackLeavesAnEarlierBlocksPaymentConfirmed) {
@@ -374,23 +374,42 @@ TEST(Safekeeping, APaymentThatCameLateInItsFileIsKnownForAllOf71Minutes) {
   EXPECT_FALSE(node.store.has_acknowledged(payment.raw()));
 }
 
-TEST(Safekeeping, OnlyAFileThatTookAConfirmationBackKeepsItsCopy) {
-  FragileFolder folder;
-  const Transaction payment = make({.expiry = 100});
-  {
-    KeepingNode node(folder, false, true, /*started_at=*/50);
-    node.send(payment);
-    ASSERT_TRUE(node.take({.height = 2, .confirmed = {payment.id()}}));
-    node.time += 100s;
-    ASSERT_TRUE(node.take({.height = 2}, /*after=*/1));
-    node.time += 100s;
-    node.send(make({.serial = 1, .expiry = 100}));
+TEST(Safekeeping, ARecordThatThePoolNoLongerHasOutlastsTheLossOfEitherCopy) {
+  const Transaction payment = make({.expiry = 60});
+  for (const std::string lost : {"outbox-0000000001", "outbox-copy-0000000001"}) {
+    FragileFolder folder;
+    for (const Minute minute : {50, 55, 70}) {
+      KeepingNode node(folder, false, true, /*started_at=*/minute);
+      node.send(minute == 50 ? payment : make({.serial = minute, .expiry = 100}));
+      node.set_clock(minute);
+    }
+    folder.remove(lost);
+    EXPECT_EQ(KeepingNode(folder, false, true, /*started_at=*/70).state(payment.id()), "expired") << lost;
   }
-  KeepingNode node(folder, false, true, /*started_at=*/55);
-  node.set_clock(55);
-  EXPECT_TRUE(eventually([&] { return node.poll(), !folder.open("outbox-copy-0000000001"); }));
-  node.send(make({.serial = 2, .expiry = 100}));
-  EXPECT_TRUE(folder.open("outbox-copy-0000000100"));
+}
+
+TEST(Safekeeping, DamageToAClosedFileIsReportedAndMendedFromItsCopy) {
+  const Transaction payment = make({.expiry = 100});
+  for (const bool is_out : {false, true}) {
+    FragileFolder folder;
+    {
+      KeepingNode node(folder, false, true, /*started_at=*/50);
+      node.store.save(payment);
+      if (is_out) node.send(payment);
+      node.time += 2 * kFilePeriod;
+      node.send(make({.serial = 1, .expiry = 100}));
+    }
+    for (const char* name : {"outbox-0000000001", "outbox-copy-0000000001"}) {
+      folder.tamper(name, [&](Bytes& bytes) {
+        while (const auto body = std::ranges::search(bytes, payment.raw().bytes())) body.front() ^= 1;
+      });
+      for (int start = 0; start < 2; ++start) {
+        const KeepingNode node(folder, false, true, /*started_at=*/50);
+        EXPECT_TRUE(node.store.has_acknowledged(payment.raw())) << name;
+        EXPECT_TRUE(node.store.loss() || start > 0 || name != std::string(kFirstCopies));
+      }
+    }
+  }
 }
 
 TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsWithTheClock) {
@@ -424,7 +443,7 @@ TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryAndIsNotReadByAStartYetReturnsW
   EXPECT_EQ(node.state(payment(1).id()), "expired");
   node.minute = 200;
   ASSERT_TRUE(node.take({.height = 3, .accounts = {{payment(0).sender(), {0, UINT64_MAX}}}}));
-  EXPECT_EQ(node.state(payment(0).id()), "undecided") << "the ledger may have forgotten its block";
+  EXPECT_EQ(node.state(payment(0).id()), "replaced") << "the ledger has forgotten no spend";
   ASSERT_TRUE(node.take({.height = 3}, /*after=*/2));
   node.set_clock(90);
   EXPECT_EQ(node.returned.size(), Outbox::kMostReturned - 1);

@@ -148,7 +148,8 @@ TEST(ShopEvents, ALateBlockConfirmsASaleThatAFloodCrowdedOut) {
     life.pool.expire(life.minute = minute);
     while (!life.catch_up()) ASSERT_FALSE(life.failure);
   }
-  ASSERT_TRUE(eventually([&] { return life.update(), life.state(sale(0).id()) == "unknown"; }));
+  ASSERT_TRUE(eventually(
+      [&] { return life.update(), life.state(sale(PaymentRecords::kMostExpired).id()) == "unknown"; }));
   life.confirm(sale(0).id());
   const std::uint64_t last = life.events.log().last_seq(stream);
   ASSERT_TRUE(life.catch_up());
@@ -990,7 +991,9 @@ TEST_F(OneSale, AnotherThatWasFirstHeardOfWithItsNonceSpentIsJudgedAfreshAfterAF
   life->take({.height = 2, .accounts = {spent}});
   life->store.save(late);
   ASSERT_TRUE(life->await(late));
-  EXPECT_EQ(life->state(late.id()), "relaying") << "it may have been confirmed before it had a record";
+  EXPECT_EQ(life->state(late.id()), "replaced") << "the ledger has every block, and none lists it";
+  life->take({2}, 1);
+  EXPECT_EQ(life->state(late.id()), "relaying");
   life->take({2, {make({.serial = 8, .nonce = 0, .payer = 5}).id()}, {spent}}, 1);
   EXPECT_EQ(life->state(late.id()), "replaced");
 }

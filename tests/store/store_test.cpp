@@ -54,7 +54,7 @@ class StoreOnDisk : public testing::Test {
 
 TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
   const Transaction own = make({1});
-  const Transaction delivered = make({2});
+  const Transaction delivered = make({.serial = 2, .expiry = 101});
   const RouteMemory routes{{1, 2, 3}, {AddressKey{7}}};
   {
     const auto store = Store::open(*chain, options).value();
@@ -150,21 +150,21 @@ class RestartHoursLater : public StoreOnDisk {
 
 TEST_F(RestartHoursLater, CallsNoPaymentExpiredWhoseBlockTheLedgerMayHaveDropped) {
   for (std::size_t block = 0; block <= 2; ++block) take({});
-  EXPECT_EQ(store->history(old_sale.id()).fate, Fate::kConfirmed);
-  restart();
-  ASSERT_EQ(store->history(old_sale.id()).fate, Fate::kOpen);
-  EXPECT_EQ(store->history(old_sale.id()).state, TxHistory::State::kUnknown);
-  EXPECT_EQ(store->history(later_sale.id()).fate, Fate::kConfirmed);
-  EXPECT_EQ(store->history(lately_unpaid.id()).state, TxHistory::State::kExpired);
+  for (int life = 0; life < 2; ++life, restart()) {
+    ASSERT_EQ(store->history(old_sale.id()).fate, Fate::kOpen);
+    EXPECT_EQ(store->history(old_sale.id()).state, TxHistory::State::kUnknown);
+    EXPECT_EQ(store->history(later_sale.id()).height, 2U);
+    EXPECT_EQ(store->history(lately_unpaid.id()).state, TxHistory::State::kExpired);
+  }
 }
 
 TEST_F(RestartHoursLater, StillCallsOneConfirmedIfTheLedgerHasItsBlock) {
   restart();
   EXPECT_EQ(store->history(old_sale.id()).fate, Fate::kConfirmed);
-  EXPECT_EQ(store->history(unpaid.id()).state, TxHistory::State::kUnknown);
+  EXPECT_EQ(store->history(unpaid.id()).state, TxHistory::State::kExpired);
 }
 
-TEST_F(StoreOnDisk, AnOwnPaymentStaysReplacedLongAfterItsExpiryThoughOneWithNoRecordDoesNot) {
+TEST_F(StoreOnDisk, APaymentStaysReplacedLongAfterItsExpiryWithOrWithoutARecord) {
   std::atomic<Minute> minute = 100;
   options.wall_ms = [&] { return minute * std::int64_t{60'000}; };
   const Transaction own = make({.serial = 1, .expiry = 130, .nonce = 0});
@@ -181,7 +181,7 @@ TEST_F(StoreOnDisk, AnOwnPaymentStaysReplacedLongAfterItsExpiryThoughOneWithNoRe
   store = Store::open(*chain, options).value();
   const Settings settings;
   const Relay relay({.minute = minute}, settings, store->pool(), *chain, {}, {}, store->ledger());
-  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
+  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kReplaced);
   store->retire({own.id()});
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
 }
@@ -198,10 +198,10 @@ class ConfirmedInTheOutbox : public StoreOnDisk {
     store->pool().settle(0, Fate::kConfirmed);
   }
   void expire_a_spike() {
-    for (std::uint64_t serial = 1; serial <= ExpiredIds::kCapacity; ++serial)
+    for (std::uint64_t serial = 1; serial <= ExpiredHeaders::kCapacity; ++serial)
       store->pool().append(make({.serial = serial, .expiry = 102, .payer = 9, .memo_size = 0}), false);
     store->pool().expire(minute = 102);
-    for (std::size_t step = 0; step < ExpiredIds::kCapacity / 16; ++step) store->poll();
+    for (std::size_t step = 0; step < ExpiredHeaders::kCapacity / 16; ++step) store->poll();
   }
 
   std::atomic<Minute> minute = 100;

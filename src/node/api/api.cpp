@@ -71,11 +71,29 @@ void page_of_the_chain(Api& api, const HttpRequest& request, HttpReply reply) {
   api.answers.page(*chain_page(api.program, request.path), std::move(reply));
 }
 
-HttpResponse one_transaction(Api& api, const HttpRequest& request) {
+HttpResponse state_now(Api& api, std::string_view id) {
   api.answers.follow_clock();
-  return transaction_state(last_segment(request.path), api.keeper, api.store, api.health.relay,
+  return transaction_state(id, api.keeper, api.store, api.health.relay,
                            api.health.settings.chain_ledger ? &api.health.watch : nullptr,
                            api.health.is_ledger_current().value_or(true));
+}
+
+// The ledger is asked by sender and conflict key. So an id that only a fork's blocks have must wait for them.
+void one_transaction(Api& api, const HttpRequest& request, HttpReply reply) {
+  std::string id(last_segment(request.path));
+  if (HttpResponse response = state_now(api, id); response.status != 404 || !api.chain.is_forking())
+    return reply(std::move(response));
+  api.chain.between_steps(
+      [&api, id = std::move(id), reply = std::move(reply)] { reply(state_now(api, id)); });
+}
+
+void pool_entries(Api& api, const HttpRequest& request, HttpReply reply) {
+  if (!api.chain.is_forking()) return reply(api.feed.answer(request, api.readers));
+  api.chain.between_steps([&api, reply = std::move(reply), parameters = request.parameters,
+                           accept = request.accept, cursor = std::string(request.last_event_id)] {
+    reply(
+        api.feed.answer({.parameters = parameters, .accept = accept, .last_event_id = cursor}, api.readers));
+  });
 }
 
 HttpResponse description(Api& api, const HttpRequest& /*request*/) {
@@ -114,11 +132,11 @@ const std::vector<Route>& routes() {
       {.path = "/v1/chain/draft",
        .parameters = {"hex", "terms"},
        .post = [](Api& api, Request request) { return api.drafts->prepare(request); }},
-      {.path = "/v1/transactions/*", .get = one_transaction},
+      {.path = "/v1/transactions/*", .get_later = one_transaction},
       {.path = "/v1/accounts/*", .get_later = account_state},
       {.path = "/v1/pool",
        .parameters = {"after", "limit", "payee", "hex", "terms", "settled", "epoch"},
-       .get = [](Api& api, Request request) { return api.feed.answer(request, api.readers); }},
+       .get_later = pool_entries},
       {.path = "/v1/pool/best", .parameters = {"max_bytes", "hex", "terms"}, .get_later = best_block},
       {.path = "/v1/pool/changes",
        .parameters = {"after", "limit", "hex", "terms"},

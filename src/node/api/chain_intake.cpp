@@ -185,12 +185,12 @@ void ChainIntake::store_changed() {
   if (!is_taken_) return;
   const Place request = turns_.front();
   watch_.block_ended();
-  release_readers();
   if (!shows_by_) {
     shows_by_ = monotonic_time() + kLongestWaitForEvents;
     hear_time_(request->newest, request->has_blocks, monotonic_time() - request->came_at);
     if (request->newest && !request->is_outdated) watch_.block_taken(read_clocks(), request->came_at);
   }
+  release_readers();
   if (store_.is_saving_clock()) return;
   if (!events_show() && monotonic_time() < *shows_by_) return alarm_.ring_by(*shows_by_);
   is_taken_ = false;

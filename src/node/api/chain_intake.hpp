@@ -53,6 +53,10 @@ class ChainIntake {
   void stop();
   // Calls `read` at once, or else as soon as the pool has been reviewed by all of a step.
   void between_steps(std::function<void()> read);
+  // Whether the step that has its turn drops blocks. Meanwhile the pool may be of neither branch.
+  bool is_forking() const {
+    return !turns_.empty() && turns_.front()->drops.first < turns_.front()->drops.second;
+  }
 
  private:
   struct Request {

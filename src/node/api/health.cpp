@@ -52,7 +52,7 @@ void add_send_proxy(Exposition& out, const ProxiedPayments::Status& status) {
 }  // namespace
 
 bool Health::awaits_ledger(const RelayStatus& status) const {
-  return settings.chain_ledger && ledger.height() == 0 && status.declined > 0;
+  return settings.chain_ledger && store.head().height == 0 && status.declined > 0;
 }
 
 RelayStatus Health::relay_status(Now now) const {
@@ -63,7 +63,7 @@ RelayStatus Health::relay_status(Now now) const {
 
 std::optional<bool> Health::is_ledger_current() const {
   if (settings.chain_ledger) return watch.ledger_age().is_recent(read_clocks().time);
-  return ledger.height() > 0 ? std::optional(watch.ledger_age().has_newest()) : std::nullopt;
+  return store.head().height > 0 ? std::optional(watch.ledger_age().has_newest()) : std::nullopt;
 }
 
 HttpResponse Health::status() const {
@@ -82,7 +82,7 @@ HttpResponse Health::status() const {
        {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
-  const ChainHead head = ledger.chain_head();
+  const ChainHead head = store.head();
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"},
                        {"height", head.height},
                        {"hash", to_hex(head.hash)},
@@ -191,7 +191,7 @@ HttpResponse Health::metrics() const {
   out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
   for (const NodeProgram::Gauge& gauge : program.gauges)
     out.add(gauge.name, gauge.help, gauge.read(relay.policy()));
-  out.add("chain_height", "The last block that the chain has posted.", ledger.height());
+  out.add("chain_height", "The last block that the chain has posted.", store.head().height);
   out.add("declined_transactions", "Peers' transactions that are known and were not taken.", now.declined);
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());

@@ -16,7 +16,7 @@ struct Health {
   const Relay& relay;
   Watch& watch;
   const Pool& pool;
-  const Ledger& ledger;
+  const Store& store;
   const PeerLinks& links;
   const Submissions& submissions;
   const NodeConfig& config;

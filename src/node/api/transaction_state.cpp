@@ -19,7 +19,7 @@ HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const Tx
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   if (history.is_undecided) body += R"(,"outcome":"unknown")";
   if (is_settled(history.fate) && !is_current) body += R"(,"current":false)";
-  if (is_settled(history.fate)) body += fmt::format(R"(,"final":{})", store.is_final(id, history));
+  if (is_settled(history.fate)) body += fmt::format(R"(,"final":{})", history.is_final);
   if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);
   const bool is_open = state == "relaying" || state == "seen";

@@ -20,9 +20,10 @@ Duration clock_offset(Time now, Duration unix_time) {
 
 ChainTime::ChainTime(Now wall, std::uint64_t boot, ClockMemory memory) : boot_(boot) {
   if (!memory.dated) return;
-  was_borne_out_ = boot != 0 && memory.boot == boot;
-  has_quorum_ = was_borne_out_ && memory.by_quorum;
   const Duration passed = clock_offset(wall.time, std::chrono::minutes(memory.minute));
+  // As in `hear`, a block that was ahead of chain time leaves that in doubt.
+  was_borne_out_ = boot != 0 && memory.boot == boot && passed <= memory.booted_at + tuning::kClocksAgree;
+  has_quorum_ = was_borne_out_ && memory.by_quorum;
   chain_ = passed_ = was_borne_out_ ? std::max(passed, memory.booted_at) : passed;
   // What neither the wall clock nor a quorum bears out is one block's word.
   if (was_borne_out_ && !has_quorum_ && !could_be_newest(*chain_, clock_offset(wall))) {

@@ -104,8 +104,10 @@ void KeyedLog::recover(std::uint32_t number) {
   const std::string name = names_.front().of(number);
   if (!is_mirrored() && end_.file != 0 && number != end_.file + 1)
     throw Damage(name, "the file before it is missing");
-  const auto file = files_[number].has_copy ? nullptr : folder_.open(name);
-  const auto index = file ? try_read(*file, name, std::nullopt) : std::nullopt;
+  const auto file = folder_.open(name);
+  const auto copy = files_[number].has_copy ? folder_.open(names_.back().of(number)) : nullptr;
+  const auto index =
+      file && (!copy || copy->size() == file->size()) ? try_read(*file, name, std::nullopt) : std::nullopt;
   if (!index || !take_index(number, *index)) {
     is_mirrored() ? scan_mirrored(number) : scan_plain(number);
     take_index(number, close(number));
@@ -141,6 +143,7 @@ void KeyedLog::scan_plain(std::uint32_t number) {
 
 void KeyedLog::scan_mirrored(std::uint32_t number) {
   LogFile& summed = files_[number];
+  summed.was_scanned = true;
   if (summed.has_copy) demand_one_readable(folder_, names_.front().of(number), names_.back().of(number));
   std::size_t readable_to = RecordFile::kHeaderSize;
   std::size_t longest = 0;
@@ -159,16 +162,13 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
           if (intact.empty() || intact.back().second != offset) intact.emplace_back(offset, offset);
           intact.back().second += RecordFile::kRecordOverhead + item.size();
           readable_to = std::max(readable_to, intact.back().second);
-          summed.needs_copy |= is_item(item) && note(number, offset, item) && &series != &names_.front();
+          if (is_item(item)) note(number, offset, item);
         },
         [] {}, [](ByteView) { return false; });
-    summed.needs_copy |= found.damaged;
     (found.damaged ? damaged : sound).push_back(name);
     // A crash may come between the making of the two.
-    summed.is_known_damaged |= found.damaged && file;
     if (found.damaged && file)
-      loss_ =
-          fmt::format("{} is damaged: {} bytes are unreadable. {}", name, found.lost_bytes, options_.advice);
+      note_damage(summed, fmt::format("{} is damaged: {} bytes are unreadable", name, found.lost_bytes));
     if (found.synced >= contents.size()) continue;
     // After a crash or a failed sync, the tail may be in the page cache only. What can't be read now is left
     // alone, since it may be readable later.
@@ -184,10 +184,10 @@ void KeyedLog::scan_mirrored(std::uint32_t number) {
   if (!damaged.empty() && !sound.empty()) mend_from_twin(folder_, damaged.front(), sound.front(), largest);
 }
 
-bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
+void KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
   const auto head = load<ItemHead>(item, 0);
   const Key key{head.id, static_cast<std::uint64_t>(head.kind)};
-  if (offset <= open_index_.get(key).offset) return false;
+  if (offset <= open_index_.get(key).offset) return;
   open_index_.set(key, {static_cast<std::uint32_t>(offset), head.pinned, head.expiry != 0});
   LogFile& file = files_[number];
   file.height = std::max(file.height, head.height);
@@ -195,7 +195,6 @@ bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
   file.bytes =
       std::max(file.bytes, static_cast<std::uint32_t>(offset + RecordFile::kRecordOverhead + item.size()));
   file.lasting += head.height != 0 && !head.pinned ? 1 : 0;
-  return true;
 }
 
 // Returns its index, as the disk has it.
@@ -284,21 +283,23 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
     return Bytes(item.begin(), item.end());
   }
   const LogFile& summed = files_.at(place.file);
-  for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
-    const std::string name = series.of(place.file);
-    if (auto item = read_item(name, place.offset)) return item;
-  }
   const std::string name = names_.front().of(place.file);
+  if (auto item = read_item(name, place.offset)) return item;
+  auto item = summed.has_copy ? read_item(names_.back().of(place.file), place.offset) : std::nullopt;
+  // A scan has reported any damage. A crash may have left an item in only one of the two.
+  if (item && summed.was_scanned) return item;
+  // Without its index, the next start reads the whole file and finds the damage.
+  const auto file = place.file != open_ && !summed.was_scanned ? folder_.open(name) : nullptr;
+  if (file && file->size() > summed.bytes) file->truncate(summed.bytes);
   const std::string damage =
       fmt::format("{} is damaged: the synced record at byte {} is unreadable", name, place.offset);
-  if (!is_mirrored()) {
-    // Without its index, the next start reads the whole file and finds the damage.
-    const auto file = folder_.open(name);
-    if (file && file->size() > summed.bytes) file->truncate(summed.bytes);
-    throw DamagedLog(damage);
-  }
-  if (!std::exchange(summed.is_known_damaged, true)) loss_ = fmt::format("{}. {}", damage, options_.advice);
-  return std::nullopt;
+  if (!is_mirrored()) throw DamagedLog(damage);
+  note_damage(summed, damage);
+  return item;
+}
+
+void KeyedLog::note_damage(const LogFile& file, const std::string& damage) const {
+  if (!std::exchange(file.is_known_damaged, true)) loss_ = fmt::format("{}. {}", damage, options_.advice);
 }
 
 std::optional<Item> KeyedLog::read(Place place) const {
@@ -337,11 +338,24 @@ void KeyedLog::remove_copy(std::uint32_t file) {
     afterwards([&folder = folder_, name = names_.back().of(file)] { folder.remove(name); });
 }
 
-void KeyedLog::restore_copy(std::uint32_t file) {
-  const auto found = files_.find(file);
-  if (found == files_.end() || found->second.has_copy || found->second.is_known_damaged) return;
-  found->second.has_copy = mend_from_twin(folder_, names_.back().of(file), names_.front().of(file),
-                                          sizeof(ItemHead) + options_.largest_value);
+void KeyedLog::check_copy(std::uint32_t file) {
+  if (!files_.contains(file)) return;
+  LogFile& summed = files_.at(file);
+  if (summed.is_known_damaged || (summed.has_copy && (summed.was_scanned || file == open_))) return;
+  const std::size_t largest = sizeof(ItemHead) + options_.largest_value;
+  const std::array both{names_.front().of(file), names_.back().of(file)};
+  for (std::size_t each = 0; each < both.size() && summed.has_copy; ++each) {
+    const Bytes contents = read_what_remains(*folder_.open(both[each]));
+    if (!RecordFile::salvage(
+             both[each], contents, largest, [](std::size_t, ByteView) {}, [] {},
+             [](ByteView) { return false; })
+             .damaged)
+      continue;
+    note_damage(summed, both[each] + " is damaged");
+    mend_from_twin(folder_, both[each], both[1 - each], largest);
+  }
+  if (!summed.has_copy) summed.has_copy = mend_from_twin(folder_, both[1], both[0], largest);
+  readers_.clear();
 }
 
 bool KeyedLog::has_room(std::size_t sixteenths_of_reserve) const {

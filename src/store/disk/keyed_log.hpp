@@ -8,9 +8,9 @@
 // for the items that are merely kept. A lookup searches the files' indexes, the newest first.
 //
 // A plain log keeps a batch whole or not at all, and damage raises the alarm. A
-// *mirrored* log is for what nobody else may have. It writes each file twice, until the owner removes the
-// copy. It takes whatever can be read in either, and damage costs only the items that it hits in both.
-// A start writes a damaged file anew, if its twin is sound.
+// *mirrored* log is for what nobody else may have. It writes each file twice. It takes whatever can be read
+// in either, and damage costs only the items that it hits in both. Once damage has been met, a start writes
+// that file anew from its twin.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -98,7 +98,7 @@ class KeyedLog {
   struct LogFile : Summary {
     std::vector<Entry> index;  // sorted; empty while the file is open
     bool has_copy = false;
-    bool needs_copy = false;  // which has what the file itself lacks
+    bool was_scanned = false;  // by this start, and so was its copy
     mutable bool is_known_damaged = false;
   };
 
@@ -128,8 +128,8 @@ class KeyedLog {
   void begin_file(std::uint32_t number = 0) { next_file_ = number; }
   // That of the file which this run is writing, if any.
   std::optional<std::uint32_t> open_file() const { return open_; }
-  // Gives a file its copy again, if that is missing and the disk has room. Only for a start.
-  void restore_copy(std::uint32_t file);
+  // Makes sure of a file and its copy, and mends either if the disk has room. Only for a start.
+  void check_copy(std::uint32_t file);
   // These three happen once the batch is on disk. The file must not be open.
   void remove(std::uint32_t file);
   void remove_copy(std::uint32_t file);
@@ -178,9 +178,9 @@ class KeyedLog {
   bool take_index(std::uint32_t number, ByteView index);
   void scan_plain(std::uint32_t number);
   void scan_mirrored(std::uint32_t number);
-  // Returns whether it is news.
-  bool note(std::uint32_t number, std::size_t offset, ByteView item);
+  void note(std::uint32_t number, std::size_t offset, ByteView item);
   Bytes close(std::uint32_t number);
+  void note_damage(const LogFile& file, const std::string& damage) const;
   std::optional<Bytes> read_item(const std::string& name, std::size_t offset) const;
   std::optional<Bytes> read_bytes(Place place) const;
 

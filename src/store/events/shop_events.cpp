@@ -53,9 +53,8 @@ void ShopEvents::recovered(Position position, const Transaction& transaction, Po
   if (position < log_.notes().looked_through) return;
   if (age != PoolLog::Age::kLive && transaction.expiry() <= log_.notes().forgotten_through) return;
   // If an earlier run deleted it long ago, the ledger may have dropped its block too.
-  const bool is_old =
-      age == PoolLog::Age::kExpired &&
-      (transaction.expiry() + ExpiredIds::kMinutesUntilOld) * std::int64_t{60'000} < options_.wall_ms();
+  const bool is_old = age == PoolLog::Age::kExpired &&
+                      (transaction.expiry() + 10) * std::int64_t{60'000} < options_.wall_ms();
   note_sale(transaction.raw(), is_old ? Settlement::Kind::kUnjudged : Settlement::Kind::kNone);
 }
 
@@ -410,7 +409,6 @@ void ShopEvents::forget_unpaid(Minute final_minute) {
     record.sale.reset();
     records_.update(record);
   }
-  pool_.forget_expired_ids(ids);
   log_.set_notes(notes);
 }
 

@@ -178,30 +178,32 @@ void DurableLedger::restore_bodies() {
 
 // It also brings the accounts of the pool's senders into memory, many at a time.
 void DurableLedger::restore_replaced() {
-  std::vector<Header> headers = pool_.recovered_unsettled();
-  const std::size_t expired = headers.size();
+  std::vector<Header> headers;
   pool_.restored_confirmations();
   if (height() > 0)
     visit_unconfirmed(pool_, 0, SIZE_MAX, [&](Position, const Header& header) { headers.push_back(header); });
   std::vector<Sender> senders(headers.size());
   std::ranges::transform(headers, senders.begin(), &Header::sender);
   accounts_.fetch_now(std::move(senders));
-  std::vector<Fingerprint> doubtful;
-  for (std::size_t index = 0; index < headers.size(); ++index) {
-    const Header& header = headers[index];
+  for (const Header& header : headers) {
     const Fingerprint id = header.id.fingerprint();
-    if (const auto spend = spend_of(header); spend && !spend->confirms(header.id)) {
-      if (pool_.restore({id, header.expiry, Fate::kReplaced})) note_replaced(id, spend->height);
-    } else if (chain_.is_spent(header, account(header.sender))) {
-      if (index < expired) doubtful.push_back(id);
-      if (index >= expired && header.expiry <= pool_.minute() + 1) pool_.doubt_expired(id);
-    }
+    if (const auto spend = spend_of(header);
+        spend && !spend->confirms(header.id) && pool_.restore({id, header.expiry, Fate::kReplaced}))
+      note_replaced(id, spend->height);
   }
-  pool_.doubt_expired(doubtful);
-  if (skipped_through_ == 0) return;
-  const Minute doubted = std::min(skipped_through_, pool_.latest_expiry());
-  pool_.doubt_set_aside(doubted);
-  if (!chain_.accounts_show_spends()) pool_.doubt_all_through(doubted);
+}
+
+LedgerVerdict DurableLedger::verdict(const Header& header) const {
+  try {
+    const bool is_shown = !busy() || taking_->is_shown;
+    const LedgerState& state = committed();
+    if (state.height() == 0 && (options_.is_needed || tables_.has_had_blocks())) return {};
+    return verdict_of(state, chain_, header, is_shown ? account(header.sender) : state.account(header.sender),
+                      trusts_accounts());
+  } catch (const DiskError&) {
+    fail();
+    throw;
+  }
 }
 
 std::optional<SpendRow> DurableLedger::spend_of(const Header& header) const {
@@ -372,7 +374,7 @@ DurableLedger::News DurableLedger::poll(bool fates_are_right) {
   if (taking.awaits_review) return {};
   if (!taking.undone.empty()) {
     const std::size_t left = taking.undone.size() - std::min(taking.undone.size(), kLookupsAtOnce);
-    pool_.forget_fates_of_absent(std::span(taking.undone).subspan(left));
+    pool_.reopen_hidden(std::span(taking.undone).subspan(left));
     taking.undone.resize(left);
     return wake_(), News{};
   }
@@ -430,10 +432,7 @@ void DurableLedger::show(Taking& taking) {
 
 void DurableLedger::show(std::shared_ptr<const LedgerState> state) {
   state_ = std::move(state);
-  // Imported blocks have no spends, and no time of their own.
-  skipped_through_ = state_->head.needs_snapshot && state_->height() > 0 ? ~Minute{0} : 0;
-  for (const KeptBlock& block : state_->blocks)
-    skipped_through_ = std::max(skipped_through_, block.skipped_through);
+  skipped_through_ = state_->skipped_through();
 }
 
 void DurableLedger::end_rollback(Rollback& last) {
@@ -451,8 +450,6 @@ void DurableLedger::end_rollback(Rollback& last) {
       taking_->undone.push_back(id);
     }
   }
-  const auto dropped = playback_->before().above(last.height);
-  if (last.height == 0 || (!dropped.empty() && dropped.front().serial == 0)) pool_.forget_fates_of_expired();
   const KeptBlock* kept = state_->at(last.height);
   head_.height = last.height;
   head_.hash = kept != nullptr ? kept->hash : BlockHash{};
@@ -473,10 +470,6 @@ void DurableLedger::end_playback() {
   const bool skips =
       state_->head.gap != playback_->before().head.gap || playback_->before().head.needs_snapshot;
   if (skips || taking_->sink) ++snapshots_;
-  if (skips) {
-    pool_.doubt_all_through(chain_.accounts_show_spends() ? pool_.expired_through() : skipped_through_);
-    pool_.doubt_set_aside(skipped_through_);
-  }
   playback_.reset();
   head_ = state_->chain_head();
   taking_->is_played = true;
@@ -514,7 +507,7 @@ void DurableLedger::limit_strays() {
 }
 
 bool DurableLedger::sweep_strays() {
-  pool_.keep_confirmations(strays_.sweep());
+  strays_.sweep();
   return strays_.sweeping();
 }
 

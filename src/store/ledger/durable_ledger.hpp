@@ -20,6 +20,7 @@
 #include "store/ledger/ledger_tables.hpp"
 #include "store/ledger/playback.hpp"
 #include "store/ledger/strays.hpp"
+#include "store/ledger/verdict.hpp"
 #include "store/pool/durable_pool.hpp"
 
 namespace larkspur::store {
@@ -77,6 +78,12 @@ class DurableLedger final : public Ledger, public StepTaker {
   // Whether some of a step shows, and some does not.
   bool busy() const { return playback_.has_value(); }
   bool is_rolling_back() const { return playback_ && playback_->is_rolling_back(); }
+  // Whether a step that is under way drops the block at this height. The pool may still show what that did.
+  bool is_dropping(std::uint64_t height) const {
+    return playback_ && playback_->keep() < height && height <= playback_->before().height();
+  }
+  // Of the newest step that shows whole.
+  ChainHead whole_head() const { return playback_ ? playback_->before().chain_head() : head_; }
   // How many steps of this run have skipped blocks or replaced all accounts. After one, any verdict may
   // differ.
   std::uint64_t snapshots() const { return snapshots_; }
@@ -97,6 +104,7 @@ class DurableLedger final : public Ledger, public StepTaker {
 
   // These speak of the newest commit, so they are ahead of `height` while it is `busy`.
   const LedgerState& committed() const { return playback_ ? playback_->after() : *state_; }
+  LedgerVerdict verdict(const Header& header) const;
   bool lists_several_blocks(std::uint64_t height) const;
   std::optional<BlockHash> hash_at(std::uint64_t height) const;
   // As in `KeptBlock`, or 0 if it has none there.

@@ -33,14 +33,16 @@ struct LedgerHead {
   std::uint64_t gap_height = 0;  // of the block after those that it skipped; 0 if it dropped unknown ones
   std::uint64_t snapshot_accounts = 0;  // how many the last snapshot had
   std::uint64_t inherited_through = 0;  // the blocks up to here came before an import, and still stand
+  Minute forgotten_through = 0;         // no payment expires later, of the blocks whose spends have gone
+  Minute skipped_through = 0;           // as in `KeptBlock`, of those whose rows have gone
   std::optional<std::uint64_t> makers_epoch{};
   std::vector<MakerKey> makers{};
   bool needs_snapshot = false;
 
   static void fields(auto& self, const auto& visit) {
     visit(self.era, self.steps, self.next_serial, self.final_height, self.heard_through, self.gap,
-          self.gap_height, self.snapshot_accounts, self.inherited_through, self.makers_epoch, self.makers,
-          self.needs_snapshot);
+          self.gap_height, self.snapshot_accounts, self.inherited_through, self.forgotten_through,
+          self.skipped_through, self.makers_epoch, self.makers, self.needs_snapshot);
   }
 };
 

@@ -51,6 +51,13 @@ bool LedgerState::may_have_had(BlockMark block) const {
   return kept != nullptr && kept->mark == block.mark;
 }
 
+Minute LedgerState::skipped_through() const {
+  // Imported blocks have no spends, and no time of their own.
+  Minute latest = head.needs_snapshot && height() > 0 ? ~Minute{0} : head.skipped_through;
+  for (const KeptBlock& block : blocks) latest = std::max(latest, block.skipped_through);
+  return latest;
+}
+
 const KeptBlock* LedgerState::older_than(std::chrono::minutes age) const {
   const auto is_old = [&](const KeptBlock& block) { return block.date() + age < blocks.back().date(); };
   const auto found = std::find_if(blocks.rbegin(), blocks.rend(), is_old);

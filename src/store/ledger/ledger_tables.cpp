@@ -32,7 +32,8 @@ class LedgerTables::Change {
     if (drops_unknown) owe_gap(0);
     if (height == 0) state.head.era = static_cast<std::uint32_t>(drawn_number());
     state.head.heard_through = std::min(state.head.heard_through, height);
-    if (height == 0) state.head.inherited_through = 0;
+    if (height == 0)
+      state.head.inherited_through = state.head.forgotten_through = state.head.skipped_through = 0;
   }
 
   // One wrong date must not hide a gap, so that is dated by the later of two clocks.
@@ -83,14 +84,12 @@ class LedgerTables::Change {
   void forget_old(const LedgerHorizon& horizon, std::uint64_t keep) {
     const std::uint64_t heard = state.head.heard_through =
         std::max(state.head.heard_through, horizon.heard_through);
-    // One wrong date neither ages the blocks before it, nor keeps those after it.
+    // One wrong date neither ages a block, nor keeps those after it.
     const auto is_old = [&](Minute minute) { return minute + kKeptMinutes < horizon.minute; };
     std::uint64_t old_through = 0;
-    for (const KeptBlock* before = nullptr; const KeptBlock& block : state.blocks) {
-      if (block.height < keep && is_old(block.minute()) &&
-          (is_old(block.taken_at) || (before != nullptr && is_old(before->minute()))))
-        old_through = block.height;
-      before = &block;
+    for (auto block = state.blocks.begin(); block != state.blocks.end() && block->height < keep; ++block) {
+      if (is_old(block->minute()) && (is_old(block->taken_at) || is_old(std::next(block)->minute())))
+        old_through = block->height;
     }
     bool all_old = true;
     for (KeptBlock& block : state.blocks) {
@@ -100,6 +99,9 @@ class LedgerTables::Change {
           block.latest_expiry >= horizon.minute && block.latest_expiry <= horizon.minute + kKeptMinutes;
       all_old = all_old && block.height <= old_through && (block.serial == 0 || !is_live);
       if (block.serial == 0 || (!all_old && !block.has_bodies)) continue;
+      if (all_old)
+        state.head.forgotten_through =
+            std::max(state.head.forgotten_through, std::min(block.latest_expiry, horizon.minute));
       all_old ? give_up_contents(block) : erase_bodies(batch, block);
       put(block);
     }
@@ -109,6 +111,7 @@ class LedgerTables::Change {
       if (left <= kLeastRows || (left <= kMostRows && std::next(first)->height > state.head.final_height))
         break;
       batch.erase(Table::kBranch, bytes_of(NumberKey(first->height)));
+      state.head.skipped_through = std::max(state.head.skipped_through, first->skipped_through);
     }
     state.blocks.erase(state.blocks.begin(), first);
   }

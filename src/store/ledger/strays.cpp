@@ -45,19 +45,17 @@ void Strays::forget_beyond(std::size_t most) {
   for (auto oldest = counts_.begin(); left > most; left -= oldest++->second) forget_through(oldest->first);
 }
 
-std::vector<Fingerprint> Strays::sweep() {
-  std::vector<Fingerprint> forgotten;
+void Strays::sweep() {
   for (std::size_t seen = 0; sweeping() && seen < kSweptAtOnce;) {
-    const std::size_t before = forgotten.size();
+    std::vector<Fingerprint> forgotten;
     for (const auto& [id, height] : heights_.shards()[next_shard_]) {
       ++seen;
       if (height <= swept_through_) forgotten.push_back(id);
     }
-    for (const Fingerprint id : std::span(forgotten).subspan(before)) erase(id);
-    if (forgotten.size() > before) heights_.shrink_shard(next_shard_);
+    for (const Fingerprint id : forgotten) erase(id);
+    if (!forgotten.empty()) heights_.shrink_shard(next_shard_);
     if (++next_shard_ == heights_.shards().size()) swept_through_ = 0;
   }
-  return forgotten;
 }
 
 }  // namespace larkspur::store

@@ -36,8 +36,8 @@ class Strays {
   // or the oldest blocks' ids until this many are left.
   void forget_beyond(std::size_t most);
   bool sweeping() const { return swept_through_ != 0; }
-  // Takes a step, and returns what it forgot.
-  std::vector<Fingerprint> sweep();
+  // Takes a step.
+  void sweep();
 
  private:
   ShardedMap<Fingerprint, std::uint64_t, FreshHasher> heights_;

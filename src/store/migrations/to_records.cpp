@@ -96,11 +96,11 @@ class ToRecords {
       records_.update(record, Transaction::checked_earlier(payment.body));
       const bool is_tight = log.end().offset > room / 4;
       if (!batch_is_full() && !is_tight) return;
-      // Only what is in the outbox is kept twice, and only if the disk has the room.
+      // They are kept twice, if the disk has the room.
       if (is_tight) log.begin_file();
       records_.set_notes(records_.notes());
       for (const auto& [number, file] : log.files()) {
-        if ((is_tight || !in_outbox) && number != log.open_file()) log.remove_copy(number);
+        if (is_tight && number != log.open_file()) log.remove_copy(number);
       }
       log.flush();
       room = migration_.folder.space().available;

@@ -22,9 +22,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                  bool own) {
             if (listener_ != nullptr) listener_->recovered(position, transaction, age);
             if (age != PoolLog::Age::kLive) {
-              transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
-                  ? expired_.add_doubtful(transaction.id().fingerprint())
-                  : expired_.add_recovered(transaction.header());
+              expired_.add(transaction.header());
               index_.add_expired(transaction.sender(), transaction.conflict_key(), transaction.expiry());
             } else {
               // It came again, and a crash then undid the drop.
@@ -60,7 +58,6 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
     const Minute expiry = row.expiry;
     use.add_entry(expiry, sizeof(Stamp) + row.size());
     if (is_gone(row)) {
-      expired_.add_doubtful(row.id);
       if (counts_as_rival(expiry, expired_through)) index_.add_expired(row);
       continue;
     }
@@ -201,37 +198,30 @@ void DurablePool::settle(Position position, Fate fate) {
 }
 
 bool DurablePool::restore(const FateRecord& record) {
-  if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
-    expired_.add(record.id, record.fate);
-    return true;
-  }
+  if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) return true;
   const auto position = find(record.id);
   if (position) give_fate(*position, record.fate);
   return position.has_value();
 }
 
-void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
-  expired_.doubt(ids, ExpiredIds::kFate);  // an older block than the dropped one may have settled them too
+void DurablePool::reopen_hidden(std::span<const Fingerprint> ids) {
   for (const Fingerprint id : ids) {
-    if (!index_.fate_if_leaving(id)) continue;
-    index_.settle(index_.find_stored(id).value(), Fate::kOpen);
-    doubt_expired(id);
+    if (const auto position = index_.find_stored(id); position && !index_.at(*position).present)
+      index_.settle(*position, Fate::kOpen);
   }
 }
 
-void DurablePool::doubt_all_through(Minute expiry) {
-  expired_.doubt_all();
-  doubted_through_ = std::max(doubted_through_, expiry);
+void DurablePool::swept(Position position, const PoolIndex::Row& row) {
+  if (headers_to_read_ == 0) return;
+  --headers_to_read_;
+  if (const auto gone = log_.read(position, row.offset, row.size())) expired_.add(gone->raw.header());
 }
 
-bool DurablePool::is_doubtful(const PoolIndex::Row& expired) const {
-  return expired.fate() == Fate::kDeferred
-             ? expired.expiry <= set_aside_doubted_through_
-             : expired.fate() == Fate::kOpen && expired.expiry <= doubted_through_;
-}
-
-void DurablePool::swept(const PoolIndex::Row& row) {
-  is_doubtful(row) ? expired_.add_doubtful(row.id) : expired_.add(row.id, row.fate());
+bool DurablePool::sweep() {
+  const bool was_sweeping = sweeping();
+  const bool has_more = index_.sweep(headers_to_read_ > 0 ? kDroppedAtOnce : PoolIndex::kSweptAtOnce);
+  if (was_sweeping && !sweeping()) release_expired();
+  return has_more;
 }
 
 Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
@@ -364,14 +354,11 @@ void DurablePool::set_aside(Minute minute) {
   hide_expired(minute);
 }
 
-// Only the last few are read, since `expired_` would forget the others at once.
+// Their cold entries have outlasted the expiry by minutes, so none is remembered.
 void DurablePool::unfile_expired(Minute minute) {
   const auto is_over = [&](const Segment& segment) { return !log_.has_rivals(segment, minute); };
-  std::size_t left = 0;
-  for (const Segment& segment : log_.segments()) left += is_over(segment) ? segment.end - segment.first : 0;
   for (const Segment& segment : log_.segments() | std::views::filter(is_over)) {
-    left -= segment.end - segment.first;
-    if (files_.has(segment)) index_.unfile(segment.first, segment.end, /*read=*/left < ExpiredIds::kCapacity);
+    if (files_.has(segment)) index_.unfile(segment.first, segment.end, /*read=*/false);
   }
   files_.forget_if(is_over);
 }
@@ -379,17 +366,18 @@ void DurablePool::unfile_expired(Minute minute) {
 void DurablePool::expire(Minute minute) {
   hide_expired(minute);
   hidden_minute_ = std::max(hidden_minute_, minute);
-  final_minute_ = minute;
+  if (std::exchange(final_minute_, minute) != minute) headers_to_read_ = ExpiredHeaders::kCapacity;
   dropped_ids_.expire(log_.expired_through());
   index_.forget_expired(minute);
-  index_.discard(minute);
+  gone_end_ = std::max(gone_end_, index_.discard(minute));
   release_expired();
   if (sweep() || log_.among_most_expired(index_.paid_bytes())) wake_();
 }
 
 void DurablePool::release_expired() {
   const Minute horizon = std::max(log_.expired_through(), index_.gone_through());
-  const Minute minute = horizon < kept_from_ ? final_minute_ : 0;
+  // The sweep reads the files.
+  const Minute minute = horizon < kept_from_ && !sweeping() ? final_minute_ : 0;
   unfile_expired(minute);
   log_.release(horizon, minute);
 }
@@ -431,6 +419,9 @@ Page DurablePool::page(const PageQuery& query) const {
   const Position synced_end = waits ? std::min(synced(), index_.end_of_present()) : synced();
   Page page{.resume_after = query.after, .stale = stale};
   if (query.after >= synced_end) return page;
+  // Until the disk has them as gone, a crash brings back the entries that this would step over.
+  if (query.waits_for_hidden && query.after < gone_end_ && synced_expiry() < gone_through())
+    return {.resume_after = query.after, .stale = true};
   Position position = index_.next_match(query.after, synced_end, query.filter);
   bool damaged = false;
   for (std::size_t reads = 0; reads < query.limit && position < synced_end; ++reads) {
@@ -450,16 +441,7 @@ Page DurablePool::page(const PageQuery& query) const {
 TxHistory DurablePool::history(const TxId& id) const {
   using State = TxHistory::State;
   const auto position = find(id);
-  if (!position && files_.lost_rows()) return {.state = State::kUnreadable};
-  if (!position) {
-    const auto leaving = index_.fate_if_leaving(id.fingerprint());
-    const auto fate =
-        expired_.find(id.fingerprint(), leaving,
-                      leaving && is_doubtful(index_.stored_at(index_.find_stored(id.fingerprint()).value())));
-    // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.
-    if (gone_through() > minute()) return {.fate = fate.value_or(Fate::kOpen)};
-    return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
-  }
+  if (!position) return {.state = files_.lost_rows() ? State::kUnreadable : State::kUnknown};
   TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,
                     .fate = index_.at(*position).fate()};
   if (history.fate == Fate::kConfirmed) history.height = height_at(*position);
@@ -470,6 +452,13 @@ TxHistory DurablePool::history(const TxId& id) const {
     if (rival.position >= synced()) history.state = State::kSyncing;
   }
   return history;
+}
+
+std::optional<Header> DurablePool::expired_header(const TxId& id) const {
+  const auto position = index_.find_stored(id.fingerprint());
+  const auto hidden = position ? delivery(*position) : std::nullopt;
+  if (!hidden) return expired_.find(id);
+  return hidden->raw.id() == id ? std::optional(hidden->raw.header()) : std::nullopt;
 }
 
 }  // namespace larkspur::store

@@ -20,7 +20,7 @@
 
 #include "store/disk/fresh_hasher.hpp"
 #include "store/pool/dropped_ids.hpp"
-#include "store/pool/expired_ids.hpp"
+#include "store/pool/expired_headers.hpp"
 #include "store/pool/fate_record.hpp"
 #include "store/pool/pool_index.hpp"
 #include "store/pool/pool_log.hpp"
@@ -63,7 +63,7 @@ class PoolOwner {
 class DurablePool final : public Pool {
  public:
   // Each has to be read, so this many take a few milliseconds.
-  static constexpr Position kDroppedAtOnce = 512;
+  static constexpr Position kDroppedAtOnce = 512;  // or swept
 
   // Recovers what the folder holds.
   DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
@@ -127,7 +127,7 @@ class DurablePool final : public Pool {
   void keep_records_from(Minute expiry);
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
-  bool sweep() { return index_.sweep(); }
+  bool sweep();
   bool sweeping() const { return index_.sweeping(); }
   // Takes a step towards `most_expired`, `most_set_aside` and `warm_segments`. Call it after fates have
   // changed, and after each `wake`.
@@ -150,20 +150,12 @@ class DurablePool final : public Pool {
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
   DetachedBodies detach(std::span<const Position> positions) const;
+  // Of a present entry.
   TxHistory history(const TxId& id) const;
+  // As in `ExpiredHeaders`, of one that is hidden or has lately left.
+  std::optional<Header> expired_header(const TxId& id) const;
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
-  // `history` is no longer to call this merely expired.
-  void doubt_expired(Fingerprint id) { expired_.add_doubtful(id); }
-  void doubt_expired(std::span<const Fingerprint> ids) { expired_.doubt(ids); }
-  // Nor any that has expired so far, or does by this minute,
-  void doubt_all_through(Minute expiry);
-  // nor any present entry that is set aside when it expires.
-  void doubt_set_aside(Minute expiry) {
-    set_aside_doubted_through_ = std::max(set_aside_doubted_through_, expiry);
-  }
-  // It is to know nothing more of these, which have expired.
-  void forget_expired_ids(std::span<const Fingerprint> ids) { expired_.doubt(ids, ExpiredIds::kFate); }
 
   std::optional<Position> find(Fingerprint id) const;
   // A hint, for some time after `prefetch`.
@@ -178,15 +170,9 @@ class DurablePool final : public Pool {
   Minute restore_cold(Fingerprint id, std::uint64_t height);
   // All confirmations are back.
   void restored_confirmations() { index_.thaw_unclaimed(); }
-  // Those that the start found expired, and that have no fate so far. It hands them over once.
-  std::vector<Header> recovered_unsettled() { return expired_.take_unsettled(); }
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
-  // the same for those that have expired or are set aside.
-  void forget_fates_of_absent(std::span<const Fingerprint> ids);
-  // The chain has dropped every block, even those of which the ledger knows no more.
-  void forget_fates_of_expired() { expired_.forget_fates(); }
-  // The ledger is about to forget these confirmations. Some may have come after their entries had expired.
-  void keep_confirmations(std::span<const Fingerprint> ids) { expired_.confirm(ids); }
+  // the same for those that are hidden.
+  void reopen_hidden(std::span<const Fingerprint> ids);
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;
@@ -194,10 +180,10 @@ class DurablePool final : public Pool {
   Minute lapsed_through() const {
     return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
   }
-  // No entry expires later, hidden or not.
-  Minute latest_expiry() const { return log_.latest_expiry(); }
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
+  // The same, as the disk has it.
+  Minute synced_expiry() const { return log_.synced_expiry(); }
   // That of the last `expire`: the one to forget things by.
   Minute final_minute() const { return final_minute_; }
   // The same, as far as no crash can bring its entries back: the one to delete things by. It lags a little.
@@ -235,8 +221,7 @@ class DurablePool final : public Pool {
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
-  bool is_doubtful(const PoolIndex::Row& expired) const;
-  void swept(const PoolIndex::Row& row);
+  void swept(Position position, const PoolIndex::Row& row);
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
@@ -251,9 +236,9 @@ class DurablePool final : public Pool {
   Minute final_minute_ = 0;
   Minute kept_from_ = ~Minute{0};
   Minute latest_recovered_ = 0;  // expiry
-  ExpiredIds expired_;
-  Minute doubted_through_ = 0;  // these two are expiries
-  Minute set_aside_doubted_through_ = 0;
+  ExpiredHeaders expired_;
+  std::size_t headers_to_read_ = 0;  // before the next minute
+  Position gone_end_ = 0;            // no entry from here on is gone
   // The index has half of each id. A hash of the whole, for the newest entries, spares `find` their bodies.
   static constexpr std::size_t kMostIdChecks = std::size_t{1} << 19;
   FreshHasher id_hasher_;

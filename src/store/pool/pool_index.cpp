@@ -250,7 +250,7 @@ void PoolIndex::file(Position from, Position to) {
 void PoolIndex::unfile(Position from, Position to, bool read) {
   for (Position position = from; read && position < to; ++position) {
     const Row row = cold_row(position);
-    if (row.present) row.expiry > gone_through_ ? void(thaw(position)) : swept_(row);
+    if (row.present && row.expiry > gone_through_) thaw(position);
     if (row.present && row.expiry <= gone_through_ && counts_as_rival(row.expiry, discarded_at_))
       add_expired(row);
   }
@@ -424,14 +424,17 @@ void PoolIndex::hide_through(Minute minute) {
   begin_ = next_present(begin_, newest_ + 1);
 }
 
-void PoolIndex::discard(Minute minute) {
+Position PoolIndex::discard(Minute minute) {
+  Position end = 0;
   // The sweep also cools what was confirmed after it was filed.
   if (std::exchange(discarded_at_, minute) != minute && has_filed_) next_to_sweep_ = first_chunk_;
   for (; !by_expiry_.empty() && by_expiry_.begin()->first <= minute; by_expiry_.erase(by_expiry_.begin())) {
     if (by_expiry_.begin()->second.present == 0) continue;
     gone_through_ = by_expiry_.begin()->first;
+    end = std::max(end, by_expiry_.begin()->second.end);
     next_to_sweep_ = first_chunk_;
   }
+  return end;
 }
 
 std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
@@ -447,9 +450,10 @@ std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
         chunk->earliest = std::min<Minute>(chunk->earliest, row.expiry);
         continue;
       }
-      swept_(row);
+      const Position position = number * kChunkSize + chunk->slot_of(each);
+      swept_(position, row);
       add_expired(row);
-      remove(number * kChunkSize + chunk->slot_of(each));
+      remove(position);
     }
   }
   cool(number);
@@ -458,11 +462,11 @@ std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
   return removed;
 }
 
-bool PoolIndex::sweep() {
+bool PoolIndex::sweep(std::size_t most) {
   std::size_t cost = 0;
   if (next_to_sweep_) {
     for (; *next_to_sweep_ < first_chunk_ + chunks_.size(); cost += 1 + sweep_chunk((*next_to_sweep_)++)) {
-      if (cost >= kSweptAtOnce) return true;
+      if (cost >= most) return true;
     }
     next_to_sweep_.reset();
     // Cold entries outlast the sweep, and only these two hide them.

@@ -62,8 +62,8 @@ class PoolIndex {
   };
   static_assert(sizeof(Row) == 40 && std::has_unique_object_representations_v<Row>);
 
-  // `sweep` shows `swept` each entry that is gone. `filed` reads a cold entry's row.
-  explicit PoolIndex(std::function<void(const Row&)> swept, const Key& key = {},
+  // `sweep` shows `swept` each entry that is gone and not cold. `filed` reads a cold entry's row.
+  explicit PoolIndex(std::function<void(Position, const Row&)> swept, const Key& key = {},
                      std::function<Row(Position)> filed = {})
       : swept_(std::move(swept)), filed_(std::move(filed)), key_(key) {}
 
@@ -113,10 +113,6 @@ class PoolIndex {
 
   // It is present or hidden.
   std::optional<Position> find_stored(Fingerprint id) const;
-  std::optional<Fate> fate_if_leaving(Fingerprint id) const {
-    const auto position = find_stored(id);
-    return position && !at(*position).present ? std::optional(stored_at(*position).fate()) : std::nullopt;
-  }
 
   // Entries that very probably have this transaction's sender and conflict key, itself included.
   std::vector<Position> likely_spends(const Header& header) const { return likely_spends(spend_tag(header)); }
@@ -142,8 +138,7 @@ class PoolIndex {
 
   // A file now has the rows of these positions, so they may go cold.
   void file(Position from, Position to);
-  // That file is about to go. Its cold entries are thawed or swept, or unless they are `read`, just
-  // forgotten.
+  // That file is about to go. Its cold entries are thawed if they are `read` and not gone.
   void unfile(Position from, Position to, bool read = true);
   // All the present entries from `from` up to this position are cold.
   Position next_warm(Position from) const;
@@ -174,10 +169,10 @@ class PoolIndex {
   // The latest expiry of those that are hidden or gone, and of those that are gone. Or 0.
   Minute hidden_through() const { return hidden_through_; }
   Minute gone_through() const { return gone_through_; }
-  // Those up to this minute are gone for good. They are hidden already.
-  void discard(Minute minute);
-  // Takes a step of the work that `discard` leaves. Returns whether there is more.
-  bool sweep();
+  // Those up to this minute are gone for good. They are hidden already. Returns a position after them all.
+  Position discard(Minute minute);
+  // Takes a step of the work that `discard` leaves: about this many entries. Returns whether there is more.
+  bool sweep(std::size_t most);
   // The first entry in this range that is hidden and not gone.
   std::optional<Position> first_hidden(Position from, Position to) const;
   // No entry from this position on is present.
@@ -298,7 +293,7 @@ class PoolIndex {
   // Adds an entry to the totals for its fate, or takes it out of them.
   void count_in(Position position, const Row& row, int sign);
 
-  std::function<void(const Row&)> swept_;
+  std::function<void(Position, const Row&)> swept_;
   std::function<Row(Position)> filed_;
   mutable Row last_cold_;
   Key key_;

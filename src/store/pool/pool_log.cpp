@@ -196,12 +196,6 @@ void PoolLog::note_expiry(const Segment& segment, Minute expiry) {
   latest = std::max(latest, expiry);
 }
 
-Minute PoolLog::latest_expiry() const {
-  Minute latest = 0;
-  for (const auto& [first, expiry] : latest_expiry_) latest = std::max(latest, expiry);
-  return latest;
-}
-
 void PoolLog::remember(ClockMemory memory) {
   const ClockMemory before = std::exchange(manifest_.clock, memory);
   clock_changed_ = before != memory && (before.dated || memory.dated || !latest_expiry_.empty());

@@ -51,8 +51,6 @@ class PoolLog {
     const auto latest = latest_expiry_.find(segment.first);
     return latest != latest_expiry_.end() && counts_as_rival(latest->second, minute);
   }
-  // No entry expires later.
-  Minute latest_expiry() const;
   bool rewriting() const { return rewrite_ != nullptr; }
   Position synced() const { return writer_->synced(); }
   Minute expired_through() const { return manifest_.expired_through; }

@@ -28,7 +28,9 @@ struct PageQuery {
   std::uint64_t after = 0;
   std::size_t limit = 1000;
   PoolFilter filter;
-  bool waits_for_hidden = false;  // it stops before those at the end of the log, which hold nobody up
+  // It stops before those at the end of the log, which hold nobody up, and before any that a crash would
+  // bring back.
+  bool waits_for_hidden = false;
 };
 
 struct PageEntry : Delivery {
@@ -55,7 +57,7 @@ struct TxHistory {
     kOwn,      // one that is, and that no peer has shown
     kSyncing,  // in the pool, and it or a rival is on no page yet
     kSeen,
-    kExpired,     // it has a record, or is one of the last 131,072 to expire in the pool
+    kExpired,     // it has a record, or has lately left the pool
     kUnreadable,  // the pool may have it in a file that is damaged
   };
   State state = State::kUnknown;
@@ -65,6 +67,7 @@ struct TxHistory {
   std::optional<RawTx> raw;     // if the pool or the outbox has it
   bool hosted = false;          // a gateway's guest has submitted it
   bool is_undecided = false;  // its record has expired, and a block that the node lacks may have confirmed it
+  bool is_final = false;      // a final block has settled it
   bool rival_is_syncing = false;
 
   bool awaits_sync() const { return state == State::kSyncing || rival_is_syncing; }

@@ -35,7 +35,7 @@ Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements
     if (own.in_outbox) needed_twice.insert(own.body.file);
     if (const auto position = own.proxied ? std::nullopt : pool_.find(id)) pool_.mark_own(*position);
   }
-  for (const std::uint32_t file : needed_twice) log_.restore_copy(file);
+  for (const std::uint32_t file : needed_twice) log_.check_copy(file);
   look_for_missing();
 
   // A pool that has been removed starts again from position 0.
@@ -275,7 +275,7 @@ void Outbox::expiring(Minute now) {
 }
 
 Minute Outbox::give_up_old(Minute now, News& news) {
-  Minute unneeded = std::min(now, settlements_.verdicts_over_through());
+  const Minute unneeded = std::min(now, settlements_.verdicts_over_through());
   records_.set_minute(unneeded);
   const auto has_lapsed = [&](const PaymentRecord& record) {
     return record.own && !record.own->in_outbox && record.expiry < now;
@@ -286,12 +286,6 @@ Minute Outbox::give_up_old(Minute now, News& news) {
          return record.own && (records_.is_over(record) || (crowded && has_lapsed(record)));
        })) {
     PaymentRecord record = *records_.active(id);
-    // What the relay or the pool still holds is live again if the clock goes back.
-    if (record.expiry > pool_.final_minute() && (is_in_outbox(record) || pool_.find(id))) {
-      unneeded = std::min(unneeded, record.expiry - 1);
-      continue;
-    }
-    if (!record.is_confirmed()) pool_.doubt_expired(id);
     if (is_in_outbox(record)) news.given_up.push_back(record.id);
     recount(record.own, std::nullopt);
     record.give_up_own();
@@ -301,16 +295,11 @@ Minute Outbox::give_up_old(Minute now, News& news) {
 }
 
 void Outbox::remove_old_files(Minute now) {
-  std::set<std::uint32_t> needed_twice;
-  records_.select([&](const PaymentRecord& record) {
-    return is_in_outbox(record) && needed_twice.insert(record.own->body.file).second;
-  });
-  for (const auto& [id, claim] : claiming_) needed_twice.insert(claim.place.file);
   const auto is_over = [&](std::uint32_t file) {
     return log_.files().at(file).expiry <= now && records_.has_outlasted(file);
   };
   const auto holds_payments = [&](std::uint32_t file) { return log_.files().at(file).expiry != 0; };
-  // The notes are always kept twice. They move to a new file when theirs has become useless.
+  // The notes move to a new file when theirs has become useless.
   for (const std::uint32_t file : {records_.file_of_notes(), log_.open_file().value_or(0)}) {
     if (log_.files().contains(file) && holds_payments(file) && is_over(file) &&
         folder_.space().available > 8192)
@@ -321,12 +310,12 @@ void Outbox::remove_old_files(Minute now) {
     if (file != log_.open_file() && log_.is_synced_up_to({file, summed.bytes / 2})) closed.push_back(file);
   }
   for (const std::uint32_t file : closed) {
+    // On a full disk the notes can't move, and their copy makes the room.
     const bool has_notes = file == records_.file_of_notes();
     if (is_over(file) && !has_notes) {
       log_.remove(file);
-    } else if (log_.files().at(file).has_copy && !log_.files().at(file).needs_copy &&
-               !needed_twice.contains(file) && (!has_notes || (is_over(file) && holds_payments(file))) &&
-               !records_.has_erasure(file)) {
+    } else if (!log_.files().at(file).is_known_damaged &&
+               (has_notes ? is_over(file) && holds_payments(file) : !holds_payments(file))) {
       log_.remove_copy(file);
     }
   }
@@ -336,10 +325,7 @@ Outbox::News Outbox::poll() {
   News news;
   if (const auto now = std::exchange(new_minute_, std::nullopt)) {
     const bool went_back = std::exchange(went_back_, false);
-    // What the pool only hides, or has yet to hide after a leap, still needs its record.
-    const bool hides = pool_.expired_through() > pool_.gone_through();
-    const Minute gone = std::min(*now, hides ? pool_.gone_through() : pool_.lapsed_through());
-    unneeded_through_ = give_up_old(gone, news);
+    unneeded_through_ = give_up_old(std::min(*now, pool_.final_minute()), news);
     records_.running_time().save();
     if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
     if (went_back || some_wait_) look_for_missing();

@@ -1,8 +1,7 @@
 // Sees to it that a payment which a wallet was told of stays on this node's disk until it has expired, and is
 // sent until peers hold it. The *outbox* is the own records that are still being sent.
 //
-// Before the wallet is told, the body is on disk twice, since the log is mirrored. A file's copy goes once
-// none of its payments is in the outbox, since the pool then has them too.
+// Before the wallet is told, the body is on disk twice, since the log is mirrored.
 //
 // The pool may lose a payment, to a flood, a clock that is ahead, or damage. That clears its witness, and it
 // is *returned* to the outbox, and to whoever sends own payments. That waits while it is settled, or the

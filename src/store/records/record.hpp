@@ -105,6 +105,7 @@ struct PaymentRecord {
     own.reset();
   }
   bool is_ours() const { return own && !own->for_guest; }
+  bool is_witnessed() const { return own ? own->witnessed && !set_aside : !sale || !sale->unwitnessed; }
   bool is_confirmed() const { return settlement.kind == Settlement::Kind::kConfirmed; }
 
   TxId id;
@@ -136,9 +137,7 @@ inline PaymentState state_of(const PaymentRecord& record, Minute now, bool lacks
     const bool is_unspent = record.settlement.kind == Settlement::Kind::kNone && !lacks_ledger;
     return is_unspent ? PaymentState::kExpired : PaymentState::kUnknown;
   }
-  const bool witnessed =
-      record.own ? record.own->witnessed && !record.set_aside : !record.sale || !record.sale->unwitnessed;
-  return witnessed ? PaymentState::kSeen : PaymentState::kRelaying;
+  return record.is_witnessed() ? PaymentState::kSeen : PaymentState::kRelaying;
 }
 
 }  // namespace larkspur::store

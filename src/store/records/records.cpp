@@ -233,17 +233,6 @@ void PaymentRecords::erase_given_up(const Item& version) {
   if (!record) return;
   record->settlement = {};
   put_own(*record, /*pinned=*/false);
-  note_erasure();
-}
-
-void PaymentRecords::note_erasure() {
-  const auto file = own_log_.open_file();
-  if (file && std::exchange(file_of_erasure_, file) != file)
-    own_log_.put({.id = {*file, 1}, .kind = ItemKind::kBranch, .pinned = false}, bytes_of(*file));
-}
-
-bool PaymentRecords::has_erasure(std::uint32_t file) const {
-  return own_log_.get(ItemKind::kBranch, {file, 1}).has_value();
 }
 
 std::array<std::uint64_t, 2> PaymentRecords::own_branch() const {

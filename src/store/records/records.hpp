@@ -92,10 +92,6 @@ class PaymentRecords {
   Place update(PaymentRecord record, const Transaction& body);
   // Takes the settlement from an own record that has been given up, which a clock may yet bring back.
   void erase_given_up(const Item& version);
-  // The outbox's open file has taken a settlement back. Damage to it would bring the old one to light, so it
-  // must keep its copy.
-  void note_erasure();
-  bool has_erasure(std::uint32_t file) const;
   // The ledger's newest block at the last settlement in the outbox's log: its height and its mark. Zeros if
   // unknown.
   std::array<std::uint64_t, 2> own_branch() const;
@@ -149,7 +145,6 @@ class PaymentRecords {
   Minute now_ = 0;
   Notes notes_;
   std::uint32_t file_of_notes_ = 0;
-  std::optional<std::uint32_t> file_of_erasure_;
   FlatTable<Fingerprint, std::unique_ptr<Active>, FreshHasher> active_;
   FreshHasher hasher_;
   Unsettled<std::uint64_t> by_sender_;

@@ -273,7 +273,6 @@ void Settlements::erase(const PaymentRecord& record) {
     for (Telling& telling : erased.sale->tellings) telling.block_dropped = telling.told == Told::kConfirmed;
   }
   settle(erased, left);
-  if (erased.own) records_.note_erasure();
 }
 
 void Settlements::erase_next() {

@@ -52,11 +52,6 @@ void Model::observe() {
       history.given_at = true_date();
     if (history.given_at) observe_expiry(*this, payment);
 
-    const Verdict verdict = ledger.verdict(payment);
-    if (verdict != Verdict::kReplaced) {
-      history.expired_unsettled = may_be_expired(payment) && !is_tracked(payment);
-      history.called_replaced = false;
-    }
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
     history.could_be |= states(payment) | unvouched(payment);

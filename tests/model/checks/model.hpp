@@ -38,8 +38,6 @@ struct History {
 
   bool may_be_deleted = false;     // as expired
   bool may_be_unfollowed = false;  // for its shop
-  bool expired_unsettled = false;  // perhaps, and untracked, before its present verdict
-  bool called_replaced = false;    // under that verdict
   Duration aside_at{};             // when the pool last may have set it aside
   bool came_in_a_block = false;    // confirmed or failed
   std::optional<Duration> first_listed_at;

@@ -143,10 +143,6 @@ States Wallet::allowed_states(const Payment& payment) const {
     // Excuse: `seen` can go back to `relaying` after a crash, or if the pool has set it aside (A6).
     if (said.state != kSeen || said.at <= std::max(model_.crashed_at, history.aside_at)) allowed |= kRelaying;
   }
-  // Excuse: `replaced` can follow `expired`, but need not for a payment that the node no longer tracks (A5,
-  // A20).
-  if (allowed == kReplaced && may_be_expired && history.expired_unsettled && !history.called_replaced)
-    allowed |= kExpired;
   allowed |= model_.unvouched(payment);
   // Excuse: a node forgets an untracked payment after its expiry (A20), and need not know one that it
   // never kept.
@@ -178,7 +174,6 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
         fmt::format("It is p{}.", payment.number));
   }
   said = {state, true_date()};
-  model_.of(payment).called_replaced |= state == kReplaced;
   if (answer.status == 200) check_details(payment, answer.body);
 }
 
@@ -195,8 +190,7 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   const auto* height = answer.if_contains("height");
   if (height != nullptr && (listing == nullptr || *height != listing->height))
     wrong("another block's height");
-  // Excuse: `height` is left out once the node has lost track of the block (known issues, "has no `height`").
-  if (height == nullptr && listing != nullptr && !model_.may_be_expired(payment)) wrong("no height");
+  if (height == nullptr && listing != nullptr) wrong("no height");
 
   const auto* is_final = answer.if_contains("final");
   const ToldBlock* settler = model_.ledger.spending(payment);
@@ -204,7 +198,7 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   if ((is_final != nullptr) != (answer.at("state") == "confirmed" || answer.at("state") == "replaced"))
     wrong("final is not said of just the settled");
   if (is_final != nullptr && *is_final == true && could_be_undone) wrong("final, though it is not");
-  if (is_final != nullptr && *is_final == false && !could_be_undone && model_.is_own(payment) &&
+  if (is_final != nullptr && *is_final == false && !could_be_undone &&
       model_.ledger.verdict(payment) != Verdict::kUnproven)
     wrong("not final, though it is");
 

@@ -64,6 +64,16 @@ Answer TestedNode::get(std::string_view path, std::string_view query) {
   return ask(request_for(path, query));
 }
 
+std::optional<Answer> TestedNode::peek(std::string_view path) {
+  const auto reply = std::make_shared<std::optional<HttpResponse>>();
+  doors_.api(request_for(path, ""), [reply](HttpResponse response) { *reply = std::move(response); });
+  if (!*reply) return std::nullopt;
+  HttpResponse& response = **reply;
+  if (response.source && response.source->produce(response.body) != BodySource::Next::kDone)
+    return std::nullopt;
+  return Answer{response.status, std::move(boost::json::parse(response.body).as_object())};
+}
+
 Answer TestedNode::stream(std::string_view path, std::string_view query) {
   HttpResponse response;
   HttpRequest request = request_for(path, query);
@@ -91,15 +101,20 @@ Answer TestedNode::submit(const RawTx& payment) {
               .content_type = "application/octet-stream"});
 }
 
-Answer TestedNode::ask_as_chain(std::string_view method, std::string path, std::string_view body) {
-  return ask({.method = method, .path = std::move(path), .body = body, .authorization = authorization()});
+Answer TestedNode::ask_as_chain(std::string_view method, std::string path, std::string_view body,
+                                const Meanwhile& meanwhile) {
+  return ask({.method = method, .path = std::move(path), .body = body, .authorization = authorization()},
+             meanwhile);
 }
 
-Answer TestedNode::ask(const HttpRequest& request) {
+Answer TestedNode::ask(const HttpRequest& request, const Meanwhile& meanwhile) {
   const Time give_up_at = monotonic_time() + kPatience;
   const auto reply = std::make_shared<std::optional<HttpResponse>>();
   doors_.api(request, [reply](HttpResponse response) { *reply = std::move(response); });
-  while (!*reply && monotonic_time() < give_up_at) turn(give_up_at);
+  while (!*reply && monotonic_time() < give_up_at) {
+    turn(give_up_at);
+    if (meanwhile && !disk_.dead()) meanwhile();
+  }
   if (!*reply) return {};
 
   HttpResponse response = std::move(**reply);

@@ -43,18 +43,23 @@ class TestedNode {
                                         const std::function<void(TestedNode&)>& live);
 
   Answer get(std::string_view path, std::string_view query = {});
+  // Nothing unless the node answers at once.
+  std::optional<Answer> peek(std::string_view path);
   // What a stream has at once, as if it were a page of `entries`.
   Answer stream(std::string_view path, std::string_view query);
   Answer send(std::string_view method, std::string path, std::string_view body = {});
   Answer submit(const RawTx& payment);
-  Answer ask_as_chain(std::string_view method, std::string path, std::string_view body = {});
+  // It is called after each turn of the event loop.
+  using Meanwhile = std::function<void()>;
+  Answer ask_as_chain(std::string_view method, std::string path, std::string_view body = {},
+                      const Meanwhile& meanwhile = {});
   void run_for(Duration duration);
 
  private:
   TestedNode(const NodeDoors& doors, Disk& disk, Network& network)
       : doors_(doors), disk_(disk), network_(network) {}
 
-  Answer ask(const HttpRequest& request);
+  Answer ask(const HttpRequest& request, const Meanwhile& meanwhile = {});
   void turn(Time until);
 
   const NodeDoors& doors_;
