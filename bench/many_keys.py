@@ -221,8 +221,8 @@ def main() -> int:
             time.sleep(3)
         right = [run.check_shipping(books.with_suffix(".log"))]
         survivor = run.ours[1]
-        disk = sum(file.stat().st_size for file in survivor.data.glob("events-*")) / 2**20
-        print(f"the surviving node: {survivor.private_mib():.0f} MiB of memory, {disk:.0f} MiB of keys and events")
+        disk = sum(file.stat().st_size for file in survivor.data.glob("ledger-tables/*")) / 2**20
+        print(f"the surviving node: {survivor.private_mib():.0f} MiB of memory, {disk:.0f} MiB of tables")
         survivor.kill()
         began = time.time()
         survivor.restart().status()

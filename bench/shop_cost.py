@@ -83,8 +83,8 @@ def main():
             time.sleep(3)
         for name, node in measured.items():
             spent = (cpu_seconds(node) - before[node]) / load.acknowledged
-            disk = sum(file.stat().st_size for file in node.data.glob("events-*")) / 2**20
-            print(f"{name}: {spent * 1e6:.1f} us a transaction, {node.private_mib():.1f} MiB, {disk:.1f} MiB of events")
+            disk = sum(file.stat().st_size for file in node.data.glob("ledger-tables/*")) / 2**20
+            print(f"{name}: {spent * 1e6:.1f} us a transaction, {node.private_mib():.1f} MiB, {disk:.1f} MiB of tables")
         first = every.get(f"/v1/events?payee={SHOP.hex()}&limit=1")["events"][0]
         print(f"following every payee, the shop's stream now begins with: {first['type']} {first.get('reason', '')}")
         delays = list(delays)

@@ -1,16 +1,16 @@
-// What the records of own payments and sales cost at 10,000 payments a second: journal/records.md.
+// What the records of own payments cost at 10,000 payments a second: journal/records.md.
 //
 //   store_records_bench FOLDER [SECONDS]
 //
 // Time is virtual, so the run takes as long as the work does. Each payment is saved, retired a second later
-// and confirmed a second after that. A tenth are sales to a million followed keys, with three events each.
+// and confirmed a second after that.
 #include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <fstream>
 
 #include "store/disk/data_folder.hpp"
-#include "store/events/event_log.hpp"
+#include "store/records/records.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/samples.hpp"
 
@@ -19,46 +19,29 @@ namespace {
 
 constexpr std::uint64_t kRate = 10'000;
 constexpr std::uint64_t kCommitsPerSecond = 20;
-constexpr std::uint64_t kKeys = 1'000'000;
 
 class LogRecords {
  public:
   explicit LogRecords(Folder& folder)
       : records_(larkspur_chain(), folder, alarm_, {.monotonic = [this] { return time_; }}) {}
 
-  void follow(const Recipient& key) { events_.add({.stream = events_.add_payee(key)}, 0); }
   void save(const Transaction& payment) {
     PaymentRecord record = PaymentRecord::of(payment.header());
     record.own = {.in_outbox = true};
     records_.update(record, payment);
   }
-  void retire(const Transaction& payment, std::optional<StreamNumber> payee) {
+  void retire(const Transaction& payment) {
     PaymentRecord record = records_.find(payment.id().fingerprint()).value();
     record.own = {.body = record.own.value().body, .witnessed = true};
-    if (payee) {
-      record.sale = {.tellings = {{.stream = *payee, .told = Told::kCovered}}};
-      events_.add({EventType::kSeen, *payee, record.id, payment.raw()}, 0);
-      events_.add({EventType::kCovered, *payee, record.id}, 0);
-    }
     records_.update(record);
   }
   void confirm(const TxId& id, std::uint64_t height) {
     PaymentRecord record = records_.find(id.fingerprint()).value();
     record.settlement = {.height = height, .kind = Settlement::Kind::kConfirmed};
-    if (record.sale) {
-      record.sale->tellings[0].told = Told::kConfirmed;
-      events_.add({.type = EventType::kConfirmed,
-                   .stream = record.sale->tellings[0].stream,
-                   .id = id,
-                   .height = height},
-                  0);
-    }
     records_.update(record);
   }
   // Returns once the wallets could be told.
   void commit() {
-    events_.seal();
-    records_.shop_log().write(/*urgent=*/true);
     records_.own_log().write(/*urgent=*/true);
     while (!records_.own_log().is_synced_up_to(records_.own_log().end())) {
       if (const auto failure = alarm_.take()) throw DiskError(*failure);
@@ -78,7 +61,6 @@ class LogRecords {
   Time time_;
   Alarm alarm_{[] {}};
   PaymentRecords records_;
-  EventLog events_{larkspur_chain(), records_};
 };
 
 using Clock = std::chrono::steady_clock;
@@ -127,11 +109,6 @@ void acknowledge(Folder& folder) {
 
 void run_long(Folder& folder, std::uint64_t seconds) {
   LogRecords records(folder);
-  for (std::uint64_t key = 0; key < kKeys; ++key) {
-    records.follow(TxId::of(bytes_of(key)).bytes);
-    if (key % 10'000 == 9999) records.commit();
-  }
-  std::mt19937_64 random(1);
   std::deque<Transaction> open;
   std::vector<double> waits;
   const double written = reading("/proc/self/io", "wchar:");
@@ -139,9 +116,7 @@ void run_long(Folder& folder, std::uint64_t seconds) {
   const auto start = Clock::now();
   for (std::uint64_t serial = 0; serial < seconds * kRate; ++serial) {
     records.save(open.emplace_back(payment(serial)));
-    if (open.size() > kRate)
-      records.retire(open[open.size() - 1 - kRate],
-                     serial % 10 == 0 ? std::optional<StreamNumber>(random() % kKeys) : std::nullopt);
+    if (open.size() > kRate) records.retire(open[open.size() - 1 - kRate]);
     if (open.size() > 2 * kRate) {
       records.confirm(open.front().id(), serial / kRate);
       open.pop_front();

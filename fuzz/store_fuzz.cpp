@@ -128,7 +128,7 @@ void use(Opened& opened, bool forged) {
     require(forged || saved.id() == sample(8).id() || (opened.store.loss() && saved.id() == sample(9).id()),
             "the relay gets only what was saved, and what was retired only if damage is reported");
   if (opened.store.events().follows_any()) {
-    for (const LoggedEvent& logged : opened.store.events().page(0, {}, SIZE_MAX).events)
+    for (const LoggedEvent& logged : opened.store.events().view_of(0).page({}, SIZE_MAX).events)
       require(forged || logged.cursor.seq <= kEventsLogged || logged.event.type == EventType::kGap,
               "a shop reads only what was logged, and of what was lost");
   }

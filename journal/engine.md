@@ -41,7 +41,7 @@ We guessed that the count would be enough, and the test showed the manifest's ca
   A fork, an old block and a snapshot that was given up then all leave the same kind of garbage, which one sweep erases.
 - **The accounts are a column family that a snapshot replaces.** Its files are written beside the database and moved in, so 20 million take 30 MiB of memory.
 - **Sales and events stay in their own log.** Instead a step commits the bodies that pay a followed key, or that the pool lacks on disk. They stay until the pool and both logs have synced what the block brought, and a start plays them again.
-  So a crash costs no sale, and the gap `missed-payments` is gone. But a record still keeps its verdict, and a start must compare it with the branch. One commit for the events too would delete that: `Settlements::check_branches`, and the audit of confirmations.
+  So a crash costs no sale, and the gap `missed-payments` is gone. But a record still keeps its verdict, and a start must compare it with the branch. [One commit for the events too](one-commit.md) has since replaced this.
 - **A ledger of up to a million accounts is all in memory,** so small networks pay no read at all.
 
 There is no undo data, so nobody knows the accounts *at* a fork. We first meant to roll back and then go forward, as before. Now the new accounts and spends show first, and a payment that the new branch confirms is set aside until its block's piece comes.

@@ -29,7 +29,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W19 | **Loss.** After a wipe between parts, the rest pass for the whole. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
 | W20 | **Loss.** A short disk drops parts that it has acknowledged. | A snapshot is one request, taken whole or not at all. | `SoIsEveryAnswerOnAShortDisk…` | cured: there are no parts |
 | W21 | An upgrade keeps the `confirmed` of a missed fork. | An imported ledger is not current until a snapshot has checked it. | `ItsSnapshotTakesBackWhatAMissedFork…`, `ASnapshotThatBeginsWithAnImportedBlock…` | cured, unless that block is older than the snapshot and the nonce is spent on both branches |
-| W22 | A sale from the first format never gets `replaced`. | An imported ledger is not current until a snapshot has checked it. | `ASaleOfTheFirstRelease…` | open: its record has no sender, so no spend names it |
+| W22 | A sale from the first format never gets `replaced`. | A sale whose sender the folder has lost is `unknown`, until a block brings it. | `SaleOfTheFirstRelease.*` | no longer called `expired`; `replaced` [can have no cure](one-commit.md#a-sale-with-no-sender) |
 | W23 | A very slow holder of a confirmed payment causes a gap. | A block brings its transactions. | `test_what_only_a_block_brought…`, the store's model | cured: the search and its gap are gone |
 | W24 | So do expired payments on a full disk. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
 | W25 | So do they after a reset of the ledger. | A block brings its transactions. | `TellOfTheSaleThoughItsFileWasDeleted…`, `ABlockThatIsHoursLateConfirmsIt` | cured: the gap is gone |
@@ -52,7 +52,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W42 | A book that the browser evicted locks the web wallet. | A book whose ids have changed, or that is lost, says so. | `test_a_book_that_the_browser_has_deleted…`, `test_a_lost_book_is_named…` | cured |
 | W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | `test_peers_have_no_say_in_the_time…` | explicit: both go by the clock until blocks correct it, and shops ship on pledges |
 | W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | `test_in_a_halt_nothing_expires…` | cured |
-| W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its verdicts are one commit. | | open |
+| W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its events are [one commit](one-commit.md). | `OneCommit.*` | cured |
 | W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | gone: no answer has `undone` any more |
 | W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
 | W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |
@@ -69,7 +69,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | U6 | The chain is stuck far behind, and a funded payer gets `unfunded`. | A ledger below its peers' is not current. | `test_a_ledger_that_stays_below_its_peers…` | cured |
 | U7 | Two peers are on different forks, and nothing shows it. | The status has the newest block's hash. | `test_each_step_and_each_start…` | cured |
 | C1 | **Loss.** After a snapshot, `complete_through` passes a sale that is not fetched yet, and the processor never ships it. | A block brings its transactions. | `test_what_only_a_block_brought…`, the store's model | cured: the search and its gap are gone |
-| C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | The events count the ledger's steps, and each run leaves its count of commits in a file's name. | `test_a_backup_that_is_unpacked_over_a_fork…` | cured |
-| C3 | The documented way to forget shops' keys does nothing. | The second copy of the keys is named like the other files of events. | `test_the_guides_way_to_make_a_node_forget…` | cured |
+| C2 | A backup that is unpacked over the folder gives no gap, and a false `confirmed`. | The events are in the ledger's commits, and each run leaves its count of commits in a file's name. | `test_a_backup_that_is_unpacked_over_a_fork…` | cured |
+| C3 | The documented way to forget shops' keys does nothing. | A start that finds neither the second copy of the keys nor the file beside it ends every stream. | `test_the_guides_way_to_make_a_node_forget…` | cured |
 | C4 | A watch's page pairs one block's `height` with another's `hash`. | The ledger shows its height and hash together. |  | cured by construction, with no test of its own |
 | C5 | A copy of a running node that spans a fork has wrong accounts. | The accounts and the blocks are in one database. | `DamagedEngine.*` | cured: a copy that lacks part of a commit is damage |

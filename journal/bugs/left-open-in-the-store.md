@@ -42,7 +42,7 @@ Deleting only the oldest files was weighed too. One long-lived payment in them c
 ## A sale with no sender
 
 `3fb37f5` kept a sale's sender and nonce only in its `seen` event and its pool entry. Once both have gone, nothing in the folder has them, and no peer holds the expired payment. A block names only ids and accounts.
-So no design can tell that its nonce was spent on something else. It stays `expired`, which tells a shop as well that it is unpaid, and a block that lists it still confirms it. `KnownIssue.ASaleOfTheFirstRelease…` is expected to fail.
+So no design can tell that its nonce was spent on something else. It is now [called `unknown`](../one-commit.md#a-sale-with-no-sender).
 
 ## A start reads expired records
 

@@ -31,6 +31,17 @@ LedgerVerdict with_record(LedgerVerdict verdict, const Settlement& noted, const 
   return verdict;
 }
 
+// A sale's row is committed with each step.
+LedgerVerdict with_sale(LedgerVerdict verdict, const ShopEvents::KnownSale& sale) {
+  if (sale.state == Told::kReplaced && verdict.kind != Kind::kConfirmed && sale.height != 0)
+    return {Kind::kReplaced, sale.height};
+  if (verdict.is_settled()) return verdict;
+  if (sale.is_unvouched || sale.state == Told::kUnknown) return {};
+  if (sale.state == Told::kConfirmed) return {Kind::kConfirmed, sale.height};
+  if (sale.state == Told::kReplaced) return {Kind::kReplaced, sale.height};
+  return verdict.kind == Kind::kUnspentOrForgotten ? LedgerVerdict{Kind::kUnspent} : verdict;
+}
+
 // For a payment that no block is known to have settled.
 void date(TxHistory& history, const std::optional<PaymentRecord>& record, bool has_expired, bool is_unspent) {
   using State = TxHistory::State;
@@ -39,7 +50,6 @@ void date(TxHistory& history, const std::optional<PaymentRecord>& record, bool h
     if (record && !record->is_witnessed()) history.state = State::kOwn;
     return;
   }
-  history.is_undecided = record && !is_unspent;
   // A wallet that has had 202 takes anything but `expired` for a success.
   const bool may_have_failed =
       record && record->own && !record->is_confirmed() && record->settlement.confirmed_at == 0;
@@ -49,7 +59,7 @@ void date(TxHistory& history, const std::optional<PaymentRecord>& record, bool h
 }  // namespace
 
 TxHistory look_up(const TxId& id, const std::optional<PaymentRecord>& record, PaymentRecords& records,
-                  const DurablePool& pool, const DurableLedger& ledger) {
+                  const ShopEvents& events, const DurablePool& pool, const DurableLedger& ledger) {
   TxHistory history = pool.history(id);
   if (const auto body = !history.raw && record && record->own ? records.body(*record) : std::nullopt) {
     history.raw = body->raw();
@@ -59,14 +69,15 @@ TxHistory look_up(const TxId& id, const std::optional<PaymentRecord>& record, Pa
       history.conflicts, [&](const TxId& rival) { return pool.find(rival) >= pool.synced(); });
   history.hosted = record && record->own && record->own->hosted;
 
-  const auto header = history.raw ? history.raw->header()
-                      : record    ? record->header()
-                                  : pool.expired_header(id);
+  const auto sale = record || history.raw ? std::nullopt : events.find_sale(id);
+  auto header = history.raw ? history.raw->header() : record ? record->header() : pool.expired_header(id);
+  if (!header && sale) header = sale->header;
   LedgerVerdict verdict = header ? ledger.verdict(*header) : LedgerVerdict{};
   if (const LedgerVerdict pooled = verdict.is_settled() ? verdict : by_the_pool(id, pool, ledger);
       pooled.is_settled())
     verdict = pooled;
   if (record) verdict = with_record(verdict, record->settlement, ledger);
+  if (sale) verdict = with_sale(verdict, *sale);
 
   const bool is_confirmed = verdict.kind == Kind::kConfirmed;
   history.fate = !verdict.is_settled() ? Fate::kOpen : is_confirmed ? Fate::kConfirmed : Fate::kReplaced;
@@ -76,8 +87,10 @@ TxHistory look_up(const TxId& id, const std::optional<PaymentRecord>& record, Pa
   history.height = is_confirmed && is_exact ? verdict.height : 0;
   history.is_final = verdict.is_settled() && verdict.height <= ledger.committed().head.final_height;
   if (verdict.is_settled() || !header) return history;
-  date(history, record, header->expiry <= lapsed_through(pool, ledger.committed()),
-       verdict.kind == Kind::kUnspent);
+  const bool has_expired = header->expiry <= lapsed_through(pool, ledger.committed());
+  history.is_undecided = has_expired && (record || sale) && verdict.kind != Kind::kUnspent;
+  if (sale) history.state = TxHistory::State::kSeen;
+  date(history, record, has_expired, verdict.kind == Kind::kUnspent);
   if (record && record->own && history.state != TxHistory::State::kSeen && !record->own->witnessed &&
       !records.own_log().is_synced(record->own->body))
     history.state = TxHistory::State::kSaving;

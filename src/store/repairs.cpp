@@ -2,9 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "store/disk/own_files.hpp"
 #include "store/disk/patient_folder.hpp"
-#include "store/events/key_copy.hpp"
 #include "store/ledger/ledger_tables.hpp"
 #include "store/pool/durable_pool.hpp"
 #include "store/pool/pool_repair.hpp"
@@ -14,11 +12,10 @@
 namespace larkspur::store {
 namespace {
 
-// Each of the three parts may need a few. A disk that needs more is failing as we watch.
+// Each part may need a few. A disk that needs more is failing as we watch.
 constexpr int kMostAttempts = 12;
 // Acknowledged payments wait meanwhile.
 constexpr std::chrono::seconds kLongestReadError{10};
-constexpr NumberedName kEventsName{"events-", 10};
 
 // Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
 // At a gateway one may be a guest's, which must never take the node's own first hops. So all leave as
@@ -40,65 +37,12 @@ void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
   records.own_log().flush();
 }
 
-bool correct_any(Folder& folder, std::string_view prefix) {
-  bool any = false;
-  for (const std::string& name : data_files(folder, prefix)) any |= RecordFile::correct(folder, name);
-  return any;
-}
-
-// Files that are given up together, and then kept for the operator under other names. An empty file shows
-// that this has begun, so a crash leaves no part that passes for all.
-struct FileGroup {
-  static constexpr const char* kMovedMark = "damaged-";
-
-  void move_aside(Folder& folder) const {
-    for (const std::string& name : folder.list()) {
-      if (name.starts_with(kMovedMark + std::string(prefix)) &&
-          is_data_file(name.substr(std::strlen(kMovedMark))))
-        folder.remove(name);
-    }
-    folder.sync();
-    folder.create(under_way);
-    finish_moving(folder);
-  }
-
-  void finish_moving(Folder& folder) const {
-    if (!folder.open(under_way)) return;
-    folder.sync();
-    for (const std::string& name : data_files(folder, prefix)) {
-      if (name != KeyCopy::kName) folder.rename(name, kMovedMark + name);
-    }
-    folder.sync();
-    folder.remove(under_way);
-    folder.sync();
-  }
-
-  std::string_view prefix;
-  const char* under_way;
-};
-constexpr FileGroup kEventsGroup{kEventsName.prefix, "events-moving"};
-
-// The operator may have files that are named just like those of the events, by a date for example. One is
-// taken for that, and not for damage, if it has no sound mark and its number is far beyond the one before.
-void demand_own_events(Folder& folder, std::span<const std::string> names) {
-  constexpr std::uint64_t kFar = 1'000'000;
-  std::uint64_t last = 0;
-  for (const std::string& name : names) {
-    const std::uint64_t number = kEventsName.number_in(name).value_or(0);
-    if (number - std::exchange(last, number) > kFar &&
-        RecordFile::synced_length(*folder.open(name), name) == 0)
-      throw DiskError(name + " has the name of a file of events, and is none. Move it out of the folder");
-  }
-}
-
 struct Repairs {
   // Call it while the error is being handled. It throws that again if no repair can help.
   void mend(const DiskError& error) const try { throw; } catch (const DamagedPool&) {
     mend_pool(error);
   } catch (const DamagedTables&) {
     mend_ledger(error);
-  } catch (const DamagedLog&) {
-    mend_events(error);
   } catch (const NoRoom&) {
     if (lasts) throw;
     // The tables open first, but only a start of the pool makes room.
@@ -121,21 +65,11 @@ struct Repairs {
 
   void mend_ledger(const DiskError& error) const {
     tell("ledger-lost", error.what(),
-         "The ledger is reset, and asks the chain for a snapshot. Shops are told of a gap");
-    LedgerTables::note_blocks(folder);
+         "The ledger is reset, and asks the chain for a snapshot. The shops' events are given up, and shops "
+         "are told of a gap. Their keys come back from the second copy");
+    // A crash may have kept its first block from doing that.
+    if (options.needs_ledger) LedgerTables::note_blocks(folder);
     folder.remove_tables();
-  }
-
-  void mend_events(const DiskError& error) const {
-    if (correct_any(folder, kEventsName.prefix))
-      return tell("events-repaired", error.what(), "Nothing is lost");
-    if (!lasts) return;
-    demand_own_events(folder, data_files(folder, kEventsName.prefix));
-    tell("events-lost", error.what(),
-         "The shops' events are given up, and shops are told of a gap. Their keys come back from the second "
-         "copy. "
-         "The files are now called damaged-events-*");
-    kEventsGroup.move_aside(folder);
   }
 
   const Chain& chain;
@@ -149,7 +83,6 @@ struct Repairs {
 std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
                                           const std::function<std::unique_ptr<Folder>()>& reopen,
                                           const StoreOptions& options) {
-  kEventsGroup.finish_moving(*folder);
   const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / PatientFolder::kPause);
   std::string last_error;
   for (int attempt = 1;; ++attempt) {

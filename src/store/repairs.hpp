@@ -1,18 +1,16 @@
 // Starts a store on files that may be damaged. A node that won't start would keep its acknowledged payments
 // from the network, and nothing else in its folder is worth that.
 //
-// In the pool or the events, a record of up to 4 KiB with one wrong byte is put right. Any other damage
-// costs:
+// In the pool, a record of up to 4 KiB with one wrong byte is put right. Any other damage costs:
 //
 //   the pool     the entries that it hit: pool_repair.hpp.
-//   the ledger   all its blocks and accounts, since any that were left would give wrong verdicts. That is a
-//                reset: the node asks the chain for a snapshot, and shops get a gap.
-//   the events   all of them, so each cursor is unknown, which is a gap too. The streams and watches begin
-//                again from the second copy of their keys: events/key_copy.hpp.
+//   the tables   all that they hold, since any rows that were left would give wrong verdicts. That is a
+//   reset:
+//                the node asks the chain for a snapshot, and each shop's cursor is unknown. The streams begin
+//                again with a gap, from the second copy of their keys: events/key_copy.hpp.
 //
-// The files of the events are renamed, and stay until the next such loss. A read error may
-// pass, so once a start has failed, reads are tried again for 10 s in all. After a crash in a repair, the
-// next start ends it.
+// A read error may pass, so once a start has failed, reads are tried again for 10 s in all. After a crash in
+// a repair, the next start ends it.
 #pragma once
 
 #include "store/store.hpp"

@@ -22,8 +22,8 @@ Time system_monotonic_time() {
   return Time{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
-// News goes one way: from the ledger and the pool to the settlements, and from all three to the outbox and
-// the shops' events.
+// News goes one way: from the ledger and the pool to the settlements and the shops' events, and from the
+// first three to the outbox.
 struct Store::Parts final : store::PoolListener {
   Parts(const Chain& its_chain, std::unique_ptr<store::Folder> opened, const StoreOptions& options)
       : chain(its_chain),
@@ -31,15 +31,12 @@ struct Store::Parts final : store::PoolListener {
         wake(options.wake),
         folder(std::move(opened)),
         alarm(options.wake),
-        records(chain, *folder, alarm,
-                {options.wake, options.monotonic,
-                 std::min(options.kept_event_bytes / store::EventLog::kFilesKept,
-                          store::RecordsOptions{}.shop_file_bytes)}),
-        events(chain, *folder, records, settlements, pool, ledger,
-               {options.wake, wall_ms, options.kept_event_bytes, options.monotonic}),
+        records(chain, *folder, alarm, {options.wake, options.monotonic}),
+        events(chain, *folder, alarm, tables, pool, ledger,
+               {options.wake, wall_ms, options.kept_event_bytes, options.monotonic, options.needs_ledger}),
         settlements(
             chain, records, pool, ledger, [this] { return wall_minute(); },
-            [this](Fingerprint id) { record_changed(id); }, options.wake),
+            [this](Fingerprint id) { look_again(id); }, options.wake),
         pool(chain, *folder, alarm,
              {.wake = options.wake,
               .recent_bytes = options.recent_bytes,
@@ -51,12 +48,12 @@ struct Store::Parts final : store::PoolListener {
              wall_ms, this),
         ledger(tables, pool, alarm, options.wake,
                {options.most_strays, options.most_accounts, options.needs_ledger,
-                [this](const RawTx& raw) { return events.follows(raw); }, [this] { return has_room(); }}) {
+                [this] { return events.makes_way(); }}) {
     ledger.restore_pool();
     if (options.pool_is_shown) pool.drop_own_too();
     if (options.makes_blocks)
       marks.emplace(chain, *folder, alarm, store::MarkLog::Options{wake, options.repaired});
-    settlements.check_branches(events.branch());
+    settlements.check_branches();
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
@@ -70,18 +67,15 @@ struct Store::Parts final : store::PoolListener {
   }
 
   Minute wall_minute() const { return static_cast<Minute>(wall_ms() / 60'000); }
-  void record_changed(Fingerprint id) {
-    events.changed(id);
+  void look_again(Fingerprint id) {
     if (outbox) outbox->look_again(id);
   }
-  // Tells the ledger once the pool and both logs have on disk what its blocks have brought.
+  // Tells the ledger once the pool and the outbox have on disk what its blocks have brought.
   void note_heard() {
-    if (hearing && pool.synced() >= hearing->pool && records.own_log().is_synced_up_to(hearing->own) &&
-        records.shop_log().is_synced_up_to(hearing->shops))
+    if (hearing && pool.synced() >= hearing->pool && records.own_log().is_synced_up_to(hearing->own))
       ledger.heard(std::exchange(hearing, std::nullopt)->block);
-    if (!hearing && !ledger.busy() && settlements.idle() &&
-        (!events.follows_any() || events.branch() == ledger.newest_mark()))
-      hearing = {ledger.newest_mark(), pool.end(), records.own_log().end(), records.shop_log().end()};
+    if (!hearing && !ledger.busy() && settlements.idle())
+      hearing = {ledger.newest_mark(), pool.end(), records.own_log().end()};
   }
 
   void recovered(Position position, const Transaction& transaction, store::PoolLog::Age age) override {
@@ -93,7 +87,8 @@ struct Store::Parts final : store::PoolListener {
   void appended(const Transaction& transaction) override { events.appended(transaction); }
   void changed(Fingerprint id) override {
     settlements.entry_changed(id);
-    record_changed(id);
+    events.changed(id);
+    look_again(id);
   }
   void confirmed(Fingerprint id, std::uint64_t height) override { settlements.confirmed(id, height); }
   void confirmed_after_drop(const Transaction& transaction) override {
@@ -102,7 +97,6 @@ struct Store::Parts final : store::PoolListener {
   void confirmed_without_room(const Transaction& transaction) override {
     events.confirmed_outside_pool(transaction.id());
   }
-  bool has_room() { return !events.follows_any() || records.shop_log().has_room(); }
 
   const Chain& chain;
   std::function<std::int64_t()> wall_ms;
@@ -121,7 +115,7 @@ struct Store::Parts final : store::PoolListener {
   struct Hearing {
     store::BlockMark block;
     Position pool = 0;
-    store::Place own, shops;
+    store::Place own;
   };
   std::optional<Hearing> hearing;
   // Until the relay has reviewed the rest of the step. What is set aside meanwhile may be funded on both
@@ -140,7 +134,8 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
     return tl::unexpected<std::string>(error.what());
   }
   try {
-    if (const auto loss = store::migrate(chain, *folder)) options.repaired("outbox-damaged", *loss);
+    if (const auto loss = store::migrate(chain, *folder, std::bind_front(options.repaired, "events-lost")))
+      options.repaired("outbox-damaged", *loss);
     return store::start_with_repairs(
         chain, std::move(folder), [&] { return store::open_data_folder(options.folder); }, options);
   } catch (const store::DiskError& error) {
@@ -196,10 +191,6 @@ void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_route
 StepTaker& Store::steps() { return parts_->ledger; }
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
 ChainHead Store::head() const { return parts_->ledger.whole_head(); }
-std::optional<BlockHash> Store::tip() const {
-  const BlockHash hash = parts_->ledger.chain_head().hash;
-  return hash != BlockHash{} ? std::optional(hash) : std::nullopt;
-}
 bool Store::has_accounts_on_disk() const { return !parts_->ledger.accounts().is_resident(); }
 void Store::fetch_accounts(std::vector<Sender> keys, bool for_stranger, std::function<void()> done) const {
   parts_->ledger.accounts().fetch(std::move(keys), for_stranger, std::move(done));
@@ -223,7 +214,7 @@ StoreNews Store::poll(bool reviewing) {
   StoreNews news{.undone = std::move(undone), .taken = std::move(taken)};
   parts.has_rolled_back |= news.undone.has_value();
   if (news.undone) parts.settlements.undone(*news.undone);
-  if (news.undone) parts.events.rolled_back(news.undone->height);
+  parts.events.poll();
   if (news.taken) parts.events.taken(*news.taken);
   if (news.taken) parts.settlements.taken(*news.taken);
   store::Outbox::News kept = parts.outbox->poll();
@@ -246,10 +237,7 @@ StoreNews Store::poll(bool reviewing) {
 
 store::ShopEvents& Store::events() { return parts_->events; }
 
-void Store::update_events(const std::function<bool(const TxId&)>& covered) {
-  if (ledger_busy()) return;
-  parts_->events.update(covered);
-}
+void Store::update_events(const std::function<bool(const TxId&)>& covered) { parts_->events.update(covered); }
 
 store::DetachedBodies Store::detach(std::span<const Position> positions) const {
   return parts_->pool.detach(positions);
@@ -265,7 +253,7 @@ TxHistory Store::history(const TxId& id) const {
   if (const auto old = record ? std::nullopt : parts.outbox->crowded_out(id.fingerprint()))
     record = parts.settlements.brought_up_to_date(*old);
   if (record && record->id != id) record.reset();
-  return store::look_up(id, record, parts.records, parts.pool, parts.ledger);
+  return store::look_up(id, record, parts.records, parts.events, parts.pool, parts.ledger);
 }
 
 }  // namespace larkspur

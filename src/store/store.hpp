@@ -1,7 +1,7 @@
 // Everything that a node keeps on disk: the pool, the ledger, the records of its own and its shops' payments,
 // the first hops and the shops' events, in one locked folder.
 //
-// All calls come from one thread, and none waits for a sync. The pool, the outbox, the ledger and the events
+// All calls come from one thread, and none waits for a sync. The pool, the outbox and the tables
 // each have a thread of their own, so an acknowledgement never queues behind the pool or a block. When one
 // has news it calls `wake`, and the shell then calls `poll`.
 //
@@ -52,7 +52,7 @@ struct StoreOptions {
   std::size_t most_strays = std::size_t{1} << 21;
   // Memory holds all accounts, unless they are more than this: account_cache.hpp.
   std::size_t most_accounts = std::size_t{1} << 20;
-  // Of the log of the shops' events. Half as many bytes of events are never deleted: event_log.hpp.
+  // Of the shops' events, beyond which old ones are deleted: events/event_log.hpp.
   std::size_t kept_event_bytes = std::size_t{512} << 20;
   // Of one of the pool's files. Only tests want them smaller.
   std::size_t segment_bytes = store::PoolLogOptions::kMostSegmentBytes;
@@ -139,8 +139,6 @@ class Store {
   bool ledger_busy() const;
   // Of the newest step that shows whole. Meanwhile `ledger` may be at a fork's parent.
   ChainHead head() const;
-  // The hash of the ledger's newest block, if it had one.
-  std::optional<BlockHash> tip() const;
   // Whether `Ledger::account` may have to read the disk. If so, fetch a transaction's sender first.
   bool has_accounts_on_disk() const;
   // As `AccountCache::fetch`. Any thread may call these two.
@@ -159,8 +157,7 @@ class Store {
 
   store::ShopEvents& events();
   // Call after anything that may have changed the pool, and once the relay has been told what `poll` said.
-  // Half of a block would show states that the chain never had. So this does nothing while the ledger is
-  // busy, and must not be called while the relay is still reviewing a block.
+  // It must not be called while the relay is still reviewing a block.
   void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;

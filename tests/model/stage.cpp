@@ -128,6 +128,7 @@ void Stage::stopped(const Stop& stop) {
     model_.transcript.note("its ledger is reset");
     disk_.remove_files("ledger-tables");
     for (Shop& shop : shops_) shop.ledger_reset();
+    if (processor_) processor_->ledger_reset();
     model_.reset_ledger();
     model_.ledger.is_lost = true;
   }

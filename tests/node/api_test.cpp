@@ -218,7 +218,7 @@ TEST_F(LaterAnswers, AStepIsAGapOnlyIfItsBlocksBeginAboveTheLedgerWhateverTheTim
       store->update_events([](const TxId&) { return false; });
       if (answers.size() > count && store->events().up_to_date()) break;
     }
-    return store->events().page(shop, {}, SIZE_MAX).events.size();
+    return store->events().view_of(shop).page({}, SIZE_MAX).events.size();
   };
   for (int height = 1; height <= 12; ++height, minutes_ahead += 10) take(height);
   EXPECT_EQ(take(13), 1U);

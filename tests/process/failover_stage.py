@@ -70,11 +70,11 @@ class Gate(FaultyProxy):
 
 
 class Site:
-    """A node, with the chain's connector beside it. Its events' disk is `well`, `slow` or `hung`."""
+    """A node, with the chain's connector beside it. The disk of its blocks and events is `well`, `slow` or `hung`."""
 
     def __init__(self, network, chain, *peers):
         self.chain, self.disk = chain, network.folder / f"disk{len(network.nodes)}"
-        env = preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(self.disk), TROUBLED_FILES="events-")
+        env = preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(self.disk), TROUBLED_FILES="ledger-")
         env = env | chain.env | {"LD_PRELOAD": f"{env['LD_PRELOAD']} {chain.env['LD_PRELOAD']}"}
         self.node = (network.home if peers else network.public)(*peers, flags=FLAGS, env=env)
         self.gate, self.given = Gate(self.node), []

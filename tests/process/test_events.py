@@ -156,9 +156,10 @@ def test_an_event_does_not_show_before_it_is_on_disk(network, wallet):
 
 @pytest.mark.parametrize("accept", ["application/json", "text/event-stream"])
 @pytest.mark.parametrize("after", ["", "01020304-5"])
-def test_no_request_for_a_new_key_succeeds_before_the_key_is_on_disk(network, accept, after):
+@pytest.mark.parametrize("files", ["ledger-", "events-0000000000"])
+def test_no_request_for_a_new_key_succeeds_before_the_key_is_on_disk(network, accept, after, files):
     disk = network.folder / "disk"
-    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES="events-"))
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES=files))
     disk.with_suffix(".hangs").touch()
     connection = http.client.HTTPConnection(node.api, timeout=30)
     try:
@@ -172,7 +173,7 @@ def test_no_request_for_a_new_key_succeeds_before_the_key_is_on_disk(network, ac
 
 def test_a_shop_is_up_to_date_though_another_shops_events_wait_for_the_disk(network, wallet):
     disk = network.folder / "disk"
-    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES="events-"))
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES="ledger-"))
     quiet = Shop(node, bytes([8]) * 32)
     quiet.hears("start")
     following(node)

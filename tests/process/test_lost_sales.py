@@ -1,6 +1,5 @@
 """Ways to lose a payment that a block has listed, or to leave a shop with the wrong news of it."""
 
-import shutil
 import time
 
 import pytest
@@ -89,7 +88,7 @@ def test_a_late_block_causes_no_gap(network, wallet, clocks):
 
 
 @pytest.mark.parametrize("cause", ["a crash in a reorganisation", "a reset of the ledger"])
-def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet, clocks, tmp_path, cause):
+def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet, clocks, cause):
     clock = clocks(4)
     shop = network.public(env=clock.env)
     Shop(shop).hears("start")
@@ -101,17 +100,17 @@ def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet,
     clock.set(clocks.minute + 5)
     shop.take_block(3, **branch("3a", "2a"))
     wait_for(lambda: not shop.get("/v1/pool?settled=true")["entries"], "the sale to expire")
+    cursor = shop.get(f"/v1/events?payee={SHOP.hex()}")["next_after"]
     shop.stop()
     if cause == "a reset of the ledger":
         shop.reset_ledger()
-    else:  # the ledger has taken the new branch, and the events of that never reached the disk
-        before = shutil.copytree(shop.data, tmp_path / "before")
+    else:  # just after the ledger has taken the new branch
         shop.start().take_block(2, **branch("2b", "1a"))
-        shop.stop()
-        for file in before.glob("events-*"):
-            shutil.copy(file, shop.data)
+        shop.kill()
     shop.start()
-    last = "unknown" if cause == "a reset of the ledger" else "expired"  # the lost block may still stand
-    wait_for(lambda: story(shop, sale) == ["seen", "confirmed", "unsettled", last], "the news", seconds=10)
-    reasons = [event["reason"] for event in Shop(shop).page() if event["type"] == "gap"]
-    assert reasons == (["ledger-reset"] if cause == "a reset of the ledger" else [])
+    if cause == "a reset of the ledger":  # the lost block may still stand
+        events = shop.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"]
+        assert [event.get("reason") for event in events] == ["unknown-cursor", None, "ledger-reset"]
+    else:
+        assert story(shop, sale) == ["seen", "confirmed", "unsettled", "expired"]
+        assert "gap" not in [event["type"] for event in Shop(shop).page()]

@@ -7,10 +7,8 @@ import pytest
 
 from nodes import ROOT, wait_for
 from old_folders import clock_at, name_of, start_on_copy
-from payments import tx_id
 from raw_peer import plant
-from test_clock_jumps import WallClock
-from test_proven_answers import CHAIN, SHOP, events, forget_the_first_blocks, pass_minutes, told
+from test_proven_answers import CHAIN, SHOP, events, told
 from test_watches import block
 
 
@@ -88,49 +86,12 @@ def test_nor_does_an_outbox_whose_confirmations_are_all_from_before_an_upgrade(n
     assert node.start().get(own)["state"] in ("seen", "relaying")
 
 
-def test_events_that_lack_a_fork_keep_no_replacement_that_a_snapshot_leaves_unproven(network, wallet, tmp_path):
-    node = network.public(flags=CHAIN)
-    block(node, "a1", "0", accounts=[wallet.account(10**6)])
-    events(node)
-    [sale] = plant(node, [wallet.pay(SHOP)])
-    block(node, "a2", "a1", accounts=[wallet.account(10**6, 1)])
-    wait_for(lambda: told(node, sale)[-1] == "replaced", "the events")
-    node.stop()
-    backup = shutil.copytree(node.data, tmp_path / "backup")
-    block(node.start(), "b5", "a1", accounts=[wallet.account(10**6, 1)], since=4)
-    wait_for(lambda: "unsettled" in told(node, sale), "the fork")
-    node.stop(), node.start().stop()  # so that no note of the fork is left
-    put_back(node, "events-", backup)
-    assert node.start().state(sale) == "seen"
-
-
 def test_damage_to_both_copies_of_what_a_fork_undid_brings_no_confirmation_back(paid):
     before = set(files_of(paid, "outbox-"))
     fork(paid)
     for path in set(files_of(paid, "outbox-")) - before:
         path.write_bytes(bytes(path.stat().st_size))
     assert paid.start().state(paid.own) != "confirmed"
-
-
-def test_events_that_are_older_than_every_kept_block_call_no_sale_confirmed_or_replaced(network, wallet, tmp_path):
-    clock = WallClock(tmp_path / "clock")
-    node, now = network.public(flags=CHAIN, env=clock.env), clock.true_minute * 60
-    block(node, "a1", "0", accounts=[wallet.account(10**6)], time=now)
-    events(node)
-    dropped, paid_later = plant(node, wallet.pay_many(2, payee=SHOP))
-    block(node, "a2", "a1", dropped, accounts=[wallet.account(10**6, 1)], time=now)
-    wait_for(lambda: told(node, dropped)[-1] == "confirmed", "the events")
-    node.stop()
-    backup = shutil.copytree(node.data, tmp_path / "backup")
-    block(node.start(), "b2", "a1", paid_later, accounts=[wallet.account(10**6, 2)], time=now)
-    for _ in range(2):
-        pass_minutes(node, clock, 0)
-    forget_the_first_blocks(node, clock)
-    node.stop()
-    put_back(node, "events-", backup)
-    pass_minutes(node.start(), clock, 100)
-    wait_for(lambda: [told(node, each)[-1] for each in (dropped, paid_later)] == ["unknown"] * 2, "the doubt")
-    assert node.request("GET", f"/v1/transactions/{tx_id(dropped)}").body.get("state") is None
 
 
 def test_an_own_sale_is_seen_though_the_outbox_was_lost_after_it_got_out(network, wallet):

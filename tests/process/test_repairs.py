@@ -41,11 +41,6 @@ def shop(network, wallet, tmp_path):
     return node
 
 
-def largest(node, files):
-    paths = [path for path in node.data.rglob("*") if str(path.relative_to(node.data)).startswith(files)]
-    return max((path for path in paths if path.is_file() and path.name != KEYS), key=lambda each: each.stat().st_size)
-
-
 def damage_the_ledger(node, damage):
     for path in (node.data / "ledger-tables").iterdir():
         if path.suffix in (".log", ".sst") and path.stat().st_size:
@@ -62,18 +57,20 @@ def test_a_damaged_copy_of_the_followed_keys_costs_nothing_and_is_made_again(sho
     damage(shop.data / KEYS)
     assert read(shop.start())[0] == shop.events
     shop.stop()
-    largest(shop, "events-").unlink()
-    [sale] = plant(shop.start(), [wallet.pay(SHOP)])
+    shop.reset_ledger()
+    block(shop.start(), "a7", "0", sale := wallet.pay(SHOP), accounts=[wallet.account(10**6, 8)], snapshot=True, since=0)
     wait_for(lambda: tx_id(sale) in [event.get("id") for event in read(shop)[0]], "the sale")
 
 
-def test_a_watch_keeps_the_keys_of_the_newest_file_of_events_though_that_vanishes(lone, wallet):
+def test_a_watch_keeps_its_newest_keys_though_the_tables_are_put_back_to_an_older_copy(lone, wallet, tmp_path):
     change(lone, add=[bytes([1]) * 32])
     cursor = read(lone)[1]
     lone.stop()
+    backup = shutil.copytree(lone.data / "ledger-tables", tmp_path / "backup")
     change(lone.start(), add=[SHOP])
     lone.stop()
-    max(lone.data.glob("events-[0-9]*")).unlink()
+    lone.reset_ledger()
+    shutil.copytree(backup, lone.data / "ledger-tables")
     lone.start().take_block(1, sales := plant(lone, [wallet.pay(SHOP)]))
     assert tx_id(sales[0]) in [event.get("id") for event in read(lone, f"after={cursor}")[0]]
 
@@ -104,27 +101,9 @@ def test_the_guides_way_to_make_a_node_forget_its_watches_works(lone):
     assert lone.start().request("GET", f"{WATCH}/events").status == 404
 
 
-def test_a_missing_file_of_events_and_an_empty_one_after_it_stop_no_start(lone):
-    for number in range(3):
-        change(lone, add=[bytes([number]) * 32])
-        lone.stop(), lone.start()
-    lone.stop()
-    missing, empty = sorted(lone.data.glob("events-[0-9]*"))[-2:]
-    missing.unlink()
-    empty.write_bytes(b"")
-    assert "is damaged" in lone.start().log.read_text() and lone.request("GET", f"{WATCH}/events").status == 200
-
-
 def test_an_operators_reset_asks_the_chain_for_a_snapshot(shop):
     shop.reset_ledger()
     assert (shop.start().chain()["height"], shop.chain()["needs_snapshot"]) == (0, True)
-
-
-def test_one_damaged_byte_in_the_events_costs_nothing(shop):
-    flip_a_bit(path := largest(shop, "events-"))
-    assert read(shop.start())[0] == shop.events
-    assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.status()["chain"]["height"] == 7
-    assert f"{path.name} is damaged" in shop.log.read_text()
 
 
 @pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
@@ -157,15 +136,16 @@ def test_a_damaged_ledger_is_reset_and_the_chain_wallets_and_shops_are_told(netw
     peer.wait_holds(shop.own)
 
 
-@pytest.mark.parametrize("damage", [cut_short, Path.unlink, spoil_a_sector])
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
 def test_damaged_events_are_given_up_each_reader_is_told_and_every_key_is_still_followed(shop, wallet, damage):
-    damage(largest(shop, "events-"))
-    assert "given up" in shop.start().log.read_text() or damage is Path.unlink
-    assert set(map(shop.state, shop.sales)) == {"confirmed"} and shop.state(shop.own[0]) == "relaying"
-    shop.take_block(8, [sale := wallet.pay(SHOP, nonce=6)])
+    damage_the_ledger(shop, damage)
+    assert "given up" in shop.start().log.read_text() and shop.state(shop.own[0]) == "relaying"
+    block(shop, "a7", "0", *shop.sales, accounts=[wallet.account(10**6, 6)], snapshot=True, since=0)
+    assert set(map(shop.state, shop.sales)) == {"confirmed"}
+    block(shop, "a8", "a7", sale := wallet.pay(SHOP, nonce=6), accounts=[wallet.account(10**6, 7)])
     events = events_of(shop, SHOP.hex(), shop.cursor)
     for told in events, read(shop, f"after={shop.events[-1]['cursor']}")[0]:
-        assert told[0]["reason"] == "unknown-cursor"
+        assert [event["reason"] for event in told if "reason" in event] == ["unknown-cursor", "ledger-reset"]
         assert [event["type"] for event in told if event.get("id") == tx_id(sale)] == ["seen", "confirmed"]
     assert read(shop, "from_height=1")[0][0]["type"] == "gap"
 
@@ -180,12 +160,6 @@ def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
     threading.Timer(0.5, cue.unlink).start()
     assert read(shop.start())[0] == shop.events and shop.status()["chain"]["height"] == 7
     assert shop.get("/v1/pool?settled=true")["entries"] == before
-
-
-def test_events_that_are_given_up_are_kept_under_other_names(shop):
-    cut_short(largest(shop, "events-"))
-    before = {f"damaged-{path.name}": path.read_bytes() for path in shop.data.glob("events-*") if path.name != KEYS}
-    assert {path.name: path.read_bytes() for path in shop.start().data.glob("damaged-*")} == before
 
 
 def test_a_plain_step_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):

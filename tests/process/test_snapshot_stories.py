@@ -124,8 +124,10 @@ def test_a_reset_leaves_a_sale_of_a_month_ago_confirmed_and_confirms_a_recent_on
     for height in range(3, 200):
         node.take_block(height)
     recent = sell(200, month + 23, 2)
+    cursor = events(node)[-1]["cursor"]
     reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], snapshot=True, since=2)
-    assert (last_word(node, recent), last_word(node, old)) == ("confirmed", "confirmed")
+    assert (last_word(node, recent), story(node, old)) == ("confirmed", [])
+    assert node.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"][0]["reason"] == "unknown-cursor"
 
 
 @pytest.mark.parametrize("first_payee", [SHOP, bytes(32)], ids=["had-a-sale", "had-none"])

@@ -13,7 +13,7 @@ from test_watches import ONE, THREE, TWO, WATCH, block, change, hears, read
 
 
 def test_a_page_is_caught_up_only_if_no_event_is_left_out_or_waits_for_the_disk(network, wallet, tmp_path):
-    node, hangs = network.public(env=troubled(tmp_path, "events-")), tmp_path / "disk.hangs"
+    node, hangs = network.public(env=troubled(tmp_path, "ledger-")), tmp_path / "disk.hangs"
     change(node, add=[ONE])
     block(node, "a1", "0")
     block(node, "a2", "a1", *plant(node, [wallet.pay(ONE)]))
@@ -23,7 +23,7 @@ def test_a_page_is_caught_up_only_if_no_event_is_left_out_or_waits_for_the_disk(
     wait_for(lambda: node.get(f"{WATCH}/events").items() >= standing.items(), "its only peer to have left")
     assert not node.get(f"{WATCH}/events?limit=2")["caught_up"]
     hangs.touch()
-    block(node, "b2", "a1")
+    plant(node, [wallet.pay(ONE)])
     stale = node.get(f"{WATCH}/events")
     hangs.unlink()
     assert (stale["events"], stale["caught_up"], "watching" in stale) == (page["events"], False, False)

@@ -275,7 +275,7 @@ class Judge:
                 if "seq" in e and last is not None and e["seq"] != last + 1:
                     self.flag("S13", "hole-or-repeat", n, t, e["seq"])
                 last = e.get("seq")
-                if "seq" in e and life == (final or {}).get("life"):
+                if "seq" in e and life == (final or {}).get("life_of_events"):
                     cursors[e["cursor"]] = e["type"], e.get("id")
             if not final:
                 continue

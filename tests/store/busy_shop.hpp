@@ -1,11 +1,25 @@
 // One life of a store whose shop has many keys, sales or gaps.
 #pragma once
 
+#include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_store.hpp"
 
 namespace larkspur::store {
 
 inline constexpr std::size_t kPlentyKept = std::size_t{256} << 20;
+
+// Of the rows that stand in these tables.
+inline std::size_t bytes_of_rows(Folder& folder, std::initializer_list<Table> tables) {
+  FragileFolder copy;
+  const auto file = folder.open(MapEngine::kFile);
+  copy.create(MapEngine::kFile)->write(0, file->read(0, file->size()));
+  MapEngine engine(copy);
+  std::size_t bytes = 0;
+  for (const Table table : tables)
+    engine.view()->scan(
+        table, {}, [&](ByteView key, ByteView value) { return bytes += key.size() + value.size(), true; });
+  return bytes;
+}
 
 struct BusyShop : RunningStore {
   BusyShop(Folder& its_folder, std::size_t kept_bytes)
@@ -25,13 +39,9 @@ struct BusyShop : RunningStore {
     for (std::uint8_t key = 1; key <= keys; ++key) events.follow(PublicKey{key});
     ASSERT_TRUE(catch_up());
   }
-  // The gaps that an older release logged, each of which names payments.
-  void miss(std::uint64_t blocks, std::size_t ids_in_each) {
-    for (std::uint64_t height = 1; height <= blocks; ++height) {
-      Event gap{.type = EventType::kGap, .stream = kEveryStream, .height = height, .count = ids_in_each};
-      while (gap.others.size() < ids_in_each) gap.others.push_back(TxId::of(bytes_of(++serial)));
-      const_cast<EventLog&>(events.log()).add(gap, 0);
-    }
+  // Each of these blocks skips one.
+  void miss(std::uint64_t blocks) {
+    while (blocks-- > 0) ASSERT_TRUE(take({ledger.height() + 2}));
     ASSERT_TRUE(catch_up());
   }
   // Returns the bytes that this adds to the events.
@@ -42,15 +52,7 @@ struct BusyShop : RunningStore {
     EXPECT_TRUE(catch_up());
     return bytes_of_events() - before;
   }
-  std::size_t bytes_of_events() const {
-    std::size_t bytes = 0;
-    for (const std::string& name : folder.list()) {
-      if (const auto file =
-              name.starts_with("events-") && name != KeyCopy::kName ? folder.open(name) : nullptr)
-        bytes += file->size();
-    }
-    return bytes;
-  }
+  std::size_t bytes_of_events() const { return bytes_of_rows(folder, {Table::kEvents}); }
 
   Folder& folder;
   std::uint64_t serial = 0;

@@ -5,7 +5,6 @@
 #include "relay/admission/agreed_clock.hpp"
 #include "store/migrations/old_ledger.hpp"
 #include "store/migrations/old_ledger_files.hpp"
-#include "store/migrations/to_records.hpp"
 #include "store/migrations/to_tables.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
@@ -63,72 +62,6 @@ TEST(Upgrade, ItsSnapshotTakesBackWhatAMissedForkHadConfirmed) {
   ASSERT_TRUE(node.ledger.chain_state().recent.empty()) << "so the chain keeps none of its blocks";
   ASSERT_TRUE(node.take({.height = 5, .since = 0}, 0));
   EXPECT_FALSE(node.ledger.confirmed(paid));
-}
-
-// Blocks 1 to 3 of the old ledger have hashes, and the first confirmed two sales. A missed fork had one of
-// them.
-TEST(Upgrade, ASnapshotThatBeginsWithAnImportedBlockTellsShopsOnlyWhatHasChanged) {
-  FragileFolder folder;
-  const Transaction paid = make({.serial = 1, .nonce = 0, .payer = 1, .payee = 1});
-  const Transaction unpaid = make({.serial = 2, .nonce = 0, .payer = 2, .payee = 1});
-  const auto update = [](RunningStore& node) {
-    EXPECT_TRUE(eventually([&] {
-      node.poll();
-      node.store.update_events([](const TxId&) { return false; });
-      return node.events.up_to_date();
-    }));
-    return node.events.page(0, {}, SIZE_MAX).events;
-  };
-  std::vector<KeptBlock> blocks;
-  {
-    RunningStore node(folder, {.needs_ledger = true}, 90);
-    node.events.follow(PublicKey{1});
-    node.take({1, {paid.id(), unpaid.id()}, {{paid.sender(), {0, 1}}, {unpaid.sender(), {0, 1}}}});
-    node.take({.height = 3, .since = 1});
-    ASSERT_EQ(update(node).size(), 5U);
-    blocks = node.ledger.committed().blocks;
-  }
-  folder.remove_tables();
-  {
-    LedgerTables tables(folder);
-    LedgerTables::Snapshot old(tables, {});
-    for (const KeptBlock& block : blocks)
-      old.add_imported({block.height, block.hash, block.time, block.mark}, {});
-    tables.import(old);
-  }
-  RunningStore node(folder, {.needs_ledger = true}, 300);
-  const std::size_t told = update(node).size();
-  std::optional<StepOutcome> outcome;
-  TestChain::send_snapshot(node.ledger,
-                           {.version = node.ledger.chain_state().version,
-                            .blocks = {{3, blocks[2].hash, blocks[2].date()}},
-                            .accounts = {{paid.sender(), {0, 1}}}},
-                           [&](const StepOutcome& found) { outcome = found; });
-  ASSERT_TRUE(eventually([&] { return node.poll(), outcome.has_value(); }) && *outcome);
-  const std::vector<LoggedEvent> events = update(node);
-  ASSERT_EQ(events.size(), told + 2);
-  EXPECT_EQ(std::pair(events[told].event.type, events[told].event.id),
-            std::pair(EventType::kUnsettled, unpaid.id()));
-  EXPECT_EQ(node.state(paid.id()), "confirmed");
-  EXPECT_EQ(node.state(unpaid.id()), "expired");
-}
-
-// Its checkpoint has the sale, with no sender. The `seen` event and the pool's entry have gone.
-TEST(KnownIssue, ASaleOfTheFirstReleaseIsReplacedThoughItsSeenEventHadGone) {
-  FragileFolder folder;
-  const Transaction sale = make({.expiry = 100, .payer = 9, .payee = 1});
-  const std::uint64_t none = 0;
-  RecordFile old = RecordFile::draft(folder, "events-0");
-  old.add(Bytes{0}, encode_fields(PublicKey{1}, std::uint64_t{2}, none));
-  old.add(Bytes{1}, encode_fields(sale.id(), none, none, sale.expiry(), std::uint16_t{0}, std::uint16_t{4}));
-  old.sync();
-  MigrationLoss loss;
-  migrate_to_records({larkspur_chain(), folder, 1, loss});
-  RunningStore node(folder, {}, /*started_at=*/110);
-  ASSERT_TRUE(node.take({.height = 1}));
-  ASSERT_EQ(node.state(sale.id()), "expired");
-  ASSERT_TRUE(node.take({.height = 2, .accounts = {{sale.sender(), Account{.next_nonce = 1}}}}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.state(sale.id()), "replaced"), "expired");
 }
 
 // Its payments expire at minute 100, and its last agreed minute is 50.

@@ -112,7 +112,7 @@ TEST(Migrations, OneThatAnEarlierVersionLeftHalfDoneCountsOnlyIfTheFormatSaysSo)
                   {".staged.changed", "new"},
                   {"removed", ""},
                   {".obsolete.removed", ""}});
-    migrate(larkspur_chain(), folder, {});
+    migrate(larkspur_chain(), folder, std::span<const MigrationStep>());
     FolderContents expected{{"format", line_of(kDataFormat)}, {"changed", format == 3 ? "new" : "old"}};
     if (format == 2) expected["removed"] = "";
     EXPECT_EQ(contents_of(folder), expected);

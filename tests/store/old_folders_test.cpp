@@ -7,9 +7,12 @@
 #include <fstream>
 
 #include "chain/larkspur_chain.hpp"
-#include "store/events/event_log.hpp"
+#include "store/events/key_copy.hpp"
+#include "store/events/stream_view.hpp"
+#include "store/ledger/ledger_tables.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/migrations/old_ledger_files.hpp"
+#include "store/records/records.hpp"
 #include "tests/store/folder_contents.hpp"
 #include "tests/store/samples.hpp"
 
@@ -24,18 +27,27 @@ void upgrade(Folder& folder) { migrate(larkspur_chain(Network::kTest), folder); 
 struct Upgraded {
   explicit Upgraded(Folder& opened) : folder(opened) {}
 
-  std::vector<LoggedEvent> events(StreamNumber payee) const { return log.page(payee, {}, SIZE_MAX).events; }
+  EventPage page(StreamNumber payee, Cursor after = {}) {
+    return StreamView(larkspur_chain(Network::kTest), tables.view(), payee, log.head(payee), log.notes())
+        .page(after, SIZE_MAX);
+  }
+  std::vector<LoggedEvent> events(StreamNumber payee) { return page(payee).events; }
 
-  // Of own payments and of sales, by id.
+  // Of own payments, by id.
   std::map<TxId, PaymentRecord> all_records() {
     std::map<TxId, PaymentRecord> all;
-    for (const KeyedLog* each : {&records.own_log(), &records.shop_log()}) {
-      for (LogWalk walk(*each, [](const auto&) { return true; }); !walk.done();) {
-        const auto item = walk.next();
-        if (!item || (item->kind != ItemKind::kOwn && item->kind != ItemKind::kSale)) continue;
-        if (const auto record = records.find(item->id)) all[record->id] = *record;
-      }
+    for (LogWalk walk(records.own_log(), [](const auto&) { return true; }); !walk.done();) {
+      const auto item = walk.next();
+      if (!item || item->kind != ItemKind::kOwn) continue;
+      if (const auto record = records.find(item->id)) all[record->id] = *record;
     }
+    return all;
+  }
+  std::vector<Sale> sales() {
+    std::vector<Sale> all;
+    for (const Table table : {Table::kOpenSales, Table::kClosedSales})
+      tables.view()->scan(table, {},
+                          [&](ByteView, ByteView row) { return all.push_back(decode_row<Sale>(row)), true; });
     return all;
   }
 
@@ -43,15 +55,19 @@ struct Upgraded {
   FolderContents meaning() {
     FolderContents said = contents_of(folder);
     for (auto& [name, bytes] : said) {
-      if (name.starts_with("outbox-") || name.starts_with("events-")) bytes.clear();
+      if (name.starts_with("outbox-") || name == MapEngine::kFile) bytes.clear();
     }
     for (const auto& [id, record] : all_records()) {
       const PaymentRecord::Own own = record.own.value_or(PaymentRecord::Own{});
       said[id.hex()] =
-          fmt::format("{} {} {} {} {} {}", static_cast<int>(record.settlement.kind), record.settlement.height,
-                      own.proxied, own.in_outbox, record.own && records.body(record),
-                      record.sale ? static_cast<int>(record.sale->told()) : -1);
+          fmt::format("{} {} {} {} {}", static_cast<int>(record.settlement.kind), record.settlement.height,
+                      own.proxied, own.in_outbox, record.own && records.body(record));
     }
+    for (const Sale& sale : sales())
+      said["sale " + sale.id.hex()] = to_hex(encode_fields(sale.verdict, sale.tellings));
+    tables.state()->visit_accounts(
+        [&](const AccountUpdate& each) { return said[to_hex(bytes_of(each))] = "", true; });
+    for (const KeptBlock& block : tables.state()->blocks) said[to_hex(encode_fields(block))] = "";
     for (StreamNumber payee = 0; payee < log.stream_count(); ++payee) {
       for (const LoggedEvent& each : events(payee))
         said[fmt::format("{} {} {}", payee, each.cursor.run, each.cursor.seq)] = each.event.id.hex();
@@ -63,7 +79,9 @@ struct Upgraded {
   Folder& folder;
   Alarm alarm{[] {}};
   PaymentRecords records{larkspur_chain(Network::kTest), folder, alarm, {.monotonic = [] { return Time{}; }}};
-  EventLog log{larkspur_chain(Network::kTest), records};
+  LedgerTables tables{folder};
+  Batch batch;
+  EventLog log{tables.view().get(), batch};
 };
 
 class OldFolder : public testing::TestWithParam<std::string> {
@@ -106,7 +124,7 @@ TEST_P(OldFolder, AfterAPowerCutAtAnyWriteItIsAsItWasOrIsUpgradedWhole) {
 TEST_P(OldFolder, UnpackedOverItsOwnUpgradeItTellsNoEventTwice) {
   const auto told_after_upgrade = [this] {
     upgrade(folder);
-    const Upgraded upgraded(folder);
+    Upgraded upgraded(folder);
     std::vector<std::string> told;
     for (StreamNumber payee = 0; payee < upgraded.log.stream_count(); ++payee) {
       for (const LoggedEvent& each : upgraded.events(payee))
@@ -156,8 +174,8 @@ std::map<std::uint64_t, std::size_t> confirmed_sales(const FolderContents& old,
   file.sync();
   upgrade(folder);
   std::map<std::uint64_t, std::size_t> counts;
-  for (const auto& [id, record] : Upgraded(folder).all_records()) {
-    if (record.sale && record.is_confirmed()) ++counts[record.settlement.height];
+  for (const Sale& sale : Upgraded(folder).sales()) {
+    if (sale.is_confirmed()) ++counts[sale.verdict.height];
   }
   return counts;
 }
@@ -246,20 +264,22 @@ TEST_F(LargeOldFolder, IsUpgradedWithTwiceItsSizeFreeThoughManyKeysHadManyGaps) 
   upgrade_with_twice_its_size();
   folder.set_capacity(SIZE_MAX);
   Upgraded upgraded(folder);
-  for (const std::uint64_t last : {1000, 1001}) {
-    const EventPage page = upgraded.log.page(9, {kRun, 500}, SIZE_MAX);
+  for (const std::uint64_t last : {1001, 1002}) {
+    const EventPage page = upgraded.page(9, {kRun, 500});
     ASSERT_EQ(page.gap, EventPage::Gap::kNone);
     EXPECT_EQ(page.events.front().cursor, (Cursor{kRun, 501}));
     EXPECT_EQ(page.events.back().cursor.seq, last);
-    upgraded.log.add({.type = EventType::kExpired, .stream = 9}, 0);
-    upgraded.records.shop_log().flush();
+    upgraded.log.add({.event = {.type = EventType::kExpired, .stream = 9}});
+    upgraded.log.seal();
+    upgraded.tables.commit_rows(std::exchange(upgraded.batch, {}));
   }
 }
 
 TEST_F(LargeOldFolder, AnyEventThatABlockCausedShowsThatThereWasALedger) {
   write_gaps(1, 1);
   upgrade(folder);
-  EXPECT_EQ(Upgraded(folder).log.notes().had_ledger, 1U);
+  const Event last = Upgraded(folder).events(0).back().event;
+  EXPECT_EQ(std::pair(last.type, last.height), std::pair(EventType::kGap, 0UL)) << "that ledger is lost";
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, OldFolder,

@@ -12,7 +12,6 @@ class DamagedShop {
  public:
   static constexpr std::uint64_t kBlocks = 9;
 
-  // Each run leaves a file of events.
   DamagedShop() {
     for (std::uint64_t height = 1; height <= kBlocks;) {
       RunningStore node(folder, {.segment_bytes = 1000}, 0);
@@ -48,11 +47,11 @@ class DamagedShop {
     EXPECT_EQ(node.ledger.height(), has_ledger ? kBlocks : 0);
     EXPECT_EQ(node.ledger.accounts().size(), has_ledger ? kBlocks : 0);
 
-    const auto watch = node.events.log().find_watch("orders");
-    EXPECT_TRUE(watch || (logged.contains("events-lost") && copy_is_damaged));
-    EXPECT_EQ(node.events.log().keys().size(), watch ? 4U : 0U);
-    if (!logged.contains("events-lost")) {
-      EXPECT_GE(node.events.page(*watch, {}, SIZE_MAX).events.size(), 1 + 2 * kBlocks);
+    const auto watch = node.events.find_watch("orders");
+    EXPECT_TRUE(watch || (!has_ledger && copy_is_damaged));
+    EXPECT_EQ(node.events.keys().size(), watch ? 4U : 0U);
+    if (has_ledger) {
+      EXPECT_GE(node.page_of(*watch, {}, SIZE_MAX).events.size(), 1 + 2 * kBlocks);
     }
 
     const Page page = node.store.page({.filter = {.settled = true}});
@@ -74,13 +73,14 @@ TEST(Repairs, OneWrongByteAnywhereLosesNothing) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     std::mt19937_64 random(seed);
     DamagedShop shop;
-    const std::vector<std::string> names = data_files(shop.folder, "");
+    std::vector<std::string> names = data_files(shop.folder, "");
+    std::erase(names, KeyCopy::kBeside);
     const std::string& name = names[seed % names.size()];
     SCOPED_TRACE(testing::Message() << name << ", seed " << seed);
     shop.folder.tamper(name, [&](Bytes& bytes) { bytes[random() % bytes.size()] ^= 1 + random() % 255; });
     shop.start();
     shop.expect_all_or_a_reported_loss();
-    EXPECT_FALSE(shop.logged.contains("ledger-lost") || shop.logged.contains("events-lost"));
+    EXPECT_FALSE(shop.logged.contains("ledger-lost"));
     EXPECT_EQ(RunningStore(shop.folder, {}, 0).store.seq_base(), 0U);
   }
 }
@@ -92,7 +92,7 @@ TEST(Repairs, AfterAnyDamageAndAPowerCutInTheRepairEachPartIsWholeOrReportedLost
     std::mt19937_64 random(seed);
     DamagedShop shop;
     std::vector<std::string> names = data_files(shop.folder, "");
-    names.emplace_back(MapEngine::kFile);
+    std::ranges::replace(names, std::string(KeyCopy::kBeside), MapEngine::kFile);
     for (const std::string& name : names) {
       if (random() % 6 != 0 || name.starts_with("outbox-copy-")) continue;
       shop.copy_is_damaged |= name == KeyCopy::kName;
@@ -113,8 +113,7 @@ TEST(Repairs, AfterAnyDamageAndAPowerCutInTheRepairEachPartIsWholeOrReportedLost
     shop.expect_all_or_a_reported_loss();
     logged.merge(shop.logged);
   }
-  for (const char* event : {"pool-repaired", "ledger-lost", "events-lost"})
-    EXPECT_TRUE(logged.contains(event));
+  for (const char* event : {"pool-repaired", "ledger-lost"}) EXPECT_TRUE(logged.contains(event));
 }
 
 TEST(Repairs, NoDamageToOneFileAfterAnotherCostsAFollowedKey) {
@@ -128,9 +127,9 @@ TEST(Repairs, NoDamageToOneFileAfterAnotherCostsAFollowedKey) {
         const auto store = shop.start();
         ShopEvents& events = store->events();
         for (std::uint8_t key = 0; key < 8; ++key)
-          ASSERT_EQ(events.log().keys().contains({9, key}), keys.contains({9, key}));
-        ASSERT_EQ(events.log().keys().size(), 4 + keys.size() + (life > 0 ? 1 : 0));
-        ASSERT_FALSE(events.log().find_watch("ended"));
+          ASSERT_EQ(events.keys().contains({9, key}), keys.contains({9, key}));
+        ASSERT_EQ(events.keys().size(), 4 + keys.size() + (life > 0 ? 1 : 0));
+        ASSERT_FALSE(events.find_watch("ended"));
         const Recipient key{9, static_cast<std::uint8_t>(random() % 8)};
         keys.insert(key).second ? events.change_watch("more", {key}, {})
                                 : (keys.erase(key), events.change_watch("more", {}, {key}));
@@ -143,46 +142,9 @@ TEST(Repairs, NoDamageToOneFileAfterAnotherCostsAFollowedKey) {
           return events.up_to_date();
         }));
       }
-      const std::vector<std::string> names = data_files(shop.folder, "events-");
+      const std::array names{KeyCopy::kName, KeyCopy::kBeside, MapEngine::kFile};
       shop.folder.ruin(names[random() % names.size()], random);
     }
-  }
-}
-
-TEST(Repairs, DamageThatOnlyARunningNodeReadsStopsItOnceAndNoMore) {
-  DamagedShop shop;
-  const auto reads_all = [&] {
-    BusyShop node(shop.folder, kPlentyKept);
-    const std::size_t read = node.events.page(0, {}, SIZE_MAX).events.size();
-    node.poll();
-    return read > 200 && !node.failure;
-  };
-  {
-    BusyShop node(shop.folder, 400'000);
-    for (std::uint64_t serial = 200; serial < 400; ++serial) {
-      node.pool.append(make({serial}), false);
-      ASSERT_TRUE(serial % 100 != 99 || node.catch_up());
-    }
-  }
-  shop.folder.tamper("events-0000000004", [](Bytes& bytes) { bytes.at(2000) ^= 1; });
-  shop.start();
-  ASSERT_FALSE(reads_all()) << "a start reads only the index of a full file";
-  shop.start();
-  EXPECT_TRUE(reads_all());
-}
-
-TEST(Repairs, AnOperatorsFilesWithTheNamesOfEventsCostNothing) {
-  for (const std::size_t size : {0, 100}) {
-    DamagedShop shop;
-    const std::array names{"events-2026010112", "events-2026010113"};
-    for (const char* name : names) shop.folder.create(name)->write(0, Bytes(size, 'x'));
-    EXPECT_THROW(shop.start(), DiskError);
-    for (const char* name : names) {
-      EXPECT_EQ(shop.folder.open(name)->size(), size);
-      shop.folder.remove(name);
-    }
-    shop.expect_all_or_a_reported_loss();
-    EXPECT_TRUE(shop.logged.empty());
   }
 }
 

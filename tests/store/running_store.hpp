@@ -64,6 +64,9 @@ struct RunningStore {
     eventually([&] { return poll(), acknowledged.contains(payment.id()) || failure; });
     return acknowledged.contains(payment.id());
   }
+  EventPage page_of(StreamNumber stream, Cursor after = {}, std::size_t limit = SIZE_MAX) {
+    return events.view_of(stream).page(after, limit);
+  }
   // As the API names it.
   std::string state(const TxId& id) const {
     const TxHistory history = store.history(id);

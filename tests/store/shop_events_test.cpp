@@ -4,9 +4,8 @@
 
 #include <set>
 
-#include "tests/store/fragile_folder.hpp"
+#include "tests/store/busy_shop.hpp"
 #include "tests/store/naive_shop.hpp"
-#include "tests/store/running_store.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -54,7 +53,7 @@ struct Life : RunningStore {
                 ledger.spent_unlisted(pool.body(position)->header()) ? Fate::kDeferred : Fate::kReplaced);
   }
   EventPage page(Cursor after = {}, const PublicKey& key = kShop) {
-    return events.page(events.follow(key), after, SIZE_MAX);
+    return page_of(events.follow(key), after);
   }
   // Those after `cursor`, which moves on.
   std::vector<EventType> news(Cursor& cursor, const PublicKey& key = kShop) {
@@ -75,7 +74,7 @@ struct Life : RunningStore {
 struct Reader {
   void read(Life& life) {
     const auto payee = life.events.follow(kShop);
-    const EventPage page = life.events.page(payee, cursor, SIZE_MAX);
+    const EventPage page = life.page_of(payee, cursor, SIZE_MAX);
     ASSERT_EQ(page.gap, EventPage::Gap::kNone);
     for (const LoggedEvent& logged : page.events) {
       EXPECT_EQ(logged.cursor.seq, cursor.seq + 1);
@@ -142,19 +141,18 @@ TEST(ShopEvents, ALateBlockConfirmsASaleThatAFloodCrowdedOut) {
   FragileFolder folder;
   Life life(folder, /*kept_bytes=*/1 << 30);
   const StreamNumber stream = life.events.follow(kShop);
-  for (std::uint64_t serial = 0; serial <= PaymentRecords::kMostExpired; ++serial)
+  for (std::uint64_t serial = 0; serial <= SaleTable::kMostExpired; ++serial)
     life.pool.append(sale(serial), false);
   for (const Minute minute : {0, 10, 12}) {
     life.pool.expire(life.minute = minute);
     while (!life.catch_up()) ASSERT_FALSE(life.failure);
   }
-  ASSERT_TRUE(eventually(
-      [&] { return life.update(), life.state(sale(PaymentRecords::kMostExpired).id()) == "unknown"; }));
+  ASSERT_TRUE(eventually([&] { return life.update(), !life.events.find_sale(sale(0).id()); }));
+  const std::uint64_t last = life.events.last_seq(stream);
   life.confirm(sale(0).id());
-  const std::uint64_t last = life.events.log().last_seq(stream);
   ASSERT_TRUE(life.catch_up());
-  ASSERT_EQ(life.events.log().last_seq(stream), last + 1);
-  EXPECT_EQ(life.events.log().at(stream, last + 1)->event.type, kConfirmed);
+  ASSERT_EQ(life.events.last_seq(stream), last + 1);
+  EXPECT_EQ(life.events.view_of(stream).at(last + 1)->event.type, kConfirmed);
 }
 
 TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
@@ -292,6 +290,8 @@ class EventfulChain {
     }
     reset_at_ = now_ + 3;
     restart();
+    ASSERT_EQ(life_->page(reader_.cursor).gap, EventPage::Gap::kUnknownCursor);
+    reader_ = {};
     for (const TestBlock& block : blocks_) {
       life_->take(block);
       give_fates();
@@ -346,8 +346,8 @@ TEST(ShopEvents, ARollbackThatACrashHidIsReportedThoughThePaymentHasLeftThePool)
       life.confirm(make({.serial = serial, .expiry = 10, .payee = 1}).id());
     }
     life.pool.expire(10);
-    EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kSeen, kConfirmed, kConfirmed));
-    life.commit({.height = 2}, 1);
+    EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kConfirmed, kSeen, kConfirmed));
+    life.commit({.height = 2, .minute = 10}, 1);
   }
   Life life(folder);
   EXPECT_THAT(life.news(cursor), ElementsAre(kUnsettled, kExpired));
@@ -469,31 +469,20 @@ TEST_F(OneSale, TheLedgerKeepsItsBlockUntilThePoolsDiskKnowsThatItHasExpired) {
   EXPECT_TRUE(life->pool.has_confirmed(sale.id().fingerprint()));
 }
 
-TEST_F(OneSale, AResetOfTheLedgerLeavesItConfirmedIfItIsTooOldForASnapshot) {
-  confirm_in(2);
-  reset_ledger(100);
-  EXPECT_THAT(news(), ElementsAre(kGap));
-  life->take({200});
-  life.reset();
-  life.emplace(folder, kept_bytes, 100);
-  life->pool.settle(0, Fate::kReplaced);  // as the relay does, before it looks at its clock
-  life->pool.set_aside(100);
-  EXPECT_THAT(news(), ElementsAre(kGap));
-}
-
-TEST_F(OneSale, AResetOfTheLedgerUnsettlesItIfItIsRecentThoughACrashFollowsTheSnapshot) {
-  confirm_in(2);
-  reset_ledger(50);
-  life->take(complete({200}));
-  restart(50);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
-}
-
 TEST_F(OneSale, AResetOfTheLedgerIsOneGapThoughNothingWasConfirmed) {
   reset_ledger(0);
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kStart, kGap, kSeen));
   restart();
   EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, AfterAResetOfTheLedgerItsCursorIsUnknownAndTheSnapshotTellsOfItAfresh) {
+  confirm_in(2);
+  reset_ledger(50);
+  EXPECT_EQ(life->page(cursor).gap, EventPage::Gap::kUnknownCursor);
+  life->take(complete({200, {sale.id()}}));
+  restart(50);
+  EXPECT_THAT(news(), ElementsAre(kStart, kGap, kSeen, kConfirmed));
 }
 
 TEST_F(OneSale, ItIsOpenAgainWhenAFastClockIsPutRightThoughThePoolCouldNotKeepIt) {
@@ -531,7 +520,7 @@ TEST_F(OneSale, ItIsFollowedForAsLongAsItsBlockCanBeDropped) {
 
 TEST_F(OneSale, NoFloodMakesTheNodeForgetThatItIsConfirmed) {
   confirm_in(2);
-  flood(PaymentRecords::kMostExpired + 1);
+  flood(SaleTable::kMostExpired + 1);
   run_to(12);
   while (life->pool.sweep()) continue;
   sync_pool();
@@ -554,6 +543,29 @@ TEST_F(OneSale, ItsCoverEndsBeforeAConflictIsToldAndSilentlyWhenTheChainSettles)
   EXPECT_THAT(news(), ElementsAre(kUncovered, kConflict));
   cover();
   confirm_in(2);
+}
+
+TEST_F(OneSale, WhatThePoolHadToSayComesBeforeAStepThatFollowsAtOnce) {
+  const Transaction rival = make({.serial = 71, .nonce = 0});
+  life->pool.append(rival, false);
+  life->update();
+  life->take({2, {rival.id()}});
+  EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
+}
+
+TEST_F(OneSale, AStalledPoolHoldsUpAStepOnlyBriefly) {
+  const Transaction other = make({.serial = 5, .payer = 5, .payee = 1});
+  folder.hold_syncs_of("pool-");
+  life->pool.append(other, false);
+  life->update();
+  life->post({2, {sale.id()}});
+  life->poll_all();
+  EXPECT_EQ(life->events.next_due(), life->time + ShopEvents::kLongestWaitOfStep);
+  life->time += ShopEvents::kLongestWaitOfStep;
+  EXPECT_TRUE(eventually([&] { return life->poll_all(), life->chain.outcome.has_value(); }));
+  EXPECT_EQ(life->page(cursor).events.size(), 1U) << "the other's entry is not on disk yet";
+  folder.hold_syncs(false);
+  EXPECT_THAT(news(), ElementsAre(kConfirmed, kSeen));
 }
 
 TEST_F(OneSale, ALateBlockThatSpendsItsNonceReplacesItUntilThatBlockIsDropped) {
@@ -583,40 +595,16 @@ TEST_F(OneSale, ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork) {
 }
 
 TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTheyWere) {
-  flood(4 * ShopEvents::kPaymentsPerUpdate);
+  flood(4 * ShopEvents::kTasksPerTurn);
   run_to(10);
   news();
   life->take({.height = 2, .accounts = {{make({.payer = 9}).sender(), {5, 0}}}});
   life->update();
-  EXPECT_EQ(life->events.log().last_seq(life->events.follow(kShop)), cursor.seq);
-  EXPECT_TRUE(life->events.has_logged_all(life->events.searches()));
+  EXPECT_EQ(life->events.last_seq(life->events.follow(kShop)), cursor.seq);
+  ShopEvents::Wait wait;
+  EXPECT_TRUE(life->events.has_caught_up(life->events.follow(kShop), wait));
   life->take({.height = 3, .accounts = {{make({.payer = 9}).sender(), {5, 2}}}});
   EXPECT_THAT(news(), ElementsAre(kReplaced));
-}
-
-TEST_F(OneSale, AnOlderLogThatNamesADroppedBlockIsMendedOnce) {
-  life->take({.height = 2, .confirmed = {sale.id()}, .branch = 2});
-  news();
-  life.reset();
-  {
-    Alarm alarm([] {});
-    PaymentRecords records(larkspur_chain(), folder, alarm, {.monotonic = [] { return Time{}; }});
-    EventLog log(larkspur_chain(), records);
-    log.add({.type = kConfirmed, .id = sale.id(), .height = 2, .hash = BlockHash{9}}, 0);
-    PaymentRecord record = records.find(sale.id().fingerprint()).value();
-    record.sale->tellings.front().last = 0;
-    records.update(record);
-    EventLog::Notes notes = log.notes();
-    notes.is_audited = 0;
-    log.set_notes(notes);
-    log.seal();
-    records.shop_log().flush();
-  }
-  restart();
-  EXPECT_THAT(news(), ElementsAre(kConfirmed, kUnsettled, kConfirmed));
-  EXPECT_EQ(life->page().events.back().event.hash, life->store.tip());
-  restart();
-  EXPECT_THAT(news(), IsEmpty());
 }
 
 TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
@@ -663,9 +651,8 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
   life->replace_by_account(0);
   EXPECT_TRUE(life->ledger.spent_unlisted(sale.header()));
-  EXPECT_THAT(news(), ElementsAre(kGap));
   run_to(75);
-  EXPECT_THAT(news(), ElementsAre(kUnknown));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
   EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kOpen);
@@ -680,7 +667,7 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceItThoughThePoolHasLost
   EXPECT_THAT(news(), IsEmpty());
   life->minute = 75;
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnknown));
 }
 
 TEST_F(OneSale, APlainBlockReplacesItWhileTheClockIsAhead) {
@@ -696,7 +683,7 @@ TEST_F(OneSale, APlainBlockReplacesItWhileTheClockIsAhead) {
 
 TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
   reset_ledger(0);
-  EXPECT_THAT(news(), ElementsAre(kGap));
+  EXPECT_THAT(news(), ElementsAre(kStart, kGap, kSeen));
   restart(100);
   EXPECT_THAT(news(), ElementsAre(kUnknown));
   life->take({500});
@@ -800,7 +787,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFollowsTheFor
 
 TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQueued) {
   confirm_in(12);
-  flood(2 * ShopEvents::kPaymentsPerUpdate);
+  flood(2 * ShopEvents::kTasksPerTurn);
   run_to(72);
   sync_pool();
   news();
@@ -960,31 +947,6 @@ TEST(ShopEvents, ACrashAfterARollbackInTheLedgersFirstMinuteMakesNoGapOfASnapsho
   EXPECT_THAT(life.news(cursor), IsEmpty());
 }
 
-TEST_F(OneSale, AResetTakesAReplacementBackUntilTheNewLedgerShowsItsNonceSpent) {
-  run_to(20);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kReplaced));
-  for (const std::uint64_t next_nonce : {1, 0}) {
-    reset_ledger(20);
-    EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kUnknown));
-    life->take(complete({.height = 50, .accounts = {{sale.sender(), {9, next_nonce}}}}));
-    EXPECT_THAT(news(), ElementsAre(next_nonce == 1 ? kReplaced : kExpired));
-  }
-}
-
-TEST_F(OneSale, AnOldReplacementThatOutlastsAResetIsTakenBackByALaterFork) {
-  run_to(20);
-  news();
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  ASSERT_THAT(news(), ElementsAre(kReplaced));
-  reset_ledger(20);
-  life->take(complete({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}));
-  EXPECT_THAT(news(), ElementsAre(kGap));
-  life->take(complete({3}), 0);
-  EXPECT_THAT(news(), ::testing::IsSupersetOf({kUnsettled, kExpired}));
-}
-
 TEST_F(OneSale, AnotherThatWasFirstHeardOfWithItsNonceSpentIsJudgedAfreshAfterAFork) {
   const Transaction late = make({.serial = 7, .expiry = 10, .nonce = 0, .payer = 5, .payee = 1});
   const AccountUpdate spent{late.sender(), {0, 1}};
@@ -1011,7 +973,7 @@ TEST_F(OneSale, ItStaysPaidThoughPowerCutsFollowAForkUntilTheLedgerHasForgottenI
     restart(200);
   };
   confirm_in(3);
-  cut_power_after("events-", [&] { life->take({2, {sale.id()}, {{sale.sender(), {0, 1}}}}, 1); });
+  cut_power_after("outbox-", [&] { life->commit({2, {sale.id()}, {{sale.sender(), {0, 1}}}}, 1); });
   cut_power_after("outbox-", [&] {
     run_to(200);
     sync_pool();
@@ -1201,7 +1163,7 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
   const Transaction brief = make({.serial = 74, .expiry = 5, .nonce = 0});
   take_snapshot({brief.id()});
   fetch_rival(brief);
-  EXPECT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
+  EXPECT_THAT(news(), ElementsAre(kGap, kReplaced));
   run_to(6);
   EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kReplaced);
   run_to(10);
@@ -1215,7 +1177,7 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenARivalExpiresThatCameAfterBothSnapshot
   life->take({50, {rival.id()}});
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
   life->replace_by_account(0);
-  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kReplaced));
+  EXPECT_THAT(news(), ElementsAre(kGap, kReplaced, kGap));
   fetch_rival(rival);
   EXPECT_THAT(news(), IsEmpty());
   life->take({61});
@@ -1228,23 +1190,13 @@ TEST_F(OneSkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleReplaced) {
   take_snapshot({rival.id()});
   life->take({51});
   fetch_rival(rival);
-  ASSERT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
+  ASSERT_THAT(news(), ElementsAre(kGap, kReplaced));
   restart(rival.expiry());
   life->take({.height = 51, .branch = 1}, 50);
   ASSERT_THAT(news(), IsEmpty());
   restart(rival.expiry());
   EXPECT_THAT(news(), IsEmpty());
   EXPECT_EQ(life->state(sale.id()), "replaced");
-}
-
-// While the ledger was gone, the chain may have turned to a branch that paid the sale.
-TEST_F(OneSkippedSale, AfterAResetASnapshotThatListsTooFewPutsAnOldReplacementInDoubt) {
-  take_snapshot({rival.id()}, /*since=*/2);
-  ASSERT_THAT(news(), ElementsAre(kReplaced));
-  reset_ledger(100);
-  life->take(complete({.height = 2, .accounts = {{sale.sender(), {9, 0}}}}));
-  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
-  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kUnknown));
 }
 
 // The last block of each branch is empty and has no hash, so a start can't tell that the chain has forked.
@@ -1265,6 +1217,7 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewPutsAReplacementInDoubtThoughACra
 // The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.
 TEST_F(OneSkippedSale, ItStaysReplacedWhenItsRivalExpiresThoughItsAccountCameWithALaterSnapshot) {
   life->pool.append(rival, false);
+  life->update();
   life->take(complete({50, {rival.id()}}));
   life->pool.settle(0, Fate::kReplaced);  // as the relay does
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
@@ -1330,9 +1283,14 @@ TEST_F(OneReplacedSale, ARollbackThatACrashHidIsReportedAfterItsExpiry) {
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
 
-TEST_F(OneReplacedSale, ItStaysReplacedIfAnOlderBlockThanTheDroppedOneReplacesItToo) {
+TEST_F(OneSale, ItStaysReplacedIfAnOlderBlockThanTheDroppedOneHasItsRival) {
+  life->take({2, {make({.serial = 71, .nonce = 0}).id()}});
+  life->take({3});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
   life->take({3}, 2);
-  expire_for_good();
+  run_to(10);
+  sync_pool();
+  EXPECT_THAT(news(), IsEmpty());
   restart(10);
   EXPECT_THAT(news(), IsEmpty());
   life->take({2}, 1);
@@ -1418,8 +1376,8 @@ TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
   EXPECT_EQ(life.page(one, kOtherShop).gap, EventPage::Gap::kUnknownCursor);
   EXPECT_EQ(life.page(other).gap, EventPage::Gap::kUnknownCursor);
   EXPECT_EQ(life.page(other, kOtherShop).gap, EventPage::Gap::kNone);
-  EXPECT_EQ(life.events.log().last_seq(life.events.follow(kOtherShop)), other.seq);
-  EXPECT_TRUE(life.events.has_logged_all(life.events.searches()));
+  EXPECT_EQ(life.events.last_seq(life.events.follow(kOtherShop)), other.seq);
+  EXPECT_TRUE(life.events.up_to_date());
 }
 
 TEST(ShopEvents, APaymentIsOpenAgainWhenAWrongClockIsPutRight) {
@@ -1452,18 +1410,7 @@ TEST(ShopEvents, TheDiskStaysBoundedAndOnlyAShopThatLostEventsIsToldOfAGap) {
       life.pool.expire(serial - 10);
       life.news(busy);
     }
-    // Cleaning goes on after the last event is on disk, and so do its removals.
-    std::size_t bytes = 0;
-    eventually([&] {
-      life.update();
-      bytes = 0;
-      for (const std::string& name : folder.list()) {
-        if (const auto file = name.starts_with("events-") ? folder.open(name) : nullptr)
-          bytes += file->size();
-      }
-      return bytes < kKept * 3 / 2;
-    });
-    EXPECT_LT(bytes, kKept * 3 / 2);
+    EXPECT_LT(bytes_of_rows(folder, {Table::kEvents}), kKept * 3 / 2);
   }
 
   Life life(folder, kKept);
@@ -1533,24 +1480,6 @@ TEST(ShopEvents, AQuietShopKeepsEveryEventAndCursorThroughFloodsWhereverThePower
     ASSERT_TRUE(life.catch_up());
     EXPECT_EQ(life.page().gap, EventPage::Gap::kTooOld);
   }
-}
-
-TEST(ShopEvents, ADamagedEventRaisesTheAlarmAndIsNotSteppedOver) {
-  FragileFolder folder;
-  {
-    Cursor cursor;
-    Life life(folder);
-    for (std::uint64_t serial = 0; serial < 3; ++serial)
-      life.pool.append(make({.serial = serial, .payee = 1}), false);
-    life.news(cursor);
-    const Transaction second = make({.serial = 1, .payee = 1});
-    folder.tamper("events-0000000001",
-                  [&](Bytes& bytes) { *std::ranges::search(bytes, second.raw().bytes()).begin() ^= 1; });
-    EXPECT_EQ(life.page().events.size(), 2U);
-    life.poll();
-    EXPECT_TRUE(life.failure);
-  }
-  EXPECT_THROW(Life{folder}, DiskError);
 }
 
 TEST(ShopEvents, TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk) {
@@ -1668,8 +1597,7 @@ TEST(ShopEvents, ASaleThatAFastClockHadForgottenIsUnsettledAndNotSeenAgainWhenTh
     life.pool.expire(life.minute = 30);
     EXPECT_THAT(life.news(cursor), ElementsAre(kExpired));
     life.pool.expire(life.minute = 240);
-    ASSERT_TRUE(
-        eventually([&] { return life.catch_up() && life.events.log().notes().forgotten_through == 30; }));
+    ASSERT_TRUE(eventually([&] { return life.catch_up() && !life.events.find_sale(sale.id()); }));
   }
   for (const std::string& name : folder.list()) {
     if (name.starts_with("pool-")) folder.remove(name);

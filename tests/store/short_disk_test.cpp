@@ -49,7 +49,7 @@ TEST(ShortDisk, SalesThatThePoolHasNoRoomForDoNotFillItWithTheirEvents) {
   ASSERT_LT(node.serial, 3000);
   EXPECT_EQ(node.chain.outcome.value().error().kind, StepRefusal::Kind::kNoRoom);
   EXPECT_TRUE(node.catch_up());
-  EXPECT_EQ(node.events.log().last_seq(0), 1 + 2 * (node.serial - 20));
+  EXPECT_EQ(node.events.last_seq(0), 1 + 2 * (node.serial - 20));
 }
 
 TEST(ShortDisk, TheSearchForANewKeysSalesWaitsForRoom) {
@@ -60,15 +60,15 @@ TEST(ShortDisk, TheSearchForANewKeysSalesWaitsForRoom) {
   ASSERT_TRUE(node.settle());
   folder.set_capacity(folder.total_size() + (2 << 20));
   const StreamNumber stream = node.events.follow(PublicKey{1});
-  const EventLog& log = node.events.log();
   ASSERT_TRUE(eventually([&] {
-    return node.update(), node.failure || (!log.has_room_for_sales() && log.is_synced(log.end()));
+    return node.update(), node.failure || (!folder.space().has_room_for(folder.space().reserve() / 16) &&
+                                           node.events.has_done(node.events.queued()));
   }));
   ASSERT_FALSE(node.failure);
   EXPECT_FALSE(node.events.up_to_date());
   folder.set_capacity(SIZE_MAX);
   ASSERT_TRUE(node.catch_up());
-  EXPECT_EQ(log.last_seq(stream), 8001);
+  EXPECT_EQ(node.events.last_seq(stream), 8001);
 }
 
 TEST(ShortDisk, AStepThatDoesNotFitIsRefusedAndHasOldBlocksForgotten) {
@@ -137,25 +137,7 @@ TEST(Cleaning, EndsThoughEachOpenSaleIsInManyWatches) {
       node.pool.append(make({.serial = ++node.serial, .payee = 1}), false);
     ASSERT_TRUE(comes_to_rest());
   }
-  EXPECT_LT(node.bytes_of_events(), 200'000 + node.serial * 3 * 30 * sizeof(Telling));
-}
-
-TEST(Cleaning, NoNumberOfRestartsCostsAnEventWithinThePromisedSize) {
-  FragileFolder folder;
-  constexpr std::size_t kEvents = 140;  // of 1 MiB
-  for (std::size_t run = 0; run <= kEvents; ++run) {
-    Alarm alarm([] {});
-    PaymentRecords records(larkspur_chain(), folder, alarm, {.monotonic = [] { return Time{}; }});
-    EventLog log(larkspur_chain(), records, StoreOptions().kept_event_bytes);
-    if (run == 0) log.add_payee(PublicKey{1});
-    log.add({.type = EventType::kConflict, .others = std::vector<TxId>(32'768)}, 0);
-    for (bool more = true; more; records.shop_log().flush()) {
-      more = log.clean({});
-      log.seal();
-    }
-    ASSERT_TRUE(log.at(0, 1).has_value()) << run;
-  }
-  EXPECT_LT(folder.list().size(), kEvents);
+  EXPECT_LT(node.bytes_of_events(), 200'000U);
 }
 
 TEST(LargeSnapshot, ItsIdsAreForgottenAFewAtATime) {

@@ -1,7 +1,8 @@
 // What a start does to files in the data folder that the node did not make.
 #include <gmock/gmock.h>
 
-#include "store/disk/keyed_log.hpp"
+#include "store/migrations/old_shop_log.hpp"
+#include "store/migrations/to_tables.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 
@@ -11,8 +12,8 @@ namespace {
 void write_text(Folder& folder, const std::string& name) { folder.create(name)->write(0, Bytes(100, 'x')); }
 
 void open_events(Folder& folder) {
-  Alarm alarm{[] {}};
-  const KeyedLog log(folder, alarm, {.name = "events-"});
+  MigrationLoss loss;
+  migrate_to_tables({larkspur_chain(), folder, 5, loss});
 }
 
 TEST(StrayFiles, AStartLeavesAloneThoseWhoseNamesOnlyBeginLikeItsOwn) {
@@ -25,10 +26,8 @@ TEST(StrayFiles, AStartLeavesAloneThoseWhoseNamesOnlyBeginLikeItsOwn) {
                                        "ledger-blocks-00000000000000000000.bak"};
   FragileFolder folder;
   for (const std::string& name : names) write_text(folder, name);
-  for (const std::uint64_t height : {1, 2}) {
-    open_events(folder);
-    ASSERT_TRUE(RunningPool(folder).take({height}));
-  }
+  open_events(folder);
+  for (const std::uint64_t height : {1, 2}) ASSERT_TRUE(RunningPool(folder).take({height}));
   EXPECT_THAT(folder.list(), testing::IsSupersetOf(names));
 }
 
@@ -36,16 +35,17 @@ TEST(StrayFiles, NothingIsDeletedBecauseOfOneThatIsNamedExactlyLikeAFileOfEvents
   FragileFolder folder;
   RecordFile::draft(folder, "events-0000000001").sync();
   for (const char* name : {"events-0000002024", "events-0000002026"}) write_text(folder, name);
-  EXPECT_THROW(open_events(folder), DiskError);
+  open_events(folder);
   EXPECT_THAT(folder.list(),
-              testing::ElementsAre("events-0000000001", "events-0000002024", "events-0000002026"));
+              testing::UnorderedElementsAre("damaged-events-0000000001", "damaged-events-0000002024",
+                                            "damaged-events-0000002026"));
 }
 
 TEST(StrayFiles, WhatACrashLeftOfTheNodesOwnIsStillRemoved) {
   FragileFolder folder;
   RecordFile::draft(folder, "events-0000000003").sync();
   write_text(folder, "events-0000000004.new");
-  open_events(folder);
+  EXPECT_THAT(old_shop_log_files(folder), testing::ElementsAre("events-0000000003"));
   EXPECT_THAT(folder.list(), testing::ElementsAre("events-0000000003"));
 }
 

@@ -12,10 +12,9 @@ using enum EventType;
 
 Recipient numbered_key(std::uint64_t number) { return TxId::of(bytes_of(number)).bytes; }
 
-std::vector<EventType> types_in(const BusyShop& node, StreamNumber stream) {
+std::vector<EventType> types_in(BusyShop& node, StreamNumber stream) {
   std::vector<EventType> types;
-  for (const LoggedEvent& each : node.events.page(stream, {}, SIZE_MAX).events)
-    types.push_back(each.event.type);
+  for (const LoggedEvent& each : node.page_of(stream, {}, SIZE_MAX).events) types.push_back(each.event.type);
   return types;
 }
 
@@ -39,7 +38,7 @@ struct NaiveWatches {
     node.events.change_watch(name, added, removed);
   }
 
-  static NaiveWatches of(const EventLog& log) {
+  static NaiveWatches of(const ShopEvents& log) {
     NaiveWatches found;
     for (const char* name : {"a", "b", "c"}) {
       const auto watch = log.find_watch(name);
@@ -55,7 +54,7 @@ struct NaiveWatches {
   std::map<std::string, std::set<Recipient>> keys;
 };
 
-TEST(Watches, KeepTheirKeysThroughCleaningAndPowerCutsAndAChangeIsWholeOrNotAtAll) {
+TEST(Watches, KeepTheirKeysThroughPowerCutsAndAChangeIsWholeOrNotAtAll) {
   constexpr std::size_t kKept = 80'000;
   std::mt19937_64 random(1);
   FragileFolder folder;
@@ -63,7 +62,7 @@ TEST(Watches, KeepTheirKeysThroughCleaningAndPowerCutsAndAChangeIsWholeOrNotAtAl
   for (int life = 0; life < 40; ++life) {
     {
       BusyShop node(folder, kKept);
-      const NaiveWatches found = NaiveWatches::of(node.events.log());
+      const NaiveWatches found = NaiveWatches::of(node.events);
       ASSERT_TRUE(found.keys == acknowledged.keys || found.keys == asked.keys) << life;
       asked = found;
       for (int round = 0; round < 4; ++round) {
@@ -73,9 +72,9 @@ TEST(Watches, KeepTheirKeysThroughCleaningAndPowerCutsAndAChangeIsWholeOrNotAtAl
       acknowledged = asked;
       std::size_t count = 0;
       for (const auto& [name, keys] : asked.keys) count += keys.size();
-      EXPECT_EQ(node.events.log().keys().size(), count);
-      ASSERT_EQ(NaiveWatches::of(node.events.log()).keys, asked.keys);
-      EXPECT_LT(node.bytes_of_events(), 3 * kKept);
+      EXPECT_EQ(node.events.keys().size(), count);
+      ASSERT_EQ(NaiveWatches::of(node.events).keys, asked.keys);
+      EXPECT_LT(bytes_of_rows(folder, {Table::kEvents, Table::kKeys, Table::kStreams}), kKept);
       folder.fail_after(random() % 4);
       asked.change(node, random);
       eventually([&] { return node.update(), node.events.up_to_date() || node.failure; });
@@ -84,18 +83,6 @@ TEST(Watches, KeepTheirKeysThroughCleaningAndPowerCutsAndAChangeIsWholeOrNotAtAl
     folder.lose_power(random);
     folder.repair();
   }
-  EXPECT_FALSE(folder.open("events-0000000050")) << "little was cleaned";
-}
-
-TEST(Watches, AStartNoticesThatTheFileWithTheirFirstKeysIsMissing) {
-  FragileFolder folder;
-  for (std::uint64_t life = 0; life < 2; ++life) {
-    BusyShop node(folder, kPlentyKept);
-    node.events.change_watch("a", {numbered_key(life)}, {});
-    ASSERT_TRUE(node.catch_up());
-  }
-  folder.remove("events-0000000001");
-  EXPECT_THROW(BusyShop(folder, kPlentyKept), DiskError);
 }
 
 TEST(Watches, FreshKeysFindWhatThePoolHoldsWithoutReadingItAgain) {
@@ -148,7 +135,7 @@ TEST(SafeEvent, ComesToAWatchOnceForEachCoverWhenTheCountReachesTenSeconds) {
 }
 
 // From any cursor that it ever gave, a stream has the same next event, or says that it has been deleted.
-TEST(SharedGaps, NoCursorChangesItsMeaningAsGapsAreSignpostedAndDeleted) {
+TEST(SharedGaps, NoCursorChangesItsMeaningAsGapsAreCountedAndDeleted) {
   std::mt19937_64 random(1);
   FragileFolder folder;
   std::vector<std::pair<Cursor, std::uint64_t>> known{{}};  // by `seq`, with a gap's height
@@ -157,13 +144,13 @@ TEST(SharedGaps, NoCursorChangesItsMeaningAsGapsAreSignpostedAndDeleted) {
     BusyShop node(folder, 80'000);
     node.serial = 10'000 * static_cast<std::uint64_t>(life);
     node.follow(1);
-    node.miss(random() % 40, 5);
+    node.miss(random() % 40);
     if (random() % 3 != 0) node.sell_to_each(1);
-    for (const LoggedEvent& each : node.events.page(0, known.back().first, SIZE_MAX).events)
+    for (const LoggedEvent& each : node.page_of(0, known.back().first, SIZE_MAX).events)
       known.emplace_back(each.cursor, each.event.height);
     ASSERT_EQ(known.back().first.seq + 1, known.size());
     for (const auto& [cursor, height] : known) {
-      const EventPage page = node.events.page(0, cursor, 1);
+      const EventPage page = node.page_of(0, cursor, 1);
       ASSERT_EQ(page.gap, page.start == cursor ? EventPage::Gap::kNone : EventPage::Gap::kTooOld);
       ASSERT_EQ(page.start, known.at(page.start.seq).first);
       too_old += page.start.seq > cursor.seq ? 1 : 0;

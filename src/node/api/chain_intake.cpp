@@ -200,8 +200,8 @@ void ChainIntake::store_changed() {
 bool ChainIntake::events_show() {
   store::ShopEvents& events = store_.events();
   if (!events.follows_any()) return true;
-  if (!events_end_ && events.has_logged_all(0)) events_end_ = events.log().end();
-  return events_end_ && events.log().is_synced(*events_end_);
+  if (!events_end_ && events.has_followed_ledger()) events_end_ = events.queued();
+  return events_end_ && events.has_done(*events_end_);
 }
 
 void ChainIntake::between_steps(std::function<void()> read) {

@@ -105,7 +105,7 @@ class ChainIntake {
   std::deque<Place> turns_;               // the first is having its turn
   bool is_taken_ = false;                 // that one, by the store
   std::optional<Time> shows_by_;          // once the relay has heard its time
-  std::optional<store::Place> events_end_;
+  std::optional<std::uint64_t> events_end_;
   bool has_failed_ = false;                     // the disk
   std::vector<std::function<void()>> readers_;  // one for each connection at most
   std::size_t waiting_bytes_ = 0;

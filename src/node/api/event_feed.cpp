@@ -4,6 +4,7 @@
 
 #include "node/api/event_walk.hpp"
 #include "node/api/watches.hpp"
+#include "store/events/shop_events.hpp"
 #include "tx/decimal.hpp"
 
 namespace larkspur {
@@ -50,13 +51,32 @@ constexpr Duration kLongestWaitForEvents = std::chrono::seconds(2);
 // nothing wakes is looked at only once a second.
 constexpr Duration kLongestWaitToCatchUp = std::chrono::milliseconds(3500);
 
+constexpr std::size_t kStepsReadAtOnce = 512;
+
+// A walk, and the steps that it has read ahead. The store's reader has it until `is_done`.
+struct Reading {
+  void go_on(const store::StreamView& log) {
+    if (!walk) walk.emplace(log, after, from_height, std::move(open));
+    const auto keep = [&](const EventWalk::Step& step) { steps.emplace_back(step, walk->place()); };
+    for (has_more = true; has_more && steps.size() < most;)
+      has_more = walk->advance(log, most - steps.size(), keep);
+    is_done = true;
+  }
+
+  std::optional<WalkPlace> after;
+  std::optional<std::uint64_t> from_height;
+  std::size_t most = 0;
+  std::vector<std::uint64_t> open{};
+  std::optional<EventWalk> walk{};
+  std::deque<std::pair<EventWalk::Step, WalkPlace>> steps{};  // each with the place after it
+  bool has_more = true;
+  std::atomic<bool> is_done = true;
+};
+
 // How things stood at some moment after a request, when every change so far had its event.
 struct Standing {
   std::uint64_t last_seq = 0;
-  std::uint64_t rollbacks = 0;
-  std::uint64_t height = 0;
-  std::optional<BlockHash> hash;
-  std::uint64_t complete_through = 0;  // each sale of the blocks up to here has its events, or a gap
+  ChainHead head;  // each sale of the blocks up to here has its events, or a gap
   bool watching = false;
 };
 
@@ -68,23 +88,41 @@ class EventReader final : public FeedReader {
         node_(node),
         events_(node.store.events()),
         stream_(stream),
-        walk_(node.store.events(), stream, after, from_height) {}
+        reading_(new Reading{after, from_height,
+                             std::min(query.live ? SIZE_MAX : query.limit, kStepsReadAtOnce)}) {}
 
  private:
-  using Kind = store::EventLog::StreamHead::Kind;
-
   // Other streams' syncs don't matter, or a flood of payments to one shop would leave all the others in
   // doubt.
   Next step(std::size_t most, std::string& out) override {
     if (has_ended()) return empty_ ? Next::kRefused : Next::kDone;
-    if (!may_begin()) return wait_or_give_up();
     if (!live()) note_standing();
-    const auto outcome = walk_.advance(most, [&](const EventWalk::Step& next) { add(next, out); });
-    if (outcome == EventWalk::Outcome::kMore) return Next::kMore;
-    const bool is_at_end = outcome == EventWalk::Outcome::kAtEnd && walk_.place().after.seq <= last_seq();
-    if (live() && is_at_end) send_change_of_keys(out);
-    caught_up_ = is_at_end && standing_ && walk_.place().after.seq >= standing_->last_seq;
-    if (caught_up_ || (!empty_ && !is_watch_)) return Next::kDone;
+    // Any answer tells a shop that its key is followed from now on.
+    if (!events_.is_kept(stream_) || !reading_->is_done) return wait_or_give_up();
+    if (!reading_->walk) return read_on();
+    has_begun_ = true;
+    auto& steps = reading_->steps;
+    const bool shows_any = !steps.empty();
+    for (; most > 0 && !steps.empty(); --most, steps.pop_front()) {
+      place_ = steps.front().second;
+      add(steps.front().first, out);
+    }
+    if (steps.empty()) place_ = reading_->walk->place();
+    if (!steps.empty() || (shows_any && reading_->has_more)) return Next::kMore;
+    if (reading_->has_more) return read_on();
+    caught_up_ = standing_ && place_.after.seq >= standing_->last_seq;
+    if (caught_up_ || (!live() && !empty_ && !is_watch_)) return Next::kDone;
+    if (place_.after.seq < last_seq()) return shows_any ? Next::kMore : read_on();
+    if (live()) send_change_of_keys(out);
+    return wait_or_give_up();
+  }
+
+  Next read_on() {
+    Reading& reading = *reading_;
+    if (!reading.walk && (reading.from_height || (reading.after && reading.after->is_among_open())))
+      reading.open = events_.last_events_of_open_sales(stream_);
+    reading.is_done = false;
+    events_.read(stream_, std::bind_front(&Reading::go_on, reading_));
     return wait_or_give_up();
   }
 
@@ -94,47 +132,49 @@ class EventReader final : public FeedReader {
     return empty_ ? Next::kRefused : Next::kDone;
   }
 
-  std::uint64_t last_seq() const { return events_.log().last_seq(stream_); }
+  std::uint64_t last_seq() const { return events_.last_seq(stream_); }
+
+  // It is good only at a disk that has had every acknowledged change of keys.
+  WalkPlace place_with_keys() const {
+    WalkPlace place = place_;
+    if (const store::KeyChange& last = events_.head(stream_).key_change; last.after_seq >= place.after.seq)
+      place.keys = last;
+    return place;
+  }
 
   // A fork may take back what the page has, so the page then waits for that too.
   void note_standing() {
-    if (standing_ && standing_->rollbacks != events_.rollbacks()) standing_.reset();
-    if (standing_ || !events_.has_logged_all(searches_)) return;
-    const std::uint64_t height = node_.store.ledger().height();
+    if (std::exchange(rollbacks_, events_.rollbacks()) != events_.rollbacks()) standing_.reset(), wait_ = {};
+    if (standing_ || !events_.has_caught_up(stream_, wait_)) return;
+    const ChainHead head = node_.store.head();
     // An open ledger is `watching` with no block, but may have missed a fork of those that it has.
-    const bool has_newest = height == 0 || node_.watch.ledger_age().has_newest();
-    standing_ = {.last_seq = last_seq(),
-                 .rollbacks = events_.rollbacks(),
-                 .height = height,
-                 .hash = node_.store.tip(),
-                 .complete_through = height,
-                 .watching = node_.watch.watching(read_clocks()) && has_newest};
+    const bool has_newest = head.height == 0 || node_.watch.ledger_age().has_newest();
+    standing_ = {
+        .last_seq = last_seq(), .head = head, .watching = node_.watch.watching(read_clocks()) && has_newest};
   }
 
   // A message with no data is no event, and only moves the reader's Last-Event-ID.
   void send_change_of_keys(std::string& out) {
-    const WalkPlace place = walk_.place_with_keys();
+    const WalkPlace place = place_with_keys();
     if (place.keys.number == 0 || std::exchange(change_sent_, place.keys.number) == place.keys.number) return;
     out += fmt::format("id: {}\n\n", place.text());
   }
 
   void end_page(std::string& out) override {
     if (!is_watch_) return;
-    out += fmt::format(R"(,"run":"{}","caught_up":{})",
-                       to_hex(store::bytes_of(events_.log().keys().run_of(stream_))), caught_up_);
+    out += fmt::format(R"(,"run":"{}","caught_up":{})", to_hex(store::bytes_of(events_.run_of(stream_))),
+                       caught_up_);
     const bool has_standing = caught_up_ && standing_;
-    out += fmt::format(R"(,"height":{})", has_standing ? standing_->height : node_.store.ledger().height());
-    if (const auto hash = has_standing ? standing_->hash : node_.store.tip())
-      out += fmt::format(R"(,"hash":"{}")", to_hex(*hash));
+    const ChainHead head = has_standing ? standing_->head : node_.store.head();
+    out += fmt::format(R"(,"height":{})", head.height);
+    if (head.hash != BlockHash{}) out += fmt::format(R"(,"hash":"{}")", to_hex(head.hash));
     if (!has_standing) return;
-    out +=
-        fmt::format(R"(,"watching":{},"complete_through":{})",
-                    standing_->watching && node_.watch.watching(read_clocks()), standing_->complete_through);
+    out += fmt::format(R"(,"watching":{},"complete_through":{})",
+                       standing_->watching && node_.watch.watching(read_clocks()), head.height);
   }
 
-  // Any answer tells a shop that its key is followed from now on.
-  bool may_begin() const override { return !empty_ || events_.log().is_kept(stream_); }
-  bool has_ended() const override { return events_.log().head(stream_).kind == Kind::kEnded; }
+  bool may_begin() const override { return has_begun_; }
+  bool has_ended() const override { return events_.head(stream_).has_ended(); }
 
   // A shop takes an empty page to mean that it is up to date, and ships.
   bool may_end_early() const override { return false; }
@@ -144,10 +184,10 @@ class EventReader final : public FeedReader {
                                  "There may be newer events that are not on disk yet.");
   }
 
-  std::string next_after() const override { return fmt::format(R"("{}")", walk_.place_with_keys().text()); }
+  std::string next_after() const override { return fmt::format(R"("{}")", place_with_keys().text()); }
 
   void add(const EventWalk::Step& next, std::string& out) {
-    const std::string id = walk_.place().text();
+    const std::string id = place_.text();
     begin_item(id, out);
     out += fmt::format(R"({{"cursor":"{}")", id);
     if (next) {
@@ -167,12 +207,15 @@ class EventReader final : public FeedReader {
   }
 
   EventSources node_;
-  const store::ShopEvents& events_;
+  store::ShopEvents& events_;
   StreamNumber stream_;
-  EventWalk walk_;
-  std::uint64_t searches_ = events_.searches();
+  std::shared_ptr<Reading> reading_;
+  WalkPlace place_;  // after the last step that it has shown
+  store::ShopEvents::Wait wait_;
+  std::uint64_t rollbacks_ = events_.rollbacks();
+  bool has_begun_ = false;
   bool empty_ = true;
-  bool is_watch_ = events_.log().head(stream_).kind == Kind::kWatch;
+  bool is_watch_ = events_.head(stream_).kind == store::StreamHead::Kind::kWatch;
   bool caught_up_ = false;
   std::optional<Standing> standing_;
   std::uint64_t change_sent_ = 0;  // in the stream's last id
@@ -209,7 +252,7 @@ HttpResponse watch_events(const HttpRequest& request, const EventSources& node) 
   if (!name) return name.error().response();
   const auto query = FeedQuery::parse(request);
   if (!query) return query.error().response();
-  return read_events(request, *query, node, [&] { return node.store.events().log().find_watch(*name); });
+  return read_events(request, *query, node, [&] { return node.store.events().find_watch(*name); });
 }
 
 }  // namespace larkspur

@@ -49,89 +49,78 @@ std::string WalkPlace::text() const {
   return text;
 }
 
-EventWalk::EventWalk(store::ShopEvents& events, StreamNumber stream, std::optional<WalkPlace> place,
-                     std::optional<std::uint64_t> height)
-    : events_(events), log_(events.log()), stream_(stream), place_(place.value_or(WalkPlace{})) {
-  if (!log_.keys().has_had(stream, std::exchange(place_.keys, {}))) place_ = {kCursorOfNoStream};
-  const auto goes_on = [&] {
-    return place && log_.page(stream, place_.after, 0).gap == EventPage::Gap::kNone;
-  };
+EventWalk::EventWalk(const store::StreamView& log, std::optional<WalkPlace> place,
+                     std::optional<std::uint64_t> height, std::vector<std::uint64_t> open)
+    : log_(&log), place_(place.value_or(WalkPlace{})) {
+  if (!log.has_had(std::exchange(place_.keys, {}))) place_ = {kCursorOfNoStream};
+  const auto goes_on = [&] { return place && log.page(place_.after, 0).gap == EventPage::Gap::kNone; };
   if (height && !goes_on()) {
     seek(*height);
     if (place && !gap_) gap_.emplace();
-    place_.listed_at = log_.last_seq(stream_);
-    list_open();
-  } else if (place_.cut != 0 && place_.open <= place_.cut && goes_on()) {
-    list_open();
+    place_.listed_at = log.last_seq();
+    list_open(std::move(open));
+  } else if (place_.is_among_open() && goes_on()) {
+    list_open(std::move(open));
   }
-}
-
-WalkPlace EventWalk::place_with_keys() const {
-  WalkPlace place = place_;
-  if (const auto last = log_.keys().last_kept_change(stream_); last.after_seq >= place.after.seq)
-    place.keys = last;
-  return place;
 }
 
 void EventWalk::seek(std::uint64_t height) {
-  const auto after_start = std::views::iota(std::uint64_t{2}, log_.last_seq(stream_) + 1);
+  const auto after_start = std::views::iota(std::uint64_t{2}, log_->last_seq() + 1);
   const auto first_above = std::ranges::partition_point(after_start, [&](std::uint64_t seq) {
-    const auto event = log_.at(stream_, seq);
+    const auto event = log_->at(seq);
     return !event || event->reached <= height;
   });
   const auto cut = 1 + static_cast<std::uint64_t>(first_above - after_start.begin());
-  const auto at_cut = log_.at(stream_, cut);
+  const auto at_cut = log_->at(cut);
   place_ = {at_cut ? at_cut->cursor : at_cut.error(), cut};
   // The gravest reason is shown, with the greatest height.
-  for (const ReadersGap gap : {ReadersGap{"late-key", events_.keys_began_at(stream_)},
-                               ReadersGap{"skipped-blocks", log_.notes().snapshot},
-                               ReadersGap{"late-watch", log_.head(stream_).began_at}}) {
+  for (const ReadersGap gap : {ReadersGap{"late-key", log_->head().keys_began_at},
+                               ReadersGap{"skipped-blocks", log_->notes().skipped_below},
+                               ReadersGap{"late-watch", log_->head().began_at}}) {
     if (gap.height > height) gap_ = {gap.reason, std::max(gap.height, gap_.value_or(gap).height)};
   }
-  if (log_.notes().reset_through > std::max(height, log_.head(stream_).began_at))
+  if (log_->notes().reset_through > std::max(height, log_->head().began_at))
     gap_ = ReadersGap{"ledger-reset"};
   if (!at_cut) gap_ = kEventsTooOld;
 }
 
-void EventWalk::list_open() {
+void EventWalk::list_open(std::vector<std::uint64_t> open) {
   const auto rest = history(place_.retold != 0 ? place_.open : 0);
   // If its events have been deleted meanwhile, it may have been.
   is_half_shown_ = !rest.empty() && (rest.back().second ? rest.back().second->event.previous == place_.retold
                                                         : rest.back().first > place_.retold);
-  open_ = events_.last_events_of_open_sales(stream_);
+  open_ = std::move(open);
   std::erase_if(open_, [&](std::uint64_t seq) { return seq <= place_.open || seq > place_.cut; });
   std::ranges::sort(open_, std::greater{});
-  if (log_.last_seq(stream_) > place_.listed_at) changed_through_ = log_.last_seq(stream_);
-  rests_on_ = log_.end();
+  if (log_->last_seq() > place_.listed_at) changed_through_ = log_->last_seq();
 }
 
 std::vector<std::pair<std::uint64_t, EventWalk::Step>> EventWalk::history(std::uint64_t seq) const {
   std::vector<std::pair<std::uint64_t, Step>> steps;
   while (seq != 0 && seq != place_.retold) {
     const Step& step =
-        steps.emplace_back(seq, log_.at(stream_, seq).map_error([](Cursor) { return kEventsTooOld; })).second;
+        steps.emplace_back(seq, log_->at(seq).map_error([](Cursor) { return kEventsTooOld; })).second;
     seq = step ? step->event.previous : 0;
   }
   return steps;
 }
 
-EventWalk::Outcome EventWalk::advance(std::size_t most, const Show& show) {
-  if (!log_.is_synced(rests_on_) || (place_.cut != 0 && log_.has_failed())) return Outcome::kWaits;
+bool EventWalk::advance(const store::StreamView& log, std::size_t most, const Show& show) {
+  log_ = &log;
   if (gap_) {
     show(tl::unexpected(*std::exchange(gap_, std::nullopt)));
-    return Outcome::kMore;
+    return true;
   }
-  if (is_half_shown_ && !finish_open(most, show)) return Outcome::kMore;
+  if (is_half_shown_ && !finish_open(most, show)) return true;
   if (place_.after.seq < changed_through_) {
-    const Outcome outcome = show_later(std::min(most, changed_through_ - place_.after.seq), show);
-    return outcome == Outcome::kAtEnd && place_.after.seq < changed_through_ ? Outcome::kWaits
-                                                                             : Outcome::kMore;
+    show_later(std::min(most, changed_through_ - place_.after.seq), show);
+    return true;
   }
   while (!open_.empty()) {
-    if (most == 0) return Outcome::kMore;
+    if (most == 0) return true;
     place_.open = open_.back();
     open_.pop_back();
-    if (!finish_open(most, show)) return Outcome::kMore;
+    if (!finish_open(most, show)) return true;
   }
   if (place_.cut != 0) place_.open = place_.cut + 1;
   return show_later(most, show);
@@ -149,14 +138,14 @@ bool EventWalk::finish_open(std::size_t& most, const Show& show) {
   return true;
 }
 
-EventWalk::Outcome EventWalk::show_later(std::size_t most, const Show& show) {
-  EventPage page = log_.page(stream_, place_.after, most);
+bool EventWalk::show_later(std::size_t most, const Show& show) {
+  EventPage page = log_->page(place_.after, most);
   if (page.gap != EventPage::Gap::kNone) {
     place_ = {page.start};
     open_.clear();
     changed_through_ = 0;
     gap_ = gap_before(page);
-    return Outcome::kMore;
+    return true;
   }
   for (LoggedEvent& next : page.events) {
     auto earlier = history(next.event.previous <= place_.cut ? next.event.previous : 0);
@@ -165,16 +154,16 @@ EventWalk::Outcome EventWalk::show_later(std::size_t most, const Show& show) {
         leaves_it_open(earlier.front().second))
       earlier.clear();
     for (const auto& [seq, step] : earlier | std::views::reverse) {
-      if (most-- == 0) return Outcome::kMore;
+      if (most-- == 0) return true;
       place_.retold = seq;
       show(step);
     }
-    if (most-- == 0) return Outcome::kMore;
+    if (most-- == 0) return true;
     place_.after = next.cursor;
     place_.retold = 0;
     show(std::move(next));
   }
-  return page.more ? Outcome::kMore : Outcome::kAtEnd;
+  return page.more;
 }
 
 }  // namespace larkspur

@@ -10,9 +10,11 @@
 //
 // A payment's events are linked, so the work is in proportion to what is shown, however old a payment is. The
 // cursor holds all that must be remembered, so a walk goes on through pages and restarts.
+//
+// It reads the disk, so it is not for the event loop. Each call gets the newest view of the stream.
 #pragma once
 
-#include "store/events/shop_events.hpp"
+#include "store/events/stream_view.hpp"
 
 namespace larkspur {
 
@@ -27,6 +29,7 @@ struct WalkPlace {
 
   static std::optional<WalkPlace> parse(std::string_view text);
   std::string text() const;
+  bool is_among_open() const { return cut != 0 && open <= cut; }
 };
 
 // One that is made for this reader alone.
@@ -40,38 +43,32 @@ class EventWalk {
   using Step = tl::expected<LoggedEvent, ReadersGap>;
   // `place` has moved past the step by then.
   using Show = std::function<void(const Step&)>;
-  enum class Outcome : std::uint8_t { kMore, kWaits, kAtEnd };
 
-  // The height counts only if there is no place, or the stream can't go on from it. The first step
-  // then says so.
-  EventWalk(store::ShopEvents& events, StreamNumber stream, std::optional<WalkPlace> place,
-            std::optional<std::uint64_t> height);
+  // The height counts only if there is no place, or the stream can't go on from it. The first step then says
+  // so. `open` has the last event of each open payment, if there is a height or the place `is_among_open`.
+  EventWalk(const store::StreamView& log, std::optional<WalkPlace> place, std::optional<std::uint64_t> height,
+            std::vector<std::uint64_t> open);
 
   // Without `keys`, so an event's cursor is the same for ever.
   const WalkPlace& place() const { return place_; }
-  // With them, so that it is good only at a disk that has had every acknowledged change.
-  WalkPlace place_with_keys() const;
-  // Shows up to `most` synced steps.
-  Outcome advance(std::size_t most, const Show& show);
+  // Shows up to `most` steps, and returns whether there may be more.
+  bool advance(const store::StreamView& log, std::size_t most, const Show& show);
 
  private:
   void seek(std::uint64_t height);
-  void list_open();
+  void list_open(std::vector<std::uint64_t> open);
   // Shows the rest of the payment at `place_.open`, and returns whether `most` was enough.
   bool finish_open(std::size_t& most, const Show& show);
-  Outcome show_later(std::size_t most, const Show& show);
+  bool show_later(std::size_t most, const Show& show);
   // The payment's events up to this one that have not been shown, the newest first.
   std::vector<std::pair<std::uint64_t, Step>> history(std::uint64_t seq) const;
 
-  store::ShopEvents& events_;
-  const store::EventLog& log_;
-  StreamNumber stream_;
+  const store::StreamView* log_;  // during a call
   WalkPlace place_;
   std::optional<ReadersGap> gap_;      // to be shown first
   std::vector<std::uint64_t> open_;    // the last event of each, the newest first
   std::uint64_t changed_through_ = 0;  // the stream's end at that list, if it has grown since the first
   bool is_half_shown_ = false;         // the payment at `place_.open`
-  store::Place rests_on_;              // no crash can change the cut or that list, once this is synced
 };
 
 }  // namespace larkspur

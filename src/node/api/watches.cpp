@@ -92,17 +92,17 @@ PreparedRequest Watches::prepare_end(const HttpRequest& request) {
 }
 
 void Watches::reply_once_synced(HttpResponse response, HttpReply reply) {
-  waiting_.push_back({store_.events().log().end(), std::move(response), std::move(reply)});
+  waiting_.push_back({store_.events().queued(), std::move(response), std::move(reply)});
   store_.wake();
 }
 
 void Watches::store_changed() {
-  const store::EventLog& log = store_.events().log();
-  for (; !waiting_.empty() && (log.is_synced(waiting_.front().end) || log.has_failed());
+  const store::ShopEvents& events = store_.events();
+  for (; !waiting_.empty() && (events.has_done(waiting_.front().tasks) || events.has_failed());
        waiting_.pop_front()) {
     Waiting& first = waiting_.front();
-    first.reply(log.is_synced(first.end) ? std::move(first.response)
-                                         : HttpResponse::problem(503, "disk-failed", "The disk failed."));
+    first.reply(events.has_done(first.tasks) ? std::move(first.response)
+                                             : HttpResponse::problem(503, "disk-failed", "The disk failed."));
   }
 }
 

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "node/http/http.hpp"
-#include "store/disk/log_writer.hpp"
 #include "store/store.hpp"
 
 namespace larkspur {
@@ -31,7 +30,7 @@ class Watches {
 
  private:
   struct Waiting {
-    store::Place end;
+    std::uint64_t tasks = 0;  // of the shops' events
     HttpResponse response;
     HttpReply reply;
   };

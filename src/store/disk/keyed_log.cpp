@@ -18,12 +18,6 @@ bool is_item(ByteView bytes) {
   return bytes.size() >= sizeof(ItemHead) && load<ItemHead>(bytes, 0).kind != ItemKind::kIndex;
 }
 
-std::vector<NumberedName> names_of(const KeyedLog::Options& options) {
-  std::vector<NumberedName> names{{options.name, kDigitsOfLogFile}};
-  if (!options.name_of_copy.empty()) names.push_back({options.name_of_copy, kDigitsOfLogFile});
-  return names;
-}
-
 // Nothing unless an intact record can be read there. Without an offset it is the index, which lies at the
 // mark.
 std::optional<Bytes> try_read(File& file, const std::string& name, std::optional<std::size_t> offset) {
@@ -80,12 +74,12 @@ KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
     : folder_(folder),
       alarm_(alarm),
       options_(std::move(options)),
-      names_(names_of(options_)),
+      names_{{options_.name, kDigitsOfLogFile}, {options_.name_of_copy, kDigitsOfLogFile}},
       writer_(folder, alarm, names_, options_.wake) {
   for (const std::string& found : folder.list()) {
     for (const NumberedName& name : names_) {
       const auto number = name.number_in(found);
-      if (number && *number < UINT32_MAX && (*number > 0 || is_mirrored()) &&
+      if (number && *number < UINT32_MAX &&
           (found == name.of(*number) || RecordFile::adopt_draft(folder, name.of(*number))))
         files_[static_cast<std::uint32_t>(*number)].has_copy |= &name != &names_.front();
     }
@@ -93,7 +87,6 @@ KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
   try {
     for (const auto& [number, file] : files_) recover(number);
   } catch (const Damage& damage) {
-    if (!is_mirrored()) throw DamagedLog(damage.what());
     throw DiskError(fmt::format("{}. {}", damage.what(), options_.advice));
   }
 }
@@ -102,14 +95,12 @@ std::uint32_t KeyedLog::hash_of(const Key& key) { return static_cast<std::uint32
 
 void KeyedLog::recover(std::uint32_t number) {
   const std::string name = names_.front().of(number);
-  if (!is_mirrored() && end_.file != 0 && number != end_.file + 1)
-    throw Damage(name, "the file before it is missing");
   const auto file = folder_.open(name);
   const auto copy = files_[number].has_copy ? folder_.open(names_.back().of(number)) : nullptr;
   const auto index =
       file && (!copy || copy->size() == file->size()) ? try_read(*file, name, std::nullopt) : std::nullopt;
   if (!index || !take_index(number, *index)) {
-    is_mirrored() ? scan_mirrored(number) : scan_plain(number);
+    scan(number);
     take_index(number, close(number));
   }
   end_ = recovered_end_ = {number, files_[number].bytes};
@@ -131,17 +122,7 @@ bool KeyedLog::take_index(std::uint32_t number, ByteView index) {
   return true;
 }
 
-void KeyedLog::scan_plain(std::uint32_t number) {
-  std::vector<std::pair<std::size_t, ByteView>> batch;
-  RecordFile::recover(folder_, names_.front().of(number), [&](std::size_t offset, ByteView item) {
-    if (!is_item(item)) return;
-    batch.emplace_back(offset, item);
-    if (load<ItemHead>(item, 0).ends_batch == 0) return;
-    for (const auto& [at, each] : std::exchange(batch, {})) note(number, at, each);
-  });
-}
-
-void KeyedLog::scan_mirrored(std::uint32_t number) {
+void KeyedLog::scan(std::uint32_t number) {
   LogFile& summed = files_[number];
   summed.was_scanned = true;
   if (summed.has_copy) demand_one_readable(folder_, names_.front().of(number), names_.back().of(number));
@@ -194,7 +175,6 @@ void KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
   file.expiry = std::max(file.expiry, head.expiry);
   file.bytes =
       std::max(file.bytes, static_cast<std::uint32_t>(offset + RecordFile::kRecordOverhead + item.size()));
-  file.lasting += head.height != 0 && !head.pinned ? 1 : 0;
 }
 
 // Returns its index, as the disk has it.
@@ -235,19 +215,18 @@ std::vector<Item> KeyedLog::take_pinned(ItemKind kind) {
 }
 
 Place KeyedLog::put(ItemHead head, ByteView value, ByteView more) {
-  if ((batch_.items.empty() || is_mirrored()) && (next_file_ || end_.offset >= options_.file_bytes)) {
+  if (next_file_ || end_.offset >= options_.file_bytes) {
     if (has_unsealed()) seal();
     if (open_) batch_.last_index = close(*open_);
     end_ = {std::max(end_.file + 1, std::exchange(next_file_, std::nullopt).value_or(0)),
             RecordFile::kHeaderSize};
     open_ = end_.file;
-    files_[end_.file].has_copy = is_mirrored();
+    files_[end_.file].has_copy = true;
   }
-  head.ends_batch = 0;
   const Place place = end_;
-  last_item_ = batch_.items.size() + RecordFile::kRecordOverhead;
+  const std::size_t item = batch_.items.size() + RecordFile::kRecordOverhead;
   RecordFile::frame({bytes_of(head), value, more}, batch_.items);
-  note(place.file, place.offset, ByteView(batch_.items).subspan(last_item_));
+  note(place.file, place.offset, ByteView(batch_.items).subspan(item));
   batch_.end = end_ = {place.file, files_[place.file].bytes};
   return place;
 }
@@ -293,7 +272,6 @@ std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
   if (file && file->size() > summed.bytes) file->truncate(summed.bytes);
   const std::string damage =
       fmt::format("{} is damaged: the synced record at byte {} is unreadable", name, place.offset);
-  if (!is_mirrored()) throw DamagedLog(damage);
   note_damage(summed, damage);
   return item;
 }
@@ -358,26 +336,17 @@ void KeyedLog::check_copy(std::uint32_t file) {
   readers_.clear();
 }
 
-bool KeyedLog::has_room(std::size_t sixteenths_of_reserve) const {
-  std::size_t waiting = batch_.items.size() + open_index_.size() * (sizeof(Entry) + sizeof(Pin));
-  for (const auto& batch : unsynced_) waiting += is_synced_up_to(batch->end) ? 0 : batch->items.size();
-  const Space space = folder_.space();
-  return space.has_room_for(waiting * names_.size() + space.reserve() / 16 * sixteenths_of_reserve);
-}
-
-bool KeyedLog::seal() {
+void KeyedLog::seal() {
   while (!unsynced_.empty() && is_synced_up_to(unsynced_.front()->end)) unsynced_.pop_front();
-  if (batch_.items.empty() && batch_.chores.empty() && batch_.errands.empty()) return false;
-  if (!batch_.items.empty()) batch_.items[last_item_ + offsetof(ItemHead, ends_batch)] = 1;
+  if (batch_.items.empty() && batch_.chores.empty()) return;
   batch_.end = end_;
   sealed_.push_back(std::make_shared<const LogWriter::Batch>(std::exchange(batch_, {})));
   unsynced_.push_back(sealed_.back());
-  return true;
 }
 
 void KeyedLog::write(bool urgent) {
-  if (is_mirrored()) seal();
-  if (urgent && sealed_.empty() && !is_synced_up_to(end_) && batch_.items.empty()) {
+  seal();
+  if (urgent && sealed_.empty() && !is_synced_up_to(end_)) {
     afterwards([] {});  // so that those before it stop waiting
     seal();
   }
@@ -385,7 +354,6 @@ void KeyedLog::write(bool urgent) {
 }
 
 void KeyedLog::flush() {
-  seal();
   write(/*urgent=*/true);
   writer_.flush();
   alarm_.throw_if_raised();

@@ -1,16 +1,14 @@
 // Items under keys, in numbered files that only grow and are deleted whole. The last item under a key counts.
 //
-// An item is put in memory, and can be read at once. `seal` ends a batch, and `write` has it synced off the
-// caller's thread. So the owner can wait between the two for whatever must be on disk first.
+// An item is put in memory, and can be read at once. `write` has it synced off the caller's thread.
 //
 // A full file ends with its index, and memory holds 8 bytes for each of its keys. A start reads only the
 // indexes, the last file of each run, and the items that are *pinned*. So neither memory nor a start pays
 // for the items that are merely kept. A lookup searches the files' indexes, the newest first.
 //
-// A plain log keeps a batch whole or not at all, and damage raises the alarm. A
-// *mirrored* log is for what nobody else may have. It writes each file twice. It takes whatever can be read
-// in either, and damage costs only the items that it hits in both. Once damage has been met, a start writes
-// that file anew from its twin.
+// It is *mirrored*, since nobody else may have what it holds. It writes each file twice. It takes whatever
+// can be read in either, and damage costs only the items that it hits in both. Once damage has been met, a
+// start writes that file anew from its twin.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -25,18 +23,7 @@
 namespace larkspur::store {
 
 // These numbers are on disk.
-enum class ItemKind : std::uint8_t {
-  kIndex,
-  kNotes,
-  kOwn,
-  kSale,
-  kStream,
-  kEvent,
-  kMissed,
-  kKeys,
-  kPassed,
-  kBranch
-};
+enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kBranch = 9 };
 
 // It goes to disk as it is, before the item's value.
 struct ItemHead {
@@ -44,8 +31,8 @@ struct ItemHead {
   std::uint64_t height = 0;  // these two are summed up for each file
   Minute expiry = 0;
   ItemKind kind = ItemKind::kNotes;
-  bool pinned = true;  // an item with no expiry must not differ in this from the last under its key
-  std::uint16_t ends_batch = 0;
+  bool pinned = true;            // an item with no expiry must not differ in this from the last under its key
+  std::uint16_t ends_batch = 0;  // only in the events of older formats
 };
 
 struct Item : ItemHead {
@@ -67,27 +54,21 @@ struct Item : ItemHead {
   }
 };
 
-// A plain log is damaged.
-class DamagedLog : public DiskError {
- public:
-  using DiskError::DiskError;
-};
-
 class KeyedLog {
  public:
   struct Options {
-    std::string_view name;                           // its files are called this and ten digits
-    std::string_view name_of_copy{};                 // if it is mirrored
+    std::string_view name;  // its files are called this and ten digits
+    std::string_view name_of_copy{};
     std::size_t file_bytes = std::size_t{32} << 20;  // a file takes no more batches beyond this
-    std::size_t largest_value = 0;                   // if it is mirrored
-    std::function<void()> wake = [] {};              // as for `LogWriter`
-    std::string_view advice{};                       // for the operator, if a mirrored one is damaged
+    std::size_t largest_value = 0;
+    std::function<void()> wake = [] {};  // as for `LogWriter`
+    std::string_view advice{};           // for the operator, if it is damaged
   };
   struct Summary {
     std::uint64_t height = 0;  // the highest of its items
     Minute expiry = 0;         // likewise
     std::uint32_t bytes = 0;
-    std::uint64_t lasting = 0;  // its items that have a height, and are not pinned
+    std::uint64_t unused = 0;
   };
   struct Entry {
     std::uint32_t hash = 0;  // of the key
@@ -107,7 +88,7 @@ class KeyedLog {
 
   // The keys whose last item at the start was pinned. It hands them over once.
   std::vector<Item> take_pinned(ItemKind kind);
-  // What a mirrored log has found unreadable, as a sentence for the operator.
+  // What it has found unreadable, as a sentence for the operator.
   const std::optional<std::string>& loss() const { return loss_; }
   // Likewise, if a file and its copy end in bytes that no mark vouches for, and that neither can read. That
   // is what a power cut leaves of a write that nobody was told of, but it may be damage too.
@@ -134,19 +115,11 @@ class KeyedLog {
   void remove(std::uint32_t file);
   void remove_copy(std::uint32_t file);
   void afterwards(std::function<void()> chore) { batch_.chores.push_back(std::move(chore)); }
-  // This is done before any of the batch is written.
-  void beforehand(std::function<void()> errand) { batch_.errands.push_back(std::move(errand)); }
 
   bool has_unsealed() const { return !batch_.items.empty(); }
-  // Returns whether the batch has anything.
-  bool seal();
-  // All the sealed batches. A mirrored log needs no `seal`.
   void write(bool urgent);
-  // Seals and writes, and waits for the disk. Only for a start. It throws if the disk fails.
+  // Writes, and waits for the disk. Only for a start. It throws if the disk fails.
   void flush();
-  // Whether the disk has room for more than what is waiting for it, and for so much of its reserve.
-  bool has_room(std::size_t sixteenths_of_reserve = 0) const;
-  bool has_failed() const { return alarm_.raised(); }
   Place end() const { return end_; }
   bool is_synced(Place place) const { return place < std::max(writer_.synced(), recovered_end_); }
   bool is_synced_up_to(Place end) const { return end <= std::max(writer_.synced(), recovered_end_); }
@@ -172,12 +145,11 @@ class KeyedLog {
     std::uint32_t offset = 0;  // 0 if it is not pinned
   };
 
-  bool is_mirrored() const { return names_.size() > 1; }
+  void seal();
   static std::uint32_t hash_of(const Key& key);
   void recover(std::uint32_t number);
   bool take_index(std::uint32_t number, ByteView index);
-  void scan_plain(std::uint32_t number);
-  void scan_mirrored(std::uint32_t number);
+  void scan(std::uint32_t number);
   void note(std::uint32_t number, std::size_t offset, ByteView item);
   Bytes close(std::uint32_t number);
   void note_damage(const LogFile& file, const std::string& damage) const;
@@ -198,7 +170,6 @@ class KeyedLog {
   Place end_;
   Place recovered_end_;
   LogWriter::Batch batch_;
-  std::size_t last_item_ = 0;  // where that begins in it
   std::deque<std::shared_ptr<const LogWriter::Batch>> unsynced_;
   std::vector<std::shared_ptr<const LogWriter::Batch>> sealed_;
   mutable std::map<std::string, std::unique_ptr<File>> readers_;  // the last few

@@ -41,12 +41,8 @@ void LogWriter::commit(const std::vector<Job>& jobs) {
   std::vector<ByteView> indexes;  // of the files that end, which stay at the front of `files_` meanwhile
   const auto open_files = [&] { return std::span(files_).subspan(indexes.size()); };
   for (const auto& batch : batches) {
-    for (const auto& errand : batch->errands) errand();
     if (!batch->items.empty() && batch->begin() == RecordFile::kHeaderSize) {
-      for (RecordFile& file : open_files()) {
-        if (names_.size() == 1) file.sync_at_once();  // or a later batch could outlive an earlier one
-        indexes.emplace_back(batch->last_index);
-      }
+      indexes.resize(files_.size(), batch->last_index);
       for (const NumberedName& name : names_)
         files_.push_back(RecordFile::draft(folder_, name.of(batch->end.file)));
     }

@@ -4,7 +4,7 @@
 // sync, or within 2 ms of its start, share the next. Other batches wait up to a second for company. So does a
 // file's mark, which is then synced by itself: damage to the last batch can't pass for a torn write.
 //
-// Wallets wait for a mirrored log. So all that one commit touches is synced at the same time: both copies,
+// Wallets wait for it. So all that one commit touches is synced at the same time: both copies,
 // and at a change of files the old ones, the new ones and their names.
 #pragma once
 
@@ -28,11 +28,10 @@ class LogWriter {
   static constexpr std::chrono::seconds kLongestDelay{1};
 
   struct Batch {
-    Place end;                                   // all its items are in this file
-    Bytes items;                                 // as the file will have them, but for the checksums
-    Bytes last_index;                            // if it begins a file: the index that ends the one before
-    std::vector<std::function<void()>> errands;  // to be done first
-    std::vector<std::function<void()>> chores;   // to be done once it is on disk
+    Place end;                                  // all its items are in this file
+    Bytes items;                                // as the file will have them, but for the checksums
+    Bytes last_index;                           // if it begins a file: the index that ends the one before
+    std::vector<std::function<void()>> chores;  // to be done once it is on disk
 
     std::size_t begin() const { return end.offset - items.size(); }
     ByteView item_at(std::size_t offset) const {

@@ -3,7 +3,6 @@
 
 #include "larkspur/chain.hpp"
 #include "larkspur/ledger.hpp"
-#include "store/records/record.hpp"
 
 namespace larkspur {
 
@@ -25,7 +24,8 @@ enum class EventType : std::uint8_t {
   kPledged,
 };
 
-using store::StreamNumber;
+// The shops' streams are numbered from 0, in the order in which they began.
+using StreamNumber = std::uint32_t;
 // In place of a stream's number: each stream that there is at the time gets the event.
 inline constexpr StreamNumber kEveryStream = UINT32_MAX;
 

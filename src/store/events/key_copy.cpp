@@ -1,7 +1,5 @@
 #include "store/events/key_copy.hpp"
 
-#include "store/ledger/record_codec.hpp"
-
 namespace larkspur::store {
 namespace {
 
@@ -10,18 +8,8 @@ constexpr std::size_t kBytesOfCopiedKey = 96;  // at most
 
 }  // namespace
 
-KeyCopy::KeyCopy(Folder& folder) : folder_(folder) {
-  try {
-    *file_ = read([this](const Change& change) {
-      changes_ = change.number;
-      has_had_log_ = change.follows_batch;
-      keys_written_ += 1 + change.added.size() + change.removed.size();
-    });
-  } catch (const Damage&) {
-    changes_ = 0;
-  }
-  needs_rewrite_ = !file_->has_value();
-}
+KeyCopy::KeyCopy(Folder& folder, EventLog& log, const FollowedKeys& keys)
+    : folder_(folder), log_(log), keys_(keys) {}
 
 std::optional<RecordFile> KeyCopy::read(const std::function<void(const Change&)>& visit) {
   return RecordFile::recover(folder_, kName, [&](std::size_t, ByteView record) {
@@ -31,65 +19,74 @@ std::optional<RecordFile> KeyCopy::read(const std::function<void(const Change&)>
   });
 }
 
-std::optional<KeyCopy::Followers> KeyCopy::if_ahead_of(const EventLog& log) {
-  const std::uint64_t logged = log.notes().key_changes;
-  needs_rewrite_ |= changes_ < logged;
-  changes_ = std::max(changes_, logged);
-  if (changes_ == logged) return std::nullopt;
+std::optional<KeyCopy::Followers> KeyCopy::correction() {
+  if (!has_file_beside_ && !folder_.open(kName)) return Followers();
+  std::uint64_t copied = 0;
   Followers all;
-  read([&](const Change& change) {
-    std::set<Recipient>& keys = all[change.follower];
-    for (const Recipient& key : change.removed) keys.erase(key);
-    keys.insert(change.added.begin(), change.added.end());
-    if (change.ends) all.erase(change.follower);
-  });
+  try {
+    file_ = read([&](const Change& change) {
+      copied = change.number;
+      keys_written_ += 1 + change.added.size() + change.removed.size();
+    });
+    if (copied != log_.notes().key_changes) file_.reset();
+    if (copied <= log_.notes().key_changes) return std::nullopt;
+    read([&](const Change& change) {
+      std::set<Recipient>& keys = all[change.follower];
+      for (const Recipient& key : change.removed) keys.erase(key);
+      keys.insert(change.added.begin(), change.added.end());
+      if (change.ends) all.erase(change.follower);
+    });
+  } catch (const Damage&) {
+    return std::nullopt;
+  }
+  log_.notes().key_changes = copied;
   return all;
 }
 
 void KeyCopy::note(const Follower& follower, std::vector<Recipient> added, std::vector<Recipient> removed) {
-  unwritten_.push_back({++changes_, follower, false, false, std::move(added), std::move(removed)});
+  unwritten_.push_back({++log_.notes().key_changes, follower, false, std::move(added), std::move(removed)});
 }
 
-void KeyCopy::note_end(const Follower& watch) { unwritten_.push_back({++changes_, watch, /*ends=*/true}); }
+void KeyCopy::note_end(const Follower& follower) {
+  unwritten_.push_back({++log_.notes().key_changes, follower, /*ends=*/true});
+}
 
-std::vector<KeyCopy::Change> KeyCopy::all_in(const EventLog& log) const {
-  using Kind = EventLog::StreamHead::Kind;
-  std::vector<Change> all(log.stream_count());
-  for (StreamNumber stream = 0; stream < all.size(); ++stream) {
-    const EventLog::StreamHead& head = log.head(stream);
-    all[stream] = {changes_, {head.key, head.kind != Kind::kOfKey}, head.kind == Kind::kEnded};
-  }
-  log.keys().visit_all([&](StreamNumber stream, const Recipient& key) {
+std::vector<KeyCopy::Change> KeyCopy::all_followed() const {
+  std::vector<Change> all(log_.stream_count());
+  for (StreamNumber stream = 0; stream < all.size(); ++stream)
+    all[stream] = {log_.notes().key_changes, Follower::of(log_.head(stream)), log_.head(stream).has_ended()};
+  keys_.visit_all([&](StreamNumber stream, const Recipient& key) {
     if (all[stream].follower.is_watch) all[stream].added.push_back(key);
   });
-  // One must stay, for its number. An ended watch's name may be in use again, by a later stream.
+  // One must stay, for its number. An ended stream's name may be in use again, by a later one.
   if (std::ranges::any_of(all, std::logical_not(), &Change::ends))
     std::erase_if(all, std::mem_fn(&Change::ends));
   return all;
 }
 
-void KeyCopy::hand_over(EventLog& log, KeyedLog& writer) {
-  const std::size_t keys = log.stream_count() + log.keys().size();
-  const bool rewrites = (needs_rewrite_ || keys_written_ > (2 * keys) + kSpareKeysInCopy) &&
-                        folder_.space().has_room_for(keys * kBytesOfCopiedKey);
-  if (!rewrites && unwritten_.empty()) return;
-  if (needs_rewrite_ && changes_ == 0) ++changes_;  // the keys of an older release
-  EventLog::Notes notes = log.notes();
-  const bool follows_batch = std::exchange(notes.key_changes, changes_) != 0;
-  log.set_notes(notes);
+void KeyCopy::before_commit() {
+  if (log_.stream_count() == 0 || std::exchange(has_file_beside_, true)) return;
+  folder_.create(kBeside);
+  folder_.sync();
+}
+
+void KeyCopy::after_commit() {
+  before_commit();
   std::vector<Change> changes = std::exchange(unwritten_, {});
-  if (rewrites) changes = all_in(log);
-  if (rewrites) needs_rewrite_ = false, keys_written_ = 0;
-  if (needs_rewrite_) return;
-  // The next batch has a change that ends no watch, just to say that this one is on disk.
-  if (!follows_batch) note_end({.is_watch = true});
-  for (Change& change : changes) change.follows_batch = follows_batch;
-  for (const Change& change : changes) keys_written_ += 1 + change.added.size() + change.removed.size();
-  writer.beforehand([&folder = folder_, file = file_, rewrites, changes = std::move(changes)] {
-    if (rewrites) *file = RecordFile::draft(folder, kName);
-    for (const Change& change : changes) file->value().add(encode_fields(change), {});
-    file->value().sync();
-  });
+  const std::size_t keys = log_.stream_count() + keys_.size();
+  if (keys > 0 && (!file_ || keys_written_ > (2 * keys) + kSpareKeysInCopy) &&
+      folder_.space().has_room_for(keys * kBytesOfCopiedKey)) {
+    file_ = RecordFile::draft(folder_, kName);
+    changes = all_followed();
+    keys_written_ = 0;
+  }
+  if (!file_ || changes.empty()) return;
+  for (const Change& change : changes) {
+    keys_written_ += 1 + change.added.size() + change.removed.size();
+    file_->add(encode_fields(change), {});
+  }
+  file_->sync();
+  file_->sync_mark();
 }
 
 }  // namespace larkspur::store

@@ -228,11 +228,6 @@ bool DurableLedger::lists_several_blocks(std::uint64_t height) const {
   return block != nullptr && block->lists_several;
 }
 
-std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
-  const KeptBlock* block = committed().at(height);
-  return block != nullptr && block->hash != BlockHash{} ? std::optional(block->hash) : std::nullopt;
-}
-
 std::uint64_t DurableLedger::mark_at(std::uint64_t height) const {
   const KeptBlock* block = committed().at(height);
   return block != nullptr ? block->mark : 0;
@@ -248,16 +243,6 @@ void DurableLedger::read_listed(const ListedVisitor& visit) const {
   for (const KeptBlock& block : state_->with_contents()) {
     for (const Confirmation& one : read_ids(*state_->view, block).confirmed)
       visit(block.height, one.id.fingerprint());
-  }
-}
-
-void DurableLedger::read_bodies(const std::function<void(const Block&)>& visit) const {
-  for (const KeptBlock& kept : state_->with_contents()) {
-    if (!kept.has_bodies) continue;
-    BlockBodies bodies = store::read_bodies(*state_->view, chain_, kept);
-    visit({.height = kept.height,
-           .transactions = std::move(bodies.transactions),
-           .failed = std::move(bodies.failed)});
   }
 }
 
@@ -315,7 +300,7 @@ bool DurableLedger::choose_bodies(Taking& taking) const {
       const RawTx& raw = list[has_failed ? index - block->transactions.size() : index];
       pool_.prefetch(some_way_after(raw, list).id());
       const auto position = pool_.find(raw.id().fingerprint());
-      taking.keeps_body.back().push_back(position.value_or(synced) >= synced || options_.is_followed(raw));
+      taking.keeps_body.back().push_back(position.value_or(synced) >= synced);
       if (!position && raw.header().expiry > pool_.expired_through()) taking.lacking.push_back(raw);
     }
   }
@@ -349,8 +334,8 @@ DurableLedger::News DurableLedger::poll(bool fates_are_right) {
   Taking& taking = *taking_;
   if (!taking.awaited && !choose_bodies(taking)) return wake_(), News{};
   if (!taking.awaited) {
-    const LedgerHorizon horizon{heard_through_, pool_.synced_final_minute(), options_.has_room(),
-                                pool_.minute()};
+    if (!options_.may_commit()) return {};
+    const LedgerHorizon horizon{heard_through_, pool_.synced_final_minute(), pool_.minute()};
     taking.awaited = enqueue([this, &taking, horizon] { commit(taking, horizon); });
   }
   if (done_ < *taking.awaited) return {};

@@ -32,10 +32,8 @@ struct LedgerOptions {
   std::size_t most_strays = std::size_t{1} << 21;
   std::size_t most_accounts = std::size_t{1} << 20;  // as in `AccountCache`
   bool is_needed = false;                            // as `StoreOptions::needs_ledger`
-  // Whether a shop must hear of it. If so its body is committed with its block, even if the pool has it.
-  std::function<bool(const RawTx&)> is_followed = [](const RawTx&) { return false; };
-  // On the disk, for the events of more sales.
-  std::function<bool()> has_room = [] { return true; };
+  // Asked at each poll, until a step that has come may go to the writer.
+  std::function<bool()> may_commit = [] { return true; };
 };
 
 class DurableLedger final : public Ledger, public StepTaker {
@@ -106,7 +104,6 @@ class DurableLedger final : public Ledger, public StepTaker {
   const LedgerState& committed() const { return playback_ ? playback_->after() : *state_; }
   LedgerVerdict verdict(const Header& header) const;
   bool lists_several_blocks(std::uint64_t height) const;
-  std::optional<BlockHash> hash_at(std::uint64_t height) const;
   // As in `KeptBlock`, or 0 if it has none there.
   std::uint64_t mark_at(std::uint64_t height) const;
   BlockMark newest_mark() const { return {height(), mark_at(height())}; }
@@ -114,8 +111,6 @@ class DurableLedger final : public Ledger, public StepTaker {
   std::optional<std::uint64_t> oldest_kept() const;
   // Reads those, the oldest first.
   void read_listed(const ListedVisitor& visit) const;
-  // Reads the bodies that it still has, block by block.
-  void read_bodies(const std::function<void(const Block&)>& visit) const;
 
   // The pool and the records have on disk all that the blocks up to this one brought.
   void heard(BlockMark block);

@@ -97,7 +97,7 @@ struct BlockIds {
   static void fields(auto& self, const auto& visit) { visit(self.confirmed, self.replaced); }
 };
 
-// Those of a block's transactions that a crash could keep from the pool or from a shop. On disk each is its
+// Those of a block's transactions that a crash could keep from the pool. On disk each is its
 // size in four bytes, a byte of `BodyFlags`, and the body.
 struct BlockBodies {
   std::vector<RawTx> transactions;

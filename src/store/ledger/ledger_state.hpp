@@ -27,7 +27,7 @@ struct LedgerState {
   // Whether this may be a block of its branch: it has it, or keeps only later ones of the same era.
   bool may_have_had(BlockMark block) const;
 
-  // No payment expires later, of the blocks that it was never given.
+  // A block that it lacks may have taken a payment that expires by this minute.
   Minute skipped_through() const;
   // The newest block that is over `age` older than the newest of all, if it has one.
   const KeptBlock* older_than(std::chrono::minutes age) const;

@@ -215,8 +215,7 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   change.set_head(step, state_->head.final_height);
   // A heartbeat.
   if (change.batch.empty() && change.state.chain_head() == state_->chain_head()) return {};
-  if (!horizon.has_room ||
-      !has_room_for(change.batch.size() + (rider_ != nullptr ? rider_->bytes_for(step) : 0))) {
+  if (!has_room_for(change.batch.size() + (rider_ != nullptr ? rider_->bytes_for(step) : 0))) {
     make_room(horizon);
     return refused_as(StepRefusal::Kind::kNoRoom);
   }
@@ -280,7 +279,7 @@ void LedgerTables::make_room(const LedgerHorizon& horizon) {
 }
 
 void LedgerTables::commit_step(Change& change, const Step& step, std::unique_ptr<AccountsDraft> snapshot) {
-  change.state.view = state_->view;
+  change.state.view = view();
   if (rider_ != nullptr) rider_->ride(*state_, change.state, step, snapshot != nullptr, change.batch);
   commit(change, std::move(snapshot));
   if (rider_ != nullptr) rider_->arrived();

@@ -23,7 +23,6 @@ namespace larkspur::store {
 struct LedgerHorizon {
   std::uint64_t heard_through = 0;  // as in `LedgerHead`
   Minute minute = 0;                // what expires before this has left the pool for good
-  bool has_room = true;             // for what it would write of a further step
   Minute now = 0;
 };
 

@@ -20,10 +20,9 @@ constexpr int kFirstFormatWithTables = 6;
 // In the order in which they run.
 std::vector<MigrationStep> all_steps() {
   return {
-      {kFirstFormatWithTables, migrate_from_spares},
-      {3, migrate_ledger_blocks},
-      {3, migrate_to_records},
-      {kFirstFormatWithTables, migrate_to_tables},
+      {kFirstFormatWithTables, migrate_from_spares}, {3, migrate_ledger_blocks},
+      {kFirstFormatWithTables, migrate_to_tables},   {3, migrate_to_records},
+      {kFirstFormatWithTables, remove_old_ledger},
   };
 }
 
@@ -128,7 +127,7 @@ bool is_record_file(Folder& folder, const std::string& name) {
   return file && RecordFile::synced_length(*file, name) != 0;
 }
 
-MigrationLoss migrate(const Chain& chain, Folder& folder) {
+MigrationLoss migrate(const Chain& chain, Folder& folder, const EventsLost& events_lost) {
   const NetworkName name = chain.traits().network;
   const std::string_view network(name.data(), name.size());
   const auto spare = sound_format_in(folder, kSpareFormatFile, network);
@@ -138,7 +137,7 @@ MigrationLoss migrate(const Chain& chain, Folder& folder) {
     folder.sync();
     folder.remove(kSpareFormatFile);  // the upgrade syncs that, before the spare would be wrong
   }
-  MigrationLoss loss = migrate(chain, folder, all_steps());
+  MigrationLoss loss = migrate(chain, folder, all_steps(), events_lost);
   if (spare != kDataFormat && !folder.space().is_short()) {
     replace_format(folder, kSpareFormatFile, network, kDataFormat);
     folder.sync();
@@ -146,7 +145,8 @@ MigrationLoss migrate(const Chain& chain, Folder& folder) {
   return loss;
 }
 
-MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps) {
+MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps,
+                      const EventsLost& events_lost) {
   const NetworkName name = chain.traits().network;
   const std::string_view network(name.data(), name.size());
   MigrationLoss loss;
@@ -156,7 +156,7 @@ MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const Migrat
     remove_dead_drafts(folder);
     if (from < kDataFormat) {
       StagedFolder staged(folder, kDataFormat);
-      stage({chain, staged, from, loss}, staged, steps);
+      stage({chain, staged, from, loss, events_lost}, staged, steps);
       write_format(*file, network);
       staged.apply();
     }

@@ -26,12 +26,16 @@ inline constexpr int kDataFormat = 6;
 // What damage to the old files has cost, as a sentence for the operator.
 using MigrationLoss = std::optional<std::string>;
 
+// The same, if they are the shops' events.
+using EventsLost = std::function<void(const std::string&)>;
+
 // What a step works on. It need not think of crashes or of syncs, and throws a `DiskError` if it fails.
 struct Migration {
   const Chain& chain;
   Folder& folder;  // as the steps before it have left it
   int from = 0;    // the format on disk
   MigrationLoss& loss;
+  EventsLost events_lost = [](const std::string&) {};
 };
 
 struct MigrationStep {
@@ -45,8 +49,11 @@ bool is_record_file(Folder& folder, const std::string& name);
 // Call before anything else reads the folder. It gives a new folder its `format`, and refuses one of another
 // network or of a later version. It removes dead drafts before it needs any room. Whatever names the folder
 // holds are durable on return.
-MigrationLoss migrate(const Chain& chain, Folder& folder);
+MigrationLoss migrate(
+    const Chain& chain, Folder& folder, const EventsLost& events_lost = [](const std::string&) {});
 // The same, with other steps than the project's own, and with no spare.
-MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps);
+MigrationLoss migrate(
+    const Chain& chain, Folder& folder, std::span<const MigrationStep> steps,
+    const EventsLost& events_lost = [](const std::string&) {});
 
 }  // namespace larkspur::store

@@ -1,7 +1,7 @@
 #include "store/migrations/old_events.hpp"
 
 #include "store/disk/numbered_name.hpp"
-#include "store/disk/own_files.hpp"
+#include "store/migrations/old_shop_log.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -90,8 +90,8 @@ OldEvents::OldEvents(const Migration& migration) : migration_(migration) {
   }
   while (!files_.empty() && *files_.rbegin() - *files_.begin() >= files_.size()) files_.erase(files_.begin());
   if (files_.empty()) return;
-  // This is a backup that was unpacked over its own upgrade. Each event would join its copy in the newer log.
-  for (const std::string& name : data_files(migration.folder, kOldEventFiles.prefix)) {
+  // This is a backup that was unpacked over its own upgrade.
+  for (const std::string& name : old_shop_log_files(migration.folder)) {
     if (!kOldEventFiles.number_in(name) && is_record_file(migration.folder, name))
       migration.folder.remove(name);
   }
@@ -115,8 +115,9 @@ std::map<OldEvents::Place, OldEvents::Carried> OldEvents::find_carried() {
   return carried;
 }
 
-void OldEvents::copy_to(EventLog& log, const std::function<void(const Event&)>& added) try {
-  log_ = &log;
+void OldEvents::copy_to(ShopImport& into, const std::function<void(const Event&)>& added) try {
+  into_ = &into;
+  log_ = &into.log();
   added_ = added;
   const std::map<Place, Carried> carried = find_carried();
   read_files([&](std::uint32_t file, std::size_t offset, ByteView record) {
@@ -136,7 +137,7 @@ void OldEvents::copy_to(EventLog& log, const std::function<void(const Event&)>& 
       notes_ = load<OldEventNotes>(padded, 0);
     } else if (kind == kEvent) {
       const LoggedEvent logged = read_old_event(migration_.chain, rest);
-      if (logged.event.type == EventType::kStart) log.add_payee(logged.event.id.bytes);
+      if (logged.event.type == EventType::kStart) log_->add_stream({.name = logged.event.id.bytes});
       note(logged);
       copy(logged);
     }
@@ -155,7 +156,7 @@ void OldEvents::start_streams(ByteView streams, const std::map<Place, Carried>& 
     Cursor dropped{static_cast<std::uint32_t>(stream.run), stream.seq};
     while (dropped.seq > 0 && carried.contains({payee, dropped.seq}))
       dropped = {carried.at({payee, dropped.seq}).previous_run, dropped.seq - 1};
-    log_->add_payee(stream.key, {new_run(dropped.run, payee), dropped.seq});
+    log_->add_stream({.name = stream.key, .last = dropped.seq, .dropped_run = new_run(dropped.run, payee)});
     for (std::uint64_t seq = dropped.seq + 1; seq <= stream.seq; ++seq) {
       const Carried& place = carried.at({payee, seq});
       const std::string name = kOldEventFiles.of(place.file);
@@ -206,8 +207,10 @@ void OldEvents::copy(const LoggedEvent& logged) {
   const Event& event = logged.event;
   const bool is_for_all = event.stream == kEveryStream;
   if (!is_for_all && event.stream >= log_->stream_count()) throw senseless_event();
-  log_->add(event, logged.at_ms, is_for_all ? logged.cursor.run : new_run(logged.cursor.run, event.stream));
-  if (is_for_all && migration_.from == 1) log_->share_runs_of_gaps();
+  into_->add(
+      {{is_for_all ? logged.cursor.run : new_run(logged.cursor.run, event.stream)}, logged.at_ms, event});
+  if (SharedGaps& gaps = log_->notes().gaps; is_for_all && migration_.from == 1)
+    gaps.unshifted = gaps.head.last;
   added_(event);
 }
 

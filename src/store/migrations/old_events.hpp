@@ -7,11 +7,11 @@
 // taken off here, and each shop's saved cursor stays good.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <set>
 
-#include "store/events/event_log.hpp"
-#include "store/migrations/migrations.hpp"
+#include "store/migrations/shop_import.hpp"
 
 namespace larkspur::store {
 
@@ -50,11 +50,11 @@ class OldEvents {
  public:
   using Sales = boost::unordered_flat_map<Fingerprint, OldSale, FreshHasher>;
 
-  // It removes any events of today's format, if there are old ones. So make it before the new log.
+  // It removes any events of a later format, if there are these.
   explicit OldEvents(const Migration& migration);
 
-  // Gives the log every key and event, in their old order, and calls `added` after each event.
-  void copy_to(EventLog& log, const std::function<void(const Event&)>& added);
+  // Gives it every key and event, in their old order, and calls `added` after each event.
+  void copy_to(ShopImport& into, const std::function<void(const Event&)>& added);
   // These two are known after that.
   Sales& sales() { return sales_; }
   const std::optional<OldEventNotes>& notes() const { return notes_; }
@@ -80,6 +80,7 @@ class OldEvents {
 
   const Migration& migration_;
   std::set<std::uint32_t> files_;
+  ShopImport* into_ = nullptr;
   EventLog* log_ = nullptr;
   std::function<void(const Event&)> added_;
   Sales sales_;

@@ -11,6 +11,7 @@
 
 #include "store/migrations/old_events.hpp"
 #include "store/migrations/old_snapshots.hpp"
+#include "store/records/record.hpp"
 
 namespace larkspur::store {
 

@@ -2,6 +2,7 @@
 
 #include "store/migrations/old_own_payments.hpp"
 #include "store/migrations/old_verdicts.hpp"
+#include "store/records/records.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -17,11 +18,10 @@ class ToRecords {
         old_events_(migration),
         verdicts_(migration),
         // No clock is asked, so nothing counts as over. The running time starts again from 0.
-        records_(migration.chain, migration.folder, alarm_, {.monotonic = [] { return Time{}; }}),
-        log_(migration.chain, records_) {}
+        records_(migration.chain, migration.folder, alarm_, {.monotonic = [] { return Time{}; }}) {}
 
   void run() {
-    old_events_.copy_to(log_, [this](const Event& event) { after_event(event); });
+    old_events_.copy_to(shops_, [this](const Event& event) { after_event(event); });
     if (migration_.from == 1) find_senders();
     for (const auto& [id, sale] : old_events_.sales()) verdicts_.want(id);
     for (const auto& [id, payment] : old_own_.outbox()) verdicts_.want_from_outbox(payment.body.header());
@@ -39,7 +39,6 @@ class ToRecords {
     using enum EventType;
     had_ledger_ |=
         event.type == kCovered || event.type == kConfirmed || event.type == kReplaced || event.type == kGap;
-    if (batch_is_full()) flush_events();
   }
 
   void find_senders() {
@@ -56,34 +55,34 @@ class ToRecords {
     const OldSale* sale = found != old_events_.sales().end() ? &found->second : nullptr;
     PaymentRecord record = PaymentRecord::of(header);
     record.settlement = verdicts_.of(header, sale);
-    if (sale != nullptr)
-      record.sale = {
-          .tellings = {{.stream = sale->payee, .told = static_cast<Told>(sale->told), .rival = sale->rival}}};
     return record;
   }
 
   void write_sales() {
-    if (log_.stream_count() == 0) return;
-    for (const auto& [id, sale] : old_events_.sales()) {
-      const PaymentRecord record = record_of(
-          {.id = sale.id, .sender = sale.sender, .conflict_key = sale.conflict_key, .expiry = sale.expiry});
-      had_ledger_ |= record.settlement.kind >= Settlement::Kind::kReplaced && record.settlement.height != 0;
-      records_.update(record);
-      if (batch_is_full()) flush_events();
+    for (const auto& [id, old] : old_events_.sales()) {
+      Sale sale{old.id, old.sender, old.conflict_key, old.expiry, shops_.log().head(old.payee).name};
+      const Settlement found = verdicts_.of(sale.header(), &old);
+      // The first start judges the others.
+      if (found.kind == Settlement::Kind::kConfirmed)
+        sale.verdict = {SaleVerdict::Kind::kConfirmed, found.height};
+      if (found.kind == Settlement::Kind::kReplaced)
+        sale.verdict = {SaleVerdict::Kind::kReplaced, found.height};
+      if (found.kind < Settlement::Kind::kReplaced) sale.verdict = {SaleVerdict::Kind::kUnknown};
+      sale.tellings = {{.stream = old.payee, .told = static_cast<Told>(old.told), .rival = old.rival}};
+      had_ledger_ |= sale.verdict.height != 0;
+      shops_.add(std::move(sale));
     }
     const OldEventNotes old = old_events_.notes().value_or(
         OldEventNotes{.skip = verdicts_.height(), .had_ledger = had_ledger_ ? 1U : 0U});
     const auto logged_before = old.logged_before != 0 ? static_cast<Minute>(old.logged_before)
                                                       : old_pool_horizon(migration_.folder) + 1;
     // The start looks at the whole pool. What had expired from it by then is no news.
-    log_.set_notes(
-        {.snapshot = old.skip,
-         .snapshot_mark = old.skip_mark,
-         .logged_before = logged_before,
-         .forgotten_through = std::max(static_cast<Minute>(old.forgotten_through), logged_before - 1),
-         .had_ledger = old.had_ledger},
-        /*at_once=*/true);
-    flush_events();
+    ShopNotes& notes = shops_.log().notes();
+    notes.skipped_below = std::min(old.skip, verdicts_.height());
+    notes.pool.logged_before = logged_before;
+    notes.rested_through =
+        std::max({notes.rested_through, static_cast<Minute>(old.forgotten_through), logged_before - 1});
+    shops_.finish(old.had_ledger != 0);
   }
 
   void write_own() {
@@ -114,18 +113,13 @@ class ToRecords {
 
   bool batch_is_full() { return ++written_ % kMigratedAtOnce == 0; }
 
-  void flush_events() {
-    log_.seal();
-    records_.shop_log().flush();
-  }
-
   const Migration& migration_;
   OldOwnPayments old_own_;
   OldEvents old_events_;
   OldVerdicts verdicts_;
   Alarm alarm_{[] {}};
   PaymentRecords records_;
-  EventLog log_;
+  ShopImport shops_{migration_};
   std::size_t written_ = 0;
   bool had_ledger_ = false;  // format 1 has no note of that, but only a block can have caused some events
 };

@@ -3,6 +3,7 @@
 #include "store/disk/own_files.hpp"
 #include "store/ledger/ledger_tables.hpp"
 #include "store/migrations/old_ledger_files.hpp"
+#include "store/migrations/old_shop_log.hpp"
 #include "store/pool/pool_manifest.hpp"
 
 namespace larkspur::store {
@@ -77,10 +78,7 @@ bool is_of_old_ledger(std::string name) {
          kOldBlocksName.number_in(name) || NumberedName{"ledger-part-", 20}.number_in(name);
 }
 
-}  // namespace
-
-void migrate_to_tables(const Migration& migration) {
-  Folder& folder = migration.folder;
+void begin_tables(Folder& folder) {
   bool is_imported = false;
   bool is_lost = folder.open("ledger-lost") != nullptr;
   // A crash may have interrupted the removal of a damaged one.
@@ -92,6 +90,28 @@ void migrate_to_tables(const Migration& migration) {
   }
   if (!is_imported) folder.remove_tables();
   if (is_imported || is_lost || is_given_up) LedgerTables::note_blocks(folder);
+}
+
+}  // namespace
+
+void migrate_to_tables(const Migration& migration) {
+  constexpr int kFirstFormatWithShopLog = 3;
+  Folder& folder = migration.folder;
+  begin_tables(folder);
+  try {
+    if (migration.from >= kFirstFormatWithShopLog) import_old_shop_log(migration);
+  } catch (const Damage& damage) {
+    begin_tables(folder);
+    for (const std::string& name : old_shop_log_files(folder)) folder.rename(name, "damaged-" + name);
+    migration.events_lost(
+        fmt::format("{}. The shops' events and keys are given up, and shops are told of a gap. The files are "
+                    "now called damaged-events-*",
+                    damage.what()));
+  }
+}
+
+void remove_old_ledger(const Migration& migration) {
+  Folder& folder = migration.folder;
   for (const std::string& name : folder.list()) {
     if (is_of_old_ledger(name)) folder.remove(name);
   }

@@ -12,8 +12,7 @@ bool is_spent(const PaymentRecord& record) { return record.settlement.kind >= Se
 
 // Of a payment that is in the pool. A gateway may have put a guest's there itself.
 bool came_from_a_peer(const PaymentRecord& record) {
-  return record.own ? !record.own->hosted || record.own->witnessed
-                    : !record.sale || !record.sale->unwitnessed;
+  return !record.own || !record.own->hosted || record.own->witnessed;
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// All that the node knows of a payment that it tracks: one that it has acknowledged, or that pays a key which
-// a shop follows. The lookup and the shops' events both get its state from `state_of`, and from nowhere else.
+// All that the node knows of a payment that it tracks: one that it has acknowledged.
+// The lookup gets its state from `state_of`, and from nowhere else.
 #pragma once
 
 #include <algorithm>
@@ -8,9 +8,6 @@
 #include "store/disk/log_writer.hpp"
 
 namespace larkspur::store {
-
-// The shops' streams are numbered from 0, in the order in which they began.
-using StreamNumber = std::uint32_t;
 
 // What the chain has done with a payment. A rollback to below its height erases it. Otherwise it can only
 // give way to a later `Kind`.
@@ -37,30 +34,6 @@ struct Settlement {
   bool operator==(const Settlement&) const = default;
 };
 
-// What a shop's events so far say of a payment. These numbers are on disk.
-enum class Told : std::uint8_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired, kUnknown };
-
-// What one stream has been told of a sale. It goes to disk as it is.
-struct Telling {
-  StreamNumber stream = 0;
-  Told told = Told::kOpen;
-  bool safe = false;           // since its cover began, and in this run
-  bool block_dropped = false;  // since it was told `confirmed`, though another block may list it by now
-  bool pledged = false;        // it is told so once, and that is never taken back
-  std::uint64_t rival = 0;     // the sum of the first bytes of those that it was last told of
-  // Only a watch needs these three. A key's own stream has `last` while that is a `confirmed` with a hash.
-  std::uint64_t last = 0;     // the `seq` of the sale's last event
-  std::uint64_t reached = 0;  // the ledger's highest block by then
-  Recipient payee{};
-
-  bool is_open() const { return told <= Told::kCovered; }
-  // A reorganisation has moved the payment above that block, where a reader from a height would miss it.
-  bool is_overtaken(const Settlement& settlement) const {
-    return last != 0 && (told == Told::kConfirmed || told == Told::kReplaced) && settlement.height > reached;
-  }
-  bool operator==(const Telling&) const = default;
-};
-
 struct PaymentRecord {
   struct Own {
     Place body;              // in the outbox's log
@@ -71,19 +44,6 @@ struct PaymentRecord {
     bool hosted = false;     // a guest has submitted it, whoever else has
 
     bool operator==(const Own&) const = default;
-  };
-  // Its body is in its `seen` event.
-  struct Sale {
-    std::vector<Telling> tellings;  // at least one
-    bool unwitnessed = false;  // it was an own payment with no witness, until that part of the record went
-
-    // What all its streams say, or `kOpen` while a new one is behind the others.
-    Told told() const {
-      const Told first = tellings.front().told;
-      return std::ranges::count(tellings, first, &Telling::told) == std::ssize(tellings) ? first
-                                                                                         : Told::kOpen;
-    }
-    bool operator==(const Sale&) const = default;
   };
 
   static PaymentRecord of(const Header& header) {
@@ -100,12 +60,9 @@ struct PaymentRecord {
   Header header() const {
     return {.id = id, .sender = sender, .conflict_key = conflict_key, .expiry = expiry};
   }
-  void give_up_own() {
-    if (sale && own) sale->unwitnessed = !own->witnessed;
-    own.reset();
-  }
+  void give_up_own() { own.reset(); }
   bool is_ours() const { return own && !own->for_guest; }
-  bool is_witnessed() const { return own ? own->witnessed && !set_aside : !sale || !sale->unwitnessed; }
+  bool is_witnessed() const { return !own || (own->witnessed && !set_aside); }
   bool is_confirmed() const { return settlement.kind == Settlement::Kind::kConfirmed; }
 
   TxId id;
@@ -113,8 +70,7 @@ struct PaymentRecord {
   std::uint64_t conflict_key = 0;
   Minute expiry = 0;
   Settlement settlement;
-  std::optional<Own> own;  // it has at least one of these two
-  std::optional<Sale> sale;
+  std::optional<Own> own;  // unless it is being given up
   bool set_aside = false;  // an own payment that peers may drop meanwhile; no disk keeps this
 };
 

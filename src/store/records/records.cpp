@@ -23,21 +23,6 @@ struct OwnValue {
   bool is_upper_bound : 1 = false;
   std::uint8_t unused : 6 = 0;
 };
-// It has the first `Telling`, which is enough for a key's own stream. If a watch or a pledge needs more, all
-// follow.
-struct SaleValue {
-  TxId id;
-  Sender sender{};
-  std::uint64_t conflict_key = 0;
-  std::uint64_t rival = 0;
-  Minute confirmed_at = 0;
-  StreamNumber stream = 0;
-  Settlement::Kind kind = Settlement::Kind::kNone;
-  Told told = Told::kOpen;
-  bool unwitnessed = false;
-  bool is_upper_bound = false;
-  std::uint32_t mark = 0;
-};
 
 // The next hops follow, and then the first hops.
 struct NotesValue {
@@ -58,12 +43,6 @@ bool is_unsettled(const PaymentRecord& record) {
 bool own_part_is_done(const PaymentRecord& record) {
   return !record.own || (record.is_confirmed() && !record.own->in_outbox);
 }
-bool sale_part_is_done(const PaymentRecord& record) {
-  const auto is_told = [&](const Telling& each) {
-    return each.told == Told::kConfirmed && !each.block_dropped && !each.is_overtaken(record.settlement);
-  };
-  return !record.sale || (record.is_confirmed() && std::ranges::all_of(record.sale->tellings, is_told));
-}
 
 // An item that is neither pinned nor confirmed says that this part of the record has been given up.
 bool stands(const Item& item, const PaymentRecord& record) { return item.pinned || record.is_confirmed(); }
@@ -80,12 +59,9 @@ PaymentRecords::PaymentRecords(const Chain& chain, Folder& folder, Alarm& alarm,
            .largest_value = std::max(kLargestOutboxNotes, sizeof(OwnValue) + chain.traits().max_size),
            .wake = options.wake,
            .advice = "Wallets must send again any payment that the node no longer knows. Suspect the disk"}),
-      shop_log_(folder, alarm,
-                {.name = "events-", .file_bytes = options.shop_file_bytes, .wake = options.wake}),
       running_(folder, own_log_, options.monotonic) {
   for (const Item& item : own_log_.take_pinned(ItemKind::kNotes)) recover_notes(item);
   for (const Item& item : own_log_.take_pinned(ItemKind::kOwn)) recover(item);
-  for (const Item& item : shop_log_.take_pinned(ItemKind::kSale)) recover(item);
 }
 
 PaymentRecords::~PaymentRecords() {
@@ -93,40 +69,15 @@ PaymentRecords::~PaymentRecords() {
   own_log_.write(/*urgent=*/false);
 }
 
-// A crash may have let only one of the logs have a settlement.
 void PaymentRecords::recover(const Item& pinned) {
-  if (active(pinned.id) != nullptr) return;
-  const bool is_own = pinned.kind == ItemKind::kOwn;
-  const auto own = is_own ? pinned : own_log_.get(ItemKind::kOwn, pinned.id, pinned.expiry);
-  const auto sale = is_own ? shop_log_.get(ItemKind::kSale, pinned.id, pinned.expiry) : pinned;
-  auto record = merge(own, sale);
+  auto record = if_it_stands(pinned);
   if (!record) return;
-  if (record->own && !record->sale && own_log_.loss() && record->settlement.kind == Settlement::Kind::kNone)
+  if (own_log_.loss() && record->settlement.kind == Settlement::Kind::kNone)
     record->settlement = {.kind = Settlement::Kind::kUnjudged};
-  const Settlement& settled = record->settlement;
-  if (record->own && settled.kind > Settlement::Kind::kUnjudged &&
-      (own->as<OwnValue>().kind != settled.kind || own->height != settled.height))
-    put_own(*record, !own_part_is_done(*record));
-  keep(*record,
-       record->sale && (sale->as<SaleValue>().kind != settled.kind || sale->height != settled.height));
+  keep(*record);
 }
 
 std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
-  if (item.kind == ItemKind::kSale) {
-    const auto value = item.as<SaleValue>();
-    PaymentRecord::Sale sale{.unwitnessed = value.unwitnessed};
-    for (std::size_t at = sizeof value; at + sizeof(Telling) <= item.value.size(); at += sizeof(Telling))
-      sale.tellings.emplace_back(load<Telling>(item.value, at)).safe = false;
-    if (sale.tellings.empty())
-      sale.tellings = {{.stream = value.stream, .told = value.told, .rival = value.rival}};
-    return PaymentRecord{value.id,
-                         value.sender,
-                         value.conflict_key,
-                         item.expiry,
-                         {item.height, value.confirmed_at, value.kind, value.is_upper_bound, value.mark},
-                         std::nullopt,
-                         std::move(sale)};
-  }
   if (item.kind != ItemKind::kOwn) return std::nullopt;
   const auto value = item.as<OwnValue>();
   const PaymentRecord::Own own{value.body == Place{} ? item.place : value.body,
@@ -145,16 +96,9 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
   return record;
 }
 
-std::optional<PaymentRecord> PaymentRecords::merge(const std::optional<Item>& own,
-                                                   const std::optional<Item>& sale) const {
-  auto as_own = own ? decode(*own) : std::nullopt;
-  auto as_sale = sale ? decode(*sale) : std::nullopt;
-  if (as_own && (!stands(*own, *as_own) || is_over(*as_own))) as_own.reset();
-  if (!as_sale || !stands(*sale, *as_sale)) return as_own;
-  if (!as_own) return as_sale;
-  as_own->sale = as_sale->sale;
-  if (as_sale->settlement.kind >= as_own->settlement.kind) as_own->settlement = as_sale->settlement;
-  return as_own;
+std::optional<PaymentRecord> PaymentRecords::if_it_stands(const std::optional<Item>& item) const {
+  const auto record = item ? decode(*item) : std::nullopt;
+  return record && stands(*item, *record) && !is_over(*record) ? record : std::nullopt;
 }
 
 const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
@@ -164,7 +108,7 @@ const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
 
 std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry) const {
   if (const PaymentRecord* record = active(id)) return *record;
-  auto record = merge(own_log_.get(ItemKind::kOwn, id, expiry), shop_log_.get(ItemKind::kSale, id, expiry));
+  auto record = if_it_stands(own_log_.get(ItemKind::kOwn, id, expiry));
   // Any other is an old version that damage or a clock has brought to light. No block has reached it since.
   return record && record->is_confirmed() ? record : std::nullopt;
 }
@@ -214,16 +158,13 @@ void PaymentRecords::update(const PaymentRecord& record) {
   if (record.own && (resettled || before.own != record.own)) put_own(record, !own_part_is_done(record));
   // Unless its file is about to go, a start must not take it for a record that has heard of every block.
   if (!record.own && before.own && !is_over(before.own->body.file)) put_own(before, /*pinned=*/false);
-  if (!record.sale && before.sale) put_sale(before, /*pinned=*/false);
-  // A sale's item says that too, for when the outbox lacks it.
-  const bool has_new_witness = before.own && record.own && before.own->witnessed != record.own->witnessed;
-  keep(record, record.sale && (resettled || has_new_witness || before.sale != record.sale));
+  keep(record);
 }
 
 Place PaymentRecords::update(PaymentRecord record, const Transaction& body) {
   const Place place = record.own.value().body =
       put_own(record, !own_part_is_done(record), body.raw().bytes());
-  keep(record, /*unwritten=*/false);
+  keep(record);
   return place;
 }
 
@@ -246,22 +187,15 @@ void PaymentRecords::set_own_branch(std::array<std::uint64_t, 2> block) {
 
 Place PaymentRecords::write_again(const PaymentRecord& own) { return put_own(own, !own_part_is_done(own)); }
 
-void PaymentRecords::carry(const PaymentRecord& sale) { keep(sale, /*unwritten=*/true); }
-
-void PaymentRecords::keep(const PaymentRecord& record, bool unwritten) {
+void PaymentRecords::keep(const PaymentRecord& record) {
   const Fingerprint id = record.id.fingerprint();
   const auto* found = active_.find(id);
   Active* place = found != nullptr ? found->get() : nullptr;
-  const bool was_unwritten = place != nullptr && place->unwritten;
-  if (unwritten && !was_unwritten) unwritten_.push_back(id);
-  unwritten = record.sale && (unwritten || was_unwritten);
-  const bool stays = unwritten || !own_part_is_done(record) || !sale_part_is_done(record);
+  const bool stays = !own_part_is_done(record);
   const bool indexed = stays && is_unsettled(record);
-  active_sales_ += (stays && record.sale ? 1 : 0) - (place != nullptr && place->record.sale ? 1 : 0);
   if (place == nullptr)
     active_.update(id, [&](auto& made) { place = (made = std::make_unique<Active>()).get(); });
   place->record = record;
-  place->unwritten = unwritten;
   if (indexed != place->Hook<Spend>::is_linked()) {
     const auto relink = [&](auto& list) {
       indexed ? list.push_back(*place) : void(list.erase(list.iterator_to(*place)));
@@ -270,16 +204,6 @@ void PaymentRecords::keep(const PaymentRecord& record, bool unwritten) {
     by_spend_.update(spend_of(record), relink);
   }
   if (!stays) active_.set(id, nullptr);
-}
-
-void PaymentRecords::put_sales() {
-  for (const Fingerprint id : std::exchange(unwritten_, {})) {
-    const auto* found = active_.find(id);
-    if (found == nullptr || !std::exchange((*found)->unwritten, false)) continue;
-    const PaymentRecord record = (*found)->record;
-    put_sale(record, !sale_part_is_done(record));
-    keep(record, /*unwritten=*/false);
-  }
 }
 
 Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteView more) {
@@ -330,28 +254,6 @@ void PaymentRecords::recover_notes(const Item& item) {
     (routes.next_hops.size() < value.next_hops ? routes.next_hops : routes.first_hops)
         .push_back(load<AddressKey>(item.value, at));
   file_of_notes_ = item.place.file;
-}
-
-void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
-  const PaymentRecord::Sale& sale = record.sale.value();
-  const Telling& first = sale.tellings.front();
-  Bytes all;
-  if (sale.tellings.size() > 1 || first.last != 0 || first.pledged) {
-    for (const Telling& each : sale.tellings) std::ranges::copy(bytes_of(each), std::back_inserter(all));
-  }
-  const SaleValue value{record.id,
-                        record.sender,
-                        record.conflict_key,
-                        first.rival,
-                        record.settlement.confirmed_at,
-                        first.stream,
-                        record.settlement.kind,
-                        first.told,
-                        record.own ? !record.own->witnessed : sale.unwitnessed,
-                        record.settlement.is_upper_bound,
-                        record.settlement.mark};
-  shop_log_.put({record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kSale, pinned},
-                bytes_of(value), all);
 }
 
 bool PaymentRecords::has_outlasted(std::uint32_t file) const {

@@ -1,11 +1,9 @@
-// The records of the tracked payments, and the two logs that keep them. journal/records.md has the figures.
+// The records of the tracked payments, and the log that keeps them. journal/records.md has the figures.
 //
-// An own payment's record is in the outbox's log, where its first version has the body. A sale's record is in
-// the log of the shops' events, so that it reaches the disk in one batch with what the shop is told of it. A
-// payment that is both has one record, which is written to both.
+// An own payment's record is in the outbox's log, where its first version has the body.
 //
 // Memory holds a record, in about 250 bytes, only while something may still happen to it. Once it is
-// confirmed, out of the outbox, and its shop has been told, only a lookup or a rollback reads it again.
+// confirmed and out of the outbox, only a lookup or a rollback reads it again.
 //
 // The wall clock may be ahead, and may have been so when a payment came. So an own record goes only once the
 // pool can't hold it any more, and the node has also *run* for 71 minutes since it came.
@@ -25,14 +23,13 @@ namespace larkspur::store {
 struct RecordsOptions {
   std::function<void()> wake = [] {};  // called from any thread when an urgent write is on disk
   std::function<Time()> monotonic;     // a clock that never jumps
-  std::size_t shop_file_bytes = std::size_t{32} << 20;
 };
 
 class PaymentRecords {
  public:
   // A file of the outbox's log takes no more after this long.
   static constexpr std::uint32_t kFileSeconds = 60;
-  // Payments that expire unconfirmed cost their senders nothing. If more than this many own ones or sales
+  // Payments that expire unconfirmed cost their senders nothing. If more than this many own ones
   // have, they leave memory a minute after their expiry. Wallets are then answered from `last_own`.
   static constexpr std::size_t kMostExpired = 131'072;
 
@@ -50,7 +47,6 @@ class PaymentRecords {
   ~PaymentRecords();
 
   KeyedLog& own_log() { return own_log_; }
-  KeyedLog& shop_log() { return shop_log_; }
   RunningTime& running_time() { return running_; }
 
   const Notes& notes() const { return notes_; }
@@ -82,11 +78,10 @@ class PaymentRecords {
   void prefetch(const Header& own) const;
   // Of an own payment. Nothing if it is damaged.
   std::optional<Transaction> body(const PaymentRecord& record) const;
-  // The record that an item of either log is a version of, even if it has been given up.
+  // The record that an item of the log is a version of, even if it has been given up.
   std::optional<PaymentRecord> decode(const Item& item) const;
-  std::size_t active_sales() const { return active_sales_; }
 
-  // Adds or changes a record. If it has lost `own` or `sale`, that part is given up.
+  // Adds or changes a record. If it has lost `own`, it is given up.
   void update(const PaymentRecord& record);
   // The same, for a record that has `own`. It writes the body too, and returns where.
   Place update(PaymentRecord record, const Transaction& body);
@@ -98,10 +93,6 @@ class PaymentRecords {
   void set_own_branch(std::array<std::uint64_t, 2> block);
   // Without its body, and unchanged. Returns where.
   Place write_again(const PaymentRecord& own);
-  // The shops' log gets each changed record once in a batch. Call this before that log is sealed.
-  void put_sales();
-  // Has `put_sales` write it again.
-  void carry(const PaymentRecord& sale);
 
   // Own payments that expire by this minute may go.
   void set_minute(Minute now) { now_ = now; }
@@ -117,7 +108,6 @@ class PaymentRecords {
   using Spend = std::array<std::uint64_t, 2>;  // a sender's hash, and a conflict key
   struct Active : Hook<std::uint64_t>, Hook<Spend> {
     PaymentRecord record;
-    bool unwritten = false;  // to the shops' log
   };
   // Lists, since joining or leaving one waits for no other record's cache line.
   template <typename Key>
@@ -127,18 +117,16 @@ class PaymentRecords {
                               FreshHasher>;
 
   Spend spend_of(const auto& payment) const { return {hasher_(payment.sender), payment.conflict_key}; }
-  std::optional<PaymentRecord> merge(const std::optional<Item>& own, const std::optional<Item>& sale) const;
+  std::optional<PaymentRecord> if_it_stands(const std::optional<Item>& item) const;
   bool is_over(std::uint32_t file) const;
   void recover(const Item& pinned);
-  void keep(const PaymentRecord& record, bool unwritten);
+  void keep(const PaymentRecord& record);
   void recover_notes(const Item& item);
   Place put_in_own_log(const ItemHead& head, ByteView value, ByteView more);
   Place put_own(const PaymentRecord& record, bool pinned, ByteView body = {});
-  void put_sale(const PaymentRecord& record, bool pinned);
 
   const Chain& chain_;
   KeyedLog own_log_;
-  KeyedLog shop_log_;
   RunningTime running_;
   std::uint32_t started_at_ = running_.seconds();
   std::map<std::uint32_t, std::uint32_t> last_put_at_;  // by the files of this run
@@ -149,8 +137,6 @@ class PaymentRecords {
   FreshHasher hasher_;
   Unsettled<std::uint64_t> by_sender_;
   Unsettled<Spend> by_spend_;
-  std::vector<Fingerprint> unwritten_;
-  std::size_t active_sales_ = 0;
 };
 
 // The items of some of a log's files, one at a time, so that a long walk need not hold up the event loop.

@@ -15,7 +15,7 @@ Settlements::Settlements(const Chain& chain, PaymentRecords& records, const Dura
       changed_(std::move(changed)),
       wake_(std::move(wake)) {}
 
-void Settlements::check_branches(BlockMark shops_branch) {
+void Settlements::check_branches() {
   const auto oldest = ledger_.oldest_kept();
   if (!oldest) return;
   const LedgerState& state = ledger_.committed();
@@ -29,17 +29,6 @@ void Settlements::check_branches(BlockMark shops_branch) {
   const auto [height, mark] = records_.own_branch();
   if (records_.own_log().loss() || !state.may_have_had({height, mark}) || fork != PaymentRecords::kNoFork)
     check_log(records_.own_log(), height == 0 ? *oldest - 1 : floor_for({height, mark}));
-  if (shops_branch.height != 0 && shops_branch.height < state.head.heard_through &&
-      shops_branch.height + 1 < *oldest) {
-    // It lacks blocks that the ledger has forgotten too, and any of those may have forked or paid a sale.
-    check_log(records_.shop_log(), 0);
-    for (const Fingerprint id : records_.select([](const PaymentRecord& each) {
-           return each.sale && each.settlement.kind == SettlementKind::kNone;
-         }))
-      settle(*records_.active(id), {.kind = SettlementKind::kUnjudged});
-  } else if (!state.may_have_had(shops_branch) || fork != PaymentRecords::kNoFork) {
-    check_log(records_.shop_log(), floor_for(shops_branch));
-  }
 }
 
 void Settlements::check_log(const KeyedLog& log, std::uint64_t above) {
@@ -88,7 +77,6 @@ void Settlements::start() {
   if (records_.own_log().has_unsealed() ||
       (has_verdicts && (height == 0 || !ledger_.committed().may_have_had({height, mark}))))
     note_own_branch();
-  records_.put_sales();
 }
 
 Settlement Settlements::confirmation(std::uint64_t height) const {
@@ -235,8 +223,7 @@ void Settlements::undone(const Rollback& piece) {
 void Settlements::begin_erasing(std::uint64_t above, bool is_reset) {
   fork_ = above;
   is_reset_ = is_reset;
-  for (const KeyedLog* log : {&records_.own_log(), &records_.shop_log()})
-    walks_.emplace_back(*log, [&](const KeyedLog::Summary& file) { return file.height > above; });
+  walks_.emplace_back(records_.own_log(), [&](const KeyedLog::Summary& file) { return file.height > above; });
   for (const Fingerprint id :
        records_.select([&](const PaymentRecord& record) { return record.settlement.height > above; }))
     erase(*records_.active(id));
@@ -252,27 +239,17 @@ void Settlements::erase(const PaymentRecord& record) {
   const bool may_be_spent =
       !ledger_.trusts_accounts() || chain_.is_spent(record.header(), ledger_.account(record.sender));
   if (record.settlement.height <= state.head.inherited_through && may_be_spent) return;
-  has_erased_ = true;
   review_soon(record.id.fingerprint());
-  const bool shop_knows = !record.sale || record.sale->told() == Told::kConfirmed;
   // The ledger may have skipped its block, and then says nothing of it.
   const bool is_skipped =
       state.at(record.settlement.height) == nullptr && record.settlement.height <= state.height();
   const bool may_stand = is_reset_ || (is_skipped && may_be_spent);
-  const bool is_dropped = record.is_confirmed() && !(may_stand && shop_knows);
+  const bool is_dropped = record.is_confirmed() && !may_stand;
   Settlement left{.confirmed_at = is_dropped ? 0 : confirmed_long_ago(record)};
   // No clock can make it live again, so it need not come back to memory.
   if (record.is_confirmed() && left.confirmed_at != 0 && record.expiry <= pool_.gone_through())
     left.kind = SettlementKind::kConfirmed;
-  PaymentRecord erased = record;
-  // Nothing more is said of it, even if a snapshot lists it again.
-  if (erased.sale && left.kind == SettlementKind::kConfirmed) {
-    for (Telling& telling : erased.sale->tellings) telling.reached = UINT64_MAX;
-  }
-  if (erased.sale && is_dropped) {
-    for (Telling& telling : erased.sale->tellings) telling.block_dropped = telling.told == Told::kConfirmed;
-  }
-  settle(erased, left);
+  settle(record, left);
 }
 
 void Settlements::erase_next() {
@@ -293,7 +270,6 @@ bool Settlements::work(bool reviewing) {
     note_own_branch();
     records_.set_notes(records_.notes());  // so that a file with no payment does not stay beside theirs
     records_.own_log().write(/*urgent=*/true);
-    records_.put_sales();
   }
   for (std::size_t done = 0; done < kRecordsAtOnce && !queue_.empty(); ++done) {
     review(queue_.front());

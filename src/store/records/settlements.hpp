@@ -33,11 +33,10 @@ class Settlements {
   Settlements(const Chain& chain, PaymentRecords& records, const DurablePool& pool,
               const DurableLedger& ledger, std::function<Minute()> wall_minute,
               std::function<void(Fingerprint)> changed, std::function<void()> wake);
-  // The ledger has its blocks back. The shops' log last heard of `shops_branch`.
-  void check_branches(BlockMark shops_branch);
-  // The pool and the ledger have recovered. Flush both logs before the ledger takes a block.
+  // The ledger has its blocks back.
+  void check_branches();
+  // The pool and the ledger have recovered. Flush the log before the ledger takes a block.
   void start();
-  bool has_erased() const { return has_erased_; }
 
   // The block at this height lists it.
   void confirmed(Fingerprint id, std::uint64_t height);
@@ -92,7 +91,6 @@ class Settlements {
   bool undoing_ = true;  // the pool's fates can't be trusted, or settlements are yet to be erased
   std::uint64_t fork_ = 0;
   bool is_reset_ = false;
-  bool has_erased_ = false;
   std::vector<LogWalk> walks_;  // over the records that are on disk only, and may lie above the fork
   std::deque<Fingerprint> queue_;
   std::size_t unjudged_ = 0;  // at the queue's front, from the rollback

@@ -24,7 +24,7 @@ void Shop::check(TestedNode& node) {
   if (!events) return wrong("a page is refused");
   model_.observe();
   if (known + events->size() < events_.size()) wrong("an event is lost");
-  if (!followed_at_) key_came_by_ = std::max(model_.dates.latest(), model_.closed_through);
+  if (events_.empty()) key_came_by_ = std::max(model_.dates.latest(), model_.closed_through);
   for (std::size_t index = known; const json::value& event : *events) {
     if (index >= events_.size()) take(events_.emplace_back(event).as_object());
     if (events_[index++] != event) wrong("an event has changed");
@@ -108,7 +108,6 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
         !history.could_be_in.contains({event.at("height").to_number<std::uint64_t>(),
                                        event.contains("hash") ? event.at("hash").as_string().c_str() : ""}))
       wrong("confirmed names another block", &payment);
-    trusts_a_confirmation_ |= state == kConfirmed;
     sale.state = state;
     sale.covered = false;
   }
@@ -118,7 +117,6 @@ void Shop::take_gap(const json::object& event) {
   const std::string reason(event.at("reason").as_string());
   model_.transcript.note("    shop {} reads: gap {}", payee_, reason);
   if (reason == "late-key" && !watch_.empty()) return take_late_key();
-  if (reason == "ledger-reset") trusts_a_confirmation_ = false;
   Gaps& gaps = gaps_[reason];
   if (gaps.allowed == 0) return wrong("a needless gap " + reason);
   gaps = {.allowed = gaps.allowed - 1};
@@ -174,10 +172,12 @@ void Shop::step_may_count_twice() {
 
 void Shop::ledger_reset() {
   if (!has_asked_) return;
-  blocks_dropped();
-  Gaps& gaps = gaps_["ledger-reset"];
-  ++gaps.allowed;
-  gaps.due |= trusts_a_confirmation_ && model_.ledger.tip().height > 0;
+  keep_cursor_of(*this);
+  events_.clear();
+  sales_ = {};
+  gaps_ = {{"ledger-reset", {.allowed = 1, .due = followed_at_ && model_.ledger.tip().height > 0}}};
+  if (followed_at_) followed_at_ = true_date();
+  for (const Payment& payment : model_.payments) model_.of(payment).reported &= payment.payee != payee_;
 }
 
 void Shop::ledger_may_be_reset() {

@@ -24,6 +24,7 @@ class Shop {
   void blocks_skipped();
   void step_may_count_twice();
   void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
+  // Its events go with the ledger. Its key must stay followed, and its cursor must be unknown.
   void ledger_reset();
   void ledger_may_be_reset();
   // The node's folder has gone back in time. The next `check` also tries the cursor that the shop had later.
@@ -56,7 +57,6 @@ class Shop {
   std::size_t payee_;
   std::string watch_;
   bool has_asked_ = false;
-  bool trusts_a_confirmation_ = false;
   std::optional<Duration> followed_at_;
   Duration key_came_by_{};  // by any clock
   Duration read_at_{};

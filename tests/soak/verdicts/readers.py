@@ -15,7 +15,12 @@ class Readers:
         self.node, self.run, self.draw, self.r = node, run, run.draw, node.r
         self.cursors, self.after, self.epoch, self.change = collections.defaultdict(str), 0, "", ""
         self.r.lookups, self.r.events, self.r.entries, self.r.changes, self.r.lists = [], [], [], [], []
-        self.r.refusals = []
+        self.r.refusals, node.readers = [], self
+
+    def start_over(self):
+        """A reset of the ledger takes the events with it."""
+        self.cursors.clear()
+        self.r.events.clear()
 
     def loops(self):
         """Half of the nodes' copies are kept by a stream, and half by pages."""

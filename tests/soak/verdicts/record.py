@@ -244,6 +244,8 @@ class Run:
         if kind == "reset" or kind == "upgrade" and node.index == 1:
             await node.on_disk(RESET)
             node.posts, node.r.was_reset = [], True
+            node.readers.start_over()
+            node.services.start_over()
             self.settle(node, View())
         if kind == "upgrade":
             node.program, node.old, node.r.new_from = PROGRAM, False, now()

@@ -24,6 +24,10 @@ class Services:
         self.node, self.run, self.draw = node, run, run.draw
         self.cursor, self.list_cursor, self.told = "", "", 0
         self.asks = node.r.asks = collections.defaultdict(list)
+        node.services = self
+
+    def start_over(self):
+        self.cursor, self.asks["watch"], self.asks["from_height"] = "", [], []
 
     def loops(self):
         return [(seconds, self.if_new, work) for seconds, work in [
