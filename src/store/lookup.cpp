@@ -87,7 +87,9 @@ TxHistory look_up(const TxId& id, const std::optional<PaymentRecord>& record, Pa
   history.height = is_confirmed && is_exact ? verdict.height : 0;
   history.is_final = verdict.is_settled() && verdict.height <= ledger.committed().head.final_height;
   if (verdict.is_settled() || !header) return history;
-  const bool has_expired = header->expiry <= lapsed_through(pool, ledger.committed());
+  const bool has_expired =
+      header->expiry <= lapsed_through(pool, ledger.committed()) ||
+      (verdict.kind != Kind::kUnspent && pool.clock_memory().dated && header->expiry <= pool.gone_through());
   history.is_undecided = has_expired && (record || sale) && verdict.kind != Kind::kUnspent;
   if (sale) history.state = TxHistory::State::kSeen;
   date(history, record, has_expired, verdict.kind == Kind::kUnspent);

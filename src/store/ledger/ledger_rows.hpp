@@ -33,7 +33,7 @@ struct LedgerHead {
   std::uint64_t gap_height = 0;  // of the block after those that it skipped; 0 if it dropped unknown ones
   std::uint64_t snapshot_accounts = 0;  // how many the last snapshot had
   std::uint64_t inherited_through = 0;  // the blocks up to here came before an import, and still stand
-  Minute forgotten_through = 0;         // no payment expires later, of the blocks whose spends have gone
+  Minute forgotten_through = 0;         // blocks whose spends have gone settled none that expires later
   Minute skipped_through = 0;           // as in `KeptBlock`, of those whose rows have gone
   std::optional<std::uint64_t> makers_epoch{};
   std::vector<MakerKey> makers{};

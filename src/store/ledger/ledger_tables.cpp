@@ -99,9 +99,11 @@ class LedgerTables::Change {
           block.latest_expiry >= horizon.minute && block.latest_expiry <= horizon.minute + kKeptMinutes;
       all_old = all_old && block.height <= old_through && (block.serial == 0 || !is_live);
       if (block.serial == 0 || (!all_old && !block.has_bodies)) continue;
-      if (all_old)
+      if (all_old && block.spends > 0) {
+        const Minute latest = std::max(block.latest_expiry, ExpiryRange::from_peer(block.minute()).latest);
         state.head.forgotten_through =
-            std::max(state.head.forgotten_through, std::min(block.latest_expiry, horizon.minute));
+            std::max(state.head.forgotten_through, std::min(latest, horizon.minute));
+      }
       all_old ? give_up_contents(block) : erase_bodies(batch, block);
       put(block);
     }

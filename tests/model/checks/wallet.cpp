@@ -190,7 +190,7 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   const auto* height = answer.if_contains("height");
   if (height != nullptr && (listing == nullptr || *height != listing->height))
     wrong("another block's height");
-  if (height == nullptr && listing != nullptr) wrong("no height");
+  if (height == nullptr && answer.at("state") == "confirmed") wrong("no height");
 
   const auto* is_final = answer.if_contains("final");
   const ToldBlock* settler = model_.ledger.spending(payment);
