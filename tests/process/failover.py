@@ -71,7 +71,7 @@ class Failover(ExitStack):
 
     def settle(self):
         for site in self.hub, *self.sites:
-            if site.node.process and site.gets_blocks:
+            if site.node.process and site.gets_blocks and site.is_well:
                 site.wait_current()
 
     def wait_read(self, site):
@@ -188,7 +188,7 @@ class Failover(ExitStack):
         if episode.expired:
             self.chain.leap(600)
             self.settle()
-            for node in (site.node for site in self.sites if site.gets_blocks):
+            for node in (site.node for site in self.sites if site.gets_blocks and site.is_well):
                 wait_for(lambda: "hex" not in node.request("GET", f"/v1/transactions/{tx_id(sale)}").body, "the expiry")
         self.settle()
 

@@ -80,7 +80,7 @@ class Site:
         self.gate, self.given = Gate(self.node), []
         self.repeats = None  # the blocks that a connector which is stuck has
         self.posting = threading.Lock()
-        self.gets_blocks, self.is_slow, self.ended = True, False, threading.Event()
+        self.gets_blocks, self.is_well, self.is_slow, self.ended = True, True, False, threading.Event()
         self.threads = [threading.Thread(target=work) for work in (self._connect, self._pass_slow_syncs)]
         for thread in self.threads:
             thread.start()
@@ -102,6 +102,7 @@ class Site:
                 self.disk.with_suffix(".passes").touch()
 
     def set_disk(self, state):
+        self.is_well = state == "well"
         self.is_slow, hangs = state == "slow", self.disk.with_suffix(".hangs")
         hangs.unlink(missing_ok=True) if state == "well" else hangs.touch()
 

@@ -157,9 +157,10 @@ def test_a_read_error_that_passes_costs_nothing(shop, tmp_path, files):
     for path in shop.data.glob(f"{files}*"):
         os.utime(path, (0, 0))
     (cue := tmp_path / "disk.unreadable").write_text(files)
-    threading.Timer(0.5, cue.unlink).start()
+    (timer := threading.Timer(0.5, cue.unlink)).start()
     assert read(shop.start())[0] == shop.events and shop.status()["chain"]["height"] == 7
     assert shop.get("/v1/pool?settled=true")["entries"] == before
+    timer.join()
 
 
 def test_a_plain_step_that_may_have_been_made_for_the_lost_ledger_is_refused(shop, wallet):

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -27,6 +28,23 @@ def test_a_page_is_caught_up_only_if_no_event_is_left_out_or_waits_for_the_disk(
     stale = node.get(f"{WATCH}/events")
     hangs.unlink()
     assert (stale["events"], stale["caught_up"], "watching" in stale) == (page["events"], False, False)
+
+
+def test_a_page_is_not_caught_up_while_a_fork_waits_for_the_disk(network, wallet, tmp_path):
+    node, hangs = network.public(env=troubled(tmp_path, "ledger-")), tmp_path / "disk.hangs"
+    change(node, add=[ONE])
+    block(node, "a1", "0")
+    block(node, "a2", "a1", wallet.pay(ONE))
+    after = read(node)[1]
+    hangs.touch()
+    with ThreadPoolExecutor() as chain:
+        try:
+            chain.submit(block, node, "b2", "a1")
+            wait_for((tmp_path / "disk.waits").exists, "the fork's sync")
+            assert node.request("GET", f"{WATCH}/events?after={after}").body["code"] == "events-pending"
+        finally:
+            hangs.unlink()
+    assert node.get(f"{WATCH}/events?after={after}")["events"][0]["type"] == "unsettled"
 
 
 def test_a_page_is_complete_through_a_block_whose_sale_the_node_never_had(lone, wallet):

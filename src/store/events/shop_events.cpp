@@ -148,7 +148,8 @@ bool ShopEvents::was_pledged(const TxId& id) const {
 
 bool ShopEvents::has_caught_up(StreamNumber stream, Wait& wait) const {
   using enum Wait::For;
-  if (!has_followed_ledger()) return false;
+  // A fork that waits for the disk may take back what a shop is about to ship on.
+  if (!has_followed_ledger() || ledger_.has_fork()) return false;
   const std::uint64_t due = std::max(streams_[stream].due, due_for_all_);
   if (wait.what == kStep) wait = {kTasks, due, search_.done()};
   if (wait.what == kTasks && has_done(wait.until))

@@ -246,6 +246,10 @@ void DurableLedger::read_listed(const ListedVisitor& visit) const {
   }
 }
 
+bool DurableLedger::has_fork() const {
+  return taking_ && !taking_->is_shown && taking_->step.keep.height < height();
+}
+
 void DurableLedger::heard(BlockMark block) {
   if (mark_at(block.height) == block.mark) heard_through_ = std::max(heard_through_, block.height);
 }

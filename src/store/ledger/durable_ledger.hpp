@@ -116,6 +116,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   void heard(BlockMark block);
   // Whether a step has come, and is not done yet.
   bool has_step() const { return taking_ != nullptr; }
+  // Whether that step drops blocks, which still show.
+  bool has_fork() const;
   // Has the writer do this, before any later step.
   void between_steps(std::function<void()> job) { enqueue(std::move(job)); }
   // Call it while a `DiskError` of the tables is being handled.
