@@ -182,8 +182,9 @@ def test_a_late_block_of_payments_to_others_is_no_gap(network, wallet, clock, re
 def test_a_snapshot_from_zeros_replaces_a_ledger_of_any_age(paying, clock, is_killed, height):
     node, (own, sale, strangers, _), spent = paying
     node.take_block(5, [own, sale, strangers], accounts=spent, time=clock.true_minute * 60)
+    assert node.state(strangers) == "confirmed"
     forget_the_first_blocks(node, clock)
-    assert (told(node, sale)[-1], node.state(strangers)) == ("confirmed", "confirmed")
+    assert (told(node, sale)[-1], node.state(sale)) == ("confirmed", "confirmed")
     newcomer = Wallet()
     node.take_block(height, accounts=[newcomer.account(7)], snapshot=True, since=0, hash="9" * 64,
                     parent="00" * 32, time=(clock.true_minute + 100) * 60)
