@@ -52,7 +52,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W42 | A book that the browser evicted locks the web wallet. | A book whose ids have changed, or that is lost, says so. | `test_a_book_that_the_browser_has_deleted…`, `test_a_lost_book_is_named…` | cured |
 | W43 | After a boot with a wrong clock, `covered` and `at_ms` go by that clock. | Only a block's time expires a payment. | `test_peers_have_no_say_in_the_time…` | explicit: both go by the clock until blocks correct it, and shops ship on pledges |
 | W44 | While the time is in doubt, `/v1/pool/changes` removes an entry as `expired` early. | Only a block's time expires a payment. | `test_in_a_halt_nothing_expires…` | cured |
-| W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its events are [one commit](one-commit.md). | `OneCommit.*` | cured |
+| W45 | A crash inside a fork, or a restore, gives a shop a needless gap. | A step and all its events are [one commit](one-commit.md). | `OneCommit.*`, `test_a_copy_whose_tables_were_taken…` | cured |
 | W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | gone: no answer has `undone` any more |
 | W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
 | W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |

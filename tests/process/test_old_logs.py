@@ -86,6 +86,16 @@ def test_nor_does_an_outbox_whose_confirmations_are_all_from_before_an_upgrade(n
     assert node.start().get(own)["state"] in ("seen", "relaying")
 
 
+def test_a_copy_whose_tables_were_taken_before_a_fork_and_the_rest_after_gives_no_gap(paid, tmp_path):
+    backup = shutil.copytree(paid.data / "ledger-tables", tmp_path / "backup")
+    fork(paid)
+    paid.reset_ledger()
+    shutil.copytree(backup, paid.data / "ledger-tables")
+    fork(paid)
+    assert "gap" not in [event["type"] for event in events(paid.start())]
+    assert told(paid, paid.moved)[-2:] == ["unsettled", "confirmed"] and told(paid, paid.sale).count("unsettled") == 1
+
+
 def test_damage_to_both_copies_of_what_a_fork_undid_brings_no_confirmation_back(paid):
     before = set(files_of(paid, "outbox-"))
     fork(paid)

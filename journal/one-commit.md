@@ -1,0 +1,50 @@
+# A step and its events are one commit
+
+## The problem
+
+Accounts, blocks and spends were on RocksDB. Sales, watches and events had a keyed log of their own, which heard of a step some time after its commit.
+A start had to work out how the two related. It compared counts of steps and marks of blocks, read the blocks' bodies again, and at times audited every `confirmed`.
+Where it could not tell, it gave shops a gap. So a crash inside a fork, or a copy of a running node, gave a needless one (W45 of [the wrong answers](wrong-answers.md)).
+
+## The options
+
+| option | for | against |
+| --- | --- | --- |
+| Keep the log, and compare better | It was there, and a reset of the ledger kept the events. | Each cure so far had added a count or a mark. |
+| The event loop works out a step's events, and the writer commits them | One thread knows the sales. | A fork reads old sales from the disk, and a block of 10,000 sales holds up the loop. |
+| The ledger commits first, and the events follow from a note | It is one mechanism for steps and snapshots. | Two syncs for a step, and a start that must finish the work. |
+| **The writer owns the sales, and rides on the step's batch** | Nothing to compare at a start, and no work on the loop. | What the pool has to say waits while a step is committed. Damage to the ledger costs the events too. |
+
+Only the last was built. The others were weighed, and have no numbers.
+
+## Details that took a choice
+
+- **A snapshot is the exception.** It may bring 24 million sales, which no batch can hold. Its commit has the gap and a note. The same job then reads its blocks back, and commits their events in pieces. Nothing shows until the last.
+  Each verdict is computed from the committed spends, so a start can simply begin again. The cost is a read for each sale that the node already had.
+- **A row holds many events,** up to 8 KiB of one stream. A row for each would have tripled the rows of a busy step.
+- **Open and closed sales have a table each.** A start then reads only the open ones. Each closed sale is in one list under its block's height, by which a fork finds it and age deletes it.
+- **A step walks the open sales once,** and looks each up among its own spends. That replaced two indexes.
+- **The loop speaks only between steps.** So its word on an account is the writer's too, and a new sale costs no read.
+- **A gap is still written once.** A stream that has missed some writes one row for them all. Sorted keys made the signposts needless.
+- **The keys' second copy is written after the commit.** Written before, a copy that is ahead could mean a crash or a loss, and the node would have to guess.
+  An empty file stands beside it. So damage to one file is mended, and an operator who removes both is obeyed.
+
+## Wrong guesses
+
+- We first let a step overtake whatever the loop had yet to send. A rival that came a few milliseconds before its block then gave `replaced` with no `conflict`. Now those turns go first, and the step waits for them for 200 ms at most.
+- We opened the tables after the pool, as before. But the pool's recovery must know the followed keys. So the tables open first, and if they find no room the pool makes some.
+- The store's model found that a start lost a sale which the ledger put back into the pool, before the streams had been shown to the loop.
+
+## A sale with no sender
+
+`3fb37f5` kept a sale's sender and nonce only in its `seen` event and its pool entry. Once both have gone, its folder has the id, the payee and the expiry (W22).
+
+Blocks now bring their transactions, and that does not help. Take two payments of different payers, with the same payee and expiry. The folders that they leave differ only in the id, which is a hash of the lost bytes.
+A block now spends the first payer's nonce on something else. That replaces the first payment and not the second. The block has none of the sale's other bytes: its amount, fee, memo and signature.
+So to tell the two folders apart is to find a hash's preimage. No peer can help, since none keeps an expired payment. Any node gives both the same answer, and `replaced` or `expired` is wrong for one.
+
+So the node says `unknown`. A block that brings the sale itself confirms it, and gives it its sender back.
+
+## What it costs
+
+FIGURES

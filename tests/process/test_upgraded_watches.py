@@ -1,0 +1,51 @@
+"""Today's node on a folder with watches, which the last release left at a kill (old_watches.py)."""
+
+import json
+import shutil
+
+import pytest
+
+from old_folders import CHAIN, clock_at
+from old_watches import FOLDER
+from payments import Wallet, tx_id
+from test_disk_trouble import cut_short
+from test_watches import ONE, THREE, TWO, WATCH, read
+
+SAID = json.loads((FOLDER / "answers.json").read_text())
+
+
+@pytest.fixture
+def data(network):
+    return shutil.copytree(FOLDER / "data", network.folder / "node0")
+
+
+def start(network):
+    return network.public(flags=CHAIN, env=clock_at(network.folder / "clock", SAID["clock"]))
+
+
+def test_every_saved_cursor_and_height_gives_the_events_that_it_gave(network, data):
+    node = start(network)
+    for _ in range(2):
+        assert {query: read(node, query)[0] for query in SAID["answers"]} == SAID["answers"]
+        assert node.request("GET", "/v1/watches/ended/events").status == 404
+        node.kill(), node.start()
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_it_follows_the_keys_that_it_had_and_no_other(network, data, is_reset):
+    node = start(network)
+    if is_reset:
+        node.stop(), node.reset_ledger(), node.start()
+    payers = [Wallet() for _ in range(3)]
+    sales = [payer.pay(key) for payer, key in zip(payers, (ONE, TWO, THREE), strict=True)]
+    node.take_block(41, sales, [payer.account(1, 1) for payer in payers], snapshot=True, since=40, parent="0" * 64)
+    confirmed = [event["id"] for event in read(node)[0] if event["type"] == "confirmed" and event["height"] == 41]
+    assert confirmed == [tx_id(sale) for sale in sales[:2]]
+
+
+def test_damaged_events_stop_no_upgrade_and_are_kept_under_other_names(network, data):
+    for name in "events-0000000001", "events-spare-0000000001":
+        cut_short(data / name)
+    node = start(network)
+    assert "given up" in node.log.read_text() and (data / "damaged-events-0000000001").exists()
+    assert node.request("GET", f"{WATCH}/events").status == 404 and node.chain()["height"] == 40
