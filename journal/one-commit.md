@@ -47,4 +47,20 @@ So the node says `unknown`. A block that brings the sale itself confirms it, and
 
 ## What it costs
 
-FIGURES
+`bench/busy_watch.py`, through HTTP, against the commit before. Half of the payments are sales, and a reader asks for pages throughout. Every sale had `seen` and `confirmed` once, and no payment was late or refused.
+Two nodes and the script shared three cores of a machine with a load of over 100, so all times are long. The large case ran twice for each, alternately, for 20 s. The small one ran once, for 10 s.
+
+| | a million keys, 10,000 a second: before | after | 1,000 keys, 200 a second: before | after |
+| --- | --- | --- | --- | --- |
+| The median step, s | 1.38, 1.31 | 1.16, 1.14 | 0.06 | 0.06 |
+| The event loop, µs for a payment | 52, 51 | 27, 26 | 174 | 180 |
+| Other threads, with the adding of keys | 51, 50 | **118, 110** | 329 | **568** |
+| The median page, ms | 58, 60 | 59, 58 | 2 | **5** |
+| Memory at the end, MiB | 249, 246 | 230, 239 | 33 | 32 |
+| Adding the keys, s | 5.2, 5.0 | **14.2, 11.2** | | |
+| An answer after a kill, s | 3.0, 3.2 | **5.7, 6.3** | 0.8 | 0.8 |
+
+So the loop does half the work, and the node in all does about a third more. RocksDB takes a row for each key and two or three for each sale, where the log only appended.
+Nobody has run it for long enough to see the oldest sales deleted at that rate.
+
+src/store/events did not shrink, and has 2,760 lines where it had 1,970. It has the sales' rows and verdicts now, which were in src/store/records, and a side for each of two threads.
