@@ -18,8 +18,13 @@ struct Gathered final : SnapshotSink {
     step.accounts.insert(step.accounts.end(), accounts.begin(), accounts.end());
     return {};
   }
+  StepOutcome put_aside(ByteView note) override {
+    return notes.emplace_back(note.begin(), note.end()), StepOutcome();
+  }
+  tl::expected<Bytes, StepRefusal> take_back(std::uint32_t number) override { return notes.at(number); }
 
   Step step;
+  std::vector<Bytes> notes;
 };
 
 // The body of its refusal, or else what it has.

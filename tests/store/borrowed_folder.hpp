@@ -6,7 +6,7 @@
 
 namespace larkspur::store {
 
-class BorrowedFolder final : public Folder {
+class BorrowedFolder : public Folder {
  public:
   explicit BorrowedFolder(Folder& folder) : folder_(folder) {}
 

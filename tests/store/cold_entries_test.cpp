@@ -192,6 +192,17 @@ TEST(ColdEntries, DamageToASegmentAndItsIndexMakesNoSoundEntryUnknown) {
   EXPECT_EQ(history.state, TxHistory::State::kUnreadable);
 }
 
+TEST(ColdEntries, AStartReadsEachIndexOnlyOnce) {
+  constexpr std::size_t kCount = 12'000;
+  FragileFolder folder;
+  const std::vector<Transaction> payments = CoolingNode(folder, true).confirm(kCount);
+  const std::size_t before = folder.bytes_read() + folder.open(MapEngine::kFile)->size();
+  const CoolingNode node(folder, true);
+  EXPECT_LT(folder.bytes_read() - before, 3 * kCount * sizeof(PoolIndex::Row) / 2);
+  EXPECT_TRUE(is_cold(node.pool, payments.front()));
+  for (const Transaction& payment : payments) ASSERT_EQ(node.pool.history(payment.id()).height, 1U);
+}
+
 TEST(ColdEntries, AStartSkipsTheirBodiesUntilOneIsFoundDamaged) {
   FragileFolder folder;
   CoolingNode(folder, true).confirm(600);

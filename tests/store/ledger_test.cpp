@@ -171,14 +171,18 @@ TEST_F(SmallLedger, HoursOfBlocksNeedNoMoreMemoryOrDiskThanTheFirstFew) {
   for (Minute minute = 0; minute < 360; ++minute) {
     node->pool.expire(minute);
     std::vector<TxId> ids;
-    for (std::uint64_t serial = minute * 100UL; serial < (minute + 1) * 100UL; ++serial)
+    for (std::uint64_t serial = minute * 500UL; serial < (minute + 1) * 500UL; ++serial)
       ids.push_back(make({.serial = serial, .expiry = minute + 5}).id());
-    ASSERT_TRUE(node->take(block_of(minute + 1, ids, 200)));
+    ASSERT_TRUE(node->take(block_of(minute + 1, ids, 2000)));
     most_bytes.at(minute / 120) = std::max(most_bytes.at(minute / 120), folder.total_size());
     most_strays.at(minute / 120) = std::max(most_strays.at(minute / 120), node->ledger.strays().size());
   }
   EXPECT_LE(most_bytes[2], most_bytes[1] * 105 / 100);
-  EXPECT_LE(most_strays[2], most_strays[0] * 105 / 100);
+  // A payment has an id, a hash and a spend, and a change has a key. The map keeps as much again that is
+  // dead.
+  constexpr std::size_t kBlockBytes = (500 * 104) + (2000 * sizeof(Sender));
+  EXPECT_LE(most_bytes[2], 2 * (DurableLedger::kKeptMinutes + 10) * kBlockBytes);
+  EXPECT_EQ(most_strays[2], most_strays[0]);
 }
 
 TEST_F(SmallLedger, OneBlockUnderAClockThatIsFarAheadKeepsNoLaterOnesForLonger) {

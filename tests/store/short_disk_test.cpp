@@ -1,9 +1,11 @@
 // The ledger and the shops' events on a disk with little room, and how much of it they take in the long run.
 #include <gmock/gmock.h>
 
+#include "store/disk/data_folder.hpp"
 #include "tests/store/busy_shop.hpp"
 #include "tests/store/folder_contents.hpp"
 #include "tests/store/running_pool.hpp"
+#include "tests/store/scratch_folder.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -71,18 +73,37 @@ TEST(ShortDisk, TheSearchForANewKeysSalesWaitsForRoom) {
   EXPECT_EQ(node.events.last_seq(stream), 8001);
 }
 
-TEST(ShortDisk, AStepThatDoesNotFitIsRefusedAndHasOldBlocksForgotten) {
-  FragileFolder folder;
+// A real folder, and so RocksDB, on a disk that seems to end where the test says.
+struct ShortFolder final : BorrowedFolder {
+  ShortFolder(Folder& real, std::filesystem::path its_path)
+      : BorrowedFolder(real), path(std::move(its_path)) {}
+
+  std::size_t used() const {
+    std::size_t bytes = 0;
+    for (const auto& file : std::filesystem::recursive_directory_iterator(path)) {
+      std::error_code gone;
+      if (const std::size_t size = file.file_size(gone); !gone) bytes += size;
+    }
+    return bytes;
+  }
+  Space space() override { return {capacity - std::min<std::size_t>(capacity, used()), capacity}; }
+
+  std::filesystem::path path;
+  std::atomic<std::size_t> capacity = SIZE_MAX;
+};
+
+TEST(ShortDisk, AStepThatDoesNotFitIsRefusedUntilOldBlocksHaveMadeRoom) {
+  const ScratchFolder scratch;
+  const auto real = open_data_folder(scratch.path);
+  ShortFolder folder(*real, scratch.path);
   RunningStore node(folder, {}, 1000);
   ASSERT_TRUE(node.take(changing(1, kManyAccounts)) && node.take({2}));
-  folder.set_capacity(folder.total_size() + kBytesOfMany / 4);
-  const TestBlock next = changing(3, kManyAccounts / 4);
+  folder.capacity = folder.used() + kBytesOfMany / 4;
+  const TestBlock next = changing(3, kManyAccounts / 6);
   EXPECT_FALSE(node.take(next));
   EXPECT_EQ(node.chain.outcome.value().error().kind, StepRefusal::Kind::kNoRoom);
   node.pool.expire(node.minute += 2 * DurableLedger::kKeptMinutes);
-  ASSERT_TRUE(eventually([&] { return !node.take(next) && node.ledger.oldest_kept() == 2U; }));
-  folder.set_capacity(SIZE_MAX);
-  EXPECT_TRUE(node.take(next));
+  EXPECT_TRUE(eventually([&] { return node.take(next); }));
 }
 
 TEST(ShortDisk, AFileThatIsCutKeepsItsFirstRecordsWhereverThePowerFails) {

@@ -66,59 +66,54 @@ SnapshotReader::Read<bool> SnapshotReader::read_rest(SnapshotSink& sink) {
 
     std::array<unsigned char, 1024> room;  // for an account
     boost::json::monotonic_resource memory(room.data(), room.size());
-    const auto members = parse_object(**line, account_count_ > 0 ? "key" : "height", &memory);
+    StepJson::Lists lists(json_);
+    const auto members = parse_object(**line, account_count_ > 0 ? "key" : "height", &memory, &lists);
     if (!members) return tl::unexpected(wrong_line(members.error()));
-    has_ended = members->contains("accounts") && members->size() == 1;
+    has_ended = members->size() == 1 && members->contains("accounts");
     const bool is_block = members->contains("height") || members->contains("transactions");
+    if (const StepOutcome sorted = !is_block && account_count_ == 0 ? spends_.finish(sink) : StepOutcome();
+        !sorted)
+      return tl::unexpected(refusal_answer(sorted.error()));
     Read<void> taken = has_ended  ? take_count(*members, sink)
-                       : is_block ? take_block(*members, sink)
+                       : is_block ? take_block(*members, lists, sink)
                                   : take_account(*members, sink);
     if (!taken) return tl::unexpected(std::move(taken.error()));
   }
 }
 
 SnapshotReader::Read<void> SnapshotReader::take_block(const boost::json::object& members,
-                                                      SnapshotSink& sink) {
+                                                      StepJson::Lists& lists, SnapshotSink& sink) {
   if (account_count_ > 0) return tl::unexpected(wrong_line({"height", "is a block's, after an account"}));
-  auto block = json_.block(members, keep_, last_height_);
+  auto block = StepJson::block(members, lists, keep_, last_height_);
   if (!block) return tl::unexpected(wrong_line(block.error()));
   last_height_ = block->height;
   if (json_.demands_spends()) {
     for (const auto* list : {&block->transactions, &block->failed}) {
-      for (const RawTx& raw : *list) spends_.push_back({raw.header().sender, raw.header().conflict_key});
+      for (const RawTx& raw : *list) {
+        const StepOutcome added = spends_.add({raw.header().sender, raw.header().conflict_key}, sink);
+        if (!added) return as_answer(added);
+      }
     }
-    if (spends_.size() > 2 * tidy_spends_) tidy_spends();
   }
   return as_answer(sink.add_block(std::move(*block)));
 }
 
-void SnapshotReader::tidy_spends() {
-  std::ranges::sort(spends_, [](const Spend& left, const Spend& right) {
-    return std::tie(left.sender, right.conflict_key) < std::tie(right.sender, left.conflict_key);
-  });
-  spends_.erase(std::ranges::unique(spends_, {}, &Spend::sender).begin(), spends_.end());
-  tidy_spends_ = spends_.size();
-}
-
 HttpResponse SnapshotReader::first_unspent() const {
-  return unspent_nonce("transactions", spends_.front().sender, spends_.front().conflict_key).response();
+  return unspent_nonce("transactions", spends_.front()->sender, spends_.front()->conflict_key).response();
 }
 
 SnapshotReader::Read<void> SnapshotReader::take_account(const boost::json::object& members,
                                                         SnapshotSink& sink) {
   const auto update = json_.account(members);
   if (!update) return tl::unexpected(wrong_line(update.error()));
-  if (account_count_++ == 0) {
-    tidy_spends();
-  } else if (update->key <= last_key_) {
+  if (account_count_++ > 0 && update->key <= last_key_)
     return tl::unexpected(wrong_line({"key", "must be above the key before it"}));
-  }
   last_key_ = update->key;
   // A sender that has been passed stays at the front. If the keys only fail to rise, that is the better news.
-  if (!spends_.empty() && spends_.front().sender == update->key) {
-    const Header spend{.sender = update->key, .conflict_key = spends_.front().conflict_key};
+  if (spends_.front() != nullptr && spends_.front()->sender == update->key) {
+    const Header spend{.sender = update->key, .conflict_key = spends_.front()->conflict_key};
     if (!json_.chain().is_spent(spend, update->account)) return tl::unexpected(first_unspent());
-    spends_.pop_front();
+    if (const StepOutcome popped = spends_.pop(sink); !popped) return as_answer(popped);
   }
   accounts_.push_back(*update);
   return accounts_.size() == kAccountsAtOnce ? flush_accounts(sink) : Read<void>();
@@ -134,7 +129,7 @@ SnapshotReader::Read<void> SnapshotReader::take_count(const boost::json::object&
                                                       SnapshotSink& sink) {
   if (whole_number(members.at("accounts")) != account_count_)
     return tl::unexpected(wrong_line({"accounts", fmt::format("must be their count, {}", account_count_)}));
-  if (!spends_.empty()) return tl::unexpected(first_unspent());
+  if (spends_.front() != nullptr) return tl::unexpected(first_unspent());
   return flush_accounts(sink);
 }
 

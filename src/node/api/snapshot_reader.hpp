@@ -1,10 +1,10 @@
 // The body of PUT /v1/chain/snapshot, line by line: the step's head, its blocks, every account by rising key,
 // and their count. Without that last line a body that broke off would pass for all the accounts.
 //
-// Its calls wait for the sender and for the disk, so they belong on a thread of their own. It holds one line,
-// and one nonce for each sender in the blocks, until that sender's account has come.
+// Its calls wait for the sender and for the disk, so they belong on a thread of their own. It holds one line.
 #pragma once
 
+#include "node/api/sorted_spends.hpp"
 #include "node/api/step_json.hpp"
 #include "node/http/body_stream.hpp"
 
@@ -25,20 +25,13 @@ class SnapshotReader {
   Read<bool> read_rest(SnapshotSink& sink);
 
  private:
-  struct Spend {
-    Sender sender{};
-    std::uint64_t conflict_key = 0;
-  };
-
   // It is good until the next call. Nothing at the end of the body. Blank lines are passed over.
   Read<std::optional<std::string_view>> next_line();
   HttpResponse wrong_line(const BadField& wrong) const;
-  Read<void> take_block(const boost::json::object& members, SnapshotSink& sink);
+  Read<void> take_block(const boost::json::object& members, StepJson::Lists& lists, SnapshotSink& sink);
   Read<void> take_account(const boost::json::object& members, SnapshotSink& sink);
   Read<void> take_count(const boost::json::object& members, SnapshotSink& sink);
   Read<void> flush_accounts(SnapshotSink& sink);
-  // Sorts them, and keeps each sender's highest.
-  void tidy_spends();
   HttpResponse first_unspent() const;
 
   const StepJson& json_;
@@ -48,8 +41,7 @@ class SnapshotReader {
   std::uint64_t line_number_ = 0;
   BlockId keep_;
   std::uint64_t last_height_ = 0;
-  std::deque<Spend> spends_;
-  std::size_t tidy_spends_ = 0;  // how many there were after `tidy_spends`
+  SortedSpends spends_;
   std::vector<AccountUpdate> accounts_;
   std::uint64_t account_count_ = 0;
   Sender last_key_{};

@@ -5,8 +5,6 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <charconv>
 
-#include "node/http/request_json.hpp"
-
 namespace larkspur {
 namespace {
 
@@ -69,6 +67,16 @@ class Members {
       items.push_back(std::move(*item));
     }
     return items;
+  }
+
+  template <typename T>
+  std::vector<T> long_list(std::string_view name, StepJson::Lists& lists) {
+    const json::array* place = any(name).if_array();
+    demand(place != nullptr, name, "must be a list");
+    if (place == nullptr) return {};
+    auto items = lists.take<T>(*place);
+    if (!items) complain(std::move(items.error()));
+    return std::move(items).value_or(std::vector<T>());
   }
 
   template <typename T>
@@ -170,8 +178,28 @@ StepJson::Read<RawTx> StepJson::transaction(const json::value& value) const {
   return raw;
 }
 
-StepJson::Read<StepBlock> StepJson::block(const json::object& object, const BlockId& keep,
-                                          std::uint64_t before) const {
+template <typename T>
+LongLists::ItemReader StepJson::Lists::add(std::string_view member, auto read) {
+  using Items = Read<std::vector<T>>;
+  lists_.emplace_back(Items());
+  return
+      [&items = std::get<Items>(lists_.back()), name = std::string(member), read](const json::value& value) {
+        if (!items) return;
+        Read<T> item = read(value);
+        if (item) return items->push_back(std::move(*item));
+        items = tl::unexpected(inside(fmt::format("{}[{}]", name, items->size()), std::move(item.error())));
+      };
+}
+
+LongLists::ItemReader StepJson::Lists::begin(std::string_view member) {
+  if (member == "transactions" || member == "failed")
+    return add<RawTx>(member, std::bind_front(&StepJson::transaction, &json_));
+  if (member != "accounts") return nullptr;
+  return add<AccountUpdate>(member, of_object(std::bind_front(&StepJson::account, &json_)));
+}
+
+StepJson::Read<StepBlock> StepJson::block(const json::object& object, Lists& lists, const BlockId& keep,
+                                          std::uint64_t before) {
   Members members(object, {"height", "hash", "time", "transactions", "failed"});
   StepBlock block{members.height("height"), members.one<BlockHash>("hash", read_32_bytes)};
   members.demand(block.height > keep.height, "height", "must be above that of `keep`");
@@ -181,9 +209,8 @@ StepJson::Read<StepBlock> StepJson::block(const json::object& object, const Bloc
   members.demand(seconds && *seconds < kEndOfTime, "time",
                  "must be a whole number of seconds since the epoch");
   block.time = std::chrono::sys_seconds(std::chrono::seconds(seconds.value_or(0) % kEndOfTime));
-  const auto read = std::bind_front(&StepJson::transaction, this);
-  block.transactions = members.list<RawTx>("transactions", read);
-  block.failed = members.list<RawTx>("failed", read);
+  block.transactions = members.long_list<RawTx>("transactions", lists);
+  block.failed = members.long_list<RawTx>("failed", lists);
   return members.give(std::move(block));
 }
 
@@ -224,7 +251,8 @@ std::optional<BadField> StepJson::check_spends(Posted& posted) const {
 
 StepJson::Read<StepJson::Posted> StepJson::step(std::string_view text) const {
   json::monotonic_resource memory;
-  const auto document = parse_object(text, "version", &memory);
+  Lists lists(*this);
+  const auto document = parse_object(text, "version", &memory, &lists);
   if (!document) return tl::unexpected(document.error());
   Members members(*document, {"version", "keep", "blocks", "accounts", "final", "newest", "makers"});
   Posted posted{read_step_head(members)};
@@ -232,13 +260,13 @@ StepJson::Read<StepJson::Posted> StepJson::step(std::string_view text) const {
 
   std::uint64_t before = 0;
   step.blocks = members.list<StepBlock>("blocks", of_object([&](const json::object& object) {
-                                          auto read = block(object, step.keep, before);
+                                          auto read = block(object, lists, step.keep, before);
                                           if (read) before = read->height;
                                           return read;
                                         }));
-  step.accounts =
-      members.list<AccountUpdate>("accounts", of_object(std::bind_front(&StepJson::account, this)));
-  std::ranges::sort(step.accounts, {}, &AccountUpdate::key);
+  step.accounts = members.long_list<AccountUpdate>("accounts", lists);
+  if (!std::ranges::is_sorted(step.accounts, {}, &AccountUpdate::key))
+    std::ranges::sort(step.accounts, {}, &AccountUpdate::key);
   if (const auto twice = std::ranges::adjacent_find(step.accounts, {}, &AccountUpdate::key);
       twice != step.accounts.end())
     members.complain({"accounts", fmt::format("must have {} only once", to_hex(twice->key))});

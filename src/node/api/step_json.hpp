@@ -3,8 +3,10 @@
 // Every member is required and an unknown one is refused, so the node never guesses what the chain meant.
 #pragma once
 
+#include <variant>
+
 #include "larkspur/node.hpp"
-#include "node/http/http.hpp"
+#include "node/http/request_json.hpp"
 #include "store/ledger/step.hpp"
 
 namespace larkspur {
@@ -18,6 +20,26 @@ class StepJson {
   // With `checks_accounts`, each transaction's account must show it as spent, if the chain's accounts can.
   StepJson(const NodeProgram& program, const Chain& chain, bool checks_accounts);
 
+  // The transactions and the accounts of one document, which would take twice its size as JSON values.
+  class Lists final : public LongLists {
+   public:
+    explicit Lists(const StepJson& json) : json_(json) {}
+
+    ItemReader begin(std::string_view member) override;
+    // Given what the document has in a list's place.
+    template <typename T>
+    Read<std::vector<T>> take(const boost::json::array& place) {
+      return std::move(std::get<Read<std::vector<T>>>(lists_.at(place.at(0).to_number<std::size_t>())));
+    }
+
+   private:
+    template <typename T>
+    ItemReader add(std::string_view member, auto read);
+
+    const StepJson& json_;
+    std::vector<std::variant<Read<std::vector<RawTx>>, Read<std::vector<AccountUpdate>>>> lists_;
+  };
+
   struct Posted {
     Step step;
     std::optional<BadField> unlisted_sender{};  // what to say, unless `Step::lists_senders`
@@ -27,7 +49,8 @@ class StepJson {
   // The lines of a snapshot. What is wrong with a block or an account is named from its members on.
   static Read<Step> snapshot_head(const boost::json::object& members);
   // It must follow the block `before`, or lie anywhere above `keep` if that is 0.
-  Read<StepBlock> block(const boost::json::object& members, const BlockId& keep, std::uint64_t before) const;
+  static Read<StepBlock> block(const boost::json::object& members, Lists& lists, const BlockId& keep,
+                               std::uint64_t before);
   Read<AccountUpdate> account(const boost::json::object& members) const;
 
   bool demands_spends() const { return demands_spends_; }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/monotonic_resource.hpp>
 #include <boost/json/value_stack.hpp>
 
 namespace larkspur {
@@ -23,9 +24,14 @@ class StrictJsonBuilder {
   static constexpr std::size_t max_string_size = boost::json::string::max_size();
   // NOLINTEND(readability-identifier-naming)
 
-  // A snapshot has millions of small documents, which then need no heap.
-  alignas(boost::json::value) std::array<unsigned char, 512> room;
-  boost::json::value_stack values{{}, room.data(), room.size()};
+  struct Values {
+    // A snapshot has millions of small documents, which then need no heap.
+    alignas(boost::json::value) std::array<unsigned char, 512> room;
+    boost::json::value_stack stack{{}, room.data(), room.size()};
+  };
+
+  Values document;
+  LongLists* lists = nullptr;
   std::optional<std::string> repeated;
 
   bool on_key_part(Text part, std::size_t /*size*/, Error& /*error*/) {
@@ -33,41 +39,91 @@ class StrictJsonBuilder {
     return true;
   }
   bool on_key(Text last_part, std::size_t /*size*/, Error& /*error*/) {
-    values.push_key(names_.emplace_back(std::exchange(name_, {}).append(last_part)));
+    values().push_key(name_.empty() ? names_.emplace_back(last_part.data(), last_part.size())
+                                    : names_.emplace_back(std::exchange(name_, {}).append(last_part)));
     return true;
   }
+  bool on_object_begin(Error& /*error*/) { return is_object_.push_back(true), true; }
   bool on_object_end(std::size_t members, Error& /*error*/) {
     const std::span own = std::span(names_.data(), names_.size()).last(members);
-    std::ranges::sort(own);
+    // Most names differ in their length, which is quicker to see.
+    std::ranges::sort(own, [](const std::string& left, const std::string& right) {
+      return left.size() != right.size() ? left.size() < right.size() : left < right;
+    });
     if (const auto twice = std::ranges::adjacent_find(own); twice != own.end()) repeated = *twice;
     names_.resize(names_.size() - members);
-    return values.push_object(members), true;
+    is_object_.pop_back();
+    return values().push_object(members), end_value();
   }
 
-  bool on_array_end(std::size_t items, Error& /*error*/) { return values.push_array(items), true; }
-  bool on_string_part(Text part, std::size_t /*size*/, Error& /*error*/) {
-    return values.push_chars(part), true;
+  bool on_array_begin(Error& /*error*/) {
+    const bool is_offered = lists != nullptr && !list_ && !is_object_.empty() && is_object_.back();
+    is_object_.push_back(false);
+    if (auto reader = is_offered ? lists->begin(names_.back()) : nullptr)
+      list_ = std::make_unique<List>(std::move(reader), is_object_.size());
+    return true;
   }
-  bool on_string(Text part, std::size_t /*size*/, Error& /*error*/) { return values.push_string(part), true; }
+  bool on_array_end(std::size_t items, Error& /*error*/) {
+    if (is_in_list()) {
+      list_.reset();
+      values().push_uint64(lists_read_++);
+      items = 1;
+    }
+    is_object_.pop_back();
+    return values().push_array(items), end_value();
+  }
+  bool on_string_part(Text part, std::size_t /*size*/, Error& /*error*/) {
+    return values().push_chars(part), true;
+  }
+  bool on_string(Text part, std::size_t /*size*/, Error& /*error*/) {
+    return values().push_string(part), end_value();
+  }
   bool on_int64(std::int64_t value, Text /*text*/, Error& /*error*/) {
-    return values.push_int64(value), true;
+    return values().push_int64(value), end_value();
   }
   bool on_uint64(std::uint64_t value, Text /*text*/, Error& /*error*/) {
-    return values.push_uint64(value), true;
+    return values().push_uint64(value), end_value();
   }
-  bool on_double(double value, Text /*text*/, Error& /*error*/) { return values.push_double(value), true; }
-  bool on_bool(bool value, Error& /*error*/) { return values.push_bool(value), true; }
-  bool on_null(Error& /*error*/) { return values.push_null(), true; }
+  bool on_double(double value, Text /*text*/, Error& /*error*/) {
+    return values().push_double(value), end_value();
+  }
+  bool on_bool(bool value, Error& /*error*/) { return values().push_bool(value), end_value(); }
+  bool on_null(Error& /*error*/) { return values().push_null(), end_value(); }
 
   static bool on_document_begin(Error& /*error*/) { return true; }
   static bool on_document_end(Error& /*error*/) { return true; }
-  static bool on_object_begin(Error& /*error*/) { return true; }
-  static bool on_array_begin(Error& /*error*/) { return true; }
   static bool on_number_part(Text /*part*/, Error& /*error*/) { return true; }
   static bool on_comment_part(Text /*part*/, Error& /*error*/) { return true; }
   static bool on_comment(Text /*part*/, Error& /*error*/) { return true; }
 
  private:
+  // A long one. Each of its items is a document of its own.
+  struct List {
+    List(LongLists::ItemReader its_reader, std::size_t its_depth)
+        : reader(std::move(its_reader)), depth(its_depth) {
+      item.stack.reset(&memory);
+    }
+
+    LongLists::ItemReader reader;
+    std::size_t depth;
+    std::array<unsigned char, 4096> room;
+    boost::json::monotonic_resource memory{room.data(), room.size()};
+    Values item;
+  };
+
+  boost::json::value_stack& values() { return (list_ ? list_->item : document).stack; }
+  bool is_in_list() const { return list_ && list_->depth == is_object_.size(); }
+  bool end_value() {
+    if (!is_in_list()) return true;
+    list_->reader(values().release());
+    list_->memory.release();
+    values().reset(&list_->memory);
+    return true;
+  }
+
+  std::unique_ptr<List> list_;
+  std::uint64_t lists_read_ = 0;
+  boost::container::small_vector<bool, 8> is_object_;     // or else a list, for each that has not ended
   std::string name_;                                      // the part that has come
   boost::container::small_vector<std::string, 8> names_;  // of the objects that have not ended
 };
@@ -75,7 +131,7 @@ class StrictJsonBuilder {
 }  // namespace
 
 tl::expected<boost::json::object, BadField> parse_object(std::string_view text, std::string_view foremost,
-                                                         boost::json::storage_ptr memory) {
+                                                         boost::json::storage_ptr memory, LongLists* lists) {
   // RFC 8259, 8.1, lets a parser ignore it, and PowerShell writes it.
   if (constexpr std::string_view kMark = "\xEF\xBB\xBF"; text.starts_with(kMark))
     text.remove_prefix(kMark.size());
@@ -85,12 +141,13 @@ tl::expected<boost::json::object, BadField> parse_object(std::string_view text, 
   };
   boost::json::basic_parser<StrictJsonBuilder> parser({});
   StrictJsonBuilder& built = parser.handler();
-  built.values.reset(std::move(memory));
+  built.document.stack.reset(std::move(memory));
+  built.lists = lists;
   boost::json::error_code error;
   const std::size_t read = parser.write_some(false, text.data(), text.size(), error);
   if (error || read < text.size()) return refuse(fmt::format("is not JSON in UTF-8 after {} bytes", read));
   if (built.repeated) return wrong_field(std::move(*built.repeated), "is given twice");
-  boost::json::value document = built.values.release();
+  boost::json::value document = built.document.stack.release();
   if (!document.is_object()) return refuse("is some other JSON");
   return std::move(document.get_object());
 }

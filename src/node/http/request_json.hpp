@@ -6,10 +6,22 @@
 
 namespace larkspur {
 
+// Reads long lists while they are parsed, so that the document need not hold them.
+class LongLists {
+ public:
+  using ItemReader = std::function<void(const boost::json::value&)>;
+
+  virtual ~LongLists() = default;
+  // A member's value is a list. Given a reader, the document has a list of one number in its place: how many
+  // lists had a reader before it.
+  virtual ItemReader begin(std::string_view member) = 0;
+};
+
 // Refuses what is not a JSON object, and a member that any object in it has twice. The first refusal names
 // `foremost`, a member that the request needs.
 tl::expected<boost::json::object, BadField> parse_object(std::string_view text, std::string_view foremost,
-                                                         boost::json::storage_ptr memory = {});
+                                                         boost::json::storage_ptr memory = {},
+                                                         LongLists* lists = nullptr);
 
 // The first member that is none of these. `where` goes before its name, as in "accounts[2].".
 std::optional<BadField> unknown_member(const boost::json::object& object,

@@ -103,6 +103,8 @@ class Engine {
   virtual std::unique_ptr<AccountsDraft> draft_accounts() = 0;
   // One commit, in which the draft takes the place of all accounts, and the batch follows.
   virtual void replace_accounts(std::unique_ptr<AccountsDraft> draft, const Batch& batch) = 0;
+  // Frees the room of the blocks' and spends' rows that are erased, and that no view has. That may take long.
+  virtual void reclaim() {}
 };
 
 }  // namespace larkspur::store

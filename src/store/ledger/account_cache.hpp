@@ -24,7 +24,7 @@ class AccountCache {
   // A disk answers about this many reads at once as quickly as one.
   static constexpr std::size_t kReaders = 16;
   // These are apart from the others, so that strangers can take no more of the disk than this.
-  static constexpr std::size_t kStrangersReaders = 4;
+  static constexpr std::size_t kStrangersReaders = 8;
 
   struct Known {
     PolicyData account{};

@@ -6,6 +6,8 @@
 namespace larkspur::store {
 namespace {
 
+constexpr std::size_t kBytesAsOneRow = 512;
+
 PartKey part_key(std::uint64_t serial, BlockPart part, std::uint32_t index = 0) {
   return {NumberKey(serial), part, boost::endian::big_uint32_buf_t(index)};
 }
@@ -81,6 +83,16 @@ void put_changed_keys(Batch& batch, KeptBlock& block, std::span<const AccountUpd
             encode_fields(keys));
 }
 
+void put_note(Batch& batch, std::uint64_t serial, ByteView note) {
+  batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kNote)), note);
+}
+
+Bytes read_note(const TableView& view, std::uint64_t serial) {
+  auto note = view.get(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kNote)));
+  if (!note) throw DamagedTables("a snapshot lacks a note");
+  return std::move(*note);
+}
+
 void erase_bodies(Batch& batch, KeptBlock& block) {
   batch.erase(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kBodies)));
   block.has_bodies = false;
@@ -90,7 +102,7 @@ std::size_t sweep_block(Batch& batch, const TableView& view, std::uint64_t seria
   std::size_t rows = 0;
   view.scan(Table::kBlocks, bytes_of(NumberKey(serial)), [&](ByteView key, ByteView value) {
     batch.erase(Table::kBlocks, key);
-    ++rows;
+    rows += 1 + (value.size() / kBytesAsOneRow);
     if (load<PartKey>(key, 0).part != BlockPart::kSpendHashes) return true;
     for (const SpendHash& hash : decode_row<std::vector<SpendHash>>(value)) {
       batch.erase(Table::kSpends, bytes_of(SpendKey{hash, NumberKey(serial)}));

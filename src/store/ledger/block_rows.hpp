@@ -15,10 +15,12 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
                     const std::vector<bool>& keeps_body);
 void put_ids(Batch& batch, std::uint64_t serial, const BlockIds& ids);
 void put_changed_keys(Batch& batch, KeptBlock& block, std::span<const AccountUpdate> accounts);
+void put_note(Batch& batch, std::uint64_t serial, ByteView note);
 void erase_bodies(Batch& batch, KeptBlock& block);
-// Erases every row with this serial, and returns how many there were.
+// Erases every row with this serial, and returns the work that this took, in small rows.
 std::size_t sweep_block(Batch& batch, const TableView& view, std::uint64_t serial);
 
+Bytes read_note(const TableView& view, std::uint64_t serial);
 // The block must have a serial.
 BlockIds read_ids(const TableView& view, const KeptBlock& block);
 void visit_bodies(const TableView& view, const Chain& chain, const KeptBlock& block,

@@ -9,6 +9,9 @@
 namespace larkspur::store {
 namespace {
 
+constexpr std::size_t kBlocksReadAhead = 4;
+constexpr std::size_t kSpendsWorthAThread = 4096;
+
 std::uint64_t drawn_version() { return FreshHasher().salt | 1U; }
 
 void prefetch_after(const TxId& id, const std::vector<TxId>& ids, const DurablePool& pool) {
@@ -72,11 +75,18 @@ class DurableLedger::Sink final : public SnapshotSink {
   StepOutcome add_accounts(std::span<const AccountUpdate> accounts) override {
     return attempt([&] { return snapshot.add_accounts(accounts); });
   }
+  StepOutcome put_aside(ByteView note) override {
+    return attempt([&] { return snapshot.put_aside(note); });
+  }
+  tl::expected<Bytes, StepRefusal> take_back(std::uint32_t number) override {
+    return attempt([&] { return snapshot.take_back(number); });
+  }
 
   LedgerTables::Snapshot snapshot;
 
  private:
-  StepOutcome attempt(const auto& write) const {
+  template <typename Write>
+  std::invoke_result_t<Write> attempt(const Write& write) const {
     try {
       return write();
     } catch (const DiskError&) {
@@ -127,22 +137,50 @@ DurableLedger::DurableLedger(LedgerTables& tables, DurablePool& pool, Alarm& ala
   heard_through_ = state_->head.heard_through;
 }
 
-DurableLedger::~DurableLedger() { pool_.on_settled({}); }
+DurableLedger::~DurableLedger() {
+  pool_.on_settled({});
+  pool_.follow_branch({}, {});
+}
 
 void DurableLedger::restore_pool() {
-  for (const KeptBlock& block : state_->with_contents()) restore(block);
+  pool_.follow_branch(
+      [this](const DurablePool::Branch& filed) {
+        const KeptBlock* block = state_->at(filed.height);
+        return block != nullptr && block->mark == filed.mark && block->serial == filed.serial;
+      },
+      std::bind_front(&DurableLedger::shown_branch, this));
+  // A large block's ids are read while those before it are restored.
+  const std::span blocks = state_->with_contents();
+  std::deque<std::future<BlockIds>> reads;
+  for (std::size_t restored = 0; restored < blocks.size(); reads.pop_front()) {
+    while (reads.size() < kBlocksReadAhead && restored + reads.size() < blocks.size()) {
+      const KeptBlock& next = blocks[restored + reads.size()];
+      const auto launch = next.spends < kSpendsWorthAThread ? std::launch::deferred
+                                                            : std::launch::async | std::launch::deferred;
+      reads.push_back(std::async(launch, [&] { return read_ids(*state_->view, next); }));
+    }
+    restore(blocks[restored++], reads.front().get());
+  }
   pool_.on_settled(std::bind_front(&DurableLedger::note_fate, this));
   restore_bodies();
   restore_replaced();
 }
 
-void DurableLedger::restore(const KeptBlock& block) {
-  const BlockIds ids = read_ids(*state_->view, block);
+// While a step's ids come in, the pool's confirmations up to the last block still hold. In a fork they may
+// not.
+DurablePool::Branch DurableLedger::shown_branch() const {
+  const KeptBlock* block = state_->at(height());
+  const bool is_forking = playback_ && playback_->keep() < playback_->before().height();
+  return block == nullptr || is_forking ? DurablePool::Branch{}
+                                        : DurablePool::Branch{block->height, block->mark, block->serial};
+}
+
+void DurableLedger::restore(const KeptBlock& block, const BlockIds& ids) {
   for (const Confirmation& one : ids.confirmed) {
     pool_.prefetch(some_way_after(one, ids.confirmed).id);
     const Fingerprint id = one.id.fingerprint();
     const bool is_gone = one.expiry != FateRecord::kUnknownExpiry && one.expiry <= pool_.gone_through();
-    if (!is_gone && pool_.restore_cold(id, block.height) != 0) continue;
+    if (!is_gone && pool_.restore_cold(id, block.height)) continue;
     if (is_gone || !pool_.has_confirmed(id)) pool_.note_height(id, block.height, is_gone);
     if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) strays_.add(id, block.height);
   }

@@ -8,7 +8,7 @@
 // looks replaced. In a fork it is before all else, since the accounts at the fork itself are not known. A
 // payment that the new branch confirms is then `spent_unlisted` until its piece comes.
 //
-// No fate of the pool is stored. A start finds them all again, from the blocks' ids and spends. Of the
+// A start finds the pool's fates again, from the blocks' ids and spends. Of the
 // confirmed ids, memory holds only the strays: those that the pool does not have as settled. Beyond
 // `LedgerOptions::most_strays` the oldest are forgotten, and only their senders' accounts stop them.
 #pragma once
@@ -145,7 +145,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   void end_playback();
   void finish(StepOutcome outcome);
   void sweep_soon();
-  void restore(const KeptBlock& block);
+  DurablePool::Branch shown_branch() const;
+  void restore(const KeptBlock& block, const BlockIds& ids);
   void restore_bodies();
   void restore_replaced();
   void note_fate(const FateRecord& settled);

@@ -83,6 +83,7 @@ enum class BlockPart : std::uint8_t {
   kSpendHashes,  // a list, by which its spends are swept
   kChangedKeys,  // a list: the accounts of a step that left this block the newest
   kBodies,       // `BlockBodies`, until `LedgerHead::heard_through` has passed it
+  kNote,         // of a snapshot's reader. Its serial is no block's
 };
 
 struct Confirmation {

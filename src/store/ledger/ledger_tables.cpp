@@ -278,6 +278,10 @@ void LedgerTables::make_room(const LedgerHorizon& horizon) {
   change.forget_old(horizon, state_->height());
   if (!change.batch.empty() && folder_.space().available > 2 * change.batch.size() + kDiskPage)
     commit(change);
+  if (!std::exchange(has_swept_, false)) return;
+  // The old view still has what was swept.
+  state_ = std::make_shared<LedgerState>(LedgerState{state_->head, state_->blocks, engine().view()});
+  must_reclaim_ = true;
 }
 
 void LedgerTables::commit_step(Change& change, const Step& step, std::unique_ptr<AccountsDraft> snapshot) {
@@ -301,6 +305,7 @@ void LedgerTables::commit(Change& change, std::unique_ptr<AccountsDraft> account
 }
 
 bool LedgerTables::sweep() {
+  if (std::exchange(must_reclaim_, false)) engine().reclaim();
   std::unique_lock lock(mutex_);
   if (unswept_.empty()) return false;
   const auto view = engine_->view();
@@ -317,14 +322,15 @@ bool LedgerTables::sweep() {
   const bool has_more = !unswept_.empty();
   lock.unlock();
   engine().commit(batch);
+  has_swept_ = true;
   return has_more;
 }
 
 LedgerTables::Snapshot::~Snapshot() {
   const std::lock_guard lock(tables_.mutex_);
-  for (const KeptBlock& block : blocks_) {
-    if (tables_.engine_) tables_.unswept_.insert(block.serial);
-  }
+  if (!tables_.engine_) return;
+  for (const KeptBlock& block : blocks_) tables_.unswept_.insert(block.serial);
+  tables_.unswept_.insert(notes_.begin(), notes_.end());
 }
 
 std::uint64_t LedgerTables::Snapshot::next_serial() {
@@ -333,8 +339,8 @@ std::uint64_t LedgerTables::Snapshot::next_serial() {
   return serial;
 }
 
-StepOutcome LedgerTables::Snapshot::write_if_large() {
-  if (unwritten_.size() < kSnapshotBytesAtOnce) return {};
+StepOutcome LedgerTables::Snapshot::write_if_over(std::size_t bytes) {
+  if (unwritten_.size() <= bytes) return {};
   if (!tables_.has_room_for(unwritten_.size())) return refused_as(StepRefusal::Kind::kNoRoom);
   tables_.engine().commit(std::exchange(unwritten_, {}));
   return {};
@@ -342,7 +348,7 @@ StepOutcome LedgerTables::Snapshot::write_if_large() {
 
 StepOutcome LedgerTables::Snapshot::add_block(const StepBlock& block) {
   blocks_.push_back(put_block(unwritten_, block, next_serial(), {}));
-  return write_if_large();
+  return write_if_over(kSnapshotBytesAtOnce);
 }
 
 void LedgerTables::Snapshot::add_imported(KeptBlock block, const BlockIds& ids) {
@@ -350,7 +356,16 @@ void LedgerTables::Snapshot::add_imported(KeptBlock block, const BlockIds& ids) 
   block.spends = static_cast<std::uint32_t>(ids.confirmed.size() + ids.replaced.size());
   if (block.spends > 0) put_ids(unwritten_, block.serial, ids);
   blocks_.push_back(block);
-  if (!write_if_large()) throw NoRoom("the disk has no room for the ledger");
+  if (!write_if_over(kSnapshotBytesAtOnce)) throw NoRoom("the disk has no room for the ledger");
+}
+
+StepOutcome LedgerTables::Snapshot::put_aside(ByteView note) {
+  put_note(unwritten_, notes_.emplace_back(next_serial()), note);
+  return write_if_over(kSnapshotBytesAtOnce);
+}
+
+tl::expected<Bytes, StepRefusal> LedgerTables::Snapshot::take_back(std::uint32_t number) {
+  return write_if_over(0).map([&] { return read_note(*tables_.engine().view(), notes_.at(number)); });
 }
 
 StepOutcome LedgerTables::Snapshot::add_accounts(std::span<const AccountUpdate> accounts) {

@@ -46,16 +46,20 @@ class LedgerTables {
     // A block of an older format, which has no bodies or spends. Its row needs no serial.
     void add_imported(KeptBlock block, const BlockIds& ids);
     StepOutcome add_accounts(std::span<const AccountUpdate> accounts);
+    // As in `SnapshotSink`.
+    StepOutcome put_aside(ByteView note);
+    tl::expected<Bytes, StepRefusal> take_back(std::uint32_t number);
 
    private:
     friend LedgerTables;
 
     std::uint64_t next_serial();
-    StepOutcome write_if_large();
+    StepOutcome write_if_over(std::size_t bytes);
 
     LedgerTables& tables_;
     Step head_;
     std::vector<KeptBlock> blocks_;
+    std::vector<std::uint64_t> notes_;  // their serials
     Batch unwritten_;
     std::unique_ptr<AccountsDraft> accounts_;
     std::uint64_t account_count_ = 0;
@@ -82,7 +86,8 @@ class LedgerTables {
   static void note_blocks(Folder& folder);
   // Any thread may ask.
   bool has_had_blocks() const { return had_blocks_; }
-  // Erases some of the rows that count for nothing, and returns whether there are more.
+  // Erases some of the rows that count for nothing, and returns whether there are more. After a step has
+  // found no room, it has the engine free theirs.
   bool sweep();
 
  private:
@@ -99,6 +104,8 @@ class LedgerTables {
   Folder& folder_;
   StepRider* rider_ = nullptr;
   std::atomic<bool> had_blocks_ = false;
+  bool has_swept_ = false;  // since a step last found no room
+  bool must_reclaim_ = false;
   std::mutex mutex_;  // for these three
   std::unique_ptr<Engine> engine_;
   std::uint64_t next_serial_ = 1;

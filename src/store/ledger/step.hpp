@@ -85,6 +85,9 @@ class SnapshotSink {
   virtual StepOutcome add_block(StepBlock block) = 0;
   // By rising key, across all calls.
   virtual StepOutcome add_accounts(std::span<const AccountUpdate> accounts) = 0;
+  // Room on the disk for the caller's notes, which goes with the sink. They are numbered from 0.
+  virtual StepOutcome put_aside(ByteView note) = 0;
+  virtual tl::expected<Bytes, StepRefusal> take_back(std::uint32_t number) = 0;
 };
 
 // Every call comes from the event loop. There is one `take` at a time, and one sink. Plain steps may be taken

@@ -45,13 +45,15 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
 
 // The bodies of open entries are read in any case, and damage to them is better found now.
 std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expired_through) {
-  const auto rows = warm_segments_ != SIZE_MAX ? files_.load(segment) : std::nullopt;
+  Branch branch;
+  const auto rows = warm_segments_ != SIZE_MAX ? files_.load(segment, branch) : std::nullopt;
   if (!rows || 2 * std::ranges::count(*rows, Fate::kConfirmed, &PoolIndex::Row::fate) <= std::ssize(*rows))
     return std::nullopt;
   const auto is_gone = [&](const PoolIndex::Row& row) { return row.expiry <= expired_through; };
   if (listener_ != nullptr && listener_->needs_bodies(segment.end, std::ranges::any_of(*rows, is_gone)))
     return std::nullopt;
   files_.add(segment);
+  skimmed_.emplace_back(segment, branch);
   SegmentUse use;
   for (std::size_t each = 0; each < rows->size(); ++each) {
     const PoolIndex::Row& row = (*rows)[each];
@@ -61,7 +63,7 @@ std::optional<SegmentUse> DurablePool::skim(const Segment& segment, Minute expir
       if (counts_as_rival(expiry, expired_through)) index_.add_expired(row);
       continue;
     }
-    index_.add_filed(segment.first + each, row);
+    index_.add_filed(segment.first + each, row, branch.height);
     if (!row.own) latest_recovered_ = std::max(latest_recovered_, expiry);
   }
   return use;
@@ -224,10 +226,18 @@ bool DurablePool::sweep() {
   return has_more;
 }
 
-Minute DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
-  const Minute expiry = index_.claim(id, height);
-  if (expiry != 0 && listener_ != nullptr) listener_->confirmed(id, height);
-  return expiry;
+bool DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
+  const bool is_claimed = index_.claim(id, height);
+  if (is_claimed && listener_ != nullptr) listener_->confirmed(id, height);
+  return is_claimed;
+}
+
+void DurablePool::follow_branch(const std::function<bool(const Branch&)>& stands,
+                                std::function<Branch()> shown) {
+  for (const auto& [segment, branch] : std::exchange(skimmed_, {})) {
+    if (!stands(branch)) index_.unclaim(segment.first, segment.end);
+  }
+  shown_branch_ = std::move(shown);
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
@@ -268,10 +278,11 @@ void DurablePool::file_old_segment() {
   for (Position position = segment.first; position < segment.end; ++position)
     rows.push_back(index_.stored_at(position));
   filing_ = segment;
-  log_.run_on_writer([this, segment, rows = std::move(rows)] {
-    files_.write(segment, rows);
-    filed_ = true;
-  });
+  log_.run_on_writer(
+      [this, segment, rows = std::move(rows), branch = shown_branch_ ? shown_branch_() : Branch{}] {
+        files_.write(segment, rows, branch);
+        filed_ = true;
+      });
 }
 
 std::optional<Segment> DurablePool::rewritable(Position position) {

@@ -165,9 +165,12 @@ class DurablePool final : public Pool {
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
-  // The same for a confirmation, in place of `note_height` too. It returns the expiry, or 0 if it can't do
-  // that.
-  Minute restore_cold(Fingerprint id, std::uint64_t height);
+  // The same for a confirmation, in place of `note_height` too. False if it can't do that.
+  bool restore_cold(Fingerprint id, std::uint64_t height);
+  // Call it before those. The segments' indexes keep their confirmations if their branch still `stands`. New
+  // ones name the branch that is `shown`.
+  using Branch = SegmentIndexes::Branch;
+  void follow_branch(const std::function<bool(const Branch&)>& stands, std::function<Branch()> shown);
   // All confirmations are back.
   void restored_confirmations() { index_.thaw_unclaimed(); }
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
@@ -245,6 +248,8 @@ class DurablePool final : public Pool {
   std::deque<std::uint32_t> id_checks_;
   std::size_t warm_segments_;
   SegmentIndexes files_;
+  std::vector<std::pair<Segment, Branch>> skimmed_;  // until `follow_branch`
+  std::function<Branch()> shown_branch_;
   std::optional<Segment> filing_;  // its index is being written, until `filed_`
   std::atomic<bool> filed_ = false;
   PoolIndex index_{std::bind_front(&DurablePool::swept, this), files_.key(),

@@ -279,16 +279,29 @@ PoolIndex::Row* PoolIndex::thaw(Position position) {
   return warm_row(position);
 }
 
-void PoolIndex::add_filed(Position position, Row row) {
+void PoolIndex::add_filed(Position position, Row row, std::uint64_t height) {
   has_filed_ = true;
+  greatest_height_ = std::max(greatest_height_, height);
   Chunk& chunk = extend_to(position, 0);
   chunk.marks.resize(kChunkSize);
   chunk.marks[position % kChunkSize] = kUnclaimed;
+  const std::uint32_t depth = low_half(height) - row.low_height;
+  if (row.fate() == Fate::kConfirmed && !row.contested() &&
+      depth < std::min<std::uint64_t>(height, INT32_MAX))
+    chunk.mark_cold(position % kChunkSize, height - depth);
   chunk.note_cold(row.expiry);
   row.fate_bits = static_cast<std::uint8_t>(Fate::kConfirmed);
   count_in(position, row, +1);
   by_id_.stage(hash(row.id), low_half(position));
   if (row.contested()) thaw(position);
+}
+
+void PoolIndex::unclaim(Position from, Position to) {
+  for (Position position = from; position < to; ++position) {
+    Chunk* chunk = chunk_of(position);
+    if (chunk != nullptr && chunk->mark_at(position) >= kCold)
+      chunk->marks[position % kChunkSize] = kUnclaimed;
+  }
 }
 
 void PoolIndex::added_all() {
@@ -302,9 +315,16 @@ void PoolIndex::added_all() {
 }
 
 // Its rival may have come after its file was written.
-Minute PoolIndex::claim(Fingerprint id, std::uint64_t height) {
-  if (guesses_.empty()) return 0;
-  Minute expiry = 0;
+bool PoolIndex::claim(Fingerprint id, std::uint64_t height) {
+  if (guesses_.empty()) return false;
+  greatest_height_ = std::max(greatest_height_, height);
+  bool is_claimed = false;
+  // Most need no row to be read. A false match, at 42 bits within one block, would only cost a stray.
+  by_id_.candidates(hash(id), [&](std::uint32_t low) {
+    const Chunk* chunk = chunk_of(widen(low));
+    const Mark mark = chunk != nullptr ? chunk->mark_at(widen(low)) : kUnfiled;
+    is_claimed |= mark >= kCold && chunk->least_height + mark - kCold == height;
+  });
   const auto attempt = [&](std::uint32_t low) {
     const Position position = widen(low);
     Chunk* chunk = chunk_of(position);
@@ -312,17 +332,16 @@ Minute PoolIndex::claim(Fingerprint id, std::uint64_t height) {
     const Row row = filed_(position);
     if (row.id != id || !spends(row.spend_tag).empty() || !chunk->mark_cold(position % kChunkSize, height))
       return;
-    expiry = row.expiry;
+    is_claimed = true;
     by_spend_.prefetch(filed_(position + 8).spend_tag);
     if (guessed_until_ > position + kGuesses / 20) return;
     for (guessed_until_ = std::max(guessed_until_, position); guessed_until_ < position + kGuesses / 16;
          ++guessed_until_)
       guesses_[filed_(guessed_until_).id.low % kGuesses] = low_half(guessed_until_);
   };
-  attempt(guesses_[id.low % kGuesses]);
-  if (expiry == 0) by_id_.candidates(hash(id), attempt);
-  greatest_height_ = std::max(greatest_height_, height);
-  return expiry;
+  if (!is_claimed) attempt(guesses_[id.low % kGuesses]);
+  if (!is_claimed) by_id_.candidates(hash(id), attempt);
+  return is_claimed;
 }
 
 void PoolIndex::thaw_unclaimed() {

@@ -99,7 +99,8 @@ class PoolIndex {
     by_id_.candidates(hash(id), check, 32);
   }
   void prefetch(Fingerprint id) const {
-    guesses_.empty() ? by_id_.prefetch(hash(id)) : prefetch_one(guesses_[id.low % kGuesses]);
+    by_id_.prefetch(hash(id));
+    if (!guesses_.empty()) prefetch_one(guesses_[id.low % kGuesses]);
   }
   void prefetch(Position position) const {
     const Chunk* chunk = chunk_of(position);
@@ -143,11 +144,13 @@ class PoolIndex {
   // All the present entries from `from` up to this position are cold.
   Position next_warm(Position from) const;
   // A start adds a file's rows as *unclaimed*: open, and yet cold, since the ledger will confirm nearly all.
-  void add_filed(Position position, Row row);
+  // Those that a block up to `height` had confirmed stay so, unless it is told to `unclaim` them.
+  void add_filed(Position position, Row row, std::uint64_t height);
+  void unclaim(Position from, Position to);
   // All rows have been added. If an entry came again, and a crash then undid its drop, this drops it again.
   void added_all();
-  // Confirms such an entry, and returns its expiry. Or it returns 0, if that takes `settle`.
-  Minute claim(Fingerprint id, std::uint64_t height);
+  // Confirms such an entry, unless that takes `settle`.
+  bool claim(Fingerprint id, std::uint64_t height);
   void thaw_unclaimed();
 
   // An entry is *spare* if it is present or hidden, has the fate `kDeferred`, and neither of those protects

@@ -18,23 +18,25 @@ SegmentIndexes::SegmentIndexes(Folder& folder, Alarm& alarm, std::function<Rows(
   }
 }
 
-void SegmentIndexes::write(const Segment& segment, const Rows& rows) const {
+void SegmentIndexes::write(const Segment& segment, const Rows& rows, const Branch& branch) const {
   RecordFile file = RecordFile::draft(folder_, segment.index_name());
   file.add(key_, {});
   for (std::size_t first = 0; first < rows.size(); first += kPageRows) {
     const auto page = std::span(rows).subspan(first, std::min(kPageRows, rows.size() - first));
     file.add(bytes_in(page), {});
   }
+  file.add(bytes_of(branch), {});
   file.sync();
 }
 
-std::optional<SegmentIndexes::Rows> SegmentIndexes::load(const Segment& segment) const {
+std::optional<SegmentIndexes::Rows> SegmentIndexes::load(const Segment& segment, Branch& branch) const {
   Rows rows;
   rows.reserve(segment.end - segment.first);
   bool same_key = false;
   try {
     RecordFile::recover(folder_, segment.index_name(), [&](std::size_t offset, ByteView record) {
       if (offset == RecordFile::kHeaderSize) same_key = std::ranges::equal(record, key_);
+      if (record.size() == sizeof branch) branch = larkspur::load<Branch>(record, 0);
       for (std::size_t at = 0; at + sizeof(PoolIndex::Row) <= record.size(); at += sizeof(PoolIndex::Row))
         rows.push_back(larkspur::load<PoolIndex::Row>(record, at));
     });

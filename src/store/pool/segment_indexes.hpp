@@ -1,10 +1,10 @@
 // A file beside each old segment, with the index's row for each of its positions. It lets memory forget the
 // confirmed entries, and a start skip the bodies. journal/cold-entries.md has the figures.
 //
-//   file:  a record with the key of the rows' tags, and then records of `kPageRows` rows
+//   file:  a record with the key of the rows' tags, and then records of `kPageRows` rows, then its `Branch`
 //
-// It says nothing that the segment does not, and is never changed. So a crash can't leave it wrong, and one
-// that is missing or damaged costs only time. It is removed before its segment is changed.
+// It is never changed, and its fates count only while that branch stands. So a crash can't leave it wrong,
+// and one that is missing or damaged costs only time. It is removed before its segment is changed.
 #pragma once
 
 #include "store/disk/alarm.hpp"
@@ -16,6 +16,13 @@ namespace larkspur::store {
 class SegmentIndexes {
  public:
   using Rows = std::vector<PoolIndex::Row>;
+  // The ledger's newest block when the rows were taken, as the ledger names it. No block has zeros.
+  struct Branch {
+    std::uint64_t height = 0;
+    std::uint64_t mark = 0;
+    std::uint64_t serial = 0;
+  };
+  static_assert(sizeof(Branch) < sizeof(PoolIndex::Row));
 
   // `from_segment` makes the rows of a file that can no longer be read.
   SegmentIndexes(Folder& folder, Alarm& alarm, std::function<Rows(const Segment&)> from_segment);
@@ -23,9 +30,9 @@ class SegmentIndexes {
   // That of the files which the folder had, or else a new one.
   const PoolIndex::Key& key() const { return key_; }
   // For a segment that is closed and synced. Any thread may call it.
-  void write(const Segment& segment, const Rows& rows) const;
+  void write(const Segment& segment, const Rows& rows, const Branch& branch) const;
   // Nothing unless the file is whole, and its rows account for every byte of the segment.
-  std::optional<Rows> load(const Segment& segment) const;
+  std::optional<Rows> load(const Segment& segment, Branch& branch) const;
 
   // These are about the files that `row` reads.
   std::size_t count() const { return in_use_.size(); }
