@@ -14,8 +14,6 @@ namespace {
 
 // Each part may need a few. A disk that needs more is failing as we watch.
 constexpr int kMostAttempts = 12;
-// Acknowledged payments wait meanwhile.
-constexpr std::chrono::seconds kLongestReadError{10};
 
 // Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
 // At a gateway one may be a guest's, which must never take the node's own first hops. So all leave as
@@ -83,7 +81,7 @@ struct Repairs {
 std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Folder> folder,
                                           const std::function<std::unique_ptr<Folder>()>& reopen,
                                           const StoreOptions& options) {
-  const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / PatientFolder::kPause);
+  const auto patience = std::make_shared<std::atomic<int>>(kLongestReadError / kBetweenReads);
   std::string last_error;
   for (int attempt = 1;; ++attempt) {
     try {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/disk/ballast.hpp"
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
@@ -136,6 +137,7 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
   try {
     if (const auto loss = store::migrate(chain, *folder, std::bind_front(options.repaired, "events-lost")))
       options.repaired("outbox-damaged", *loss);
+    store::drop_or_renew_ballast(*folder);
     return store::start_with_repairs(
         chain, std::move(folder), [&] { return store::open_data_folder(options.folder); }, options);
   } catch (const store::DiskError& error) {

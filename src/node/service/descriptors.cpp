@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "link/peer_links.hpp"
+#include "store/disk/rocks_engine.hpp"
 
 namespace larkspur {
 namespace {
@@ -13,6 +14,7 @@ constexpr std::size_t kFewestApiConnections = 64;
 constexpr std::size_t kMostGatewayConnections = 32'768;
 constexpr std::size_t kFewestVisits = 256;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
+static_assert(2 * store::kMostEngineFiles <= kDescriptorsForStoreAndDialling);
 
 }  // namespace
 

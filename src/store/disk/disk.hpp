@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <memory>
 #include <stdexcept>
 
@@ -38,6 +39,10 @@ class Unreadable : public Damage {
  public:
   explicit Unreadable(const std::string& message) : Damage(message) {}
 };
+
+// For so long it is tried again. Acknowledged payments wait meanwhile.
+inline constexpr std::chrono::seconds kLongestReadError{10};
+inline constexpr std::chrono::milliseconds kBetweenReads{100};
 
 // What a read error costs at least.
 inline constexpr std::size_t kDiskPage = 4096;

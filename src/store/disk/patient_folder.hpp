@@ -11,7 +11,6 @@ namespace larkspur::store {
 
 class PatientFolder final : public Folder {
  public:
-  static constexpr std::chrono::milliseconds kPause{100};
   // How many more pauses all its files may make together.
   using Patience = std::shared_ptr<std::atomic<int>>;
 
@@ -43,7 +42,7 @@ class PatientFolder final : public Folder {
         try {
           return real_->read(offset, count);
         } catch (const Unreadable&) {
-          std::this_thread::sleep_for(kPause);
+          std::this_thread::sleep_for(kBetweenReads);
         }
       }
       return real_->read(offset, count);

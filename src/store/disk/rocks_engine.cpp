@@ -1,12 +1,14 @@
 #include "store/disk/rocks_engine.hpp"
 
 #include <rocksdb/db.h>
+#include <rocksdb/perf_level.h>
 #include <rocksdb/sst_file_writer.h>
 
 #include <atomic>
 #include <future>
 #include <map>
 #include <mutex>
+#include <thread>
 
 #include "store/disk/commit_count.hpp"
 #include "store/disk/posix_file.hpp"
@@ -47,6 +49,20 @@ ByteView view_of(const rocksdb::Slice& slice) {
 }
 std::string accounts_family(std::uint64_t number) { return "accounts-" + std::to_string(number); }
 
+// Calls `read` until it throws no `Unreadable`. If that lasts, it calls `give_up`, and the tables are
+// damaged.
+auto patiently(const auto& read, const auto& give_up) {
+  for (auto tries = kLongestReadError / kBetweenReads;; std::this_thread::sleep_for(kBetweenReads)) {
+    try {
+      return read();
+    } catch (const Unreadable& error) {
+      if (--tries > 0) continue;
+      give_up();
+      throw DamagedTables(error.what());
+    }
+  }
+}
+
 // Where each table's rows are.
 struct RocksFamilies {
   rocksdb::ColumnFamilyHandle* of(Table table) const {
@@ -82,6 +98,7 @@ class RocksEngine final : public Engine {
     if (size_of(rocksdb::DB::Properties::kLiveSstFilesSize) < kMostBytesChecked)
       check(db_->VerifyChecksum(in_small_reads));
     note_room();
+    is_open_ = true;
   }
 
   std::shared_ptr<const TableView> view() override {
@@ -112,6 +129,18 @@ class RocksEngine final : public Engine {
     check(db_->DropColumnFamily(std::exchange(families_, families).accounts.get()));
   }
 
+  void reclaim() override {
+    std::unique_lock lock(mutex_);
+    const RocksFamilies families = families_;
+    lock.unlock();
+    check(db_->Flush({}, families.all()));
+    for (const Table table : {Table::kBlocks, Table::kSpends})
+      check(db_->CompactRange({}, families.of(table), nullptr, nullptr));
+    lock.lock();
+    unflushed_bytes_ = 0;
+    note_room();
+  }
+
  private:
   class View final : public TableView {
    public:
@@ -126,11 +155,13 @@ class RocksEngine final : public Engine {
       const DiskWait wait;
       Bytes buffer;
       rocksdb::PinnableSlice value;
-      const rocksdb::Status status =
-          engine_.db_->Get(options_, families_.of(table), RocksFamilies::key_in(table, key, buffer), &value);
-      if (status.IsNotFound()) return std::nullopt;
-      engine_.check(status);
-      return Bytes(view_of(value).begin(), view_of(value).end());
+      return engine_.read([&]() -> std::optional<Bytes> {
+        const rocksdb::Status status = engine_.db_->Get(options_, families_.of(table),
+                                                        RocksFamilies::key_in(table, key, buffer), &value);
+        if (status.IsNotFound()) return std::nullopt;
+        engine_.check(status, /*may_pass=*/true);
+        return Bytes(view_of(value).begin(), view_of(value).end());
+      });
     }
 
     void scan_from(Table table, ByteView prefix, ByteView from, const Visitor& visit) const override {
@@ -144,15 +175,20 @@ class RocksEngine final : public Engine {
       ++end.back();
       const rocksdb::Slice bound(end);
       if (table != Table::kSpends) options.iterate_upper_bound = &bound;
-      Bytes start;
+      Bytes next;
+      RocksFamilies::key_in(table, from, next);
       (table == Table::kSpends ? options.prefix_same_as_start : options.total_order_seek) = true;
-      const std::unique_ptr<rocksdb::Iterator> row(engine_.db_->NewIterator(options, families_.of(table)));
-      // One damaged file among several leaves the iterator invalid, so no row is skipped in silence.
-      for (row->Seek(RocksFamilies::key_in(table, from, start));
-           row->Valid() && row->key().starts_with(first); row->Next()) {
-        if (!visit(view_of(row->key()).subspan(1), view_of(row->value()))) break;
-      }
-      engine_.check(row->status());
+      engine_.read([&] {
+        const std::unique_ptr<rocksdb::Iterator> row(engine_.db_->NewIterator(options, families_.of(table)));
+        // One damaged file among several leaves the iterator invalid, so no row is skipped in silence.
+        for (row->Seek(slice_of(next)); row->Valid() && row->key().starts_with(first); row->Next()) {
+          const ByteView key = view_of(row->key());
+          if (!visit(key.subspan(1), view_of(row->value()))) break;
+          next.assign(key.begin(), key.end());
+          next.push_back(0);
+        }
+        engine_.check(row->status(), /*may_pass=*/true);
+      });
     }
 
    private:
@@ -217,12 +253,18 @@ class RocksEngine final : public Engine {
     std::future<void> writing_;
   };
 
-  void check(const rocksdb::Status& status) {
+  template <typename Read>
+  std::invoke_result_t<Read> read(const Read& once) {
+    return patiently(once, [this] { count_.spoil(); });
+  }
+
+  void check(const rocksdb::Status& status, bool may_pass = false) {
     if (status.ok()) return;
     if (status.IsNoSpace()) throw NoRoom(status.ToString());
     const bool is_unreadable = status.ToString().ends_with(std::generic_category().message(EIO)) &&
                                status.ToString().find("read") != std::string::npos;
     if (status.IsIOError() && !status.IsPathNotFound() && !is_unreadable) throw DiskError(status.ToString());
+    if (is_unreadable && (may_pass || !is_open_)) throw Unreadable(status.ToString());
     count_.spoil();
     throw DamagedTables(status.ToString());
   }
@@ -299,7 +341,7 @@ class RocksEngine final : public Engine {
 
   void note_room() {
     *room_ = std::min<std::size_t>(size_of(rocksdb::DB::Properties::kLiveSstFilesSize), kMostCompactedBytes) +
-             std::min(unflushed_bytes_, 2 * kMostMemtableBytes);
+             std::min(unflushed_bytes_, kMostLogBytes);
   }
 
   void write(const Batch& batch, const RocksFamilies& families, std::uint64_t accounts) {
@@ -319,7 +361,7 @@ class RocksEngine final : public Engine {
     }
     rocksdb::WriteOptions options;
     options.sync = true;
-    options.memtable_insert_hint_per_batch = true;
+    rocksdb::SetPerfLevel(rocksdb::kDisable);  // or this thread would count each comparison
     check(db_->Write(options, &rows));
     stamp_ = stamp;
     count_.write(stamp.commits);
@@ -341,6 +383,7 @@ class RocksEngine final : public Engine {
   std::filesystem::path folder_;
   RoomWanted room_;
   CommitCount count_;
+  bool is_open_ = false;
   std::atomic<std::uint64_t> drafts_ = 0;
   std::unique_ptr<rocksdb::DB> db_;
   std::mutex mutex_;  // for all that follows
@@ -354,7 +397,8 @@ class RocksEngine final : public Engine {
 }  // namespace
 
 std::unique_ptr<Engine> open_rocks_engine(const std::filesystem::path& folder, RoomWanted room) {
-  return std::make_unique<RocksEngine>(std::filesystem::absolute(folder), std::move(room));
+  return patiently([&] { return std::make_unique<RocksEngine>(std::filesystem::absolute(folder), room); },
+                   [] {});
 }
 
 }  // namespace larkspur::store

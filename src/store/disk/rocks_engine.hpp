@@ -2,7 +2,8 @@
 //
 // RocksDB takes a log or a manifest that has been cut short for one that ends there. So the commits are
 // counted, in the database and in the file `COMMITS`, and a database that has fewer is damaged. A read that
-// meets damage spoils that file, so that the next start finds it too.
+// meets damage spoils that file, so that the next start finds it too. A read error may be a cable's or a
+// network's, so it is damage only once it has lasted for `kLongestReadError`.
 //
 // Reads bypass every cache where the file system allows that, so their time shows nothing of earlier ones.
 #pragma once
@@ -14,8 +15,8 @@
 
 namespace larkspur::store {
 
-// It has so many files open at most.
-inline constexpr int kMostEngineFiles = 256;
+// It has so many tables' files open at most, and a dozen others. 200 million accounts take about 45.
+inline constexpr int kMostEngineFiles = 128;
 
 // The engine keeps this up to date: the free bytes that it needs, to rewrite its files.
 using RoomWanted = std::shared_ptr<std::atomic<std::size_t>>;

@@ -30,6 +30,10 @@ rocksdb::ColumnFamilyOptions rocks_options_of_table(rocksdb::BlockBasedTableOpti
   options.arena_block_size = std::size_t{64} << 10;
   options.target_file_size_base = kTableFileBytes;
   options.max_compaction_bytes = kMostCompactedBytes;
+  options.max_bytes_for_level_base = 16 * kMostMemtableBytes;
+  options.level0_file_num_compaction_trigger = 6;
+  // A step has each table's rows by rising key, so each is looked for from the last one's place on.
+  options.memtable_insert_with_hint_prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1));
   options.ttl = 0;
   return options;
 }
@@ -50,8 +54,8 @@ rocksdb::DBOptions rocks_options(bool bypasses_kernel) {
   // The default takes a damaged record of the log for its end.
   options.wal_recovery_mode = rocksdb::WALRecoveryMode::kTolerateCorruptedTailRecords;
   options.track_and_verify_wals_in_manifest = true;
-  options.max_bgerror_resume_count = 0;                 // the first error is final: alarm.hpp
-  options.max_total_wal_size = 2 * kMostMemtableBytes;  // which a start reads again
+  options.max_bgerror_resume_count = 0;  // the first error is final: alarm.hpp
+  options.max_total_wal_size = kMostLogBytes;
   options.max_manifest_file_size = std::size_t{1} << 20;
   options.avoid_flush_during_recovery = true;  // so a start needs next to no room
   options.allow_fallocate = false;

@@ -6,14 +6,17 @@
 namespace larkspur::store {
 
 // A table's newest rows stay in memory until they take this much, or until `kCommitsPerFlush`.
-inline constexpr std::size_t kMostMemtableBytes = std::size_t{32} << 20;
+// Beyond the processor's cache, a row takes three times as long to add.
+inline constexpr std::size_t kMostMemtableBytes = std::size_t{8} << 20;
+// A start reads the log again.
+inline constexpr std::size_t kMostLogBytes = 4 * kMostMemtableBytes;
 // So memory and the log hold what the traffic of this many commits needs, or `kLeastFlushedBytes`.
 inline constexpr std::uint64_t kCommitsPerFlush = 32;
 inline constexpr std::size_t kLeastFlushedBytes = std::size_t{256} << 10;
 // The shops' own commits are small and many, so this many count as one.
 inline constexpr std::uint64_t kShopsCommitsAsOne = 128;
 // Each file takes a descriptor.
-inline constexpr std::size_t kTableFileBytes = std::size_t{128} << 20;
+inline constexpr std::size_t kTableFileBytes = std::size_t{256} << 20;
 inline constexpr std::size_t kMostCompactedBytes = std::size_t{1} << 30;  // at once
 
 rocksdb::DBOptions rocks_options(bool bypasses_kernel);
