@@ -50,7 +50,7 @@ There is no undo data, so nobody knows the accounts *at* a fork. We first meant 
 
 If a cached payer were answered sooner, a peer could time a payment of that key, and learn whether its stem had passed. So each payment that the pool lacks is read from the disk, cached or not, with no block cache and with `O_DIRECT`. So is a question about an account.
 That costs a read for each copy that arrives before the first is admitted. The disk's own cache is beyond our reach, and nobody has tried to time a real node.
-A link has one fetch under way at a time, and inbound links share four readers of their own. So keys with no money slow their sender, whose bodies also count as waste.
+A link has one fetch under way at a time, and inbound links share eight readers of their own. So keys with no money slow their sender, whose bodies also count as waste.
 
 ## The spares
 

@@ -71,6 +71,21 @@ TEST(Settlement, WhatIsUnfundedOrUnderpaidIsNeitherTakenNorPassedOnAsAStem) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST(Settlement, UnfundedSpamCountsAgainstItsOwnLink) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(listening()));
+  network.settle(node, funding(1, kRich));
+  const auto peers = network.scripts(node, kInbound, 2);
+  for (std::uint64_t nonce = 0; nonce < 200; ++nonce) {
+    network.say(*peers[0], wire::Bodies{{spend(2 + nonce, 0)}});
+    network.say(*peers[1], wire::Bodies{{spend(1, nonce)}});
+  }
+  network.run(std::chrono::milliseconds(300));
+  EXPECT_EQ(node.pool.count(), 200);
+  EXPECT_TRUE(node.relay->wasteful(peers[0]->near_id));
+  EXPECT_FALSE(node.relay->wasteful(peers[1]->near_id));
+}
+
 TEST(Settlement, ConfirmedAndReplacedSpendsLeaveAndNeverComeBack) {
   for (const Settings& settings : {listening(), chained()}) {
     TestNetwork network;

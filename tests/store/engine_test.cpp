@@ -6,62 +6,13 @@
 #include "store/disk/rocks_engine.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/map_engine.hpp"
+#include "tests/store/random_changes.hpp"
 #include "tests/store/scratch_folder.hpp"
 
 namespace larkspur::store {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::array kAllTables{Table::kHead, Table::kBranch, Table::kBlocks, Table::kSpends,
-                                Table::kAccounts};
-constexpr std::uint8_t kKeyBytes = 6;  // so that keys meet again
-
-using Rows = std::vector<std::tuple<Table, Bytes, Bytes>>;
-
-Bytes prefix_in(Table table, std::uint8_t first) {
-  return Bytes(table == Table::kSpends ? kSpendHashSize : 1, first);
-}
-
-Bytes random_key(Table table, std::mt19937_64& random) {
-  Bytes key = prefix_in(table, random() % kKeyBytes);
-  for (std::size_t more = random() % 3; more > 0; --more) key.push_back(random() % kKeyBytes * 51);
-  return key;
-}
-
-Batch random_batch(std::mt19937_64& random, std::size_t largest_value) {
-  Batch batch;
-  for (std::size_t changes = random() % 20; changes > 0; --changes) {
-    const Table table = kAllTables.at(random() % kAllTables.size());
-    const Bytes key = random_key(table, random);
-    const Bytes value(random() % largest_value, static_cast<std::uint8_t>(random()));
-    random() % 4 == 0 ? batch.erase(table, key) : batch.put(table, key, value);
-  }
-  return batch;
-}
-
-// The same seed makes the same change.
-void change_at_random(Engine& engine, std::uint64_t seed, std::size_t largest_value = 5000) {
-  std::mt19937_64 random(seed);
-  if (random() % 25 != 0) return engine.commit(random_batch(random, largest_value));
-  auto draft = engine.draft_accounts();
-  for (std::uint8_t first = random() % (kKeyBytes + 1); first < kKeyBytes; ++first)
-    draft->add(Bytes(1, first), bytes_of(seed));
-  if (random() % 4 != 0) engine.replace_accounts(std::move(draft), random_batch(random, largest_value));
-}
-
-Rows all_rows(const TableView& view) {
-  Rows rows;
-  for (const Table table : kAllTables) {
-    for (std::uint8_t first = 0; first < kKeyBytes; ++first) {
-      view.scan(table, prefix_in(table, first), [&](ByteView key, ByteView value) {
-        rows.emplace_back(table, Bytes(key.begin(), key.end()), Bytes(value.begin(), value.end()));
-        return true;
-      });
-    }
-  }
-  return rows;
-}
 
 TEST(Engine, RocksDbAnswersAsTheMapDoesThroughCommitsNewAccountsOldViewsAndRestarts) {
   const ScratchFolder scratch;

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "relay/admission/agreed_clock.hpp"
+#include "store/disk/ballast.hpp"
 #include "store/migrations/old_ledger.hpp"
 #include "store/migrations/old_ledger_files.hpp"
 #include "store/migrations/to_tables.hpp"
@@ -84,9 +85,9 @@ TEST(KnownIssue, AFastClockOnAFullDiskDoesNotCloseThePool) {
 
 TEST(FullDisk, OnAChainAFastClockDeletesNothingToMakeRoomForAStart) {
   FragileFolder folder;
+  drop_or_renew_ballast(folder);
   fill_disk_at_minute_50(folder, /*is_on_a_chain=*/true);
-  EXPECT_THROW(RunningPool(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/200), DiskError);
-  folder.set_capacity(folder.total_size() + (std::size_t{1} << 20));
+  drop_or_renew_ballast(folder);
   const RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/200);
   EXPECT_LE(node.pool.gone_through(), 50U);
   EXPECT_EQ(node.pool.count(), 100U);

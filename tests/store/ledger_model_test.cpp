@@ -273,5 +273,37 @@ TEST(AccountCache, IsRightThroughStepsAndFetchesAndHoldsFewAccountsOfALargeLedge
   EXPECT_TRUE(eventually([&] { return fetching == 0; }));
 }
 
+// It has no accounts, and reads of any key but zeros hang until it is opened.
+struct SlowTables final : TableView {
+  std::optional<Bytes> get(Table /*table*/, ByteView key) const override {
+    ++reads;
+    if (key[0] != 0) is_open.wait(false);
+    return std::nullopt;
+  }
+  void scan_from(Table /*table*/, ByteView /*prefix*/, ByteView /*from*/,
+                 const Visitor& /*visit*/) const override {}
+
+  mutable std::atomic<std::size_t> reads = 0;
+  std::atomic<bool> is_open = false;
+};
+
+TEST(AccountCache, StrangersTakeOnlyTheirOwnReadersAndEachFetchReadsTheDisk) {
+  const auto tables = std::make_shared<SlowTables>();
+  const AccountCache cache(
+      std::make_shared<LedgerState>(LedgerState{.head = {.snapshot_accounts = 101}, .view = tables}), 100,
+      [] { FAIL(); });
+  std::atomic<int> links_served = 0;
+  for (int link = 0; link < 20; ++link)
+    cache.fetch(std::vector(100, Sender{1}), /*for_stranger=*/true, [&] { ++links_served; });
+  EXPECT_TRUE(eventually([&] { return tables->reads >= AccountCache::kStrangersReaders; }));
+  for (std::size_t fetches = 1; fetches <= 3; ++fetches) {
+    cache.fetch_now({Sender{}});
+    EXPECT_EQ(tables->reads, AccountCache::kStrangersReaders + fetches);
+  }
+  tables->is_open = true;
+  tables->is_open.notify_all();
+  EXPECT_TRUE(eventually([&] { return links_served == 20; }));
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -136,10 +136,11 @@ void SyncedDisk::restore(const fs::path& path, ino_t inode) const {
   }
 }
 
+void SyncedDisk::copy_synced_to(const fs::path& other) const { restore(other, status_of(folder_).st_ino); }
+
 void SyncedDisk::lose_power() {
-  const ino_t root = status_of(folder_).st_ino;
   for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) fs::remove_all(entry.path());
-  restore(folder_, root);
+  copy_synced_to(folder_);
   sync_everything();
 }
 

@@ -26,6 +26,8 @@ class SyncedDisk {
   void sync_everything();
   // Puts the folder back to what was synced.
   void lose_power();
+  // Fills another folder, which is empty, with what that would leave.
+  void copy_synced_to(const std::filesystem::path& other) const;
 
   // Bytes of a file have changed. Appends need not be reported, and files outside the folder may be.
   void changed(ino_t file, off_t from, off_t to);

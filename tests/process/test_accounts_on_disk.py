@@ -1,0 +1,27 @@
+"""A node whose accounts are too many for its memory."""
+
+from nodes import snapshot_lines, wait_for
+from raw_peer import RawPeer, plant
+from test_disk_trouble import troubled
+
+IDLE_ACCOUNTS = 1 << 20
+
+
+def test_a_payer_whose_account_is_in_memory_waits_for_the_disk_all_the_same(network, wallet, tmp_path):
+    """Or a peer could time a payment of that key, and learn whether one of its stems had passed."""
+    node = network.public(flags=["--ledger", "chain", "--block-timeout", 600], env=troubled(tmp_path, "ledger"))
+    head, block, payer, _ = snapshot_lines(node.step(1, accounts=[wallet.account(10**6)], snapshot=True))
+    idle = b"".join(b'{"key":"%064x","balance":1,"next_nonce":0}\n' % number for number in range(IDLE_ACCOUNTS))
+    lines = head + block + idle + payer + b'{"accounts":%d}' % (IDLE_ACCOUNTS + 1)
+    assert node.request("PUT", "/v1/chain/snapshot", lines, node.chain_header()).status == 200
+    [first] = plant(node, [wallet.pay()])
+
+    (stalls := tmp_path / "disk.stalls").touch()
+    try:
+        [second] = (peer := RawPeer(node)).fluff([wallet.pay()])
+        wait_for((tmp_path / "disk.waits").exists, "a read of the account")
+        assert node.status()["pool"]["transactions"] == 1
+    finally:
+        stalls.unlink()
+    with peer.socket:
+        node.wait_holds([first, second])
