@@ -10,8 +10,6 @@ namespace {
 constexpr std::uint64_t kFunds = 1'000'000'000'000'000;
 // This keeps a step under 256 MiB.
 constexpr std::size_t kConfirmedInBlock = 250'000;
-// Or blocks would overtake a healthy relay, and its times would be theirs.
-constexpr double kConfirmsAfterSeconds = 2;
 
 BlockHash hash_at(std::uint64_t height) {
   return std::bit_cast<BlockHash>(std::array<std::uint64_t, 4>{height});
@@ -27,8 +25,9 @@ PublicKey idle_key(std::uint64_t number, std::uint64_t count) {
 
 }  // namespace
 
-BusyChain::BusyChain(Workload& workload)
+BusyChain::BusyChain(Workload& workload, double wait_seconds)
     : workload_(workload),
+      wait_seconds_(wait_seconds),
       accounts_(workload.accounts().size(), {.balance = kFunds}),
       turn_(accounts_.size()) {
   start_block();
@@ -65,7 +64,7 @@ ChainView::AccountCursor BusyChain::accounts_by_key() const {
 void BusyChain::make_block() {
   start_block();
   std::vector<std::uint32_t> changed;
-  const Workload::Index due = workload_.due_by(wall_seconds() - kConfirmsAfterSeconds);
+  const Workload::Index due = workload_.due_by(wall_seconds() - wait_seconds_);
   for (auto index = first_open_; index < due && block_.transactions.size() < kConfirmedInBlock; ++index) {
     Workload::Entry& entry = workload_[index];
     std::uint32_t& turn = turn_[entry.payer];

@@ -12,8 +12,8 @@ namespace larkspur::lab {
 // It keeps only its newest block, and every block is final.
 class BusyChain final : public ChainView {
  public:
-  // With an empty first block.
-  explicit BusyChain(Workload& workload);
+  // With an empty first block. A payment waits so long at least, or blocks would overtake a healthy relay.
+  BusyChain(Workload& workload, double wait_seconds);
 
   void make_block();
   // Every node has taken the last one.
@@ -29,6 +29,7 @@ class BusyChain final : public ChainView {
   void start_block();
 
   Workload& workload_;
+  double wait_seconds_;
   std::vector<Account> accounts_;
   std::vector<std::uint32_t> turn_;  // by account: the nonce that is to be confirmed or stepped over next
   std::vector<Workload::Index> in_last_block_;

@@ -197,7 +197,10 @@ class CapacityRun {
       double everywhere = 0;
       for (const Member& member : members_) everywhere = std::max(everywhere, member.audit.had_at(index));
       from_first_try.push_back(everywhere - workload_.due_at(index));
-      if (entry.stage != Workload::Stage::kAcknowledged) continue;
+      if (entry.stage != Workload::Stage::kAcknowledged) {
+        result_.refused_payers.insert(entry.payer);
+        continue;
+      }
       result_.unexcused.add(std::isfinite(everywhere) ? from_seconds(everywhere - entry.answered_at)
                                                       : kForever);
       ++result_.acknowledged;
@@ -223,7 +226,7 @@ class CapacityRun {
 
   const CapacityOptions& options_;
   Workload workload_;
-  BusyChain chain_{workload_};
+  BusyChain chain_{workload_, options_.confirm_after_seconds};
   ScratchFolder folder_;
   std::deque<Member> members_;
   std::vector<double> block_seconds_;

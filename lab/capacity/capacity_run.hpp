@@ -22,6 +22,7 @@ struct CapacityOptions {
   std::size_t homes = 2;  // in `kNetwork`
   std::size_t peers = 8;  // of the node under test in `kRelay` and `kAlone`
   double block_seconds = 2;
+  double confirm_after_seconds = 2;
   double drain_seconds = 30;
   // These measure a node on cores of its own, wallets that post one payment at a time, a restart, and a node
   // whose files the kernel has no memory for. They gain nothing but that figure, so they are off. Turn one on
@@ -49,6 +50,7 @@ struct CapacityResult {
   std::size_t in_time_everywhere = 0;
   std::size_t confirmed = 0;
   std::map<std::string, std::size_t> refused;
+  std::set<std::uint32_t> refused_payers;     // if it is only the busiest, that has met its own cap
   std::optional<Percentiles> answer_seconds;  // from when a wallet's payment was due
   std::optional<Percentiles> from_first_try;  // from then until every node had it; infinite if one never did
   std::optional<Percentiles> block_seconds;   // from a block's making to a node's answer

@@ -19,6 +19,7 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
   fmt::print("{} sent, {} acknowledged, {} confirmed. Times are p50 / p99 / max, in seconds.\n", result.sent,
              result.acknowledged, result.confirmed);
   for (const auto& [code, count] : result.refused) fmt::print("  refused with {}: {}\n", code, count);
+  if (!result.refused.empty()) fmt::print("  payers who were refused: {}\n", result.refused_payers.size());
   if (result.answer_seconds) fmt::print("  wallets answered in {}\n", describe_spread(result.answer_seconds));
   fmt::print("  from the first try to every node in {}\n", describe_spread(result.from_first_try));
   fmt::print("  {} accounts loaded in {:.1f}\n", options.load.accounts, result.snapshot_seconds);
@@ -81,6 +82,7 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
                            {"nodes", std::move(nodes)}};
   json["reach99_from_first_try"] = spread_to_json(result.from_first_try);
   json["refused_share"] = share_of(result.sent - result.acknowledged, result.sent);
+  json["refused_payers"] = result.refused_payers.size();
   json["skipped_share"] = 0;  // these wallets wait for a turn, and never skip one
   add_plain_counts(result.unexcused, result.by_block_only, json);
   if (result.restart_seconds) json["restart_seconds"] = *result.restart_seconds;
@@ -126,6 +128,8 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   number("--homes", options->homes, 0, 100, "Home nodes in the network, beside three public ones");
   number("--peers", options->peers, 2, 1000, "Of the node that relays");
   number("--block-every", options->block_seconds, 0.1, 50, "Seconds");
+  number("--confirm-after", options->confirm_after_seconds, 0, 50,
+         "Seconds that a payment waits for a block, at least");
   number("--drain", options->drain_seconds, 0, 3600, "Seconds to wait for missing payments");
   number("--cores", options->cores, 0, 1024, "Give each node under test this many of its own");
   command.add_flag("--one-at-a-time", options->one_at_a_time, "Wallets post no batches");

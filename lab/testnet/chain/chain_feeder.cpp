@@ -13,6 +13,7 @@ namespace {
 
 // A stale version, missing accounts and a call for a snapshot may come one after another.
 constexpr int kMostRefusals = 4;
+constexpr std::size_t kLongestAccount = 140;
 constexpr std::size_t kSnapshotChunk = 1 << 20;
 
 // Written by hand, since a busy chain's steps are tens of megabytes a second for each node.
@@ -99,6 +100,11 @@ void ChainFeeder::send_step(const BlockName& keep) {
   std::ranges::stable_sort(accounts, {}, &AccountUpdate::key);
   accounts.erase(std::ranges::unique(accounts, {}, &AccountUpdate::key).begin(), accounts.end());
 
+  std::size_t size = kLongestAccount * accounts.size();
+  for (std::uint64_t height = keep.height + 1; height <= chain.height(); ++height) {
+    for (const RawTx& payment : chain.block_at(height)->transactions) size += (2 * payment.size()) + 3;
+  }
+  step.reserve(step.size() + size);
   for (std::uint64_t height = keep.height + 1; height <= chain.height(); ++height) {
     append_block(*chain.block_at(height), step);
     step += ',';
