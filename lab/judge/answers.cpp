@@ -93,6 +93,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   FullPeers full_peers(evidence, node);
   std::vector<Span> overloaded = beyond_the_promise(plan);
   const AbsentHops absent_hops(evidence, node);
+  for (const Span span : beyond_its_processor(plan, node)) overloaded.push_back(span);
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
   const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan, node));

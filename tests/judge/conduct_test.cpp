@@ -102,6 +102,15 @@ TEST(Explicit, UpToTheNationalRateOnlyUnderAttackOrWithTooLittleToSpare) {
     EXPECT_EQ(verdict(10'000, {none}), "refused_needlessly") << none;
 }
 
+TEST(Explicit, UpToThePeakASlowProcessorExcusesOnlyItsOwnNode) {
+  for (const NodeIndex slow : {0, 2, 3}) {
+    MadeUpRun run = refusing();
+    run.plan.scenario.load = {{.seconds = 10, .rate = 3000}};
+    run.plan.nodes[slow].cpu = 0.01;
+    EXPECT_EQ(run.broken(), slow == 2 ? "" : "refused_needlessly") << slow;
+  }
+}
+
 TEST(Explicit, OrWhenThatNodesPoolIsHalfFull) {
   MadeUpRun run = refusing({"network.pool_mb=0.01"});
   for (int held = 0; held < 5; ++held) run.deliver_to_all_but(run.acknowledge(3, 1, 1000), 2);

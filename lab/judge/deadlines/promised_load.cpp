@@ -65,12 +65,19 @@ std::vector<Span> beyond_the_promise(const Plan& plan) {
   for (const Scenario::Load& load : plan.scenario.load) {
     phase = {phase.end, phase.end + from_seconds(load.seconds)};
     const double rate = rate_of(plan, load);
-    const auto cannot_carry = [&](const NodePlan& node) {
-      return node.honest() && node.cpu < rate * to_seconds(kPaymentTime);
-    };
-    if (rate <= kPeakRate && std::ranges::none_of(plan.nodes, cannot_carry)) continue;
+    if (rate <= kPeakRate) continue;
     if (rate > kNationalRate || is_under_attack(plan.scenario) || !short_during(plan, load, phase).empty())
       spans.push_back(phase);
+  }
+  return spans;
+}
+
+std::vector<Span> beyond_its_processor(const Plan& plan, NodeIndex node) {
+  std::vector<Span> spans;
+  Span phase;
+  for (const Scenario::Load& load : plan.scenario.load) {
+    phase = {phase.end, phase.end + from_seconds(load.seconds)};
+    if (plan.nodes[node].cpu < rate_of(plan, load) * to_seconds(kPaymentTime)) spans.push_back(phase);
   }
   return spans;
 }
