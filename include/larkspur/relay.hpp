@@ -57,6 +57,10 @@ class Relay final : public Endpoint {
 
   // A pool that drops entries must keep this one from now on, even if a peer brought it first.
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay);
+  // A sudden surplus should wait until the network has had time to show a lag. So a shell queues submissions,
+  // and asks this before it begins on the first, which `arrived` then. It gives the time at which to ask
+  // again, or nothing if the wait is over. No wait is longer than `tuning::kLongestHold`.
+  std::optional<Time> holds(Time now, Time arrived, std::size_t ahead = 0, bool of_guest = false) const;
   // Whether an overload gets this payment `kQueueFull`, behind `ahead` others that are about to be submitted.
   // That needs no signature. So a shell that checks those beforehand should ask first, and refuse it if so.
   bool sheds(Time now, const RawTx& raw, std::size_t ahead = 0, bool of_guest = false);

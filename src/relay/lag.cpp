@@ -80,13 +80,30 @@ Duration Lag::of_diallers(Time now) const {
   return reached_by_most(now, 2 * at_home.size() > all.size() ? at_home : all, &Peer::its_own);
 }
 
+double Lag::excess(Time now, std::uint64_t deliveries) const {
+  const auto fresh = static_cast<double>(deliveries - deliveries_);
+  return std::clamp(excess_ + fresh - tuning::kHeavyRate * in_seconds(now - measured_at_), 0.0,
+                    tuning::kHeavyBurst);
+}
+
+void Lag::pooled(Time now, std::uint64_t deliveries) {
+  if (context_.settings.listens && deadline_ == kNever && excess(now, deliveries) == tuning::kHeavyBurst)
+    deadline_ = now;
+}
+
+bool Lag::seems_heavy(Time now, std::uint64_t deliveries) const {
+  return deadline_ != kNever || waiting_ > tuning::kMuchInput ||
+         excess(now, deliveries) == tuning::kHeavyBurst ||
+         reached_by_most(now, context_.links.sources(), &Peer::rate) > 0;
+}
+
 void Lag::tick(Time now, std::uint64_t deliveries) {
+  excess_ = excess(now, deliveries);
   const Duration period = now - std::exchange(measured_at_, now);
   const Position first_new = std::min(std::exchange(pool_end_, context_.pool.end()), context_.pool.end());
   const auto fresh = static_cast<double>(deliveries - std::exchange(deliveries_, deliveries));
   entries_.add(static_cast<double>(pool_end_ - first_new), period);
   fresh_entries_.add(fresh, period);
-  excess_ = std::clamp(excess_ + fresh - tuning::kHeavyRate * in_seconds(period), 0.0, tuning::kHeavyBurst);
 
   const std::vector<PeerId>& sources = context_.links.sources();
   const double own_rate = fresh_entries_.per_second();

@@ -45,7 +45,12 @@ class Lag {
   // Works out the figures below, and sends the pulses. `deliveries` is a running count that leaves out
   // catch-up. Call it at each review while there is no `deadline`.
   void tick(Time now, std::uint64_t deliveries);
+  // Call when that count may have grown. The first pulses of a leap don't wait for a review.
+  void pooled(Time now, std::uint64_t deliveries);
   Time deadline() const { return deadline_; }
+
+  // Whether anything suggests that traffic is heavy. That can be well before the figures below show it.
+  bool seems_heavy(Time now, std::uint64_t deliveries) const;
 
   Duration own() const { return own_; }
   Duration input_wait() const { return input_wait_; }
@@ -70,6 +75,8 @@ class Lag {
     std::vector<Sample> lacking;
   };
 
+  // What `excess_` has come to by now.
+  double excess(Time now, std::uint64_t deliveries) const;
   // The traffic of this source that the pool still lacks. The pulse covers `period`.
   Duration follow_samples(Time now, PeerId peer, std::span<const ShortId> ids, Duration period);
   // How long input waits in this machine.

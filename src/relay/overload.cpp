@@ -6,8 +6,8 @@ namespace {
 double kept_after(Duration period, Duration memory) { return std::exp(-1.0 * period / memory); }
 
 // The lag uses up the room for chance, since thousands of nodes may each have that.
-double window_for(double rate, Duration wait, Duration lag) {
-  const double for_chance = tuning::kWindowDeviations * std::sqrt(rate) + tuning::kLeastWindow;
+double window_for(double rate, Duration wait, Duration lag, double deviations = tuning::kWindowDeviations) {
+  const double for_chance = deviations * std::sqrt(rate) + tuning::kLeastWindow;
   return rate * in_seconds(wait) + for_chance * std::max(0.0, 1 - 1.0 * lag / tuning::kDireLag);
 }
 
@@ -21,12 +21,11 @@ Overload::Overload(Time now, const Settings& settings)
       in_touch_at_(now),
       credited_at_(now) {}
 
-double Overload::Progress::advance(double new_total, Duration period, bool refuses) {
+void Overload::Progress::advance(double new_total, Duration period) {
   const double count = std::max(new_total - total, 0.0);
   total += count;
   rate = std::lerp(count / in_seconds(period), rate, kept_after(period, tuning::kClearingMemory));
-  best = std::max(best * kept_after(period, tuning::kPromisedSpread), refuses ? 0 : rate);
-  return count;
+  recent.add(count, period);
 }
 
 double Overload::taken_by(Time time) const {
@@ -42,10 +41,16 @@ double Overload::growth(Time now) const {
 }
 
 double Overload::limit_by_lag(Time now, Duration period, Duration lag) {
-  cleared_.advance(taken_by(now - lag - tuning::kLagShows), period, refuses(now));
+  cleared_.advance(taken_by(now - lag - (refuses(now) ? tuning::kLagShows : tuning::kLeapShows)), period);
+  // A window that is in the way for no lag must grow quickly, or the first stall would get wallets refused.
+  const bool starting = taken_ + 1 > windows_end_ && lag < tuning::kUsualLag;
+  const double rate = std::max(cleared_.rate, starting ? cleared_.recent.per_second() : 0);
+  proved_ = std::max(proved_ * kept_after(period, tuning::kPromisedSpread), refuses(now) ? 0 : rate);
   if (!refuses(now))
-    return cleared_.total + window_for(cleared_.best, tuning::kLagShows + tuning::kPassingLag, lag);
-  const double window = window_for(cleared_.rate, tuning::kLagShows + tuning::kStandingLag, lag);
+    return cleared_.total + window_for(proved_, tuning::kLeapShows + tuning::kPassingLag, lag);
+  // Busy wallets fill their room for chance too, and that would stand in the slowest nodes' queues.
+  const double window =
+      window_for(cleared_.rate, tuning::kLagShows + tuning::kTooMuchLag, lag, tuning::kWindowDeviations / 2);
   const double limit = cleared_.total + window * growth(now);
   // Room is paced. Busy wallets would take it in one burst, which then clears in one, and so on for ever.
   const double given = limit_ == kOpen ? taken_ : std::max(limit_, taken_);
@@ -54,11 +59,10 @@ double Overload::limit_by_lag(Time now, Duration period, Duration lag) {
 }
 
 double Overload::limit_by_return(Time now, Duration period, const Signs& signs) {
-  returning_.add(returned_.advance(taken_ - static_cast<double>(signs.in_flight), period, refuses(now)),
-                 period);
-  const double rate = std::max(returned_.rate, returning_.per_second());
+  returned_.advance(taken_ - static_cast<double>(signs.in_flight), period);
+  const double rate = std::max(returned_.rate, returned_.recent.per_second());
   const double window = std::max(window_for(rate, tuning::kUsualReturn, signs.network_lag),
-                                 returned_.best * in_seconds(tuning::kLongestReturn));
+                                 proved_ * in_seconds(tuning::kLongestReturn));
   return returned_.total + window * growth(now);
 }
 
@@ -69,30 +73,32 @@ void Overload::review(Time now, const Signs& signs) {
   offering_.add(std::exchange(offered_, 0), period);
   taking_.add(taken_ - past_.back().taken, period);
   past_.push_back({now, taken_});
-  while (past_[1].at < now - tuning::kLongestLag - tuning::kLagShows) past_.pop_front();
+  while (past_[1].at < now - tuning::kLongestLag - tuning::kLeapShows) past_.pop_front();
 
   if (signs.own_lag < tuning::kUsualLag) level_at_ = now;
   if (signs.input_wait < tuning::kPassingLag || period > tuning::kFreeze) coped_at_ = now;
   short_of_processor_ = now - coped_at_ > tuning::kUsualSpread || (short_of_processor_ && refuses(now));
-  const bool lags = signs.network_lag >= tuning::kUsualLag || now > coped_at_ ||
-                    (now > level_at_ && now - level_at_ < tuning::kUsualSpread);
+  const Duration lag =
+      std::max(signs.network_lag, now - level_at_ < tuning::kUsualSpread ? signs.own_lag : Duration{});
+  const bool lags = lag >= tuning::kUsualLag || now > coped_at_;
   if (lags) lagged_at_ = now;
 
-  const double by_lag = limit_by_lag(now, period, signs.network_lag);
+  const double by_lag = limit_by_lag(now, period, lag);
   const double by_return = limit_by_return(now, period, signs);
   const bool returns_slowly =
-      static_cast<double>(signs.in_flight) > returning_.per_second() * in_seconds(tuning::kSlowLink);
+      static_cast<double>(signs.in_flight) > returned_.recent.per_second() * in_seconds(tuning::kSlowLink);
   floor_.review(now, period,
                 {.network = signs.network_rate,
                  .offered = offering_.per_second(),
                  .taken = taking_.per_second(),
-                 .returning = returning_.per_second(),
+                 .returning = returned_.recent.per_second(),
                  .sure_lag = std::min(signs.own_lag, signs.network_lag),
                  .refuses = (now - refused_at_ < tuning::kOverloadPeriod),
                  .stuck = returns_slowly && signs.own_lag >= tuning::kPassingLag});
 
+  windows_end_ = std::min(by_lag, by_return);
   limit_ = kOpen;
-  if (refuses(now) || (floor_.exceeded() && signs.network_lag >= tuning::kTooMuchLag)) limit_ = by_lag;
+  if (refuses(now) || (floor_.exceeded() && lag >= tuning::kTooMuchLag)) limit_ = by_lag;
   if (refuses(now) || short_of_processor_ || (floor_.exceeded() && lags))
     limit_ = std::min(limit_, by_return);
   assured_ = short_of_processor_ ? tuning::kLeastWalletRate : floor_.assured();
@@ -111,8 +117,12 @@ double Overload::credit(Time now) const {
   return std::min(credit_ + assured_ * in_seconds(now - credited_at_), floor_.burst());
 }
 
-bool Overload::has_room(Time now, std::size_t ahead) const {
-  return std::max(limit_ - taken_, credit(now)) >= static_cast<double>(ahead + 1);
+bool Overload::fits(Time now, std::size_t ahead, double limit) const {
+  return std::max(limit - taken_, credit(now)) >= static_cast<double>(ahead + 1);
+}
+
+bool Overload::holds(Time now, std::size_t ahead, bool heavy) const {
+  return (heavy || floor_.exceeded()) && !refuses(now) && !fits(now, ahead, windows_end_);
 }
 
 void Overload::refused(Time now) {

@@ -1,15 +1,15 @@
 // Holds back wallets while the network can't keep up. It is a congestion window, as in FAST TCP.
 //
 // By Little's law a new payment waits for those that are outstanding, over the rate at which they clear. A
-// node refuses its wallets while that is too long. It has two ways to tell what has cleared, and a window for
-// each:
+// node has two ways to tell what has cleared, and a window for each:
 //
 //   - What it took longer ago than the network lags (lag.hpp). That covers the nodes that it can't see. While
 //     the node refuses, this window is shorter, as in CoDel, and its room is paced.
-//   - What has come back to its own pool. That covers the stems, and shows a leap long before peers can
-//   report
-//     it. A first hop may be slow by itself, so this counts only beside a lag. The node's own lag is enough
-//     until peers have had time to say whether they share it.
+//   - What has come back to its own pool. That covers the stems.
+//
+// Only a lag gets a payment refused that does not fit. The node's own is enough until peers have had time to
+// say whether they share it. But a leap would be in before any lag could show. So in heavy traffic such a
+// payment is first *held* for part of its second, while the windows grow. That is TCP's slow start.
 //
 // Each window has room for chance, which grows as the root of the rate. So the busiest wallets are cut first.
 // Nothing of this is told to peers.
@@ -44,7 +44,9 @@ class Overload {
   void found_idle() { floor_.found_idle(); }
   // Whether there is room for a payment, behind this many that are about to be admitted. Ask before its
   // signature is checked, or to refuse it costs nearly as much as to take it.
-  bool has_room(Time now, std::size_t ahead = 0) const;
+  bool has_room(Time now, std::size_t ahead = 0) const { return fits(now, ahead, limit_); }
+  // Whether it should wait before that is asked, if it has the time. `heavy` is `Lag::seems_heavy`.
+  bool holds(Time now, std::size_t ahead, bool heavy) const;
   void refused(Time now);
   // For a valid payment: takes its room, or refuses it.
   bool admit(Time now);
@@ -57,12 +59,11 @@ class Overload {
   };
   // How many payments have got past some point.
   struct Progress {
-    // Returns how many more than at the last call.
-    double advance(double new_total, Duration period, bool refuses);
+    void advance(double new_total, Duration period);
 
     double total = 0;
     double rate = 0;  // over about `tuning::kClearingMemory`
-    double best = 0;  // of that lately, while nobody was refused. So a stall does not shrink a window.
+    RecentRate recent;
   };
 
   double taken_by(Time time) const;
@@ -73,17 +74,19 @@ class Overload {
   double limit_by_return(Time now, Duration period, const Signs& signs);
   bool refuses(Time now) const { return now - refused_at_ < tuning::kUsualSpread; }
   double credit(Time now) const;
+  bool fits(Time now, std::size_t ahead, double limit) const;
 
   OverloadFloor floor_;
   double taken_ = 0;
-  double limit_ = kOpen;   // of that
-  std::deque<Past> past_;  // at each review, for as long as a lag can be
+  double windows_end_ = kOpen;  // of that
+  double limit_ = kOpen;        // the same, of the windows that may refuse
+  std::deque<Past> past_;       // at each review, for as long as a lag can be
   Progress cleared_;
+  double proved_ = 0;  // its best rate lately, while nobody was refused. So a stall does not shrink a window.
   Progress returned_;
   double offered_ = 0;  // since the last review
   RecentRate offering_;
   RecentRate taking_;
-  RecentRate returning_;
 
   Time refused_at_ = kLongAgo;
   Time lagged_at_ = kLongAgo;

@@ -23,14 +23,17 @@ void OverloadFloor::review(Time now, Duration period, const Load& load) {
   }
   exceeded_ = !calm && excess_ == tuning::kOverloadBurst;
 
-  dire_ = excess_ > 0 && load.sure_lag >= (dire_ ? tuning::kUsualLag : tuning::kDireLag);
+  crowded_ = excess_ > 0 && load.sure_lag >= (crowded_ ? tuning::kUsualLag : tuning::kCrowdedLag);
   share_ = load.returning * floor_ / std::max({load.network, load.returning, floor_ / 4});
-  const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_offered_ : 0;
-  assured_ = std::max(load.stuck ? 0 : share_, dire_ ? 0 : std::max(steady, tuning::kLeastWalletRate));
+  const bool spares_steady = now - calm_at_ < tuning::kPromisedSpread && load.sure_lag < tuning::kDireLag;
+  assured_ = std::max({load.stuck ? 0 : share_, spares_steady ? tuning::kSteadyWallets * calm_offered_ : 0,
+                       crowded_ ? 0 : tuning::kLeastWalletRate});
 }
 
 double OverloadFloor::burst() const {
-  return std::max<double>(dire_ ? 1 : tuning::kWalletBurst, assured_ * in_seconds(tuning::kPulseInterval));
+  const double least =
+      crowded_ ? std::clamp<double>(assured_, 1, tuning::kWalletBurst) : tuning::kWalletBurst;
+  return std::max(least, assured_ * in_seconds(tuning::kPulseInterval));
 }
 
 }  // namespace larkspur

@@ -6,11 +6,12 @@
 //
 //   - Their share of the floor, which is their share of what the pool takes. So liars can hold the network to
 //     the floor, and no lower. A node has none while its payments are stuck in a network that is choked.
-//   - What they sent before the rate rose, for ten seconds. Such wallets are not the cause.
+//   - What they sent before the rate rose, for ten seconds and short of a dire lag. They are not the cause.
 //   - A quiet wallet's rate, whoever floods the network.
 //
-// Thousands of quiet wallets can be the cause together. So only the share is left once the lag is *dire*:
-// this node and most of its peers are so far behind that payments are about to be late.
+// Hundreds of quiet wallets can be the cause together. So the last ends once the network is *crowded*: this
+// node and most of its peers lag by more than busy wallets can bring about. The windows still favour the
+// quiet.
 #pragma once
 
 #include "larkspur/settings.hpp"
@@ -54,7 +55,7 @@ class OverloadFloor {
   Time knows_wallets_from_;
   Time calm_at_;             // when there was last no excess to speak of
   double calm_offered_ = 0;  // a usual spread before then
-  bool dire_ = false;
+  bool crowded_ = false;
   double share_ = 0;
   double assured_ = 0;
 };

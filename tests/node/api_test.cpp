@@ -124,6 +124,25 @@ TEST_F(LaterAnswers, APaymentTooNearItsDeadlineToBeSavedIsRefusedUnchecked) {
   EXPECT_EQ(chain.checks, 0);
 }
 
+// Nothing but an alarm can end these waits, and a slow machine can only make them longer.
+TEST_F(LaterAnswers, ASuddenSurplusInHeavyTrafficIsHeldAndThenAnswered) {
+  relay.input_waits(2 * tuning::kMuchInput);
+  Now later = read_clocks();
+  later.time += tuning::kReviewInterval;
+  relay.tick(later);
+  const auto wait_for = [&](const auto& post) {
+    const Time began = monotonic_time();
+    post();
+    EXPECT_TRUE(run_until_answers(answers.size() + 1));
+    return monotonic_time() - began;
+  };
+  const std::string body(2, '\0');
+  const HttpRequest single{.content_type = "application/octet-stream", .body = body};
+  EXPECT_GE(wait_for([&] { submit_batch({"0000"}); }), tuning::kLongestHold);
+  EXPECT_GE(wait_for([&] { answer_prepared(submissions.prepare(single), single, note()); }),
+            tuning::kLongestHold);
+}
+
 TEST_F(LaterAnswers, AreNotRefusalsBecauseTheNodeWasFrozenBeforeItCouldJudge) {
   submit_batch({"00"});
   std::this_thread::sleep_for(1s);

@@ -85,8 +85,11 @@ TEST(Lag, AFewPaymentsThatKeepWaitingBehindFreshOnesCountForMoreAndMoreButNotFor
     return last_pulse(star.feeds[0]->out).lag * wire::Pulse::kUnit;
   };
   ASSERT_EQ(lag_after(2s), 0s);
+  // The other samples are long in the pool, or the push timers' dice would decide how many more it lacks.
+  const ShortId held = payment(star.nonce - 4000).id().short_id();
   for (TestLink* feed : star.feeds) {
-    edit_pulses(feed->back, [left = 2](wire::Pulse& pulse) mutable {
+    edit_pulses(feed->back, [held, left = 2](wire::Pulse& pulse) mutable {
+      std::ranges::fill(pulse.ids, held);
       if (left > 0 && !pulse.ids.empty()) pulse.ids.front() = static_cast<ShortId>(left--);
     });
   }

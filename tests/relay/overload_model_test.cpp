@@ -16,6 +16,7 @@ class QueueNetwork {
     Overload overload;
     double share = 0;  // of the load
     double owed = 0;
+    std::deque<Time> held;  // by arrival
     std::size_t in_flight = 0;
     std::size_t offered = 0;
     std::size_t refused = 0;
@@ -62,7 +63,12 @@ class QueueNetwork {
 
   std::size_t offer(Node& node, double rate) {
     std::size_t admitted = 0;
-    for (node.owed += rate * node.share * in_seconds(kStep); node.owed >= 1; --node.owed, ++node.offered) {
+    for (node.owed += rate * node.share * in_seconds(kStep); node.owed >= 1; --node.owed, ++node.offered)
+      node.held.push_back(now_);
+    for (; !node.held.empty(); node.held.pop_front()) {
+      if (now_ - node.held.front() < tuning::kLongestHold &&
+          node.overload.holds(now_, 0, rate_.per_second() > tuning::kHeavyRate))
+        break;
       if (!node.overload.admit(now_)) {
         ++node.refused;
         continue;

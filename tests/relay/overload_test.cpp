@@ -107,6 +107,13 @@ TEST(Overload, ManyQuietWalletsCannotOverloadTheNetwork) {
   EXPECT_LT(network.worst_lag, tuning::kPromisedSpread);
 }
 
+TEST(Overload, HundredsOfQuietWalletsAreCutLongBeforeTheLagIsDire) {
+  Steady network{.nodes = 500, .capacity = 5000, .feigned = {}};
+  network.run(400, 5s);
+  network.run(8500, 30s);
+  EXPECT_LT(network.worst_lag, 3s);
+}
+
 // One of ten like nodes. No payment is anywhere near its deadline.
 TEST(Overload, ALagOfAThirdOfASecondGetsNoWalletRefusedAtTenThousandASecond) {
   const auto refused_at = [](Duration lag) {
@@ -168,6 +175,32 @@ TEST(Overload, BelowTheFloorOnlyInputThatKeepsWaitingGetsWalletsWithNoReturnsRef
   };
   EXPECT_EQ(refused_beside(1900ms), 0);
   EXPECT_GT(refused_beside(5s), 1000);
+}
+
+// Its wallets have sent 100 a second for 10 s. Returns how many it takes in the next half without a hold.
+int taken_unheld(int per_second, bool heavy) {
+  Overload overload(Time{}, Settings{});
+  int taken = 0;
+  for (Duration since{}; since < 10500ms; since += 10ms) {
+    for (int each = 0; each < (since < 10s ? 1 : per_second / 100); ++each)
+      taken +=
+          !overload.holds(Time{} + since, 0, heavy && since >= 10s) && overload.admit(Time{} + since) ? 1 : 0;
+    if (since % tuning::kPulseInterval == 0ms) overload.review(Time{} + since, {3000});
+  }
+  return taken - 1000;
+}
+
+TEST(Overload, OnlyALeapInHeavyTrafficIsHeld) {
+  EXPECT_EQ(taken_unheld(2000, false), 1000);
+  EXPECT_EQ(taken_unheld(200, true), 100);
+  EXPECT_LT(taken_unheld(2000, true), 750);
+}
+
+TEST(Overload, ANodeThatRefusesKeepsNobodyWaitingForThat) {
+  Steady network = honest_network(20'000);
+  network.run(40'000, 5s);
+  ASSERT_FALSE(network.overload.has_room(network.now, 10'000));
+  EXPECT_FALSE(network.overload.holds(network.now, 10'000, true));
 }
 
 // From here on, all peers feign lag.

@@ -51,6 +51,19 @@ TEST(TenTimesWhatANetworkCarries, OnItsProcessorsMakesNothingLate) {
   EXPECT_GT(result.acknowledged, 2 * 6000);
 }
 
+TEST(TenTimesWhatANetworkCarries, OnItsHomeLinesLeavesNoBurstToWorkOff) {
+  const WatchedRun run(sudden_load(60'000, 2, {"network.home_mbit=[14.4, 100]", "drain=12"}));
+  const Result result = judge(run.plan, run.stage.record);
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_LT(result.reach100_seconds->max, 4);
+  EXPECT_GT(result.acknowledged, 0.85 * 2 * 6000);
+}
+
+TEST(ASuddenSpike, ToThePeakIsNotHeld) {
+  const WatchedRun run(sudden_load(tuning::kPeakRate, 3, {}));
+  EXPECT_LT(judge(run.plan, run.stage.record).ack_seconds->max, 0.05);
+}
+
 TEST(Stalls, OfAThirdOfASecondAtMostNodesGetNobodyRefused) {
   const WatchedRun run(
       sudden_load(10'000, 8,

@@ -10,6 +10,7 @@ struct Chore {
   enum class Kind : std::uint8_t {
     kFault,
     kSubmit,
+    kLookAtHeld,
     kOutboxSynced,
     kGuestSynced,
     kPoolSynced,

@@ -17,6 +17,35 @@ void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) 
   const bool again = answer.sent != kForever;
   if (again && to_retry_.erase(submission) == 0) return;
   answer.send(again ? clock_.time() : planned.at);
+  Relay* const* relay = std::get_if<Relay*>(&node);
+  relay != nullptr ? hold(submission, false, **relay, process) : judge(submission, node, process);
+}
+
+void SimWallet::hold(TxIndex submission, bool of_guest, Relay& relay, std::uint32_t process) {
+  Fifo<Held>& held = held_[of_guest ? 1 : 0];
+  // A wallet's second runs while its node's processor is busy.
+  const Duration waited = of_guest ? Duration{} : clock_.time() - stage_.record.answer(submission).sent;
+  held.push({submission, clock_.now().time - waited});
+  if (held.size() == 1) look_at_held(of_guest, relay, process);
+}
+
+void SimWallet::look_at_held(bool of_guests, Relay& relay, std::uint32_t process) {
+  for (Fifo<Held>& held = held_[of_guests ? 1 : 0]; !held.empty(); held.pop()) {
+    const auto [submission, arrived] = held.front();
+    if (const auto until = relay.holds(clock_.now().time, arrived, 0, of_guests))
+      return chores_.schedule(HostClock::run_time(*until),
+                              {Chore::Kind::kLookAtHeld, of_guests ? 1U : 0U, process});
+    if (!of_guests) {
+      judge(submission, &relay, process);
+    } else if (const auto refusal = relay.submit_for_guest(clock_.now(), stage_.catalogue.raw(submission))) {
+      stage_.record.answer(submission).hear(clock_.time(), code(*refusal));
+    }
+  }
+}
+
+void SimWallet::judge(TxIndex submission, OwnSide node, std::uint32_t process) {
+  const Submission& planned = stage_.plan.submission(submission);
+  Answer& answer = stage_.record.answer(submission);
   const auto verdict = std::visit(
       [&](auto* side) {
         side->pool_synced(pool_.synced_by(clock_.time()));
@@ -48,6 +77,8 @@ void SimWallet::try_again(TxIndex submission) {
 }
 
 void SimWallet::process_stopped() {
+  for (const Held& held : held_[0]) try_again(held.submission);
+  held_ = {};
   for (const auto& [tx, submission] : std::exchange(unanswered_, {})) try_again(submission);
 }
 
@@ -61,9 +92,8 @@ void SimWallet::save(const action::Save& save, std::uint32_t process) {
                    {save.for_guest ? Chore::Kind::kGuestSynced : Chore::Kind::kOutboxSynced, tx, process});
 }
 
-void SimWallet::submit_for_guest(const RawTx& raw, Relay& relay) {
-  if (const auto refusal = relay.submit_for_guest(clock_.now(), raw))
-    stage_.record.answer(stage_.catalogue.find(raw.id())).hear(clock_.time(), code(*refusal));
+void SimWallet::submit_for_guest(const RawTx& raw, Relay& relay, std::uint32_t process) {
+  hold(stage_.catalogue.find(raw.id()), true, relay, process);
 }
 
 void SimWallet::guest_synced(TxIndex tx, Relay& relay) {

@@ -31,10 +31,14 @@ class SimWallet {
     outbox_.erase({stage_.catalogue.find(retire.id), retire.for_guest});
   }
   void acknowledge(const TxId& id);
-  void submit_for_guest(const RawTx& raw, Relay& relay);
+  void submit_for_guest(const RawTx& raw, Relay& relay, std::uint32_t process);
+  // Submits what the relay no longer holds back.
+  void look_at_held(bool of_guests, Relay& relay, std::uint32_t process);
   void guest_synced(TxIndex tx, Relay& relay);
   // Whether any payment is in the outbox or waits for an answer.
-  bool busy() const { return !outbox_.empty() || !unanswered_.empty(); }
+  bool busy() const {
+    return !outbox_.empty() || !unanswered_.empty() || !held_[0].empty() || !held_[1].empty();
+  }
 
   // What a process that starts finds in the outbox.
   void recover(Recovered& recovered) const;
@@ -43,6 +47,13 @@ class SimWallet {
   void wipe() { outbox_.clear(); }
 
  private:
+  struct Held {
+    TxIndex submission;
+    Time arrived;
+  };
+
+  void hold(TxIndex submission, bool of_guest, Relay& relay, std::uint32_t process);
+  void judge(TxIndex submission, OwnSide node, std::uint32_t process);
   // Schedules all of a submission's retries at once, so that they go on if its node is down for some.
   void try_again(TxIndex submission);
 
@@ -55,6 +66,7 @@ class SimWallet {
   std::map<std::pair<TxIndex, bool>, Duration> outbox_;
   Duration commit_starts_ = Duration::min();
   std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction
+  std::array<Fifo<Held>, 2> held_;              // by whether they are guests'
   std::set<TxIndex> to_retry_;                  // submissions whose last try got a 503, or was cut off
 };
 

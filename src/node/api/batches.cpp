@@ -76,6 +76,7 @@ Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& s
     : io_(io),
       chain_(chain),
       submissions_(submissions),
+      queue_alarm_(io, [this] { wake(); }),
       parts_(workers, WorkerPool::Party::kWallets, Submissions::kMostBytesBeingChecked, [this] { wake(); }) {}
 
 PreparedRequest Batches::prepare(const HttpRequest& request) {
@@ -109,7 +110,10 @@ void Batches::wake() {
 void Batches::take_turn() {
   turn_posted_ = false;
   for (const Time end = monotonic_time() + kBatchTurn; monotonic_time() < end;) {
-    const bool begins = !queue_.empty() && parts_.has_room();
+    // The last batch may be due before the first, by `kDelayPerTransaction`.
+    const bool begins =
+        !queue_.empty() && submissions_.may_begin(std::min(queue_.front()->arrived, queue_.back()->arrived),
+                                                  parts_, queue_alarm_);
     if (begins) check_next_part();
     auto part = parts_.pop();
     if (!begins && !part) return;

@@ -41,6 +41,7 @@ class Batches {
   const Chain& chain_;
   Submissions& submissions_;
   std::deque<std::shared_ptr<Batch>> queue_;  // at most one for each connection
+  Alarm queue_alarm_;
   CheckQueue<Part> parts_;
   std::atomic<std::size_t> unanswered_ = 0;  // transactions in batches that have yet to be answered
   BatchLimit limit_;

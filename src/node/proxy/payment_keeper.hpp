@@ -32,6 +32,9 @@ class PaymentKeeper {
     return proxy_ ? proxy_->payments().submit(now, std::move(raw), intent)
                   : relay_.submit(now, std::move(raw), intent);
   }
+  std::optional<Time> holds(Time now, Time arrived, std::size_t ahead) const {
+    return proxy_ ? std::nullopt : relay_.holds(now, arrived, ahead, serves_guests_);
+  }
   bool sheds(Time now, const RawTx& raw, std::size_t ahead) {
     return proxy_ == nullptr && relay_.sheds(now, raw, ahead, serves_guests_);
   }
