@@ -39,8 +39,10 @@ class CapacityRun {
         if (wall_seconds() > give_up_at) throw std::runtime_error("a node did not become ready");
       }
     }
+    if (options_.away_seconds > 0) add_absent_node();
     for (Member& member : members_) member.at_start = member.node.usage();
     workload_.start_at(wall_seconds() + 1);
+    if (absent_) absent_->come_back_at(workload_.start() + options_.away_seconds);
     send_and_drain();
     check();
     return std::move(result_);
@@ -87,7 +89,19 @@ class CapacityRun {
     }
   }
 
+  void add_absent_node() {
+    std::vector<std::string> flags = options_.node_flags;
+    for (const Member& member : members_) {
+      if (member.figures.role == "public") flags.push_back("--connect=" + member.node.listen_address());
+    }
+    const auto cores = options_.cores > 0 ? std::optional(take_cores(options_.cores)) : std::nullopt;
+    absent_.emplace(workload_,
+                    std::make_unique<MeasuredNode>(options_.program, folder_.path() / "absent", flags, cores),
+                    chain_);
+  }
+
   void feed_all() {
+    if (absent_) absent_->block_made(*chain_.block_at(chain_.height()));
     const double made_at = wall_seconds();
     std::vector<std::future<double>> posts;
     for (Member& member : members_) {
@@ -182,6 +196,7 @@ class CapacityRun {
     chain_.make_block();
     feed_all();
     for (Member& member : members_) member.audit.check_states();
+    if (absent_) result_.returned = absent_->finish();
     if (options_.restart) {
       if (options_.cold) members_.front().node.drop_cached_files();
       const double killed_at = wall_seconds();
@@ -229,6 +244,7 @@ class CapacityRun {
   BusyChain chain_{workload_, options_.confirm_after_seconds};
   ScratchFolder folder_;
   std::deque<Member> members_;
+  std::optional<AbsentNode> absent_;
   std::vector<double> block_seconds_;
   CapacityResult result_;
 };
@@ -237,7 +253,7 @@ class CapacityRun {
 
 bool CapacityResult::kept_promises() const {
   return in_time_everywhere == acknowledged && !by_block_only.too_many() && !refused.contains(kWrongAnswer) &&
-         (!stand_ins || stand_ins->wrong == 0) &&
+         (!stand_ins || stand_ins->wrong == 0) && (!returned || returned->wrong == 0) &&
          std::ranges::all_of(nodes, [](const Node& node) { return node.pool.wrong == 0; });
 }
 

@@ -1,7 +1,7 @@
 // How many payments a second real nodes carry on one machine, with a chain, and with every answer checked.
 #pragma once
 
-#include "lab/capacity/pool_audit.hpp"
+#include "lab/capacity/absent_node.hpp"
 #include "lab/capacity/stand_in_peers.hpp"
 
 namespace larkspur::lab {
@@ -31,6 +31,9 @@ struct CapacityOptions {
   bool one_at_a_time = false;
   bool restart = false;
   bool cold = false;
+  // One more home node is down for this long from the start. It takes memory for the blocks that it misses,
+  // so it is off but for the figure in journal/falling-behind.md.
+  double away_seconds = 0;
 };
 
 struct CapacityResult {
@@ -59,6 +62,7 @@ struct CapacityResult {
   std::optional<Listened> stand_ins;
   double snapshot_seconds = 0;            // until every node had all accounts
   std::optional<double> restart_seconds;  // of the first node, after a kill, until it answers
+  std::optional<AbsentNode::Return> returned;
   std::vector<Node> nodes;
 
   // Refusals break none here, since the load may be meant to be too much.

@@ -76,7 +76,7 @@ void MeasuredNode::restart() {
   if (const auto address = read_line(folder_ / kListenAddressFile)) {
     std::ranges::replace(command_.arguments, std::string("--listen=127.0.0.1:0"), "--listen=" + *address);
   }
-  process_.reset();
+  kill();
   std::filesystem::remove(folder_ / kApiAddressFile);
   start();
   get("/v1/status");
@@ -124,12 +124,12 @@ boost::json::value MeasuredNode::get(const std::string& target) const {
   return boost::json::parse(reply.body, boost::json::make_shared_resource<boost::json::monotonic_resource>());
 }
 
-bool MeasuredNode::feed(const ChainView& chain) const {
+bool MeasuredNode::feed(const ChainView& chain, bool newest) const {
   asio::io_context loop(1);
   ApiClient client(loop);
   ChainFeeder feeder(client);
   std::optional<ChainFeeder::Failure> failure;
-  feeder.feed({api_port_, folder_}, chain, true, [&](const auto& taken) {
+  feeder.feed({api_port_, folder_}, chain, newest, [&](const auto& taken) {
     if (!taken) failure = taken.error();
   });
   loop.run();

@@ -16,6 +16,7 @@ class MeasuredNode {
   MeasuredNode(const std::filesystem::path& program, std::filesystem::path folder,
                std::vector<std::string> flags, std::optional<cpu_set_t> cores);
 
+  void kill() { process_.reset(); }
   // Kills it, starts it again, and returns once it answers.
   void restart();
 
@@ -29,7 +30,7 @@ class MeasuredNode {
   // These wait for the answer, and any thread may call them.
   boost::json::value get(const std::string& target) const;
   // Brings it to the chain's newest block. False if the node asks to be told again later.
-  bool feed(const ChainView& chain) const;
+  bool feed(const ChainView& chain, bool newest = true) const;
 
  private:
   void start();

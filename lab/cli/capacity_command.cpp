@@ -34,6 +34,12 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
   }
   if (result.restart_seconds)
     fmt::print("  the first node answered {:.1f} s after a kill\n", *result.restart_seconds);
+  if (const auto& back = result.returned) {
+    fmt::print("  the node that was away had every block after {:.1f} s, and every payment after {:.1f} s\n",
+               back->ledger_seconds, back->caught_up_seconds);
+    fmt::print("  later payments took up to {:.1f} s to it, and {} entries were wrong\n", back->slowest_later,
+               back->wrong);
+  }
 
   constexpr const char* kRow = "{:8}{:>22}{:>9}{:>9}{:>7}{:>9}{:>10}{:>12}{:>10}\n";
   fmt::print(kRow, "node", "to its pool", "late", "missing", "wrong", "main us", "other us", "memory MiB",
@@ -86,6 +92,12 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
   json["skipped_share"] = 0;  // these wallets wait for a turn, and never skip one
   add_plain_counts(result.unexcused, result.by_block_only, json);
   if (result.restart_seconds) json["restart_seconds"] = *result.restart_seconds;
+  if (const auto& back = result.returned) {
+    json["returned"] = {{"ledger_seconds", back->ledger_seconds},
+                        {"caught_up_seconds", back->caught_up_seconds},
+                        {"slowest_later_seconds", back->slowest_later},
+                        {"wrong", back->wrong}};
+  }
   if (const auto& peers = result.stand_ins) {
     json["stand_ins"] = {{"pushes_wanted", peers->pushes_wanted},
                          {"pushed", peers->pushed},
@@ -131,6 +143,8 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   number("--confirm-after", options->confirm_after_seconds, 0, 50,
          "Seconds that a payment waits for a block, at least");
   number("--drain", options->drain_seconds, 0, 3600, "Seconds to wait for missing payments");
+  number("--away", options->away_seconds, 0, 3600,
+         "Add a home node that is down this long, and time its return");
   number("--cores", options->cores, 0, 1024, "Give each node under test this many of its own");
   command.add_flag("--one-at-a-time", options->one_at_a_time, "Wallets post no batches");
   command.add_flag("--restart", options->restart,

@@ -27,7 +27,7 @@ def wrapped_node(folder, script):
 
 
 @pytest.mark.parametrize("shape", ["network --restart", "relay --peers 10", "wallets --one-at-a-time",
-                                   "alone --cold --restart"])
+                                   "alone --cold --restart", "wallets --away 1"])
 def test_each_shape_carries_a_light_load(shape):
     lab = capacity(*shape.split(), *SMALL)
     output = lab.communicate(timeout=120)[0]
@@ -35,6 +35,7 @@ def test_each_shape_carries_a_light_load(shape):
     assert "600 sent, 600 acknowledged, 600 confirmed" in output
     assert output.endswith("\n200 payments a second were in time at every node.\n")
     assert ("stand-ins were pushed" in output) == shape.startswith(("relay", "alone"))
+    assert ("the node that was away had every block" in output) == ("--away" in shape) and " inf " not in output
 
 
 def test_a_node_that_is_frozen_for_too_long_breaks_the_run(tmp_path):
