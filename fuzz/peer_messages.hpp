@@ -50,6 +50,7 @@ class PeerMessages {
     using namespace wire;
     // The later types take few of the values, so that the corpus keeps its meaning.
     const std::uint8_t kind = byte();
+    if (kind == 247) return Behind{byte() % 2 == 0};
     if (kind == 249) return pulse();
     if (kind > 249) return WantSheets{byte(), input_.flag()};
     switch (kind % 12) {
