@@ -32,7 +32,7 @@ class LogRecords {
   }
   void retire(const Transaction& payment) {
     PaymentRecord record = records_.find(payment.id().fingerprint()).value();
-    record.own = {.body = record.own.value().body, .witnessed = true};
+    record.own = {.body = record.own.body, .witnessed = true};
     records_.update(record);
   }
   void confirm(const TxId& id, std::uint64_t height) {

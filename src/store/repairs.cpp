@@ -26,11 +26,13 @@ void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
     const auto payment = stray.own ? validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX})
                                    : tl::unexpected(Invalid{});
     if (!payment) continue;
-    PaymentRecord record =
-        records.find(payment->id().fingerprint()).value_or(PaymentRecord::unjudged(payment->header()));
-    const PaymentRecord::Own own{
-        .in_outbox = true, .for_guest = options.pool_is_shown, .hosted = options.pool_is_shown};
-    if (!std::exchange(record.own, own)) records.update(record, *payment);
+    const Fingerprint id = payment->id().fingerprint();
+    if (const auto known = records.find(id);
+        known && (known->is_confirmed() || records.active(id) != nullptr))
+      continue;
+    PaymentRecord record = PaymentRecord::of(payment->header(), {.kind = Settlement::Kind::kUnjudged});
+    record.own = {.in_outbox = true, .for_guest = options.pool_is_shown, .hosted = options.pool_is_shown};
+    records.update(record, *payment);
   }
   records.own_log().flush();
 }

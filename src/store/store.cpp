@@ -35,9 +35,7 @@ struct Store::Parts final : store::PoolListener {
         records(chain, *folder, alarm, {options.wake, options.monotonic}),
         events(chain, *folder, alarm, tables, pool, ledger,
                {options.wake, wall_ms, options.kept_event_bytes, options.monotonic, options.needs_ledger}),
-        settlements(
-            chain, records, pool, ledger, [this] { return wall_minute(); },
-            [this](Fingerprint id) { look_again(id); }, options.wake),
+        settlements(records, pool, ledger, [this](Fingerprint id) { look_again(id); }),
         pool(chain, *folder, alarm,
              {.wake = options.wake,
               .recent_bytes = options.recent_bytes,
@@ -54,20 +52,13 @@ struct Store::Parts final : store::PoolListener {
     if (options.pool_is_shown) pool.drop_own_too();
     if (options.makes_blocks)
       marks.emplace(chain, *folder, alarm, store::MarkLog::Options{wake, options.repaired});
-    settlements.check_branches();
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
-    records.own_log().flush();
-    // An older release's note of a rollback has served.
-    if (auto notes = records.notes();
-        std::exchange(notes.fork, store::PaymentRecords::kNoFork) != store::PaymentRecords::kNoFork)
-      records.set_notes(std::move(notes));
-    settlements.work(/*reviewing=*/false);
+    settlements.work();
     records.own_log().flush();
   }
 
-  Minute wall_minute() const { return static_cast<Minute>(wall_ms() / 60'000); }
   void look_again(Fingerprint id) {
     if (outbox) outbox->look_again(id);
   }
@@ -87,11 +78,10 @@ struct Store::Parts final : store::PoolListener {
   }
   void appended(const Transaction& transaction) override { events.appended(transaction); }
   void changed(Fingerprint id) override {
-    settlements.entry_changed(id);
+    if (outbox) settlements.entry_changed(id);
     events.changed(id);
     look_again(id);
   }
-  void confirmed(Fingerprint id, std::uint64_t height) override { settlements.confirmed(id, height); }
   void confirmed_after_drop(const Transaction& transaction) override {
     events.confirmed_outside_pool(transaction.id());
   }
@@ -208,14 +198,13 @@ StoreNews Store::poll(bool reviewing) {
   Parts& parts = *parts_;
   const bool sweeping = parts.pool.sweep();
   const std::pair synced(parts.pool.synced(), parts.pool.synced_expiry());
-  const bool judging = parts.settlements.work(reviewing);
+  parts.settlements.work();
   parts.has_rolled_back &= reviewing || parts.ledger.busy();
   if (!parts.has_rolled_back) parts.pool.limit_set_aside();
   parts.note_heard();
-  auto [undone, taken] = parts.ledger.poll(!reviewing && !sweeping && !parts.settlements.undoing());
+  auto [undone, taken] = parts.ledger.poll(!reviewing && !sweeping);
   StoreNews news{.undone = std::move(undone), .taken = std::move(taken)};
   parts.has_rolled_back |= news.undone.has_value();
-  if (news.undone) parts.settlements.undone(*news.undone);
   parts.events.poll();
   if (news.taken) parts.events.taken(*news.taken);
   if (news.taken) parts.settlements.taken(*news.taken);
@@ -233,7 +222,7 @@ StoreNews Store::poll(bool reviewing) {
   if (parts.reported_loss != parts.records.own_log().loss()) news.loss = parts.reported_loss = loss();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced.first;
   // After a piece, to look at what the relay sets aside for it.
-  if (sweeping || judging || news.taken || news.undone) wake();
+  if (sweeping || news.taken || news.undone) wake();
   return news;
 }
 
@@ -251,11 +240,7 @@ Page Store::page(const PageQuery& query) const { return parts_->pool.page(query)
 
 TxHistory Store::history(const TxId& id) const {
   Parts& parts = *parts_;
-  auto record = parts.records.find(id.fingerprint());
-  if (const auto old = record ? std::nullopt : parts.outbox->crowded_out(id.fingerprint()))
-    record = parts.settlements.brought_up_to_date(*old);
-  if (record && record->id != id) record.reset();
-  return store::look_up(id, record, parts.records, parts.events, parts.pool, parts.ledger);
+  return store::Lookup{parts.pool, parts.ledger, parts.records, parts.settlements, parts.events}.history(id);
 }
 
 }  // namespace larkspur

@@ -58,10 +58,10 @@ struct Upgraded {
       if (name.starts_with("outbox-") || name == MapEngine::kFile) bytes.clear();
     }
     for (const auto& [id, record] : all_records()) {
-      const PaymentRecord::Own own = record.own.value_or(PaymentRecord::Own{});
+      const PaymentRecord::Own own = record.own;
       said[id.hex()] =
           fmt::format("{} {} {} {} {}", static_cast<int>(record.settlement.kind), record.settlement.height,
-                      own.proxied, own.in_outbox, record.own && records.body(record));
+                      own.proxied, own.in_outbox, records.body(record).has_value());
     }
     for (const Sale& sale : sales())
       said["sale " + sale.id.hex()] = to_hex(encode_fields(sale.verdict, sale.tellings));
@@ -204,7 +204,7 @@ TEST_P(OldFolder, DamageToTheOutboxIsReportedAndCostsAtMostTheRecordThatItHits) 
               testing::Optional(HasSubstr("outbox was damaged")));
   const auto waiting = [](Folder& upgraded) {
     return Upgraded(upgraded)
-        .records.select([](const PaymentRecord& each) { return each.own && each.own->in_outbox; })
+        .records.select([](const PaymentRecord& each) { return each.own.in_outbox; })
         .size();
   };
   EXPECT_GE(waiting(folder) + 1, waiting(sound));
@@ -253,10 +253,9 @@ TEST_F(LargeOldFolder, IsUpgradedWithTwiceItsSizeFreeThoughNoPaymentHasGotOut) {
     file.add(Bytes{0}, make({.serial = serial, .memo_size = 0}).raw().bytes());
   file.sync();
   upgrade_with_twice_its_size();
-  EXPECT_EQ(Upgraded(folder)
-                .records.select([](const PaymentRecord& each) { return each.own.value().in_outbox; })
-                .size(),
-            3000U);
+  EXPECT_EQ(
+      Upgraded(folder).records.select([](const PaymentRecord& each) { return each.own.in_outbox; }).size(),
+      3000U);
 }
 
 TEST_F(LargeOldFolder, IsUpgradedWithTwiceItsSizeFreeThoughManyKeysHadManyGaps) {

@@ -85,9 +85,9 @@ TEST_F(OldLedger, APlainBlockReplacesAnOwnPaymentThatNoPoolHad) {
   for (std::uint64_t nonce = 0; nonce < 4; ++nonce) verdicts.want_from_outbox(own(nonce));
   verdicts.read_ledger();
   using enum Settlement::Kind;
-  EXPECT_EQ(verdicts.of(own(0), nullptr), (Settlement{1, 0, kReplaced}));
+  EXPECT_EQ(verdicts.of(own(0), nullptr), (Settlement{1, kReplaced}));
   EXPECT_EQ(verdicts.of(own(1), nullptr).kind, kUnjudged) << "a snapshot spent its nonce";
-  EXPECT_EQ(verdicts.of(own(2), nullptr), (Settlement{51, 0, kReplaced}));
+  EXPECT_EQ(verdicts.of(own(2), nullptr), (Settlement{51, kReplaced}));
   EXPECT_EQ(verdicts.of(own(3), nullptr).kind, kUnjudged) << "its nonce is unspent";
 }
 

@@ -180,8 +180,8 @@ void DurableLedger::restore(const KeptBlock& block, const BlockIds& ids) {
     pool_.prefetch(some_way_after(one, ids.confirmed).id);
     const Fingerprint id = one.id.fingerprint();
     const bool is_gone = one.expiry != FateRecord::kUnknownExpiry && one.expiry <= pool_.gone_through();
-    if (!is_gone && pool_.restore_cold(id, block.height)) continue;
-    if (is_gone || !pool_.has_confirmed(id)) pool_.note_height(id, block.height, is_gone);
+    if (is_gone || pool_.restore_cold(id, block.height)) continue;
+    if (!pool_.has_confirmed(id)) pool_.note_height(id, block.height);
     if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) strays_.add(id, block.height);
   }
   for (const FateRecord& one : ids.replaced) {
@@ -236,12 +236,26 @@ LedgerVerdict DurableLedger::verdict(const Header& header) const {
     const bool is_shown = !busy() || taking_->is_shown;
     const LedgerState& state = committed();
     if (state.height() == 0 && (options_.is_needed || tables_.has_had_blocks())) return {};
-    return verdict_of(state, chain_, header, is_shown ? account(header.sender) : state.account(header.sender),
-                      trusts_accounts());
+    const LedgerVerdict found =
+        verdict_of(state, chain_, header, is_shown ? account(header.sender) : state.account(header.sender),
+                   trusts_accounts());
+    if (found.is_settled() || (found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts()))
+      return found;
+    const LedgerVerdict pooled = verdict(header.id);
+    return pooled.is_settled() ? pooled : found;
   } catch (const DiskError&) {
     fail();
     throw;
   }
+}
+
+LedgerVerdict DurableLedger::verdict(const TxId& id) const {
+  using enum LedgerVerdict::Kind;
+  if (const std::uint64_t height = height_of(id.fingerprint())) return {kConfirmed, height};
+  const auto position = pool_.find(id);
+  const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
+  if (!is_settled(fate) || is_dropping(pool_.height_at(*position))) return {};
+  return {fate == Fate::kConfirmed ? kConfirmed : kReplaced, pool_.height_at(*position)};
 }
 
 std::optional<SpendRow> DurableLedger::spend_of(const Header& header) const {
@@ -275,13 +289,6 @@ std::optional<std::uint64_t> DurableLedger::oldest_kept() const {
   const LedgerState& state = committed();
   if (state.blocks.empty()) return std::nullopt;
   return state.with_contents().empty() ? state.height() + 1 : state.with_contents().front().height;
-}
-
-void DurableLedger::read_listed(const ListedVisitor& visit) const {
-  for (const KeptBlock& block : state_->with_contents()) {
-    for (const Confirmation& one : read_ids(*state_->view, block).confirmed)
-      visit(block.height, one.id.fingerprint());
-  }
 }
 
 bool DurableLedger::has_fork() const {
@@ -487,9 +494,8 @@ void DurableLedger::note_ids(const Block& piece) {
   piece_height_ = taking_->is_shown ? state_->height() : piece.height;
   for (const TxId& id : piece.confirmed) {
     prefetch_after(id, piece.confirmed, pool_);
-    const bool is_held = pool_.find(id.fingerprint()).has_value();
-    if (!pool_.has_confirmed(id.fingerprint())) strays_.add(id.fingerprint(), piece.height);
-    if (!is_held || pool_.has_confirmed(id.fingerprint())) pool_.note_height(id.fingerprint(), piece.height);
+    pool_.has_confirmed(id.fingerprint()) ? pool_.note_height(id.fingerprint(), piece.height)
+                                          : strays_.add(id.fingerprint(), piece.height);
   }
 }
 

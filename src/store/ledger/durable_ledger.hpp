@@ -25,9 +25,6 @@
 
 namespace larkspur::store {
 
-// It is given a block's height, and each id that this confirms.
-using ListedVisitor = std::function<void(std::uint64_t, Fingerprint)>;
-
 struct LedgerOptions {
   std::size_t most_strays = std::size_t{1} << 21;
   std::size_t most_accounts = std::size_t{1} << 20;  // as in `AccountCache`
@@ -75,7 +72,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   News poll(bool fates_are_right);
   // Whether some of a step shows, and some does not.
   bool busy() const { return playback_.has_value(); }
-  bool is_rolling_back() const { return playback_ && playback_->is_rolling_back(); }
+  // Of the newest block that this step keeps, or 0 if none is under way.
+  std::uint64_t kept_height() const { return playback_ ? playback_->keep() : 0; }
   // Whether a step that is under way drops the block at this height. The pool may still show what that did.
   bool is_dropping(std::uint64_t height) const {
     return playback_ && playback_->keep() < height && height <= playback_->before().height();
@@ -97,20 +95,19 @@ class DurableLedger final : public Ledger, public StepTaker {
   // Whether the node needs one and has none, as after a reset. Its accounts of zeros then prove nothing.
   // Any node needs one once it has had a block.
   bool is_lacking() const { return height() == 0 && (options_.is_needed || tables_.has_had_blocks()); }
-  // Whether it has forgotten no block that has come since this minute.
-  bool remembers_since(Minute minute) const { return pool_.minute() < minute + kKeptMinutes; }
 
   // These speak of the newest commit, so they are ahead of `height` while it is `busy`.
   const LedgerState& committed() const { return playback_ ? playback_->after() : *state_; }
+  // As `verdict_of`. Where the spends are silent, it goes by the next call.
   LedgerVerdict verdict(const Header& header) const;
+  // By the pool's fates and the strays. They also know of imported blocks, and what only the policy can tell.
+  LedgerVerdict verdict(const TxId& id) const;
   bool lists_several_blocks(std::uint64_t height) const;
   // As in `KeptBlock`, or 0 if it has none there.
   std::uint64_t mark_at(std::uint64_t height) const;
   BlockMark newest_mark() const { return {height(), mark_at(height())}; }
   // It has the ids of every block that it took from this height on. Nothing if it has no block.
   std::optional<std::uint64_t> oldest_kept() const;
-  // Reads those, the oldest first.
-  void read_listed(const ListedVisitor& visit) const;
 
   // The pool and the records have on disk all that the blocks up to this one brought.
   void heard(BlockMark block);

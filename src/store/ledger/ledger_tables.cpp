@@ -32,8 +32,9 @@ class LedgerTables::Change {
     if (drops_unknown) owe_gap(0);
     if (height == 0) state.head.era = static_cast<std::uint32_t>(drawn_number());
     state.head.heard_through = std::min(state.head.heard_through, height);
-    if (height == 0)
-      state.head.inherited_through = state.head.forgotten_through = state.head.skipped_through = 0;
+    state.head.inherited_through =
+        state.head.needs_snapshot ? height : std::min(state.head.inherited_through, height);
+    if (height == 0) state.head.forgotten_through = state.head.skipped_through = 0;
   }
 
   // One wrong date must not hide a gap, so that is dated by the later of two clocks.

@@ -23,7 +23,7 @@ void OldVerdicts::read_ledger() {
     Settlement& verdict = in_blocks_.at(own.payment.id.fingerprint());
     if (verdict == Settlement{} && own.proves &&
         migration_.chain.is_spent(own.payment, accounts_.get(sender)))
-      verdict = {own.listed_at, 0, Settlement::Kind::kReplaced};
+      verdict = {own.listed_at, Settlement::Kind::kReplaced};
   }
 }
 
@@ -49,8 +49,7 @@ void OldVerdicts::take(const OldBlockRecord& record) {
   using enum Settlement::Kind;
   const auto settle = [&](Fingerprint id, Settlement::Kind kind) {
     const auto found = in_blocks_.find(id);
-    if (found != in_blocks_.end() && found->second.kind < kind)
-      found->second = {record.height, record.written_at, kind};
+    if (found != in_blocks_.end() && found->second.kind < kind) found->second = {record.height, kind};
   };
   if (record.header) oldest_kept_ = std::min(oldest_kept_, record.header->previous_height + 1);
   if (record.header) follow_nonces(record, *record.header);
@@ -64,20 +63,19 @@ void OldVerdicts::take(const OldBlockRecord& record) {
 
 Settlement OldVerdicts::as_told(const Header& payment, const OldSale& sale) const {
   using enum Settlement::Kind;
-  const auto noted_at = sale.at_ms > 0 ? static_cast<Minute>(sale.at_ms / 60'000) : sale.expiry;
   const bool before_reset = sale.height == OldSale::kBeforeReset;
   const std::uint64_t height = before_reset ? 0 : sale.height & ~(OldSale::kByRecord | OldSale::kForked);
   const auto told = static_cast<Told>(sale.told);
   if (told == Told::kConfirmed) {
     const bool is_deep = migration_.from == 1 && height + kDepthDoubtedByFormat1 <= height_;
-    if (height < oldest_kept_ || is_deep) return {height, noted_at, kConfirmed};
+    if (height < oldest_kept_ || is_deep) return {height, kConfirmed};
   } else if (told == Told::kReplaced && (before_reset || (sale.height & OldSale::kForked) == 0) &&
              snapshots_.spender_of(payment) == 0) {
     const PolicyData* account = accounts_.find(payment.sender);
     const bool spent = migration_.chain.is_spent(payment, account != nullptr ? *account : PolicyData{});
     const bool beyond_recall = !before_reset && height != 0 && height < oldest_kept_;
     if (spent || beyond_recall || payment.sender == Sender{})
-      return {height != 0 && (beyond_recall || height <= height_) ? height : height_, 0, kReplaced};
+      return {height != 0 && (beyond_recall || height <= height_) ? height : height_, kReplaced};
   }
   return {.kind = kUnjudged};
 }

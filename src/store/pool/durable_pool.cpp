@@ -226,12 +226,6 @@ bool DurablePool::sweep() {
   return has_more;
 }
 
-bool DurablePool::restore_cold(Fingerprint id, std::uint64_t height) {
-  const bool is_claimed = index_.claim(id, height);
-  if (is_claimed && listener_ != nullptr) listener_->confirmed(id, height);
-  return is_claimed;
-}
-
 void DurablePool::follow_branch(const std::function<bool(const Branch&)>& stands,
                                 std::function<Branch()> shown) {
   for (const auto& [segment, branch] : std::exchange(skimmed_, {})) {
@@ -259,9 +253,8 @@ void DurablePool::tell_of_rivals(Position position) {
   for (const Position spend : index_.likely_spends(row.spend_tag)) listener_->changed(index_.at(spend).id);
 }
 
-void DurablePool::note_height(Fingerprint id, std::uint64_t height, bool is_gone) {
-  if (const auto position = is_gone ? std::nullopt : find(id)) index_.set_height(*position, height);
-  if (listener_ != nullptr) listener_->confirmed(id, height);
+void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
+  if (const auto position = find(id)) index_.set_height(*position, height);
 }
 
 void DurablePool::note_replaced(Fingerprint id, std::uint64_t height) {

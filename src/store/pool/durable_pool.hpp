@@ -43,8 +43,6 @@ class PoolListener {
   virtual void confirmed_after_drop(const Transaction& transaction) = 0;
   // The same, but the pool has no room for it yet.
   virtual void confirmed_without_room(const Transaction& transaction) = 0;
-  // A block names it. It may have left the pool.
-  virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
 };
 
 // Looks after the payments that the node has acknowledged. It may read the pool.
@@ -135,7 +133,7 @@ class DurablePool final : public Pool {
   // Whether one of those steps is under way.
   bool tidying() const { return filing_ || dropping_ || log_.rewriting(); }
   // The block at this height names the transaction, which the pool need not hold.
-  void note_height(Fingerprint id, std::uint64_t height, bool is_gone = false);
+  void note_height(Fingerprint id, std::uint64_t height);
   // The block at this height, or one below it, has replaced this entry.
   void note_replaced(Fingerprint id, std::uint64_t height);
   // Of the block that confirmed or replaced this entry.
@@ -166,7 +164,7 @@ class DurablePool final : public Pool {
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
   // The same for a confirmation, in place of `note_height` too. False if it can't do that.
-  bool restore_cold(Fingerprint id, std::uint64_t height);
+  bool restore_cold(Fingerprint id, std::uint64_t height) { return index_.claim(id, height); }
   // Call it before those. The segments' indexes keep their confirmations if their branch still `stands`. New
   // ones name the branch that is `shown`.
   using Branch = SegmentIndexes::Branch;

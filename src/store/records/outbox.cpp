@@ -6,13 +6,11 @@ namespace {
 // In both files. Each payment in the outbox may have one that is yet to be written.
 constexpr std::size_t kBytesOfAChange = 160;
 
-bool is_in_outbox(const PaymentRecord& record) { return record.own && record.own->in_outbox; }
-
-bool is_spent(const PaymentRecord& record) { return record.settlement.kind >= Settlement::Kind::kUnknown; }
+bool is_in_outbox(const PaymentRecord& record) { return record.own.in_outbox; }
 
 // Of a payment that is in the pool. A gateway may have put a guest's there itself.
-bool came_from_a_peer(const PaymentRecord& record) {
-  return !record.own || !record.own->hosted || record.own->witnessed;
+bool came_from_a_peer(const std::optional<PaymentRecord>& record) {
+  return !record || !record->own.hosted || record->own.witnessed;
 }
 
 }  // namespace
@@ -27,10 +25,9 @@ Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements
       alarm_(alarm),
       wake_(std::move(wake)) {
   std::set<std::uint32_t> needed_twice;
-  for (const Fingerprint id :
-       records_.select([](const PaymentRecord& record) { return record.own.has_value(); })) {
-    const PaymentRecord::Own& own = records_.active(id)->own.value();
-    recount(std::nullopt, own);
+  for (const Fingerprint id : records_.select([](const PaymentRecord&) { return true; })) {
+    const PaymentRecord::Own& own = records_.active(id)->own;
+    count(own, +1);
     if (own.in_outbox) needed_twice.insert(own.body.file);
     if (const auto position = own.proxied ? std::nullopt : pool_.find(id)) pool_.mark_own(*position);
   }
@@ -49,7 +46,7 @@ Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements
 std::vector<Transaction> Outbox::payments(bool proxied, bool for_guests) const {
   std::vector<Transaction> found;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& each) {
-         return is_in_outbox(each) && each.own->proxied == proxied && each.own->for_guest == for_guests;
+         return is_in_outbox(each) && each.own.proxied == proxied && each.own.for_guest == for_guests;
        })) {
     if (auto body = records_.body(*records_.active(id))) found.push_back(std::move(*body));
   }
@@ -60,8 +57,8 @@ std::vector<Transaction> Outbox::payments(bool proxied, bool for_guests) const {
 std::vector<Minute> Outbox::needing_proxy() const {
   std::vector<Minute> expiries;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& each) {
-         return each.own && each.own->proxied && !is_spent(each) && !pool_.find(each.id.fingerprint()) &&
-                (each.own->in_outbox || each.expiry > pool_.minute());
+         return each.own.proxied && !settlements_.is_spent(each) && !pool_.find(each.id.fingerprint()) &&
+                (each.own.in_outbox || each.expiry > pool_.minute());
        }))
     expiries.push_back(records_.active(id)->expiry);
   return expiries;
@@ -71,7 +68,7 @@ void Outbox::set_proxied(bool proxied) {
   proxied_ = proxied;
   if (!proxied) return;
   for (const Fingerprint id : records_.select(is_in_outbox)) {
-    PaymentRecord::Own own = records_.active(id)->own.value();
+    PaymentRecord::Own own = records_.active(id)->own;
     own.proxied = !own.for_guest;
     change(*records_.active(id), own);
   }
@@ -83,22 +80,26 @@ void Outbox::remember_routes(RouteMemory routes) {
   log_.write(/*urgent=*/true);
 }
 
-void Outbox::recount(const std::optional<PaymentRecord::Own>& before,
-                     const std::optional<PaymentRecord::Own>& after) {
-  if (before && before->in_outbox) --size_of_kind(*before);
-  if (after && after->in_outbox) ++size_of_kind(*after);
+void Outbox::count(const PaymentRecord::Own& own, int sign) {
+  if (own.in_outbox) size_of_kind(own) += static_cast<std::size_t>(sign);
 }
 
-Place Outbox::add(PaymentRecord record, const Transaction& body, PaymentRecord::Own own) {
-  own.hosted |= record.own && record.own->hosted;
-  recount(std::exchange(record.own, own), own);
+Place Outbox::add(const std::optional<PaymentRecord>& known, const Transaction& body,
+                  PaymentRecord::Own own) {
+  PaymentRecord record = settlements_.new_record(body.header());
+  if (known && known->settlement.kind > record.settlement.kind && settlements_.verdict(*known).is_settled())
+    record.settlement = known->settlement;
+  own.hosted |= known && known->own.hosted;
+  if (const PaymentRecord* active = records_.active(record.id.fingerprint())) count(active->own, -1);
+  count(record.own = own, +1);
   const Place place = records_.update(record, body);
   sync_soon();
   return place;
 }
 
 void Outbox::change(PaymentRecord record, const PaymentRecord::Own& own) {
-  recount(std::exchange(record.own, own), own);
+  count(std::exchange(record.own, own), -1);
+  count(own, +1);
   if (!log_.has_unsealed()) wake_();
   records_.update(record);
 }
@@ -111,47 +112,44 @@ Place Outbox::write_again(PaymentRecord record, const PaymentRecord::Own& own) {
   return place;
 }
 
-PaymentRecord Outbox::record_for(const Header& header) {
+// Searching the disk for each new payment would be dear.
+std::optional<PaymentRecord> Outbox::known(const Header& header) const {
   const Fingerprint id = header.id.fingerprint();
-  const PaymentRecord record =
-      records_.active(id) != nullptr ? *records_.active(id) : settlements_.new_record(header);
-  // Only a confirmed record can be on disk alone, and searching for each new payment would be dear. In a
-  // rollback, the ledger may no longer show that it is.
-  return record.is_confirmed() || settlements_.undoing() ? records_.find(id, record.expiry).value_or(record)
-                                                         : record;
+  if (const PaymentRecord* record = records_.active(id)) return *record;
+  return settlements_.may_be_on_disk(header) ? records_.find(id, header.expiry) : std::nullopt;
 }
 
 void Outbox::save(const Transaction& transaction) {
-  saving_.push_back({transaction.id(), add(record_for(transaction.header()), transaction,
+  saving_.push_back({transaction.id(), add(known(transaction.header()), transaction,
                                            {.proxied = proxied_, .in_outbox = true})});
 }
 
 void Outbox::save_for_guest(const Transaction& transaction) {
-  const PaymentRecord record = record_for(transaction.header());
+  const auto record = known(transaction.header());
   // What was kept for a send proxy would not be sent by a node that has none.
-  const bool kept = record.own && (proxied_ || !record.own->proxied);
-  const bool in_pool = pool_.find(record.id.fingerprint()).has_value();
+  const bool kept = record && (proxied_ || !record->own.proxied);
+  const bool in_pool = pool_.find(transaction.id().fingerprint()).has_value();
   PaymentRecord::Own own{
       .in_outbox = true, .witnessed = in_pool && came_from_a_peer(record), .for_guest = true};
-  if (kept) own = *record.own;
+  if (kept) own = record->own;
   own.in_outbox |= own.for_guest && !in_pool;
   const bool is_repeat = std::exchange(own.hosted, true);
-  const Place place = is_repeat ? write_again(record, own) : add(record, transaction, own);
+  const Place place = is_repeat ? write_again(*record, own) : add(record, transaction, own);
   saving_.push_back({.id = transaction.id(), .place = place, .for_guest = true});
 }
 
 void Outbox::witness(const TxId& id) {
   const PaymentRecord* record = records_.active(id.fingerprint());
-  if (record == nullptr || !record->own) return;
-  PaymentRecord::Own own = *record->own;
+  if (record == nullptr) return;
+  PaymentRecord::Own own = record->own;
   own.witnessed = true;
   change(*record, own);
 }
 
 void Outbox::retire(const TxId& id, bool witnessed, bool for_guest) {
   const PaymentRecord* record = records_.active(id.fingerprint());
-  if (record == nullptr || !is_in_outbox(*record) || record->is_ours() == for_guest) return;
-  PaymentRecord::Own own = record->own.value();
+  if (record == nullptr || !is_in_outbox(*record) || record->own.for_guest != for_guest) return;
+  PaymentRecord::Own own = record->own;
   own.in_outbox = false;
   // A send proxy takes the pool's entry for a witness.
   own.witnessed |= witnessed && (!own.proxied || came_from_a_peer(*record));
@@ -160,31 +158,25 @@ void Outbox::retire(const TxId& id, bool witnessed, bool for_guest) {
   change(*record, own);
 }
 
-std::optional<PaymentRecord> Outbox::crowded_out(Fingerprint id, Minute expiry) const {
-  const auto record = expiry <= pool_.lapsed_through() ? records_.last_own(id, expiry) : std::nullopt;
-  return record && record->expiry <= pool_.lapsed_through() ? record : std::nullopt;
-}
-
 bool Outbox::has_acknowledged(const RawTx& raw, bool to_guest) const {
-  auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
-  if (!record || !record->own) record = crowded_out(raw.id().fingerprint(), raw.header().expiry);
-  if (!record || !record->own || (to_guest && !record->own->hosted)) return false;
-  const auto body = log_.is_synced(record->own->body) ? records_.body(*record) : std::nullopt;
+  const auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
+  if (!record || (to_guest && !record->own.hosted)) return false;
+  const auto body = log_.is_synced(record->own.body) ? records_.body(*record) : std::nullopt;
   // An id need not cover every byte. What was kept for a send proxy would not be sent by a node that has
   // none.
   return body && std::ranges::equal(body->raw().bytes(), raw.bytes()) &&
-         (proxied_ || !record->own->proxied ||
-          state_of(*record, pool_.lapsed_through()) > PaymentState::kSeen);
+         (proxied_ || !record->own.proxied || record->expiry <= pool_.lapsed_through() ||
+          settlements_.verdict(*record).is_settled());
 }
 
 tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
   const auto position = pool_.find(id.fingerprint());
   if (!position) return Accepted::kDurable;
   const PoolEntry entry = entry_at(pool_, *position);
-  const auto known = records_.find(entry.id, entry.expiry);
+  const auto record = records_.find(entry.id, entry.expiry);
   // What was kept for a send proxy would not be sent by a node that has none.
-  const bool kept = known && known->is_ours() && (proxied_ || !known->own->proxied);
-  if (kept && log_.is_synced(known->own->body) && !claiming(id)) return Accepted::kDurable;
+  const bool kept = record && !record->own.for_guest && (proxied_ || !record->own.proxied);
+  if (kept && log_.is_synced(record->own.body) && !claiming(id)) return Accepted::kDurable;
   if (alarm_.raised()) return tl::unexpected(Busy::kDiskFailed);
   if (claiming(id)) return Accepted::kAfterSync;
   if (pool_.short_of_disk()) return tl::unexpected(Busy::kPoolFull);
@@ -192,10 +184,9 @@ tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
   auto raw = pool_.body(*position);
   if (!raw) return tl::unexpected(Busy::kDiskFailed);
   if (!proxied_) pool_.mark_own(*position);
-  const Place place =
-      kept ? known->own->body
-           : add(known ? *known : settlements_.new_record(raw->header()), Transaction::checked_earlier(*raw),
-                 {.proxied = proxied_, .witnessed = !known || came_from_a_peer(*known)});
+  const Place place = kept ? record->own.body
+                           : add(record, Transaction::checked_earlier(*raw),
+                                 {.proxied = proxied_, .witnessed = came_from_a_peer(record)});
   look_again(entry.id);
   claiming_[entry.id] = {id, place, *position};
   return Accepted::kAfterSync;
@@ -203,25 +194,24 @@ tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
 
 bool Outbox::is_own(const TxId& id) const {
   const PaymentRecord* record = records_.active(id.fingerprint());
-  return record != nullptr && record->own && !record->own->proxied;
+  return record != nullptr && !record->own.proxied;
 }
 
 void Outbox::look_again(Fingerprint id) {
   const PaymentRecord* record = records_.active(id);
-  if (record == nullptr || !record->own || record->is_confirmed()) return;
+  if (record == nullptr || record->is_confirmed()) return;
   if (to_look_at_.empty()) wake_();
   to_look_at_.push_back(id);
 }
 
 void Outbox::look_at(Fingerprint id, News& news) {
   const PaymentRecord* found = records_.active(id);
-  if (found == nullptr || !found->own || is_spent(*found)) return;
+  if (found == nullptr || found->expiry <= pool_.minute() || settlements_.is_spent(*found)) return;
   PaymentRecord record = *found;
-  PaymentRecord::Own own = record.own.value();
+  PaymentRecord::Own own = record.own;
   const auto position = pool_.find(id);
   const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
   const Minute now = pool_.minute();
-  if (record.expiry <= now) return;
   if (position && !own.proxied) pool_.mark_own(*position);
   news.withheld += own.proxied && !proxied_ && !position ? 1 : 0;
   own.witnessed &= position.has_value();
@@ -244,25 +234,10 @@ void Outbox::look_at(Fingerprint id, News& news) {
 void Outbox::look_for_missing() {
   some_wait_ = false;
   for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
-         return record.own && !record.own->in_outbox && record.expiry > latest_minute_ &&
+         return !record.own.in_outbox && record.expiry > latest_minute_ &&
                 !pool_.find(record.id.fingerprint());
        }))
     look_again(id);
-}
-
-void Outbox::recall(const Item& item) {
-  if (item.kind != ItemKind::kOwn || item.expiry <= latest_minute_) return;
-  const auto known = records_.find(item.id, item.expiry);
-  const auto last = known && known->own ? std::nullopt : log_.get(ItemKind::kOwn, item.id, item.expiry);
-  const auto given_up = last ? records_.decode(*last) : std::nullopt;
-  if (!given_up) return;
-  PaymentRecord record = known                      ? *known
-                         : given_up->is_confirmed() ? *given_up
-                                                    : settlements_.new_record(given_up->header());
-  record.own = given_up->own;
-  record.own->in_outbox = false;
-  records_.update(record);
-  look_again(item.id);
 }
 
 void Outbox::expiring(Minute now) {
@@ -273,30 +248,26 @@ void Outbox::expiring(Minute now) {
   wake_();
 }
 
-Minute Outbox::give_up_old(Minute now, News& news) {
-  const Minute unneeded = std::min(now, settlements_.verdicts_over_through());
-  records_.set_minute(unneeded);
+void Outbox::give_up_old(Minute now, News& news) {
+  records_.set_minute(std::min(now, settlements_.verdicts_over_through()));
   const auto has_lapsed = [&](const PaymentRecord& record) {
-    return record.own && !record.own->in_outbox && record.expiry < now;
+    return !record.own.in_outbox && record.expiry < now;
   };
   const bool crowded =
       records_.select(has_lapsed).size() > PaymentRecords::kMostExpired && !folder_.space().is_all_but_full();
   for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
-         return record.own && (records_.is_over(record) || (crowded && has_lapsed(record)));
+         return record.expiry <= now &&
+                (records_.is_over(record.own.body.file) || (crowded && has_lapsed(record)));
        })) {
-    PaymentRecord record = *records_.active(id);
+    const PaymentRecord& record = *records_.active(id);
     if (is_in_outbox(record)) news.given_up.push_back(record.id);
-    recount(record.own, std::nullopt);
-    record.give_up_own();
-    records_.update(record);
+    count(record.own, -1);
+    records_.put_away(record);
   }
-  return unneeded;
 }
 
-void Outbox::remove_old_files(Minute now) {
-  const auto is_over = [&](std::uint32_t file) {
-    return log_.files().at(file).expiry <= now && records_.has_outlasted(file);
-  };
+void Outbox::remove_old_files() {
+  const auto is_over = [&](std::uint32_t file) { return records_.is_over(file); };
   const auto holds_payments = [&](std::uint32_t file) { return log_.files().at(file).expiry != 0; };
   // The notes move to a new file when theirs has become useless.
   for (const std::uint32_t file : {records_.file_of_notes(), log_.open_file().value_or(0)}) {
@@ -324,24 +295,21 @@ Outbox::News Outbox::poll() {
   News news;
   if (const auto now = std::exchange(new_minute_, std::nullopt)) {
     const bool went_back = std::exchange(went_back_, false);
-    unneeded_through_ = give_up_old(std::min(*now, pool_.final_minute()), news);
+    give_up_old(std::min(*now, pool_.final_minute()), news);
+    has_old_files_ = true;
     records_.running_time().save();
-    if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
+    if (went_back) settlements_.recall(*now);
     if (went_back || some_wait_) look_for_missing();
   }
   // Until the pool's disk has them as expired, a crash can bring their entries back.
-  if (unneeded_through_ && pool_.synced_final_minute() == pool_.final_minute())
-    remove_old_files(std::exchange(unneeded_through_, std::nullopt).value());
-  for (std::size_t done = 0; done < Settlements::kRecordsAtOnce && walk_; ++done) {
-    if (const auto item = walk_->next()) recall(*item);
-    if (walk_->done()) walk_.reset();
-  }
+  if (pool_.synced_final_minute() == pool_.final_minute() && std::exchange(has_old_files_, false))
+    remove_old_files();
   for (std::size_t done = 0; done < Settlements::kRecordsAtOnce && !to_look_at_.empty(); ++done) {
     look_at(to_look_at_.front(), news);
     to_look_at_.pop_front();
   }
   log_.write(/*urgent=*/std::exchange(added_, 0) > 1);
-  if (!to_look_at_.empty() || walk_ || new_minute_) wake_();
+  if (!to_look_at_.empty() || !settlements_.idle() || new_minute_) wake_();
 
   for (; !saving_.empty() && log_.is_synced(saving_.front().place); saving_.pop_front())
     (saving_.front().for_guest ? news.saved_for_guests : news.saved).push_back(saving_.front().id);

@@ -68,12 +68,10 @@ class Outbox final : private PoolOwner {
   void witness(const TxId& id);
   void retire(const TxId& id, bool witnessed, bool for_guest = false);
   bool has_acknowledged(const RawTx& raw, bool to_guest) const;
-  // The record of an expired payment that has left memory early, as it was then.
-  std::optional<PaymentRecord> crowded_out(Fingerprint id, Minute expiry = 0) const;
   // A wallet is about to be acknowledged. After `kAfterSync`, it must wait until `poll` names the id.
   tl::expected<Accepted, Refusal> claim(const TxId& id);
   bool claiming(const TxId& id) const { return claiming_.contains(id.fingerprint()); }
-  // Its entry's fate, or its settlement, has changed. It need not be an own payment.
+  // Its entry's fate, or its verdict, may have changed. It need not be an own payment.
   void look_again(Fingerprint id);
   News poll();
 
@@ -89,21 +87,18 @@ class Outbox final : private PoolOwner {
   void dropping(const RawTx& raw) override { look_again(raw.id().fingerprint()); }
   void expiring(Minute now) override;
 
-  PaymentRecord record_for(const Header& header);
+  std::optional<PaymentRecord> known(const Header& header) const;
   // Guests are counted apart, or strangers could keep own payments from being returned.
   std::size_t& size_of_kind(const PaymentRecord::Own& own) { return own.for_guest ? guests_size_ : size_; }
-  void recount(const std::optional<PaymentRecord::Own>& before,
-               const std::optional<PaymentRecord::Own>& after);
-  Place add(PaymentRecord record, const Transaction& body, PaymentRecord::Own own);
+  void count(const PaymentRecord::Own& own, int sign);
+  Place add(const std::optional<PaymentRecord>& known, const Transaction& body, PaymentRecord::Own own);
   Place write_again(PaymentRecord record, const PaymentRecord::Own& own);  // without its body
   void sync_soon() { added_++ == 0 ? log_.write(/*urgent=*/true) : wake_(); }
   void change(PaymentRecord record, const PaymentRecord::Own& own);
   void look_at(Fingerprint id, News& news);
-  void recall(const Item& item);
   void look_for_missing();
-  // Returns the minute through which their files are no longer needed.
-  Minute give_up_old(Minute now, News& news);
-  void remove_old_files(Minute now);
+  void give_up_old(Minute now, News& news);
+  void remove_old_files();
 
   Folder& folder_;
   PaymentRecords& records_;
@@ -121,10 +116,9 @@ class Outbox final : private PoolOwner {
   std::deque<Fingerprint> to_look_at_;
   bool some_wait_ = false;  // to be returned
   std::optional<Minute> new_minute_;
-  std::optional<Minute> unneeded_through_;  // for `remove_old_files`
+  bool has_old_files_ = false;  // perhaps
   bool went_back_ = false;
   Minute latest_minute_ = pool_.minute();
-  std::optional<LogWalk> walk_;  // for the records that a fast clock had put out of memory
 };
 
 }  // namespace larkspur::store

@@ -14,8 +14,8 @@ Way way_of(const PaymentRecord::Own& own) {
 
 // The head of a record's item has its expiry and its settlement's height. These are the values.
 struct OwnValue {
-  Place body;  // zero if the body follows; otherwise the settlement's mark may
-  Minute confirmed_at = 0;
+  Place body;               // zero if the body follows; otherwise the note's mark may
+  Minute confirmed_at = 0;  // only from older releases
   Settlement::Kind kind = Settlement::Kind::kNone;
   Way way = Way::kFirstHop;
   bool in_outbox = false;
@@ -40,12 +40,7 @@ constexpr Duration kOwnKept = tuning::kLongestLifetime + std::chrono::minutes(1)
 bool is_unsettled(const PaymentRecord& record) {
   return record.settlement.kind < Settlement::Kind::kReplaced;
 }
-bool own_part_is_done(const PaymentRecord& record) {
-  return !record.own || (record.is_confirmed() && !record.own->in_outbox);
-}
-
-// An item that is neither pinned nor confirmed says that this part of the record has been given up.
-bool stands(const Item& item, const PaymentRecord& record) { return item.pinned || record.is_confirmed(); }
+bool is_done(const PaymentRecord& record) { return record.is_confirmed() && !record.own.in_outbox; }
 
 }  // namespace
 
@@ -61,7 +56,13 @@ PaymentRecords::PaymentRecords(const Chain& chain, Folder& folder, Alarm& alarm,
            .advice = "Wallets must send again any payment that the node no longer knows. Suspect the disk"}),
       running_(folder, own_log_, options.monotonic) {
   for (const Item& item : own_log_.take_pinned(ItemKind::kNotes)) recover_notes(item);
-  for (const Item& item : own_log_.take_pinned(ItemKind::kOwn)) recover(item);
+  for (const Item& item : own_log_.take_pinned(ItemKind::kOwn)) {
+    auto record = decode(item);
+    if (!record) continue;
+    if (own_log_.loss() && record->settlement == Settlement{})
+      record->settlement.kind = Settlement::Kind::kUnjudged;
+    keep(*record, /*stays=*/true);
+  }
 }
 
 PaymentRecords::~PaymentRecords() {
@@ -69,12 +70,14 @@ PaymentRecords::~PaymentRecords() {
   own_log_.write(/*urgent=*/false);
 }
 
-void PaymentRecords::recover(const Item& pinned) {
-  auto record = if_it_stands(pinned);
-  if (!record) return;
-  if (own_log_.loss() && record->settlement.kind == Settlement::Kind::kNone)
-    record->settlement = {.kind = Settlement::Kind::kUnjudged};
-  keep(*record);
+Settlement PaymentRecords::note_in(const Item& item) {
+  using enum Settlement::Kind;
+  const auto value = item.as<OwnValue>();
+  if (value.kind < kReplaced)
+    return {.kind = value.kind == kNone && value.confirmed_at == 0 ? kNone : kUnjudged};
+  const bool has_mark = value.body != Place{} && item.value.size() == sizeof value + sizeof(Settlement::mark);
+  return {item.height, value.kind, has_mark ? load<std::uint64_t>(item.value, sizeof value) : 0,
+          value.is_upper_bound};
 }
 
 std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
@@ -88,17 +91,9 @@ std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
                                value.way >= Way::kForGuest};
   const auto payment = body({.own = own});
   if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
-  PaymentRecord record = PaymentRecord::of(payment->header());
-  record.settlement = {item.height, value.confirmed_at, value.kind, value.is_upper_bound};
-  if (value.body != Place{} && item.value.size() > sizeof value)
-    record.settlement.mark = load<std::uint32_t>(item.value, sizeof value);
+  PaymentRecord record = PaymentRecord::of(payment->header(), note_in(item));
   record.own = own;
   return record;
-}
-
-std::optional<PaymentRecord> PaymentRecords::if_it_stands(const std::optional<Item>& item) const {
-  const auto record = item ? decode(*item) : std::nullopt;
-  return record && stands(*item, *record) && !is_over(*record) ? record : std::nullopt;
 }
 
 const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
@@ -107,16 +102,10 @@ const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
 }
 
 std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry) const {
-  if (const PaymentRecord* record = active(id)) return *record;
-  auto record = if_it_stands(own_log_.get(ItemKind::kOwn, id, expiry));
-  // Any other is an old version that damage or a clock has brought to light. No block has reached it since.
-  return record && record->is_confirmed() ? record : std::nullopt;
-}
-
-std::optional<PaymentRecord> PaymentRecords::last_own(Fingerprint id, Minute expiry) const {
-  const auto item = own_log_.get(ItemKind::kOwn, id, expiry);
-  const auto record = item ? decode(*item) : std::nullopt;
-  return record && !is_over(*record) ? record : std::nullopt;
+  const PaymentRecord* known = active(id);
+  const auto item = known != nullptr ? std::nullopt : own_log_.get(ItemKind::kOwn, id, expiry);
+  const auto record = known != nullptr ? *known : item ? decode(*item) : std::nullopt;
+  return record && (record->expiry > now_ || !has_outlasted(record->own.body.file)) ? record : std::nullopt;
 }
 
 std::vector<Fingerprint> PaymentRecords::select(
@@ -144,36 +133,34 @@ void PaymentRecords::prefetch(const Header& own) const {
 }
 
 std::optional<Transaction> PaymentRecords::body(const PaymentRecord& record) const {
-  const auto item = own_log_.read(record.own.value().body);
+  const auto item = own_log_.read(record.own.body);
   if (!item || item->value.size() <= sizeof(OwnValue)) return std::nullopt;
   RawTx raw(chain_, Bytes(item->value.begin() + sizeof(OwnValue), item->value.end()));
   return raw.readable() ? std::optional(Transaction::checked_earlier(std::move(raw))) : std::nullopt;
 }
 
 void PaymentRecords::update(const PaymentRecord& record) {
-  const Fingerprint id = record.id.fingerprint();
-  const PaymentRecord* known = active(id);
-  const PaymentRecord before = known != nullptr ? *known : PaymentRecord{};
-  const bool resettled = known == nullptr || before.settlement != record.settlement;
-  if (record.own && (resettled || before.own != record.own)) put_own(record, !own_part_is_done(record));
-  // Unless its file is about to go, a start must not take it for a record that has heard of every block.
-  if (!record.own && before.own && !is_over(before.own->body.file)) put_own(before, /*pinned=*/false);
-  keep(record);
+  const PaymentRecord* known = active(record.id.fingerprint());
+  if (known == nullptr || known->settlement != record.settlement || known->own != record.own)
+    write_again(record);
+  keep(record, !is_done(record));
 }
 
 Place PaymentRecords::update(PaymentRecord record, const Transaction& body) {
-  const Place place = record.own.value().body =
-      put_own(record, !own_part_is_done(record), body.raw().bytes());
-  keep(record);
-  return place;
+  // The body takes the place of the note's mark, so that follows in a version of its own.
+  const bool has_mark = record.settlement.mark != 0;
+  PaymentRecord first = record;
+  if (has_mark) first.settlement = {.kind = Settlement::Kind::kUnjudged};
+  record.own.body = put_own(first, !is_done(first), body.raw().bytes());
+  if (has_mark) write_again(record);
+  keep(record, !is_done(record));
+  return record.own.body;
 }
 
-void PaymentRecords::erase_given_up(const Item& version) {
-  const auto last = own_log_.get(ItemKind::kOwn, version.id, version.expiry);
-  auto record = last && last->place == version.place ? decode(version) : std::nullopt;
-  if (!record) return;
-  record->settlement = {};
-  put_own(*record, /*pinned=*/false);
+void PaymentRecords::put_away(PaymentRecord record) {
+  record.own.in_outbox = false;
+  if (!is_over(record.own.body.file)) put_own(record, /*pinned=*/false);
+  keep(record, /*stays=*/false);
 }
 
 std::array<std::uint64_t, 2> PaymentRecords::own_branch() const {
@@ -185,13 +172,12 @@ void PaymentRecords::set_own_branch(std::array<std::uint64_t, 2> block) {
   put_in_own_log({.kind = ItemKind::kBranch, .pinned = false}, bytes_of(block), {});
 }
 
-Place PaymentRecords::write_again(const PaymentRecord& own) { return put_own(own, !own_part_is_done(own)); }
+Place PaymentRecords::write_again(const PaymentRecord& own) { return put_own(own, !is_done(own)); }
 
-void PaymentRecords::keep(const PaymentRecord& record) {
+void PaymentRecords::keep(const PaymentRecord& record, bool stays) {
   const Fingerprint id = record.id.fingerprint();
   const auto* found = active_.find(id);
   Active* place = found != nullptr ? found->get() : nullptr;
-  const bool stays = !own_part_is_done(record);
   const bool indexed = stays && is_unsettled(record);
   if (place == nullptr)
     active_.update(id, [&](auto& made) { place = (made = std::make_unique<Active>()).get(); });
@@ -216,14 +202,10 @@ Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteV
 }
 
 Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {
-  const PaymentRecord::Own& own = record.own.value();
-  const OwnValue value{body.empty() ? own.body : Place{},
-                       record.settlement.confirmed_at,
-                       record.settlement.kind,
-                       way_of(own),
-                       own.in_outbox,
-                       own.witnessed,
-                       record.settlement.is_upper_bound};
+  const PaymentRecord::Own& own = record.own;
+  const OwnValue value{
+      body.empty() ? own.body : Place{}, 0, record.settlement.kind, way_of(own), own.in_outbox, own.witnessed,
+      record.settlement.is_upper_bound};
   const bool has_mark = body.empty() && record.settlement.mark != 0;
   return put_in_own_log(
       {record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kOwn, pinned},

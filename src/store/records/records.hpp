@@ -1,9 +1,9 @@
-// The records of the tracked payments, and the log that keeps them. journal/records.md has the figures.
+// The records of the node's own payments, and the log that keeps them. journal/records.md has the figures.
 //
-// An own payment's record is in the outbox's log, where its first version has the body.
+// A record is in the outbox's log, where its first version has the body.
 //
 // Memory holds a record, in about 250 bytes, only while something may still happen to it. Once it is
-// confirmed and out of the outbox, only a lookup or a rollback reads it again.
+// confirmed and out of the outbox, only a lookup or a fork reads it again.
 //
 // The wall clock may be ahead, and may have been so when a payment came. So an own record goes only once the
 // pool can't hold it any more, and the node has also *run* for 71 minutes since it came.
@@ -30,7 +30,7 @@ class PaymentRecords {
   // A file of the outbox's log takes no more after this long.
   static constexpr std::uint32_t kFileSeconds = 60;
   // Payments that expire unconfirmed cost their senders nothing. If more than this many own ones
-  // have, they leave memory a minute after their expiry. Wallets are then answered from `last_own`.
+  // have, they leave memory a minute after their expiry.
   static constexpr std::size_t kMostExpired = 131'072;
 
   static constexpr std::uint64_t kNoFork = UINT64_MAX;
@@ -39,7 +39,7 @@ class PaymentRecords {
   struct Notes {
     RouteMemory routes;
     Position spared = 0;           // the pool must drop nothing before this
-    std::uint64_t fork = kNoFork;  // the logs may still have settlements from dropped blocks above this
+    std::uint64_t fork = kNoFork;  // an older release's notes above this height are of dropped blocks
   };
 
   // Recovers what the folder holds.
@@ -56,11 +56,8 @@ class PaymentRecords {
 
   // Null unless memory holds it. Good until the next change.
   const PaymentRecord* active(Fingerprint id) const;
-  // It may read the disk. `expiry` is the payment's, if that is known.
+  // Nothing if it is over. It may read the disk. `expiry` is the payment's, if that is known.
   std::optional<PaymentRecord> find(Fingerprint id, Minute expiry = 0) const;
-  // The last version on disk of an own record that is not over. If `find` lacks it, it has heard of no block
-  // since.
-  std::optional<PaymentRecord> last_own(Fingerprint id, Minute expiry = 0) const;
   // Those in memory for which `wanted` holds.
   std::vector<Fingerprint> select(const std::function<bool(const PaymentRecord&)>& wanted) const;
   // These visit the ones that are neither confirmed nor replaced: of this sender, or with this conflict key
@@ -76,17 +73,17 @@ class PaymentRecords {
   // Their records are about to be looked up, and changed.
   void prefetch(const Block& piece) const;
   void prefetch(const Header& own) const;
-  // Of an own payment. Nothing if it is damaged.
+  // Nothing if it is damaged.
   std::optional<Transaction> body(const PaymentRecord& record) const;
-  // The record that an item of the log is a version of, even if it has been given up.
+  // The record that an item of the log is a version of.
   std::optional<PaymentRecord> decode(const Item& item) const;
+  static Settlement note_in(const Item& item);
 
-  // Adds or changes a record. If it has lost `own`, it is given up.
   void update(const PaymentRecord& record);
-  // The same, for a record that has `own`. It writes the body too, and returns where.
+  // It writes the body too, and returns where.
   Place update(PaymentRecord record, const Transaction& body);
-  // Takes the settlement from an own record that has been given up, which a clock may yet bring back.
-  void erase_given_up(const Item& version);
+  // Takes it out of memory, and out of the outbox. It hears of no further block.
+  void put_away(PaymentRecord record);
   // The ledger's newest block at the last settlement in the outbox's log: its height and its mark. Zeros if
   // unknown.
   std::array<std::uint64_t, 2> own_branch() const;
@@ -96,11 +93,8 @@ class PaymentRecords {
 
   // Own payments that expire by this minute may go.
   void set_minute(Minute now) { now_ = now; }
-  // Whether the node has run for 71 minutes since this file of the outbox's log took its last item.
-  bool has_outlasted(std::uint32_t file) const;
-  bool is_over(const PaymentRecord& own) const {
-    return own.expiry <= now_ && has_outlasted(own.own.value().body.file);
-  }
+  // Whether that is true of all in this file, and the node has run for 71 minutes since its last item.
+  bool is_over(std::uint32_t file) const;
 
  private:
   template <typename Key>
@@ -117,10 +111,8 @@ class PaymentRecords {
                               FreshHasher>;
 
   Spend spend_of(const auto& payment) const { return {hasher_(payment.sender), payment.conflict_key}; }
-  std::optional<PaymentRecord> if_it_stands(const std::optional<Item>& item) const;
-  bool is_over(std::uint32_t file) const;
-  void recover(const Item& pinned);
-  void keep(const PaymentRecord& record);
+  bool has_outlasted(std::uint32_t file) const;
+  void keep(const PaymentRecord& record, bool stays);
   void recover_notes(const Item& item);
   Place put_in_own_log(const ItemHead& head, ByteView value, ByteView more);
   Place put_own(const PaymentRecord& record, bool pinned, ByteView body = {});
