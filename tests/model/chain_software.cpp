@@ -53,14 +53,14 @@ void ChainSoftware::post_blocks(TestedNode& node) {
     return begin(node, {common, std::max(common, chain_.height_at(true_date() - 80min)) + 1, tip, true});
   std::uint64_t keep = common;
   do {
-    const std::uint64_t last = std::min(tip, chance(2) == 0 ? tip : keep + 1 + chance(3));
+    const std::uint64_t last = std::min(tip, choice(2) == 0 ? tip : keep + 1 + choice(3));
     begin(node, {keep, keep + 1, last});
     keep = last;
   } while (keep < tip);
 }
 
 void ChainSoftware::post_snapshot(TestedNode& node, std::uint64_t keep, std::uint64_t since) {
-  const bool is_snapshot = keep < common_height() || may_need_snapshot(node, keep) || chance(3) != 0;
+  const bool is_snapshot = keep < common_height() || may_need_snapshot(node, keep) || choice(3) != 0;
   begin(node, {keep, std::max(keep, since) + 1, chain_.tip().height, is_snapshot});
 }
 
@@ -74,8 +74,8 @@ void ChainSoftware::begin(TestedNode& node, Plan plan) {
   plan.last_time = chain_.at(plan.last).made_at;
   // One wild date among good ones must move no clock and delete nothing.
   if (plan.first <= plan.last && plan.last == chain_.tip().height && model_.dates.last_blocks_were_right() &&
-      chance(8) == 0) {
-    plan.last_time += chance(2) == 0 ? -7h : 7h;
+      choice(8) == 0) {
+    plan.last_time += choice(2) == 0 ? -7h : 7h;
     model_.transcript.note("    its time is {}", time_text(plan.last_time));
   }
   plan.resets = plan.is_snapshot && plan.keep < model_.ledger.tip().height &&
@@ -155,7 +155,7 @@ Answer ChainSoftware::ask(TestedNode& node, const Plan& plan, const AccountList&
   }
   // Readers hurry the disk, and take time.
   TestedNode::Meanwhile read;
-  if (chance(plan.keep < plan.before.tip().height ? 2 : 16) == 0)
+  if (choice(plan.keep < plan.before.tip().height ? 2 : 16) == 0)
     read = [&] { read_during_step(node, model_, plan.before); };
   return ask(node, head_of(node, plan.keep, plan.last == chain_.tip().height), blocks, accounts,
              plan.is_snapshot, read);
@@ -231,9 +231,9 @@ void ChainSoftware::post_badly(TestedNode& node) {
   const std::uint64_t keep = common_height();
   if (may_need_snapshot(node, keep)) return;
   json::object head = head_of(node, keep, true);
-  const bool is_snapshot = chance(2) == 0;
+  const bool is_snapshot = choice(2) == 0;
   std::string_view due = "bad-request";
-  if (const std::uint64_t way = chance(3); way == 0) {
+  if (const std::uint64_t way = choice(3); way == 0) {
     head["version"] = "0";
     due = "stale-version";
   } else if (way == 1) {

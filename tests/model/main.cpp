@@ -25,7 +25,7 @@ struct Options {
   unsigned threads = 1;
   std::optional<std::uint64_t> seed;
   std::string kind;
-  std::vector<std::string> open;
+  fs::path stories;
   bool whole = false;
 };
 
@@ -73,7 +73,7 @@ bool sweep(const Options& options) {
     if (kind.find(options.kind) == std::string::npos) continue;
     const auto end = options.kind.empty() && seeds.size() > 4 ? std::next(seeds.begin(), 4) : seeds.end();
     fmt::print("{:6}  {}  (seeds {})\n", seeds.size(), kind, fmt::join(seeds.begin(), end, ", "));
-    if (std::ranges::count(options.open, kind) == 0) failed.insert(seeds.begin(), seeds.end());
+    failed.insert(seeds.begin(), seeds.end());
   }
   fmt::print("{} of {} seeds have a wrong answer.\n", failed.size(), options.last + 1 - options.first);
   return failed.empty();
@@ -85,9 +85,26 @@ bool replay(const Options& options) {
   for (const auto& [kind, count] : transcript.kinds()) {
     if (options.whole || kind.find(options.kind) == std::string::npos) continue;
     fmt::print("\nSeed {}, shrunk for \"{}\"\n", *options.seed, kind);
-    play(shrink(script, kind), true);
+    const Script shrunk = shrink(script, kind);
+    play(shrunk, true);
+    fmt::print("For stories.txt: {}\n", text_of(*options.seed, shrunk));
   }
   return transcript.kinds().empty();
+}
+
+bool retell(std::istream& stories) {
+  std::size_t played = 0, failed = 0;
+  for (std::string line, name; std::getline(stories, line); ++played) {
+    std::istringstream text(line);
+    text >> name;
+    const Script script = read_script(text);
+    if (!script.steps.empty() && play(script, false).kinds().empty()) continue;
+    ++failed;
+    fmt::print("\n{}\n", name);
+    play(script, true);
+  }
+  fmt::print("{} of {} stories have a wrong answer.\n", failed, played);
+  return played > 0 && failed == 0;
 }
 
 int run(int argc, char** argv) {
@@ -105,17 +122,20 @@ int run(int argc, char** argv) {
   auto* seed = app.add_option("--seed", options.seed, "Shrink this one's wrong answers, and show them");
   app.add_option("--kind", options.kind,
                  "Only wrong answers whose kind has these words, with all their seeds");
-  app.add_option("--open", options.open, "A kind that is a known issue, and fails no seed")->excludes(seed);
+  app.add_option("--stories", options.stories, "Play the scripts in this file")
+      ->check(CLI::ExistingFile)
+      ->excludes(seed);
   app.add_flag("--whole", options.whole, "Show the whole run, and the node's log")->needs(seed);
   CLI11_PARSE(app, argc, argv);
 
   setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);
   spdlog::set_level(options.whole ? spdlog::level::info : spdlog::level::off);
   spdlog::set_pattern("             log: %v");
+  std::ifstream stories(options.stories);
   std::string folder = fs::temp_directory_path() / "store-model-XXXXXX";
   fs::current_path(mkdtemp(folder.data()));
   play({}, false);  // makes the chain's token, and whatever else is made only once
-  const bool passed = options.seed ? replay(options) : sweep(options);
+  const bool passed = options.seed ? replay(options) : stories.is_open() ? retell(stories) : sweep(options);
   fs::remove_all(folder);
   return passed ? 0 : 1;
 }

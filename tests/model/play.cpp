@@ -18,7 +18,7 @@ class Player {
       if (refusal && !disk_.dead())
         return transcript_.wrong("node: it does not start, or its store fails", *refusal);
       if (!stop && !disk_.dead()) return;
-      if (!stop) stop = {chance(3) == 0 ? Stop::How::kKilled : Stop::How::kPowerCut};
+      if (!stop) stop = {choice(3) == 0 ? Stop::How::kKilled : Stop::How::kPowerCut};
       if (disk_.dead() && stop->how == Stop::How::kOrderly) stop->how = Stop::How::kKilled;
       stage_.stopped(*stop);
       // A step that stops the node has its death during the next start.

@@ -1,5 +1,6 @@
 #include "tests/model/script.hpp"
 
+#include <istream>
 #include <random>
 
 #include "tests/model/play.hpp"
@@ -49,7 +50,8 @@ Script script_of(std::uint64_t seed) {
                 .tries_the_disk = seed >= kFirstSeedThatTriesTheDisk && seed < kFirstSeedWithMishaps,
                 .has_mishaps = seed >= kFirstSeedWithMishaps,
                 .has_damage = seed >= kFirstSeedWithDamage,
-                .starts_from_zeros = seed >= kFirstSeedFromZeros};
+                .starts_from_zeros = seed >= kFirstSeedFromZeros,
+                .ruins_all = seed >= kFirstSeedThatRuinsAll};
   // A node keeps an own payment's verdict until that is final.
   if (script.tries_the_disk) script.final_depth = std::min<std::uint64_t>(script.final_depth, 6);
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});
@@ -71,6 +73,26 @@ Script script_of(std::uint64_t seed) {
   script.steps.push_back({Act::kCatchUp, random()});
   script.steps.push_back({Act::kAudit, random()});
   if (script.tries_the_disk) script.steps.push_back({Act::kDayOfBlocks, random()});
+  return script;
+}
+
+std::string text_of(std::uint64_t seed, const Script& script) {
+  std::string text = fmt::format("{} {}", seed, script.final_depth);
+  for (const Step& step : script.steps)
+    text +=
+        fmt::format("  {} {} {} {:d}", static_cast<int>(step.act), step.dice, step.dies_after, step.checked);
+  return text;
+}
+
+Script read_script(std::istream& text) {
+  std::uint64_t seed = 0;
+  text >> seed;
+  Script script = script_of(seed);
+  text >> script.final_depth;
+  script.steps.clear();
+  int act = 0;
+  for (Step step; text >> act >> step.dice >> step.dies_after >> step.checked; script.steps.push_back(step))
+    step.act = static_cast<Act>(act);
   return script;
 }
 

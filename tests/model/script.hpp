@@ -7,6 +7,7 @@
 
 namespace larkspur::model {
 
+// stories.txt has these numbers.
 enum class Act : std::uint8_t {
   kPayHere,      // a wallet submits a new payment
   kPayByPeer,    // the peers push one
@@ -55,9 +56,10 @@ struct Script {
   bool has_mishaps = false;
   bool has_damage = false;
   bool starts_from_zeros = false;
+  bool ruins_all = false;
 };
 
-// From here on, shop 0 reads a watch, and a processor has another. Tests name many of the seeds below.
+// From here on, shop 0 reads a watch, and a processor has another.
 inline constexpr std::uint64_t kFirstSeedWithWatches = 100'000'000;
 // From here on, the chain also has a crowd of accounts, the disk is short at times, and a run ends with a day
 // of blocks.
@@ -69,9 +71,15 @@ inline constexpr std::uint64_t kFirstSeedWithDamage = 400'000'000;
 // From here on, half of the snapshots build on nothing, and many ledgers have forgotten their first blocks.
 // The disk is short at times too.
 inline constexpr std::uint64_t kFirstSeedFromZeros = 500'000'000;
+// From here on, half of the orderly stops also ruin a file of the pool, and each reset is damage to the
+// tables.
+inline constexpr std::uint64_t kFirstSeedThatRuinsAll = 600'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);
+// A script as a line of stories.txt, but for its name. The seed only names its band.
+std::string text_of(std::uint64_t seed, const Script& script);
+Script read_script(std::istream& text);
 // The shortest that it can find with that kind of wrong answer.
 Script shrink(Script script, const std::string& kind);
 

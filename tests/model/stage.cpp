@@ -31,6 +31,7 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
     : disk_(disk),
       has_crowd_(script.tries_the_disk),
       has_damage_(script.has_damage),
+      ruins_all_(script.ruins_all),
       starts_from_zeros_(script.starts_from_zeros),
       model_{transcript},
       chain_(script.final_depth),
@@ -44,6 +45,7 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
 
 void Stage::started(TestedNode& node) {
   model_.node_started();
+  pool_reader_.started(node);
   software_.retry(node);
   end_squeeze(node);
 }
@@ -125,15 +127,19 @@ void Stage::stopped(const Stop& stop) {
         : restore(stop.folder == Stop::Folder::kWiped ? backups_.front() : backups_.back());
   }
   if (stop.resets_ledger) {
-    model_.transcript.note("its ledger is reset");
-    disk_.remove_files("ledger-tables");
+    model_.transcript.note("its ledger is {}", ruins_all_ ? "ruined" : "reset");
+    ruins_all_ ? disk_.ruin_the_tables() : disk_.remove_files("ledger-tables");
     for (Shop& shop : shops_) shop.ledger_reset();
     if (processor_) processor_->ledger_reset();
     model_.reset_ledger();
     model_.ledger.is_lost = true;
   }
   if (has_damage_ && stop.how == Stop::How::kOrderly)
-    model_.transcript.note("{} is ruined", disk_.ruin_a_file());
+    model_.transcript.note("{} is ruined", disk_.ruin_the_outbox());
+  if (ruins_all_ && stop.how == Stop::How::kOrderly && choice(2) == 0) {
+    model_.transcript.note("{} is ruined", disk_.ruin_a_file("pool-"));
+    pool_reader_.pool_damaged();
+  }
   const bool boots = stop.how == Stop::How::kPowerCut;
   boot_ += boots ? 1 : 0;
   model_.dates.node_stops(boots);

@@ -76,6 +76,7 @@ class Stage {
   Disk& disk_;
   bool has_crowd_;
   bool has_damage_;
+  bool ruins_all_;
   bool starts_from_zeros_;
   std::uint64_t boot_ = 1;
   Model model_;

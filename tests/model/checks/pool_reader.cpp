@@ -9,16 +9,30 @@ constexpr std::string_view kEverything = "hex=false&terms=false&settled=true";
 
 std::string about(const Payment& payment) { return fmt::format("It is p{}.", payment.number); }
 
+// The model's disk is not that of the epochs' file, so it judges the cursors itself.
+std::string from(std::uint64_t after) {
+  return fmt::format("{}&epoch={}&after={}", kEverything, std::string(16, '0'), after);
+}
+
 }  // namespace
+
+void PoolReader::started(TestedNode& node) {
+  if (!is_damaged_) return;
+  if (pages_.after == 0 || node.get("/v1/pool", from(pages_.after)).code() == "unknown-cursor") {
+    model_.transcript.note("    the pool's readers start again");
+    pages_ = stream_ = {};
+    for (History& history : model_.histories) history.seq = 0;
+    model_.crashed_at = true_date();
+  }
+  is_damaged_ = false;
+}
 
 void PoolReader::check(TestedNode& node) {
   const Duration asked_at = true_date();
   const Answer all = node.get("/v1/pool", kEverything);
   const Answer open = node.get("/v1/pool");
-  // The model's disk is not that of the epochs' file, so it judges the cursors itself.
-  const std::string named = fmt::format("{}&epoch={}", kEverything, std::string(16, '0'));
-  const Answer page = node.get("/v1/pool", fmt::format("{}&after={}", named, pages_.after));
-  const Answer stream = node.stream("/v1/pool", fmt::format("{}&after={}", named, stream_.after));
+  const Answer page = node.get("/v1/pool", from(pages_.after));
+  const Answer stream = node.stream("/v1/pool", from(stream_.after));
   if (all.status != 200 || open.status != 200 || page.status != 200 || stream.status != 200)
     return model_.transcript.wrong("pool: a reader is refused");
 

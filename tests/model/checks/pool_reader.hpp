@@ -11,6 +11,9 @@ class PoolReader {
 
   // Reads everything, and reads on from the cursors of a page, a stream and the changes.
   void check(TestedNode& node);
+  // The pool may lose entries, but only if it tells its readers to start again.
+  void pool_damaged() { is_damaged_ = true; }
+  void started(TestedNode& node);
 
  private:
   struct Cursor {
@@ -30,6 +33,7 @@ class PoolReader {
   Cursor stream_;
   PaymentSet copy_;  // of the open entries, by the changes
   std::string changes_after_;
+  bool is_damaged_ = false;
 };
 
 }  // namespace larkspur::model

@@ -9,7 +9,7 @@ namespace json = boost::json;
 
 bool change_watch(TestedNode& node, std::string_view name, std::string_view list, std::size_t payee) {
   json::array keys{json::string(payee_key(payee))};
-  for (std::size_t others = 20 * chance(2); others > 0; --others) keys.emplace_back(payee_key(100 + others));
+  for (std::size_t others = 20 * choice(2); others > 0; --others) keys.emplace_back(payee_key(100 + others));
   return node.send("POST", fmt::format("/v1/watches/{}/keys", name), serialize(json::object{{list, keys}}))
              .status == 204;
 }

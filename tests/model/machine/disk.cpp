@@ -47,7 +47,7 @@ Disk::Disk() { disk = this; }
 Disk::~Disk() { disk = nullptr; }
 
 void Disk::revive(bool power_failed) {
-  std::mt19937_64 random(chance(UINT64_MAX));
+  std::mt19937_64 random(choice(UINT64_MAX));
   if (power_failed) folder_.lose_power(random);
   operations_left_ = SIZE_MAX;
 }
@@ -59,11 +59,27 @@ void Disk::remove_files(std::string_view prefix) {
   folder_.sync();
 }
 
-std::string Disk::ruin_a_file() {
-  if (ruined_series_.empty()) ruined_series_ = chance(2) == 0 ? "outbox-0" : "outbox-copy-";
-  const std::vector<std::string> names = store::data_files(folder_, ruined_series_);
+std::string Disk::ruin_the_outbox() {
+  if (ruined_series_.empty()) ruined_series_ = choice(2) == 0 ? "outbox-0" : "outbox-copy-";
+  return ruin_a_file(ruined_series_);
+}
+
+void Disk::ruin_the_tables() {
+  constexpr std::size_t kRun = 8;  // more than can be corrected
+  const std::string name = store::MapEngine::kFile;
+  const auto file = folder_.open(name);
+  const std::size_t header = store::RecordFile::kHeaderSize;
+  if (!file || file->size() <= header + kRun) return remove_files(name);
+  const std::size_t at = header + choice(file->size() - header - kRun);
+  folder_.tamper(name, [&](Bytes& bytes) {
+    for (std::uint8_t& byte : std::span(bytes).subspan(at, kRun)) byte ^= 0xee;
+  });
+}
+
+std::string Disk::ruin_a_file(std::string_view prefix) {
+  const std::vector<std::string> names = store::data_files(folder_, prefix);
   if (names.empty()) return "no file";
-  std::mt19937_64 random(chance(UINT64_MAX));
+  std::mt19937_64 random(choice(UINT64_MAX));
   const std::string& name = names[random() % names.size()];
   folder_.ruin(name, random);
   return name;

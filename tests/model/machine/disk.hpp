@@ -20,8 +20,10 @@ class Disk {
   void revive(bool power_failed);
   // As an operator would, while the node is stopped.
   void remove_files(std::string_view prefix);
-  // One copy of a file of the outbox, and always the same of the two. Returns its name.
-  std::string ruin_a_file();
+  // These two return the file's name. Of the outbox's two copies, it is always the same.
+  std::string ruin_a_file(std::string_view prefix);
+  std::string ruin_the_outbox();
+  void ruin_the_tables();
   using Files = std::map<std::string, Bytes>;
   Files copy();
   void restore(const Files& files);

@@ -34,6 +34,7 @@ struct Machine {
   Duration booted_at{};
   Duration wall_ahead{};
   std::mt19937_64 random;
+  std::mt19937_64 story;
   Thread first;
   Thread* running = &first;
   std::vector<Thread*> threads{&first};
@@ -119,8 +120,12 @@ void start_time(Duration date) {
   randombytes_set_implementation(&seeded_bytes);
 }
 
-void seed_machine(std::uint64_t seed) { machine().random.seed(seed); }
+void seed_machine(std::uint64_t seed) {
+  machine().random.seed(seed);
+  machine().story.seed(~seed);
+}
 std::uint64_t chance(std::uint64_t bound) { return machine().random() % bound; }
+std::uint64_t choice(std::uint64_t bound) { return machine().story() % bound; }
 Duration true_date() { return machine().booted_at + machine().uptime; }
 void set_wall_clock_ahead(Duration ahead) { machine().wall_ahead = ahead; }
 void skip_time(Duration duration) { machine().uptime += duration; }

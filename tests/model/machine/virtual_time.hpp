@@ -16,6 +16,8 @@ void start_time(Duration date);
 void seed_machine(std::uint64_t seed);
 // Uniform in [0, bound).
 std::uint64_t chance(std::uint64_t bound);
+// The same, for the story. The node never draws on it, so a change to the node leaves a story as it was.
+std::uint64_t choice(std::uint64_t bound);
 
 Duration true_date();
 void set_wall_clock_ahead(Duration ahead);
