@@ -13,6 +13,28 @@ A node whose pool is no larger gets the rival, or fills up and shows no count. N
 
 **Test.** `FullPools.AShopBehindThem…`.
 
+## Sifting
+
+Evidence went with the count, and with it a full node's way to learn of a rival. Two rivals in two full pools then stayed `covered` again.
+A full pool now goes on with its rounds of tallies, and fetches what its peers hold. It takes the rival of an entry into a reserve, and keeps only the header of anything else, so that it fetches that once.
+So both spends are in the pool and flagged, where evidence only ended the cover. It needs no message of its own, and older peers serve it.
+
+| `full-pools-apart.toml` | seeds with a silent rival |
+| --- | --- |
+| `b9bb2ddb`, seeds 1001 to 1300 | 119 of 300 |
+| Sifting, seeds 1001 to 2000 | 0 of 1,000 |
+
+Seeds 1161, 1648, 1818 and 1871 have late and lost payments in both. They are not traced.
+
+| other options, on paper | why not |
+| --- | --- |
+| Only a reserve for rivals | A full pool fetches nothing, so none would come. |
+| Ask peers for rivals of each entry, as evidence did | 76 bytes an entry in place of 300, but a new message, and a second flood for those that hold the same spend as their peers. |
+| Keep what has no room among the declined | Each block would have it all fetched again. |
+| Cover nothing while the pool is full | The judge would pass, and neither spend would be flagged. |
+
+Sifting is paid from the links' budgets. With a default pool, eight links have saved up for about 1.4 million payments. That is computed, and was not run.
+
 ## What is left
 
 The nodes between may have smaller pools than the shop's side, or be short of disk, and hold neither rival. Both then stay `covered`, and the count runs if few on the shop's side have dialled those nodes. Both covers end within 10 s of a block that makes room.

@@ -10,6 +10,11 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
     swarm(f"--uploads --seed {seed}")
 
 
+@pytest.mark.parametrize("seed", [50, 34, 31, 20])
+def test_rivals_in_two_full_pools_do_not_stay_covered(seed):
+    simulate("full-pools-apart", "--seed", str(seed))
+
+
 # Other seeds still show the bug of these two.
 def test_on_its_own_seed_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost")

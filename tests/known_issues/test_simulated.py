@@ -93,9 +93,3 @@ def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
     pytest.param(63005397, marks=fails_by("refused_needlessly"))])
 def test_a_small_network_keeps_its_promises_though_faults_of_half_its_nodes_overlap(seed):
     swarm(f"--seed {seed}")
-
-
-@fails_by("silent_rival")
-@pytest.mark.parametrize("seed", [50, 34, 31, 20])
-def test_rivals_in_two_full_pools_do_not_stay_covered(seed):
-    simulate("full-pools-apart", "--seed", str(seed))

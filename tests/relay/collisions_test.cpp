@@ -1,4 +1,4 @@
-#include "relay/admission/expired_headers.hpp"
+#include "relay/admission/recent_headers.hpp"
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -173,7 +173,7 @@ TEST(Collisions, AStrangerPaysForTheEntriesThatItsLongIdsAreComparedWith) {
 }
 
 TEST(Collisions, OnlyAFewExpiredHeadersWithOneShortIdAreRemembered) {
-  ExpiredHeaders headers(SaltedHasher{});
+  RecentHeaders headers(SaltedHasher{});
   Header header = payment(0).header();
   for (std::uint8_t twin = 0; twin < 200; ++twin) {
     auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(TxId)>>(header.id);

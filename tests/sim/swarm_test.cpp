@@ -217,12 +217,8 @@ TEST(SwarmFinding, ANodeThatFetchesAnUnfundedBacklogKeepsItsPeers) {
 TEST(SwarmFinding, ASenderWithAFullPoolDoesNotRepeatAStemOverAndOver) {
   for (const std::uint64_t seed : {12102121, 12105484}) expect_promises_kept(scenario_at_the_edges(seed));
 }
-// It is a third seed of the last test, and must break no other promise.
-TEST(KnownIssue, AFullPoolHearsOfARivalThatItHasNoRoomFor) {
-  const Plan plan = make_plan(scenario_at_the_edges(12105181));
-  const Violations found = simulate(plan, {.threads = 1, .estimators = false}).value().violations;
-  EXPECT_EQ(found.total(), found.count(Broken::kSilentRival));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.count(Broken::kSilentRival), 0U), "kSilentRival");
+TEST(SwarmFinding, AFullPoolHearsOfARivalThatItHasNoRoomFor) {
+  expect_promises_kept(scenario_at_the_edges(12105181));
 }
 TEST(SwarmFinding, AShortPartitionIsNotTakenForAFullUpload) {
   Scenario scenario = random_scenario(820187);

@@ -4,13 +4,16 @@
 
 namespace larkspur {
 
-RecentRejects::RecentRejects(Context context, const Policy& policy, const Ledger& ledger)
+RecentRejects::RecentRejects(Context context, const Policy& policy, const Ledger& ledger,
+                             LacksRoom lacks_room)
     : context_(context),
       policy_(policy),
       ledger_(ledger),
+      lacks_room_(std::move(lacks_room)),
       shared_(0, SaltedHasher{context.random.table_salt()}),
       expired_(shared_.hash_function()),
-      expired_of_strangers_(shared_.hash_function()) {}
+      expired_of_strangers_(shared_.hash_function()),
+      without_room_(shared_.hash_function()) {}
 
 void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   const Link& link = context_.links[peer];
@@ -69,7 +72,14 @@ bool RecentRejects::misses_forgotten(PeerId peer, ExpiryRange acceptable) const 
 }
 
 bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) {
-  return was_declined(peer, id, exact) || has_expired(peer, id, exact);
+  return was_declined(peer, id, exact) || has_expired(peer, id, exact) || (exact && has_no_room(peer, id));
+}
+
+bool RecentRejects::has_no_room(PeerId peer, wire::LongId id) const {
+  const Header* header = without_room_.find(wire::short_id(id), [&](const Header& each) {
+    return long_id(each.id.fingerprint(), context_.links[peer].our_salt) == id;
+  });
+  return header != nullptr && lacks_room_(*header);
 }
 
 bool RecentRejects::has_expired(PeerId peer, wire::LongId id, bool exact) {
@@ -146,6 +156,7 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
 std::vector<RecentRejects::Retry> RecentRejects::reconsider(Time now, ExpiryRange acceptable) {
   expired_.follow(acceptable);
   expired_of_strangers_.follow(acceptable);
+  without_room_.follow(acceptable);
   const bool second_look = second_look_due(now);
   if (second_look) second_look_at_ = kNever;
   std::vector<Retry> retries;

@@ -17,17 +17,20 @@
 // is asked for again of every outbound peer, and of every inbound one whose offer it has dealt with.
 // It outlasts that peer's link, until the table is full. A whole tally then finds it at those who named it.
 //
-// What has expired by our clock is kept apart, in `ExpiredHeaders`. An offer of it is dealt with unless the
+// What has expired by our clock is kept apart, in `RecentHeaders`. An offer of it is dealt with unless the
 // policy now wants to hear it as a rival. Nothing need be asked for again, so an exact id counts whoever
 // brought the body. Strangers have a table of their own, and it deals with no short id.
+//
+// So is what a full pool had no room for. Its exact id is dealt with for as long as there is still none.
 #pragma once
 
 #include <bitset>
+#include <functional>
 #include <map>
 #include <unordered_map>
 
 #include "larkspur/policy.hpp"
-#include "relay/admission/expired_headers.hpp"
+#include "relay/admission/recent_headers.hpp"
 #include "relay/links/context.hpp"
 #include "relay/links/long_id.hpp"
 
@@ -35,7 +38,10 @@ namespace larkspur {
 
 class RecentRejects {
  public:
-  RecentRejects(Context context, const Policy& policy, const Ledger& ledger);
+  // Whether this would be turned away again for want of room.
+  using LacksRoom = std::function<bool(const Header&)>;
+
+  RecentRejects(Context context, const Policy& policy, const Ledger& ledger, LacksRoom lacks_room);
 
   void connected(PeerId peer) { peers_.reset(peer); }
   void add(PeerId peer, const Header& header, Verdict verdict);
@@ -43,6 +49,9 @@ class RecentRejects {
   void add_expired(Now now, PeerId peer, const Header& header, ExpiryRange acceptable) {
     minute_ = now.minute;
     (context_.links[peer].outbound() ? expired_ : expired_of_strangers_).add(header, acceptable);
+  }
+  void add_without_room(const Header& header, ExpiryRange acceptable) {
+    without_room_.add(header, acceptable);
   }
   // Whether this peer's offer is hereby dealt with. Unless it is `exact`, only the short id counts.
   // If so, the peer is noted as one to ask.
@@ -100,6 +109,7 @@ class RecentRejects {
   static std::size_t bit_of(PeerId peer) { return static_cast<std::size_t>(peer) % tuning::kAllLinks; }
   bool was_declined(PeerId peer, wire::LongId id, bool exact);
   bool has_expired(PeerId peer, wire::LongId id, bool exact);
+  bool has_no_room(PeerId peer, wire::LongId id) const;
   void forget_the_departed();
   void forget(Overflow& overflow, const Header& header) const;
   void take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,
@@ -108,9 +118,11 @@ class RecentRejects {
   Context context_;
   const Policy& policy_;
   const Ledger& ledger_;
-  Table shared_;            // from outbound peers
-  ExpiredHeaders expired_;  // from outbound peers too
-  ExpiredHeaders expired_of_strangers_;
+  LacksRoom lacks_room_;
+  Table shared_;           // from outbound peers
+  RecentHeaders expired_;  // from outbound peers too
+  RecentHeaders expired_of_strangers_;
+  RecentHeaders without_room_;
   PerPeer<Peer> peers_;
   bool any_left_ = false;  // an outbound peer with entries, since the last of those were forgotten
   Time second_look_at_ = kNever;

@@ -28,8 +28,9 @@
 // minutes that are too far ahead are left to a whole round when their time has come. Nor do we name such
 // entries of our own. We hint, and the peer goes by its own clock.
 //
-// A node without room begins no round, and so would never hand on what it holds. It hints instead, once for
-// whatever it has taken since the last. So a rival leaves it, and a peer whose pool is no larger fills too.
+// A full pool goes on with its rounds, to sift them for rivals. They don't make it level. A node whose disk
+// takes nothing begins no round, and so would never hand on what it holds. It hints instead, once for
+// whatever it has taken since the last.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 32 KiB for a page, and 24 bytes for each doubtful entry. Those are
@@ -170,7 +171,8 @@ class TallyChecker {
     Time hinted_at = kLongAgo;
     Time asked_at = kLongAgo;
     std::size_t load = 0;          // the fetcher's, then
-    bool found_no_room = false;    // since the last whole round began
+    bool found_no_room = false;    // since the last whole round began that had room
+    bool sifts_whole = false;      // a whole round is wanted even if the pool is full
     Time level_at = kLongAgo;      // we hold all that it held then
     Time complete_at = kLongAgo;   // and no whole round was wanted before then
     Time owes_since = kNever;      // a tally or a page

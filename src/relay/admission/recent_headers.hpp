@@ -1,8 +1,8 @@
-// The headers of what peers have brought although it had expired by our clock.
+// The headers of what peers have brought, and the pool has turned away whatever the ledger says.
 //
-// A peer with a slower clock holds such a transaction for minutes more. It lists it in every whole round, and
-// serves it whenever a block has named it. No block makes it welcome, so these headers outlast a
-// reorganisation. They are forgotten when the clock goes back, and when no pool can hold them any longer.
+// A peer with a slower clock holds an expired transaction for minutes more, and lists it in every whole
+// round. So does a peer with a larger pool. These headers outlast a reorganisation. They are forgotten when
+// the clock goes back, and when no pool can hold them any longer.
 //
 // There are two generations, at about 150 bytes a header. A flood pushes out the older one, whose bodies may
 // then be fetched once more.
@@ -17,9 +17,9 @@
 
 namespace larkspur {
 
-class ExpiredHeaders {
+class RecentHeaders {
  public:
-  explicit ExpiredHeaders(SaltedHasher hasher) : generations_{Table(0, hasher), Table(0, hasher)} {}
+  explicit RecentHeaders(SaltedHasher hasher) : generations_{Table(0, hasher), Table(0, hasher)} {}
 
   void add(const Header& header, ExpiryRange acceptable) {
     follow(acceptable);
@@ -51,8 +51,8 @@ class ExpiredHeaders {
     const bool went_back = acceptable.earliest < before.earliest || acceptable.latest < before.latest;
     for (Table& table : generations_) {
       std::erase_if(table, [&](const Table::value_type& each) {
-        return went_back ||
-               std::chrono::minutes(acceptable.earliest - each.second.expiry) > tuning::kLongestLifetime;
+        return went_back || std::chrono::minutes(std::int64_t{acceptable.earliest} - each.second.expiry) >
+                                tuning::kLongestLifetime;
       });
     }
   }
