@@ -52,7 +52,7 @@ class PeerMessages {
     const std::uint8_t kind = byte();
     if (kind == 247) return Behind{byte() % 2 == 0};
     if (kind == 249) return pulse();
-    if (kind > 249) return WantSheets{byte(), input_.flag()};
+    if (kind > 249) return WantSheets{byte(), static_cast<WantSheets::Pace>(byte() % 3)};
     switch (kind % 12) {
       case 0:
         return Stem{bodies(), static_cast<std::uint8_t>(input_.below(kMaxStemHops + 1))};

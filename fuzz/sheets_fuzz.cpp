@@ -7,6 +7,7 @@ namespace larkspur::fuzz {
 namespace {
 
 using testing::TestLink;
+using Pace = wire::WantSheets::Pace;
 constexpr std::size_t kSales = 6;
 
 const RawTx& sale(std::size_t index) {
@@ -72,7 +73,7 @@ class Stage {
     const std::size_t deed = input_.below(32);
     if (!peer.open || deed == 0) return connect(index);
     if (deed == 1) return change_roster();
-    if (deed == 2) return network_.say(peer, wire::WantSheets{tag(), input_.flag()});
+    if (deed == 2) return network_.say(peer, wire::WantSheets{tag(), static_cast<Pace>(input_.below(3))});
     if (deed < 5) return network_.say(peer, wire::GetSheet{name()});
     if (deed < 8) return network_.run(std::chrono::milliseconds(4 * input_.below(128)));
     const wire::SheetName named = name();
@@ -101,7 +102,7 @@ class Stage {
     if (peers_[index] != nullptr) network_.hang_up(*peers_[index]);
     peers_[index] = &network_.script(node_, index < 3 ? Direction::kOutbound : Direction::kInbound, 0, true,
                                      wire::kSheets);
-    network_.say(*peers_[index], wire::WantSheets{sheets_.tag(), true});
+    network_.say(*peers_[index], wire::WantSheets{sheets_.tag(), Pace::kPrompt});
   }
   void change_roster() {
     node_.ledger.head.makers = Roster{input_.below(3), {keys_[0].key(), keys_[1].key()}};

@@ -37,13 +37,34 @@ The price is that one absent maker stops early shipping, and that a chain with u
 
 Followers bring a new attack. A cheat races its first nonce, and has a maker sign thousands behind the loser, which hold the maker's room until they expire. Such a signature can never count, so the maker takes that room back, and records that on disk.
 
-**Marks.** At 10,000 payments a second, marks that last until a final block passes their expiry would be up to 36 million. So beyond 262,144 a maker forgets those whose nonce a final block has spent. No rival of those can be confirmed.
+**Marks.** At 10,000 payments a second, marks that last until a final block passes their expiry would be up to 36 million, or 23 GB of memory.
+
+| option | result |
+| --- | --- |
+| Beyond 262,144, forget those whose nonce a final block has spent | Built first. A snapshot may lower `final`, and the maker could then sign a rival. |
+| The same, and take a new key at such a snapshot | Its old pledges would be void, though it had kept its disk. |
+| Rows in the ledger's engine | That has one copy, and is given up after damage. A fork must also list the marks that it opens again, which a lookup by nonce does not. |
+| Keep only the ids, and take the payments from the pool | A fifth of the disk, but the pool has one copy. |
+| **Shelves: files of 16,384 settled marks, twice, which only such a snapshot reads** | The ledger stands in for them meanwhile. They cost 22 GB of disk at that load, and a start reads none. |
+
+A maker notes on disk that a shelf is in doubt, since `final` may pass it again on another branch before it has been read. A ledger that damage has emptied casts no doubt, or each repair would read them all.
 
 **An old disk.** An idle maker signs an empty sheet each second, and saves each number first. So peers hold a number that any backup lacks. We considered noting the files' inodes instead. That would take a moved folder for an old one, and miss a snapshot of the file system.
 A maker that notices takes a new key, so that the chain's rule for newcomers covers it, and no new rule is needed. One that reaches no peer still drafts after 5 s. Otherwise whoever cut it off could make its pledges expire.
 
 **The flood.** Sheet numbers can be foreseen, so asking the first peer that offers one would let any stranger hold every sheet up. A request therefore keeps others waiting only if that peer has been prompt.
-With offers from all eight peers, a shop would move about 4% more, so only three offer at once.
+At first three peers offered each sheet to a shop at home, which then asked for it. Those small packets and their acknowledgements cost more than we had guessed. Now its nearest peer pushes them.
+
+| a shop's bytes beyond its neighbour's, on till.toml with seed 401 | messages | with packet headers | median wait |
+| --- | --- | --- | --- |
+| Three offer, and it asks | 23.1% | 30.0% | 0.49 s |
+| **One pushes** | 21.3% | 21.9% | 0.47 s |
+| Estimated: a sheet every 300 ms, and two offer | 21% | 24% | 0.1 s more |
+| Estimated: one pushes, and names by its place what another maker's sheet has named | 9% | 12% | the same |
+
+The last needs an index of all recent ids at every public node. It is the next step for more makers, or smaller payments. Shorter ids are not: a cheat needs 2⁴⁸ hashes for two payments that share 96 bits.
+
+No size would fit a line that payments nearly fill, and a node that returns has 30 s of sheets to fetch. So a shop at home takes none while its line is full. With that, 12 seeds of the thin download's test had no late payment, where about every other one had.
 
 ## How the rules were checked
 

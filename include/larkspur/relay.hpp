@@ -146,9 +146,10 @@ class Relay final : public Endpoint {
   // The makers whose sheets have named it so far.
   std::vector<MakerKey> signed_by(const TxId& id) const;
   PledgeStatus pledge_status(Now now) const;
-  // These four are for a maker, which has `Settings::block_bytes`. Poll after any input, and after `draft`.
+  // These five are for a maker, which has `Settings::block_bytes`. Poll after any input, and after `draft`.
   std::optional<MarksToSave> poll_marks();
   void marks_synced(Now now, std::uint64_t save);
+  void marks_recalled(const RecalledShelf& shelf);
   bool marks_are_synced(std::uint64_t save) const;
   // The payments for a block on `parent`, which will have this time.
   tl::expected<BlockDraft, NoDraft> draft(Now now, const BlockHash& parent, std::chrono::sys_seconds time,

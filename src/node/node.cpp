@@ -203,6 +203,7 @@ class Node {
     for (const Transaction& payment : news.returned_for_guests) relay_.restore_for_guest(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     if (news.marks_synced) relay_.marks_synced(now, *news.marks_synced);
+    if (news.recalled) take_recalled(*news.recalled);
     if (news.marks_synced) drafts_.advance();
     if (!relay_.reviewing()) chain_.store_changed();
     if (!watch_.half_applied()) tell_submissions(&Submissions::reorganisation_ended);
@@ -328,6 +329,10 @@ class Node {
     if (std::exchange(was_reviewing_, relay_.reviewing()) && !was_reviewing_) store_.wake();
     save_marks();
     update_events();
+  }
+  void take_recalled(const RecalledShelf& shelf) {
+    if (!shelf.marks) maker_secret_.reset();  // the store has logged why it takes a new key
+    relay_.marks_recalled(shelf);
   }
   void save_marks() {
     while (auto save = relay_.poll_marks()) {

@@ -50,8 +50,13 @@ struct Store::Parts final : store::PoolListener {
                 [this] { return events.makes_way(); }}) {
     ledger.restore_pool();
     if (options.pool_is_shown) pool.drop_own_too();
-    if (options.makes_blocks)
-      marks.emplace(chain, *folder, alarm, store::MarkLog::Options{wake, options.repaired});
+    if (options.makes_blocks) {
+      marks.emplace(chain, *folder, alarm,
+                    store::MarkLog::Options{
+                        .wake = wake, .repaired = options.repaired, .prepare = [this](const auto& read) {
+                          fetch_accounts_of(read);
+                        }});
+    }
     settlements.start();
     events.start();
     outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
@@ -59,6 +64,11 @@ struct Store::Parts final : store::PoolListener {
     records.own_log().flush();
   }
 
+  void fetch_accounts_of(const std::vector<Mark>& read) const {
+    std::vector<Sender> senders(read.size());
+    std::ranges::transform(read, senders.begin(), [](const Mark& mark) { return mark.payment.sender(); });
+    ledger.accounts().fetch_now(std::move(senders));
+  }
   void look_again(Fingerprint id) {
     if (outbox) outbox->look_again(id);
   }
@@ -95,14 +105,14 @@ struct Store::Parts final : store::PoolListener {
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
   store::LedgerTables tables{*folder};
-  std::optional<store::MarkLog> marks;
-  std::uint64_t reported_marks = 0;
   std::optional<store::Outbox> outbox;
   store::PaymentRecords records;
   store::ShopEvents events;
   store::Settlements settlements;
   store::DurablePool pool;
   store::DurableLedger ledger;
+  std::optional<store::MarkLog> marks;  // its thread reads the ledger
+  std::uint64_t reported_marks = 0;
   struct Hearing {
     store::BlockMark block;
     Position pool = 0;
@@ -219,6 +229,7 @@ StoreNews Store::poll(bool reviewing) {
   news.failure = parts.alarm.take();
   if (parts.marks && parts.marks->synced() > parts.reported_marks)
     news.marks_synced = parts.reported_marks = parts.marks->synced();
+  if (parts.marks) news.recalled = parts.marks->poll_recalled();
   if (parts.reported_loss != parts.records.own_log().loss()) news.loss = parts.reported_loss = loss();
   if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced.first;
   // After a piece, to look at what the relay sets aside for it.

@@ -82,6 +82,7 @@ struct StoreNews {
   std::optional<std::string> loss{};               // as `Store::loss`, if it has been found since
   std::size_t withheld = 0;  // payments that have come to need a send proxy, though the node has none
   std::optional<std::uint64_t> marks_synced{};  // for `Relay::marks_synced`
+  std::optional<RecalledShelf> recalled{};      // for `Relay::marks_recalled`
 };
 
 class Store {

@@ -93,19 +93,25 @@ struct NaiveLedger final : Ledger {
 struct NaiveMarks {
   MakerMemory read() const {
     if (saves.empty()) return {};
-    MakerMemory memory{saves.back().secret, saves.back().save, saves.back().sheet, {}};
+    MakerMemory memory{saves.back().secret, saves.back().save, saves.back().sheet, {}, saves.back().shelves};
     for (const MarksToSave& save : saves) std::ranges::copy(save.marks, std::back_inserter(memory.marks));
     return memory;
   }
   std::optional<std::uint64_t> sync() {
     if (unsynced.empty()) return std::nullopt;
-    std::ranges::move(std::exchange(unsynced, {}), std::back_inserter(saves));
+    for (MarksToSave& save : std::exchange(unsynced, {})) {
+      if (!save.shelved.empty()) shelves[save.save] = save.shelved;
+      if (save.recall) recalled = {*save.recall, shelves.at(*save.recall)};
+      saves.push_back(std::move(save));
+    }
     while (saves.front().save < saves.back().keep_from) saves.pop_front();
     return saves.back().save;
   }
 
   std::deque<MarksToSave> saves;
   std::vector<MarksToSave> unsynced;
+  std::map<std::uint64_t, std::vector<Mark>> shelves;
+  std::optional<RecalledShelf> recalled;
 };
 
 struct TestNode {
@@ -139,6 +145,7 @@ struct TestNode {
       relay->guest_synced(now, transaction.id());
     }
     if (const auto save = marks.sync()) relay->marks_synced(now, *save);
+    if (const auto shelf = std::exchange(marks.recalled, std::nullopt)) relay->marks_recalled(*shelf);
     relay->pool_synced(pool.end());
     take_actions();
   }

@@ -9,7 +9,8 @@ namespace {
 
 class MakerOnDisk : public PledgingWorld {
  public:
-  MakerOnDisk() : PledgingWorld(1) {
+  explicit MakerOnDisk(std::size_t spare_marks = tuning::kSpareMarks) : PledgingWorld(1) {
+    maker().settings.spare_marks = spare_marks;
     maker().marks = {};
     start();
     serve();
@@ -40,6 +41,7 @@ class MakerOnDisk : public PledgingWorld {
     for (MarksToSave& save : std::exchange(maker().marks.unsynced, {})) log_->save(std::move(save));
     log_->flush();
     maker().relay->marks_synced(network.now(maker()), log_->synced());
+    if (const auto shelf = log_->poll_recalled()) maker().relay->marks_recalled(*shelf);
     return !alarm_->raised();
   }
   bool run(Duration time) {
@@ -158,6 +160,115 @@ TEST(MarkLog, FilesGoOnceTheirMarksHaveEnded) {
   EXPECT_GT(with_marks, 2 * 20 * 300);
   EXPECT_LT(world.folder.total_size(), 2000);
   EXPECT_EQ(world.status(world.maker()).marks, 0);
+}
+
+// Its maker has signed six times as many payments as its memory keeps, and final blocks have confirmed them.
+struct BusyMaker : MakerOnDisk {
+  static constexpr std::size_t kSpare = 32;
+  static constexpr std::uint64_t kBusyPayers = 16;
+
+  BusyMaker() : MakerOnDisk(kSpare) {
+    for (std::uint64_t blocks = 0; blocks < unfinal; ++blocks) confirm();
+    before = head.height;
+    for (std::uint64_t nonce = 0; nonce < 6 * kSpare / kBusyPayers; ++nonce) {
+      std::vector<RawTx> block;
+      for (std::uint64_t payer = 0; payer < kBusyPayers; ++payer) block.push_back(spend(payer, nonce));
+      network.inject(maker(), block);
+      run(400ms);
+      confirm(block);
+      std::ranges::copy(block, std::back_inserter(sales));
+    }
+    run(400ms);
+  }
+
+  // Each payer's first nonce gets a dearer rival, which a maker without its mark would prefer.
+  void cheat() {
+    for (std::uint64_t payer = 0; payer < kBusyPayers; ++payer)
+      network.inject(maker(), {dearer_rival(payer)});
+  }
+  bool drafts_every_sale_and_signs_no_rival() {
+    run(3s);
+    const auto is_signed = [&](std::uint64_t payer) { return has_signed(dearer_rival(payer)); };
+    return std::ranges::is_permutation(ids_of(synced_draft()), ids_of(sales)) &&
+           std::ranges::none_of(std::views::iota(0U, unsigned{kBusyPayers}), is_signed);
+  }
+  std::size_t shelf_files() {
+    return std::ranges::count_if(folder.list(),
+                                 [](const std::string& name) { return name.starts_with("shelf-"); });
+  }
+
+  const MakerKey first_key = key_of(maker());
+  std::uint64_t before = 0;
+  std::vector<RawTx> sales;
+};
+
+TEST(Shelves, MemoryStaysBoundedThroughARestartAndTheFilesGoWhenAFinalBlockPassesTheirExpiry) {
+  BusyMaker world;
+  EXPECT_TRUE(std::ranges::all_of(world.sales, [&](const RawTx& raw) { return world.has_signed(raw); }));
+  EXPECT_LE(world.status(world.maker()).marks, 2 * BusyMaker::kSpare);
+  ASSERT_TRUE(world.start());
+  EXPECT_LE(world.status(world.maker()).marks, 2 * BusyMaker::kSpare);
+  EXPECT_GT(world.shelf_files(), 0);
+  world.ahead = 30min;
+  for (std::uint64_t blocks = 0; blocks <= world.unfinal; ++blocks) world.confirm();
+  world.run(2s);
+  EXPECT_EQ(world.shelf_files(), 0);
+  EXPECT_LT(world.folder.total_size(), 4000);
+}
+
+TEST(Shelves, ASnapshotThatLowersFinalBringsEveryMarkBackWhereverARestartFalls) {
+  for (const int restart_at : {0, 1, 2, 3}) {
+    BusyMaker world;
+    ASSERT_TRUE(restart_at != 1 || world.start());
+    world.go_back_to(world.before);
+    EXPECT_EQ(world.try_draft(world.maker()).error(), NoDraft::kNotYet);
+    if (restart_at == 3) {
+      // By the restart, another branch is final far above every shelf.
+      for (int blocks = 0; blocks < 20; ++blocks) world.confirm();
+      world.serve();
+    }
+    ASSERT_TRUE(restart_at < 2 || world.start());
+    world.cheat();
+    world.run(2s);
+    EXPECT_TRUE(world.drafts_every_sale_and_signs_no_rival()) << restart_at;
+    EXPECT_EQ(world.key_of(world.maker()), world.first_key);
+  }
+}
+
+TEST(Shelves, NoMarkIsLostWhereverThePowerIsCutWhileTheyAreMadeOrRecalled) {
+  bool was_cut = true;
+  for (std::size_t operations = 0; was_cut; operations += 1 + (operations / 8)) {
+    BusyMaker world;
+    world.folder.fail_after(operations);
+    for (std::uint64_t blocks = 0; blocks < world.unfinal; ++blocks) world.confirm();
+    const bool works = world.run(400ms);
+    world.go_back_to(world.before);
+    was_cut = !works || !world.run(1s);
+    std::mt19937_64 random(operations);
+    world.stop();
+    world.folder.repair();
+    world.folder.lose_power(random);
+    ASSERT_TRUE(world.start());
+    world.cheat();
+    world.run(2s);
+    EXPECT_TRUE(world.drafts_every_sale_and_signs_no_rival()) << operations;
+  }
+}
+
+TEST(Shelves, OneCopyIsEnoughAndAMakerThatLacksBothGivesUpItsKey) {
+  for (const bool both : {false, true}) {
+    BusyMaker world;
+    for (const std::string& name : world.folder.list()) {
+      if (name.starts_with(both ? "shelf-" : "shelf-0"))
+        world.folder.tamper(name, [](Bytes& bytes) { bytes.resize(99); });
+    }
+    world.go_back_to(world.before);
+    world.cheat();
+    world.run(2s);
+    EXPECT_EQ(world.drafts_every_sale_and_signs_no_rival(), !both);
+    EXPECT_EQ(world.key_of(world.maker()) == world.first_key, !both);
+    EXPECT_EQ(world.synced_draft().empty(), both);
+  }
 }
 
 }  // namespace

@@ -92,6 +92,16 @@ struct PledgingWorld {
     }
   }
 
+  // As a snapshot can, though those blocks were final.
+  void go_back_to(std::uint64_t height) {
+    const std::uint64_t dropped = head.height - height;
+    head = heads.at(height - 1);
+    for (TestNode* node : nodes) {
+      node->ledger.head = head;
+      network.drop_blocks(*node, dropped);
+    }
+  }
+
   tl::expected<BlockDraft, NoDraft> try_draft(TestNode& maker, std::size_t max_bytes = 1 << 20) {
     auto made = maker.relay->draft(network.now(maker), head.hash, time(), max_bytes);
     if (made) maker.serve_disk(network.now(maker));

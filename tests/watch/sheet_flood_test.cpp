@@ -35,7 +35,7 @@ struct OwnMaker : ::testing::Test, PledgingWorld {
   }
   TestLink& peer(Direction direction = Direction::kInbound) {
     TestLink& link = network.script(hub, direction, 0, true, wire::kSheets);
-    network.say(link, wire::WantSheets{sheets.tag(), true});
+    network.say(link, wire::WantSheets{sheets.tag(), wire::WantSheets::Pace::kPrompt});
     return link;
   }
   void offer(TestLink& link, const wire::Sheet& held) {
@@ -177,6 +177,83 @@ TEST(SheetFlood, WithThreeMakersAShopWithSixPeersMovesUnderAQuarterMore) {
   std::size_t bytes = 0;
   for (const TestLink* link : links) bytes += sheet_bytes(link->out, since) + sheet_bytes(link->back, since);
   EXPECT_LT(bytes, sales.size() * 300 / 4);
+}
+
+struct ShopWithThreePeers : ::testing::Test, PledgingWorld {
+  ShopWithThreePeers() {
+    while (links.size() < 3) {
+      TestNode& other = add(chained());
+      network.dial(other, hub);
+      links.push_back(&network.dial(shop, other));
+    }
+    give(funding(1, kRich));
+    network.run(kSettle);
+  }
+  TestLink& pusher() const {
+    return **std::ranges::find_if(links, [](const TestLink* link) {
+      return link->out.all<wire::WantSheets>().back().pace == wire::WantSheets::Pace::kPushed;
+    });
+  }
+  std::size_t requests() const {
+    std::size_t count = 0;
+    for (const TestLink* link : links) count += link->out.all<wire::GetSheet>().size();
+    return count;
+  }
+  bool sells(std::uint64_t nonce, Duration within) {
+    pay({spend(1, nonce)});
+    return becomes_pledged({spend(1, nonce)}, within);
+  }
+
+  std::vector<TestLink*> links{to_shop};
+};
+
+TEST_F(ShopWithThreePeers, AsksForNoSheetWhileItsPusherKeepsUp) {
+  const std::size_t before = requests();
+  for (std::uint64_t nonce = 0; nonce < 20; ++nonce) EXPECT_TRUE(sells(nonce, 1s));
+  EXPECT_EQ(requests(), before);
+}
+
+TEST_F(ShopWithThreePeers, ReplacesAPusherThatWithholdsAndIsHeldUpForUnderTwoSeconds) {
+  TestLink& first = pusher();
+  first.back.tamper = [](wire::Message& said) { return !std::holds_alternative<wire::Sheet>(said); };
+  EXPECT_TRUE(sells(0, 2s));
+  network.run(2s);
+  EXPECT_NE(&pusher(), &first);
+  EXPECT_TRUE(sells(1, 1s));
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+// Two copies of one network have the same payments. In one, they are the shop's sales, and it asks after
+// them.
+TEST(SheetFlood, AShopsMessagesAreTheSameWithAndWithoutASale) {
+  const auto messages = [](bool has_sales) {
+    PledgingWorld world;
+    TestNode& other = world.add(chained());
+    world.network.dial(other, world.hub);
+    const std::array links{world.to_shop, &world.network.dial(world.shop, other)};
+    world.give(funding(1, kRich));
+    for (std::uint64_t nonce = 0; nonce < 12; ++nonce) {
+      // The shop must then ask for what it lacks.
+      if (nonce == 4)
+        links[0]->back.tamper = [](auto& said) { return !std::holds_alternative<wire::Sheet>(said); };
+      const RawTx payment = spend(1, nonce);
+      world.pay({payment});
+      for (int look = 0; look < 20; ++look, world.network.run(50ms)) {
+        if (!has_sales) continue;
+        world.pledged(payment) ? void(world.shop.relay->poll_pledged()) : void(world.waiting_for(payment));
+        world.shop.relay->signed_by(payment.id());
+      }
+    }
+    EXPECT_TRUE(world.pledged(spend(1, 11)));
+    EXPECT_FALSE(links[1]->out.all<wire::GetSheet>().empty());
+    std::vector<std::pair<Time, Bytes>> sent;
+    for (const TestLink* link : links) {
+      for (const auto& [at, message] : link->out.log)
+        wire::encode(message, sent.emplace_back(at, Bytes()).second);
+    }
+    return sent;
+  };
+  EXPECT_TRUE(messages(true) == messages(false));
 }
 
 TEST(SheetNumbers, AgreeWithAPlainSet) {

@@ -65,7 +65,7 @@ std::vector<Example> examples() {
       {Behind{true}, joined("3c 01")},
       {LedgerStatus{true}, joined("12 01")},
       {GetGateway{}, "28"},
-      {WantSheets{259, true}, joined("2c 03010000 01")},
+      {WantSheets{259, WantSheets::Pace::kPushed}, joined("2c 03010000 02")},
       {SheetOffer{3, {{1, 258, 9}}}, joined("2d 03000000 01 01 0201000000000000 09")},
       {GetSheet{{3, 1, 258}}, joined("2e 03000000 01 0201000000000000")},
       {Sheet{{3, 1, 258}, sheet},

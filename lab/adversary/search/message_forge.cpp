@@ -223,7 +223,7 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
         using enum Inventory::Kind;
         inventory.kind = !as_a_reply ? kUnasked : bit(0) ? kPage : kLastPage;
       },
-      [&](WantSheets& want) { want = {variant, bit(0)}; },
+      [&](WantSheets& want) { want = {variant, static_cast<WantSheets::Pace>(variant % 3)}; },
       [&](Unknown& unknown) { unknown.fields.resize(contents.count); }, [](auto&) {});
   std::visit(other_fields, message);
   return message;

@@ -22,6 +22,8 @@ void SimMaker::update(Relay& relay, BlockNumber taken, std::uint32_t process) {
   while (auto marks = relay.poll_marks()) {
     chores_.schedule(now + kSyncLag,
                      {Chore::Kind::kMarksSynced, static_cast<std::uint32_t>(marks->save), process});
+    if (!marks->shelved.empty()) shelves_[marks->save] = std::move(marks->shelved);
+    if (marks->recall) relay.marks_recalled({*marks->recall, shelves_.at(*marks->recall)});
     saves_.push_back({now + kSyncLag, std::move(*marks)});
   }
   if (drafted_ && relay.marks_are_synced(drafted_->draft.save))
@@ -39,7 +41,7 @@ void SimMaker::ask_for_draft(Relay& relay, BlockNumber parent) {
 MakerMemory SimMaker::recover() const {
   if (saves_.empty()) return {};
   const MarksToSave& last = saves_.back().marks;
-  MakerMemory memory{last.secret, last.save, last.sheet, {}};
+  MakerMemory memory{last.secret, last.save, last.sheet, {}, last.shelves};
   for (const Save& save : saves_) std::ranges::copy(save.marks.marks, std::back_inserter(memory.marks));
   return memory;
 }

@@ -46,6 +46,7 @@ class SimMaker {
   Chores& chores_;
   HostIndex index_;
   std::deque<Save> saves_;
+  std::map<std::uint64_t, std::vector<Mark>> shelves_;  // all that it has ever made
   Duration look_at_ = Duration::min();
   std::optional<MakerKey> key_, new_key_;
   std::optional<Drafted> drafted_, answer_;

@@ -11,7 +11,7 @@ Maker::Maker(Time now, Context context, const Spendable& spendable, Shared share
       random_(context.random.about({}, 1)),
       synced_(memory.save),
       has_heard_peers_(memory.save == 0),
-      marks_(std::move(memory)),
+      marks_(std::move(memory), context.settings.spare_marks),
       keys_(marks_.secret()),
       signer_(spendable_, marks_, shared.book),
       asking_since_(now),
@@ -36,8 +36,22 @@ void Maker::roster_changed(Time now) {
   ledger_changed();
 }
 
+// A ledger with no block has been lost, and says nothing of the chain.
+void Maker::head_changed() {
+  if (shared_.head.height > 0) marks_.doubt_shelves_above(shared_.head.final_height);
+  ledger_changed();
+}
+
 void Maker::blocks_dropped(std::uint64_t above) {
   marks_.reopen_above(above);
+  marks_.doubt_shelves_above(above);
+  ledger_changed();
+}
+
+void Maker::recalled(const RecalledShelf& shelf) {
+  if (!shelf.marks) take_new_key();
+  marks_.recalled(shelf);
+  marks_.recall();
   ledger_changed();
 }
 
@@ -73,9 +87,12 @@ void Maker::tick(Time now, bool whole, bool current) {
   if (!whole || unsynced_) return;
   tick_at_ = now + tuning::kSheetInterval;
   hear_peers(now);
-  review(current);
+  const bool has_marks = marks_.are_whole(shared_.head.final_height);
+  review(current && has_marks);
+  marks_.recall();
   const auto own = shared_.sheets.index_of(key());
-  if (!own || !current || !has_heard_peers_ || !spendable_.policy.survey()) return signer_.idle();
+  if (!own || !current || !has_marks || !has_heard_peers_ || !spendable_.policy.survey())
+    return signer_.idle();
 
   auto contents = std::make_shared<wire::Sheet::Contents>();
   signer_.fill(now, shared_.head, *own, *contents);
@@ -102,7 +119,7 @@ tl::expected<BlockDraft, NoDraft> Maker::draft(Time now, const BlockHash& parent
   if (parent != shared_.head.hash) return tl::unexpected(NoDraft::kStaleParent);
   hear_peers(now);
   if ((has_roster && !has_heard_peers_ && now - asking_since_ < tuning::kAskingForOwnSheets) ||
-      !spendable_.policy.survey())
+      !marks_.are_whole(shared_.head.final_height) || !spendable_.policy.survey())
     return tl::unexpected(NoDraft::kNotYet);
   review(/*current=*/false);
   const auto not_before_parent = std::max(time, shared_.head.time.value_or(time));

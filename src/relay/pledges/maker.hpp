@@ -32,6 +32,7 @@ class Maker {
   const MakerKey& key() const { return keys_.key(); }
   void roster_changed(Time now);
   void ledger_changed() { reviewed_at_.reset(); }
+  void head_changed();
   void blocks_dropped(std::uint64_t above);
   void heard_of(Fingerprint id) { signer_.heard_of(id); }
   // A peer has brought this genuine sheet.
@@ -46,6 +47,7 @@ class Maker {
   std::optional<MarksToSave> poll_save() { return marks_.poll_save(); }
   // Returns the sheet that has waited for that, if any.
   std::optional<wire::Sheet> synced(std::uint64_t save);
+  void recalled(const RecalledShelf& shelf);
   bool is_synced(std::uint64_t save) const { return save <= synced_; }
   void describe(PledgeStatus& status) const;
 

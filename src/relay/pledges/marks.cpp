@@ -3,10 +3,11 @@
 namespace larkspur {
 
 // The recovered marks count as one save, 0, so the disk keeps all its saves until those have left the log.
-Marks::Marks(MakerMemory memory) {
+Marks::Marks(MakerMemory memory, std::size_t spare) : spare_(spare) {
   next_.secret = memory.secret;
   next_.save = memory.save + 1;
   next_.sheet = memory.sheet;
+  next_.shelves = std::move(memory.shelves);
   for (const Mark& mark : memory.marks) {
     const std::size_t before = entries_.size();
     Entry& entry = put(mark);
@@ -59,24 +60,48 @@ void Marks::settle(const ChainHead& head) {
     return entry->state != State::kUnsettled;
   });
   count_pledges();
-  forget_old(head.final_height);
+  forget_ended();
+  while (entries_.size() > spare_ + (2 * unsettled_.size()) && shelve(head.final_height)) save();
 }
 
-void Marks::forget_old(std::uint64_t final_height) {
+void Marks::forget_ended() {
   for (; !log_.empty() && log_.front().save != next_.save; log_.pop_front()) {
-    Entry& entry = *log_.front().entry;
+    const Entry& entry = *log_.front().entry;
     if (entry.save != log_.front().save) continue;
-    const bool is_crowded = entries_.size() > tuning::kSpareMarks + 2 * unsettled_.size();
-    if (entry.state == State::kUnsettled) {
-      if (!is_crowded) return;
-      note_change(entry);
-    } else if (has_expired(entry.payment.expiry(), final_time_) ||
-               (is_crowded && entry.state == State::kSpent && entry.settled_by <= final_height)) {
+    if (entry.state == State::kUnsettled || !has_expired(entry.payment.expiry(), final_time_)) break;
+    entries_.erase(slot_of(entry.payment.header()));
+  }
+  changed_ |= std::erase_if(next_.shelves, [&](const Shelf& shelf) {
+                return has_expired(static_cast<Minute>(shelf.expiry), final_time_);
+              }) > 0;
+}
+
+// It makes a full shelf or none.
+bool Marks::shelve(std::uint64_t final_height) {
+  const auto is_settled = [](const Saved& each) {
+    return each.entry->save == each.save && each.entry->state != State::kUnsettled;
+  };
+  std::size_t length = 0;
+  for (std::size_t count = 0; count * tuning::kShelvesOfSpareMarks < spare_; ++length) {
+    if (length == log_.size() || log_[length].save == next_.save) return false;
+    if (!is_settled(log_[length])) continue;
+    if (log_[length].entry->settled_by > final_height) return false;
+    ++count;
+  }
+  Shelf& shelf = next_.shelves.emplace_back(Shelf{next_.save});
+  for (; length > 0; --length, log_.pop_front()) {
+    Entry& entry = *log_.front().entry;
+    if (is_settled(log_.front())) {
+      shelf.settled_by = std::max(shelf.settled_by, entry.settled_by);
+      shelf.expiry = std::max<std::uint64_t>(shelf.expiry, entry.payment.expiry());
+      next_.shelved.push_back(entry);
       entries_.erase(slot_of(entry.payment.header()));
-    } else {
-      return;
+    } else if (entry.save == log_.front().save) {
+      note_change(entry);
     }
   }
+  changed_ = true;
+  return true;
 }
 
 // They go before the unsettled ones, which are younger.
@@ -92,6 +117,49 @@ void Marks::reopen_above(std::uint64_t height) {
   count_pledges();
 }
 
+void Marks::doubt_shelves_above(std::uint64_t height) {
+  bool any = false;
+  for (Shelf& shelf : next_.shelves) {
+    if (shelf.settled_by > height) any |= std::exchange(shelf.settled_by, Shelf::kInDoubt) != Shelf::kInDoubt;
+  }
+  changed_ |= any;
+  if (any) save();
+}
+
+bool Marks::are_whole(std::uint64_t final_height) const {
+  return std::ranges::all_of(next_.shelves,
+                             [&](const Shelf& shelf) { return shelf.settled_by <= final_height; });
+}
+
+// The newest goes first, so that each is older than all that memory has.
+void Marks::recall() {
+  const auto shelf =
+      std::ranges::find(next_.shelves.rbegin(), next_.shelves.rend(), Shelf::kInDoubt, &Shelf::settled_by);
+  if (is_recalling_ || shelf == next_.shelves.rend() || !has_room()) return;
+  next_.recall = shelf->number;
+  is_recalling_ = changed_ = true;
+  save();
+}
+
+void Marks::recalled(const RecalledShelf& shelf) {
+  const std::ptrdiff_t younger = std::ssize(unsettled_);
+  for (const Mark& mark : shelf.marks.value_or(std::vector<Mark>{})) {
+    // A restart can leave a mark in two places.
+    const auto known = entries_.find(slot_of(mark.payment.header()));
+    if (known != entries_.end() && known->second.payment.expiry() >= mark.payment.expiry()) continue;
+    const bool is_listed = known != entries_.end() && known->second.state == State::kUnsettled;
+    Entry& entry = put(mark);
+    if (!is_listed) unsettled_.push_back(&entry);
+    note_change(entry);
+  }
+  std::ranges::rotate(unsettled_, unsettled_.begin() + younger);
+  count_pledges();
+  std::erase_if(next_.shelves, [&](const Shelf& each) { return each.number == shelf.number; });
+  is_recalling_ = false;
+  changed_ = true;
+  save();
+}
+
 void Marks::set_secret(const RandomSeed& secret) {
   next_.secret = secret;
   changed_ = true;
@@ -105,6 +173,8 @@ std::uint64_t Marks::take_sheet_number() {
 std::uint64_t Marks::save() {
   if (!std::exchange(changed_, false)) return next_.save - 1;
   MarksToSave save = next_;
+  next_.shelved = {};
+  next_.recall.reset();
   save.keep_from = log_.empty() ? save.save : log_.front().save;
   for (const Saved& each : std::ranges::equal_range(log_, save.save, {}, &Saved::save))
     save.marks.push_back(*each.entry);

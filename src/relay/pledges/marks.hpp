@@ -1,8 +1,10 @@
 // A maker's marks: one payment for each sender and conflict key that it has signed or built with.
 //
-// A mark ends when a final block's time reaches its expiry. No clock ends it, and no confirmation that a fork
-// could undo. Only beyond `tuning::kSpareMarks` are the oldest forgotten sooner, and only those whose
-// conflict key a final block has spent, so that no rival can ever be confirmed.
+// A mark ends when a final block's time reaches its expiry. No clock ends it, and no confirmation.
+//
+// Beyond `Settings::spare_marks`, the oldest that final blocks have settled leave memory for a *shelf* on
+// disk. The ledger stands in for those, since it shows their conflict keys as spent. If a snapshot takes it
+// back below a shelf, that is recalled, and the maker neither signs nor drafts meanwhile.
 //
 // Changes go to disk as numbered saves. A mark that outstays its neighbours is saved again, so that their
 // saves can be deleted. Each takes about 350 bytes of memory beside its payment.
@@ -42,7 +44,7 @@ class Marks {
     std::optional<Naming> naming{};
   };
 
-  explicit Marks(MakerMemory memory);
+  Marks(MakerMemory memory, std::size_t spare);
 
   // Null if there is none, or it has ended.
   Entry* find(const Slot& slot);
@@ -55,6 +57,13 @@ class Marks {
   void settle(const ChainHead& head);
   // The blocks above this height may be gone.
   void reopen_above(std::uint64_t height);
+  // The same of final blocks.
+  void doubt_shelves_above(std::uint64_t height);
+  // Whether a ledger that is final up to this height stands in for every shelf.
+  bool are_whole(std::uint64_t final_height) const;
+  // Asks the disk for the next shelf that is in doubt, if there is room and it has answered the last.
+  void recall();
+  void recalled(const RecalledShelf& shelf);
   std::size_t size() const { return entries_.size(); }
   std::size_t pledged_bytes() const { return pledged_bytes_; }
 
@@ -74,9 +83,11 @@ class Marks {
 
   Entry& put(const Mark& mark);
   void note_change(Entry& entry);
-  void forget_old(std::uint64_t final_height);
+  void forget_ended();
+  bool shelve(std::uint64_t final_height);
   void count_pledges();
 
+  std::size_t spare_;
   std::map<Slot, Entry> entries_;
   std::deque<Saved> log_;
   std::vector<Entry*> unsettled_;
@@ -84,6 +95,7 @@ class Marks {
   std::optional<std::chrono::sys_seconds> final_time_;
   MarksToSave next_;  // but for its marks, which are the last of `log_`
   bool changed_ = false;
+  bool is_recalling_ = false;
   Fifo<MarksToSave> saves_;
 };
 

@@ -58,8 +58,8 @@ void Pledges::follow_ledger(Time now) {
   const bool takes_part = reads() || context_.settings.listens;
   if (!is_whole_ || (!takes_part && sheets_.tag() == 0)) return;
   ChainHead head = spendable_.ledger.chain_head();
-  if (maker_ && head != head_) maker_->ledger_changed();
-  head_ = std::move(head);
+  std::swap(head_, head);
+  if (maker_ && head != head_) maker_->head_changed();
   if (sheets_.set_roster(takes_part ? head_.makers : std::nullopt)) {
     flood_.roster_changed();
     book_.start_over();

@@ -40,6 +40,9 @@ class Pledges {
                                           std::size_t max_bytes);
   std::optional<MarksToSave> poll_save() { return maker_ ? maker_->poll_save() : std::nullopt; }
   void synced(Time now, std::uint64_t save);
+  void recalled(const RecalledShelf& shelf) {
+    if (maker_) maker_->recalled(shelf);
+  }
   bool is_synced(std::uint64_t save) const { return maker_ && maker_->is_synced(save); }
 
  private:

@@ -20,19 +20,25 @@ void SheetFlood::greeted(PeerId peer) {
   if (sheets_.tag() != 0 && link.outbound() && (link.features & wire::kSheets) != 0) enrol(peer);
 }
 
+void SheetFlood::disconnected(PeerId peer) {
+  peers_.erase(peer);
+  if (pusher_ == peer) pusher_.reset();
+}
+
 void SheetFlood::start_over(PeerId id, Peer& peer) {
   peer = {.theirs = peer.theirs,
           .ours = peer.ours,
           .proven = peer.proven,
           .late_until = peer.late_until,
+          .pushes_until = peer.pushes_until,
           .owed_list = true,
           .owed_offer = true,
           .makers = std::vector<OfMaker>(sheets_.makers())};
-  say_want(id, peer, peer.ours.promptly || !is_shop_at_home());
+  say_want(id, peer, is_shop_at_home() ? peer.ours.pace : Pace::kPrompt);
 }
 
-void SheetFlood::say_want(PeerId id, Peer& peer, bool promptly) {
-  const wire::WantSheets want{sheets_.tag(), promptly};
+void SheetFlood::say_want(PeerId id, Peer& peer, Pace pace) {
+  const wire::WantSheets want{sheets_.tag(), pace};
   if (std::exchange(peer.ours, want) != want) context_.links.send(id, want);
 }
 
@@ -45,8 +51,34 @@ void SheetFlood::roster_changed() {
 
 void SheetFlood::publish(Time now, const wire::Sheet& sheet) {
   own_ = sheet.name.maker;
+  pass_on(now, sheet);
+}
+
+void SheetFlood::pass_on(Time now, const wire::Sheet& sheet) {
+  const auto [roster, maker, number] = sheet.name;
   sheets_.add(now, sheet);
-  offer_to_all(/*lazy_too=*/false);
+  if (is_shop_at_home()) return;
+  for (auto& [id, peer] : peers_) {
+    if (peer.theirs.roster != roster || peer.theirs.pace == Pace::kLazy) continue;
+    if (peer.theirs.pace == Pace::kPrompt || !context_.settings.listens) {
+      offer_to(id, peer);
+    } else if (!peer.makers[maker].offered.has(number)) {
+      give(id, peer, {maker, number});
+    }
+  }
+}
+
+void SheetFlood::give(PeerId id, Peer& peer, Name name) {
+  SheetNumbers& given = peer.makers[name.first].given;
+  if (given.has(name.second) || peer.owed.size() >= 2 * tuning::kMostSheetRequests) return;
+  given.add(name.second);
+  peer.owed.push_back(name);
+  context_.links.wake(id, Lane::kFresh);
+}
+
+void SheetFlood::offer_to(PeerId id, Peer& peer) {
+  peer.owed_offer = true;
+  context_.links.wake(id, Lane::kControl);
 }
 
 void SheetFlood::receive(PeerId peer, const wire::WantSheets& want) {
@@ -54,14 +86,15 @@ void SheetFlood::receive(PeerId peer, const wire::WantSheets& want) {
   if (std::exchange(state.theirs, want).roster == want.roster) return;
   context_.budgets.charge(peer, Flow::kTaken, tuning::kPriceOfSheetList);
   for (OfMaker& maker : state.makers) maker.told = {};
-  state.owed_list = state.owed_offer = true;
-  context_.links.wake(peer, Lane::kControl);
+  state.owed_list = true;
+  offer_to(peer, state);
 }
 
 void SheetFlood::receive(Time now, PeerId peer, const wire::SheetOffer& offer) {
   Peer* state = find(peer, offer.roster);
   if (state == nullptr) return;
-  state->listed = true;
+  if (std::exchange(state->listed, true) && pusher_ && pusher_ != peer)
+    state->asked_from = now + context_.settings.home_offer_wait;
   for (const wire::SheetOffer::Run& run : offer.runs) {
     if (run.maker < sheets_.makers()) state->makers[run.maker].offered.add(run.highest, run.count);
   }
@@ -71,25 +104,25 @@ void SheetFlood::receive(Time now, PeerId peer, const wire::SheetOffer& offer) {
 void SheetFlood::receive(PeerId peer, const wire::GetSheet& request) {
   const auto [roster, maker, number] = request.name;
   Peer* state = find(peer, roster);
-  if (state == nullptr || maker >= sheets_.makers() || !sheets_.numbers(maker).has(number) ||
-      state->makers[maker].given.has(number) || state->owed.size() >= 2 * tuning::kMostSheetRequests)
-    return;
-  state->makers[maker].given.add(number);
-  state->owed.emplace_back(maker, number);
-  context_.links.wake(peer, Lane::kFresh);
+  if (state != nullptr && maker < sheets_.makers() && sheets_.numbers(maker).has(number))
+    give(peer, *state, {maker, number});
 }
 
 bool SheetFlood::receive(Time now, PeerId peer, const wire::Sheet& sheet) {
   const auto [roster, maker, number] = sheet.name;
   Peer* state = find(peer, roster);
-  if (state == nullptr || maker >= sheets_.makers() || !state->makers[maker].asked.has(number) ||
-      state->makers[maker].brought.has(number)) {
-    // It may have been asked for under the last roster.
+  const bool is_known = state != nullptr && maker < sheets_.makers();
+  const bool is_wanted = is_known && (state->makers[maker].asked.has(number) ||
+                                      (now < state->pushes_until && sheets_.takes_more(now, maker)));
+  if (!is_wanted || state->makers[maker].brought.has(number)) {
+    // It may have been asked for under the last roster, or pushed behind a long queue.
+    const bool is_blameless = state == nullptr || state->pushes_until != kLongAgo;
     context_.budgets.charge_waste(peer, wire::encoded_size(sheet),
-                                  state == nullptr ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
+                                  is_blameless ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
     return false;
   }
   state->makers[maker].brought.add(number);
+  state->makers[maker].offered.add(number);
   const bool in_time = std::erase_if(state->requests, [&](const Request& each) {
                          return each.name == Name{maker, number};
                        }) > 0;
@@ -101,8 +134,10 @@ bool SheetFlood::receive(Time now, PeerId peer, const wire::Sheet& sheet) {
   }
   if (is_new) {
     state->proven |= in_time;
-    sheets_.add(now, sheet);
-    offer_to_all(/*lazy_too=*/false);
+    pass_on(now, sheet);
+    if (pusher_ && pusher_ != peer && now - pusher_since_ > tuning::kUsualSpread &&
+        !peers_.at(*pusher_).makers[maker].offered.has(number))
+      peers_.at(*pusher_).late_until = now + tuning::kPromisedSpread;
   } else if (const wire::Sheet* held = sheets_.find(maker, number);
              held == nullptr || wire::encoded_size(*held) != wire::encoded_size(sheet)) {
     context_.budgets.charge_waste(peer, wire::encoded_size(sheet), Drop::Why::kUnwanted);
@@ -128,7 +163,7 @@ bool SheetFlood::is_asked_at_once(Time now, PeerId id, const Peer& peer) const {
 
 // The newest go first, and a backlog leaves room for those that are yet to be signed.
 void SheetFlood::ask(Time now, PeerId id, Peer& peer) {
-  if (context_.budgets.spent(id, Flow::kTaken)) return;
+  if (now < std::max(full_until_, peer.asked_from) || context_.budgets.spent(id, Flow::kTaken)) return;
   const Rank rank = rank_of(now, id, peer);
   const std::size_t most =
       rank == Rank::kLateStranger ? tuning::kFewSheetRequests : tuning::kMostSheetRequests;
@@ -163,35 +198,41 @@ void SheetFlood::review(Time now) {
     peer.late_until = now + tuning::kPromisedSpread;
     peer.proven = false;
   }
+  if (is_shop_at_home()) choose_pusher(now);
   for (const Rank rank : {Rank::kPrompt, Rank::kLateOutbound, Rank::kLateStranger}) {
     for (auto& [id, peer] : peers_) {
       if (rank_of(now, id, peer) == rank) ask(now, id, peer);
     }
   }
-  if (is_shop_at_home()) choose_prompt_offerers(now);
   if (now < lazy_offers_at_) return;
   lazy_offers_at_ = now + tuning::kLazySheetOffers;
-  offer_to_all(/*lazy_too=*/true);
-}
-
-// The oldest links whose far ends have our roster, and of those first the ones that answer in time.
-void SheetFlood::choose_prompt_offerers(Time now) {
-  std::size_t chosen = 0;
-  for (const bool are_late : {false, true}) {
-    for (const PeerId id : context_.links.outbound()) {
-      Peer* peer = find(id, sheets_.tag());
-      if (peer != nullptr && are_late == (now < peer->late_until || context_.links[id].stalled))
-        say_want(id, *peer, peer->theirs.roster == sheets_.tag() && chosen++ < tuning::kPromptOfferers);
-    }
+  for (auto& [id, peer] : peers_) {
+    if (peer.theirs.roster == sheets_.tag()) offer_to(id, peer);
   }
 }
 
-void SheetFlood::offer_to_all(bool lazy_too) {
-  if (is_shop_at_home() && !lazy_too) return;
+bool SheetFlood::is_line_full() const {
+  const Links& links = context_.links;
+  return links.too_thin() || links.crowded() || links.queueing() >= tuning::kBackedUp;
+}
+
+// A pusher stays while it keeps up.
+void SheetFlood::choose_pusher(Time now) {
+  if (is_line_full()) full_until_ = now + tuning::kUsualSpread;
+  std::optional<PeerId> best;
+  const auto merit = [&](PeerId id) {
+    const Link& link = context_.links[id];
+    return std::tuple(link.stalled || now < peers_.at(id).late_until, id != pusher_,
+                      link.round_trip.value_or(Duration::max()));
+  };
+  for (const auto& [id, peer] : peers_) {
+    const bool can_push = peer.theirs.roster == sheets_.tag() && !context_.budgets.spent(id, Flow::kTaken);
+    if (can_push && now >= full_until_ && (!best || merit(id) < merit(*best))) best = id;
+  }
+  if (std::exchange(pusher_, best) != best) pusher_since_ = now;
   for (auto& [id, peer] : peers_) {
-    if (peer.theirs.roster != sheets_.tag() || !(lazy_too || peer.theirs.promptly)) continue;
-    peer.owed_offer = true;
-    context_.links.wake(id, Lane::kControl);
+    if (id == pusher_) peer.pushes_until = now + tuning::kPromisedSpread;
+    say_want(id, peer, id == pusher_ ? Pace::kPushed : Pace::kLazy);
   }
 }
 
@@ -202,7 +243,7 @@ std::optional<wire::Message> SheetFlood::poll_offer(PeerId peer) {
   wire::SheetOffer offer{.roster = sheets_.tag()};
   for (MakerIndex maker = 0; maker < sheets_.makers(); ++maker) {
     OfMaker& known = state->makers[maker];
-    const SheetNumbers untold = sheets_.numbers(maker).without(known.told);
+    const SheetNumbers untold = sheets_.numbers(maker).without(known.told).without(known.given);
     untold.without(known.offered).for_each([&](std::uint64_t number) {
       wire::SheetOffer::Run* last = offer.runs.empty() ? nullptr : &offer.runs.back();
       if (last != nullptr && last->maker == maker && last->highest - last->count == number) {
