@@ -103,7 +103,7 @@ void add_counts(const ShopFigures& run, ShopFigures& total) {
   for (const auto count :
        {&ShopFigures::nodes, &ShopFigures::rivals_covered, &ShopFigures::sales,
         &ShopFigures::sales_after_block, &ShopFigures::unsettled_again, &ShopFigures::pledged,
-        &ShopFigures::pledged_to_cheats, &ShopFigures::unpaid_after_fork})
+        &ShopFigures::pledged_to_cheats, &ShopFigures::unpaid_after_fork, &ShopFigures::unpaid_after_wipe})
     total.*count += run.*count;
 }
 

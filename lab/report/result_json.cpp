@@ -184,6 +184,7 @@ json::object to_json(const ShopFigures& shops) {
                    {"pledged", shops.pledged},
                    {"pledged_to_cheats", shops.pledged_to_cheats},
                    {"unpaid_after_fork", shops.unpaid_after_fork},
+                   {"unpaid_after_wipe", shops.unpaid_after_wipe},
                    {"unsettled_again", shops.unsettled_again}};
   if (shops.covered_seconds) out["covered_seconds"] = to_json(*shops.covered_seconds);
   if (!shops.pledged_seconds) return out;

@@ -158,8 +158,10 @@ std::string summary(const ShopFigures& shops) {
 }
 
 std::string pledges(const ShopFigures& shops) {
-  return fmt::format("{} payments, {} of them cheats'; {} unpaid since a fork took back an earlier nonce",
-                     shops.pledged, shops.pledged_to_cheats, shops.unpaid_after_fork);
+  return fmt::format(
+      "{} payments, {} of them cheats'; {} unpaid since a fork took back an earlier nonce, "
+      "and {} since every maker was wiped",
+      shops.pledged, shops.pledged_to_cheats, shops.unpaid_after_fork, shops.unpaid_after_wipe);
 }
 
 std::string made_by() { return fmt::format("larkspur-lab {}\n", release_and_commit()); }

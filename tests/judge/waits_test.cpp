@@ -84,6 +84,32 @@ TEST(UnpaidSale, AForkIsAnExcuseOnlyIfItTookBackAnEarlierNonce) {
   }
 }
 
+TEST(UnpaidSale, AForkIsNoExcuseIfTheEarlierNonceCameBackOrTheMakersKnewOfItBeforeThePledge) {
+  for (const auto& [pledged_at, comes_back, unpaid] :
+       {std::tuple(20.9, false, 0), {21.1, false, 1}, {15.0, true, 1}}) {
+    Purchase run(/*follows=*/true);
+    const TxIndex first = run.rival + 1;
+    run.block(10, {first});
+    run.drop(20, {first});
+    run.tell(5, pledged_at, run.payment, Purchase::kPledged);
+    comes_back ? run.block(30, {first}, {run.rival}) : run.block(30, {run.rival}, {first});
+    run.record.settlements.turned_down[run.payment] = 29s;
+    EXPECT_EQ(run.unpaid(), unpaid) << pledged_at;
+  }
+}
+
+TEST(UnpaidSale, AWipeIsAnExcuseOnlyIfItTookEveryMakerAndNoRivalWasBuilt) {
+  for (const auto& [spared, builds_rival, unpaid] : {std::tuple(0, false, 0), {1, false, 1}, {0, true, 1}}) {
+    Purchase run;
+    run.plan.makers = {0, 1};
+    run.tell(5, 2, run.payment, Purchase::kPledged);
+    run.fault(FaultKind::kWipe, 5, 6, {run.plan.makers.begin() + spared, run.plan.makers.end()});
+    run.block(20, builds_rival ? std::vector{run.rival} : std::vector<TxIndex>{}, {run.payment});
+    EXPECT_EQ(run.unpaid(), unpaid);
+    EXPECT_EQ(run.result().shops->unpaid_after_wipe, 1 - unpaid);
+  }
+}
+
 TEST(HonestSale, MustBeCoveredAndPledgedInCalmTimes) {
   ShopRun run;
   const TxIndex tx = run.acknowledge(2, 1);

@@ -113,6 +113,7 @@ struct ShopFigures {
   std::size_t pledged = 0;                     // payments that were pledged at any shop
   std::size_t pledged_to_cheats = 0;           // of those, the double spenders' and overspenders'
   std::size_t unpaid_after_fork = 0;           // of those, the ones whose earlier nonce a fork took back
+  std::size_t unpaid_after_wipe = 0;           // and the ones that every maker lost with its disk
   std::size_t rivals_covered = 0;              // payments that were covered somewhere while a rival was too
   // The rest are summed over those nodes.
   std::size_t sales = 0;              // payments confirmed by a block that the node took

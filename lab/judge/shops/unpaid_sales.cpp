@@ -24,16 +24,38 @@ std::vector<FirstPledge> find_first_pledges(const Plan& plan, std::span<const Sh
   return pledges;
 }
 
-// Of each payer, the lowest nonce that a dropped block had confirmed.
-std::map<Payer, std::uint64_t> find_dropped_nonces(const Evidence& evidence) {
-  std::map<Payer, std::uint64_t> lowest;
-  for (const auto& [tx, settling] : evidence.record.settlements.undone) {
-    if (!settling.confirmed) continue;
-    const Spend spend = spend_of(evidence.plan, tx);
-    std::uint64_t& nonce = lowest.try_emplace(spend.payer, spend.nonce).first->second;
-    nonce = std::min(nonce, spend.nonce);
+// A fork comes after a pledge if it does for any maker.
+bool is_news_after(const Evidence& evidence, BlockNumber block, Duration at) {
+  const Settlements& settlements = evidence.record.settlements;
+  return settlements.made_at(block) > at || std::ranges::any_of(evidence.plan.makers, [&](NodeIndex maker) {
+           return settlements.heard_of(maker, evidence.cohorts.of(maker).disk_at(at), block).end > at;
+         });
+}
+
+bool lost_an_earlier_nonce(const Evidence& evidence, const Spend& sale, Duration pledged_at) {
+  const Settlements& settlements = evidence.record.settlements;
+  return std::ranges::any_of(settlements.undone, [&](const auto& each) {
+    const auto& [tx, settling] = each;
+    const Spend earlier = spend_of(evidence.plan, tx);
+    return settling.confirmed && earlier.payer == sale.payer && earlier.nonce < sale.nonce &&
+           settlements.settled_in[tx] != 0 && !settlements.confirmed[tx] &&
+           is_news_after(evidence, settling.dropped_by, pledged_at);
+  });
+}
+
+bool lost_every_maker(const Evidence& evidence, TxIndex tx, const Spend& sale) {
+  const Plan& plan = evidence.plan;
+  const auto is_wiped = [&](NodeIndex maker) {
+    const std::vector<Duration>& wipes = evidence.cohorts.of(maker).wipes;
+    return !wipes.empty() && wipes.back() > plan.submission(tx).at;
+  };
+  if (plan.makers.empty() || !std::ranges::all_of(plan.makers, is_wiped)) return false;
+  for (TxIndex other = 0; other < plan.transactions(); ++other) {
+    if (!evidence.record.settlements.confirmed[other]) continue;
+    if (const Spend rival = spend_of(plan, other); rival.payer == sale.payer && rival.nonce == sale.nonce)
+      return false;
   }
-  return lowest;
+  return true;
 }
 
 std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Duration pledged_at) {
@@ -54,7 +76,6 @@ std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Dura
 void judge_pledges(const Evidence& evidence, std::span<const ShopLog> logs, ShopFigures& figures,
                    Violations& violations) {
   const std::vector<FirstPledge> pledges = find_first_pledges(evidence.plan, logs);
-  const std::map<Payer, std::uint64_t> dropped = find_dropped_nonces(evidence);
   for (TxIndex tx = 0; tx < pledges.size(); ++tx) {
     const auto [at, node] = pledges[tx];
     if (at == kForever) continue;
@@ -64,12 +85,14 @@ void judge_pledges(const Evidence& evidence, std::span<const ShopLog> logs, Shop
     figures.pledged_to_cheats += spend.payer.cheats_shops() ? 1 : 0;
     const auto why = why_unpaid(evidence, tx, at);
     if (!why) continue;
-    if (const auto found = dropped.find(spend.payer); found != dropped.end() && found->second < spend.nonce) {
+    if (lost_an_earlier_nonce(evidence, spend, at)) {
       ++figures.unpaid_after_fork;
-      continue;
+    } else if (lost_every_maker(evidence, tx, spend)) {
+      ++figures.unpaid_after_wipe;
+    } else {
+      violations.add(
+          {Broken::kUnpaidSale, tx, node, fmt::format("pledged at {:.3f} s, but {}", to_seconds(at), *why)});
     }
-    violations.add(
-        {Broken::kUnpaidSale, tx, node, fmt::format("pledged at {:.3f} s, but {}", to_seconds(at), *why)});
   }
 }
 

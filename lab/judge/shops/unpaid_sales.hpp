@@ -4,9 +4,14 @@
 // confirmed it and none can. Another spend has its nonce, or it has expired, or a maker's block that was
 // drafted after the pledge could not take it. One that only waits out `confirms_after` is not unpaid.
 //
-// There is one excuse, and it is counted: a dropped block had confirmed an earlier nonce of its payer.
-// Partitions, clocks, full pools, wipes and hostile peers are none. A spammer buys nothing, and the stand-in
-// chain settles its payments with no maker, so those are no sales.
+// There are two excuses, which are the promise's own assumptions, and both are counted.
+//
+//   - A fork dropped an earlier nonce of its payer after the pledge, and another spend took its place.
+//   - Every maker has been wiped since the payment was made, and no block has confirmed a rival. None is then
+//     left that could know of it. One that builds with a rival is never excused.
+//
+// Partitions, clocks, full pools and hostile peers are none. A spammer buys nothing, and the stand-in chain
+// settles its payments with no maker, so those are no sales.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"
