@@ -35,6 +35,8 @@ def ask(node, method, target, body=None):
 class Recorder:
     """Two public nodes, three makers of which one is at home, and two shops at home. Each link has a delay."""
 
+    faults = FAULTS
+
     def __init__(self, network, seed, cheats):
         self.random, self.network = random.Random(seed), network
         self.honest, self.cheats = [Wallet() for _ in range(8)], [Wallet() for _ in range(cheats)]
@@ -43,6 +45,7 @@ class Recorder:
         self.restored, self.counts = set(), Counter()
         self.is_over, self.is_calm, self.errors = threading.Event(), threading.Event(), []
         self.cursors, self.told = {}, {}
+        self.dropped_before = {}  # by sale, how many blocks
 
     def __enter__(self):
         dials = {"hub0": [], "hub1": ["hub0"], "maker0": ["hub0", "hub1"], "maker1": ["hub1", "hub0", "maker0"],
@@ -74,7 +77,7 @@ class Recorder:
             threads += [self.keep_doing(0.05, self.sell), *(self.keep_doing(0.3, self.cheat) for _ in range(3))]
             kinds, end = [], time.monotonic() + seconds
             while time.monotonic() < end and not self.errors:
-                kinds = kinds or self.random.sample(FAULTS, len(FAULTS))
+                kinds = kinds or self.random.sample(self.faults, len(self.faults))
                 self.inflict(kinds.pop())
                 time.sleep(self.random.uniform(0, 4))
             self.is_calm.set()
@@ -101,16 +104,22 @@ class Recorder:
         return thread
 
     def await_a_pledge(self):
+        """A block may come before the last signature. So the tries must not keep step with the blocks."""
+        tries = set()
+
         def is_pledged():
-            sale = self.offer(self.cheats.pop().pay(SHOP), self.nodes["hub0"])
-            time.sleep(2)
-            return sale in self.promised and len(self.chain.roster) == len(self.makers)
+            if len(self.chain.roster) < len(self.makers):
+                return tries.clear()
+            tries.add(self.offer(self.cheats.pop().pay(SHOP), self.nodes["hub0"]))
+            time.sleep(self.random.uniform(0.5, 1.5) * BLOCK_SECONDS)
+            return tries & self.promised
 
         wait_for(is_pledged, "a sale to be pledged", 90)
 
     def offer(self, raw, node, query=""):
         if terms_of(raw).payee == SHOP.hex():
             self.sales[tx_id(raw)] = raw
+            self.dropped_before.setdefault(tx_id(raw), len(self.chain.dropped))
         return (ask(node, "POST", "/v1/transactions" + query, raw) or {}).get("id")
 
     def any_node(self):
@@ -188,11 +197,15 @@ class Recorder:
             node.kill()
             time.sleep(self.random.uniform(0, away))
             if kind != "kill":
-                shutil.rmtree(node.data)
+                self.replace_folder(node, backup if kind == "restore" else None)
             if kind == "restore":
-                backup.rename(node.data)
                 self.restored.add(node)
             node.restart()
+
+    def replace_folder(self, node, backup):
+        shutil.rmtree(node.data)
+        if backup:
+            backup.rename(node.data)
 
     def unpaid(self):
         """The pledged sales that the chain lacks, by their excuse."""
@@ -200,14 +213,17 @@ class Recorder:
         for sale_id in self.promised - chain.confirmed():
             sale = terms_of(self.sales[sale_id])
 
-            def nonces_in(block, sale=sale):
-                spends = (terms_of(bytes.fromhex(text)) for text in block.transactions)
-                return [spend.nonce for spend in spends if spend.payer == sale.payer]
+            def spends_in(blocks, sale=sale):
+                """The payer's, each with its nonce."""
+                spends = ((text, terms_of(bytes.fromhex(text))) for block in blocks for text in block.transactions)
+                return [(spend.nonce, text) for text, spend in spends if spend.payer == sale.payer]
 
-            if any(nonce < sale.nonce for block in chain.dropped for nonce in nonces_in(block)):
-                excuse = "a dropped block held an earlier nonce"
-            elif any(chain.built_by.get(block.hash) in self.restored
-                     for block in chain.blocks if sale.nonce in nonces_in(block)):
+            standing = dict(spends_in(chain.blocks))
+            if any(nonce < sale.nonce and standing.get(nonce, text) != text
+                   for nonce, text in spends_in(chain.dropped[self.dropped_before[sale_id]:])):
+                excuse = "a fork replaced an earlier nonce"
+            elif sale.nonce in dict(spends_in(block for block in chain.blocks
+                                              if chain.built_by.get(block.hash) in self.restored)):
                 excuse = "a restored maker built its rival"
             else:
                 excuse = None
