@@ -267,7 +267,7 @@ TEST(Admission, WalletsAreRefusedWhenTheUploadCannotCarryThemButNotForAFrozenPee
   }
 }
 
-TEST(Admission, AFullNodeStartsNoCatchUpAndLaterFetchesWhatWasPushedToIt) {
+TEST(Admission, AFullNodeSiftsOnceAndLaterFetchesWhatWasPushedToIt) {
   TestNetwork network;
   Settings settings = listening();
   settings.pool_bytes = 10 * 300;
@@ -287,9 +287,9 @@ TEST(Admission, AFullNodeStartsNoCatchUpAndLaterFetchesWhatWasPushedToIt) {
   network.say(link, wire::Bodies{{payment(100)}});
   network.run(kPromised);
   ASSERT_FALSE(node.has(payment(100)));
-  EXPECT_EQ(catch_ups(), 1);
-  network.run(1min);
   EXPECT_EQ(catch_ups(), 2);
+  network.run(1min);
+  EXPECT_EQ(catch_ups(), 3);
 }
 
 TEST(Admission, OnlySoManyOwnPaymentsWaitAtOnceAndOnlyAFewOfThemForOneNonce) {
