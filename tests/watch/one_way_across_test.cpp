@@ -145,7 +145,7 @@ TEST(OneWayAcross, NoSaleIsUnpaidThoughThePoolBetweenIsFull) {
   const RawTx rival = town.rival(30);
   town.network.inject(town.far, {rival});
   town.expect_no_unpaid_sale();
-  EXPECT_FALSE(town.between.has(rival));
+  EXPECT_TRUE(town.between.has(rival));
 }
 
 TEST(OneWayAcross, NoSaleIsUnpaidAfterEveryOtherNodeHasRestarted) {

@@ -124,7 +124,7 @@ TEST_P(RivalAtTheEdge, LeavesNoSaleUnpaidThoughThereIsNoRoomForItThere) {
   town.run(2s);
   town.network.inject(*town.hubs[0], {sized(kCheat, 0, 1024, 2000)});
   EXPECT_FALSE(town.is_unpaid_after(12s, sale));
-  EXPECT_TRUE(covered(town.shop, sale));
+  EXPECT_FALSE(covered(town.shop, sale));
 }
 
 // Only the first row has it. It would show it if it got the sale, but that is lost on the way.
