@@ -89,7 +89,7 @@ def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
 
 
 @pytest.mark.parametrize("seed", [
-    *(pytest.param(seed, marks=fails_by("late")) for seed in (63005972, 63013028)),
+    *(pytest.param(seed, marks=fails_by("late")) for seed in (63000796, 63005972, 63013028)),
     pytest.param(63005397, marks=fails_by("refused_needlessly"))])
 def test_a_small_network_keeps_its_promises_though_faults_of_half_its_nodes_overlap(seed):
     swarm(f"--seed {seed}")
