@@ -133,7 +133,7 @@ class RocksEngine final : public Engine {
     std::unique_lock lock(mutex_);
     const RocksFamilies families = families_;
     lock.unlock();
-    check(db_->Flush({}, families.all()));
+    flush({}, families);
     for (const Table table : {Table::kBlocks, Table::kSpends})
       check(db_->CompactRange({}, families.of(table), nullptr, nullptr));
     lock.lock();
@@ -261,6 +261,9 @@ class RocksEngine final : public Engine {
   void check(const rocksdb::Status& status, bool may_pass = false) {
     if (status.ok()) return;
     if (status.IsNoSpace()) throw NoRoom(status.ToString());
+    // These say nothing about the files.
+    if (status.IsTryAgain() || status.IsBusy() || status.IsTimedOut() || status.IsAborted())
+      throw DiskError(status.ToString());
     const bool is_unreadable = status.ToString().ends_with(std::generic_category().message(EIO)) &&
                                status.ToString().find("read") != std::string::npos;
     if (status.IsIOError() && !status.IsPathNotFound() && !is_unreadable) throw DiskError(status.ToString());
@@ -377,7 +380,12 @@ class RocksEngine final : public Engine {
     rocksdb::FlushOptions soon;
     soon.wait = false;
     soon.allow_write_stall = true;
-    check(db_->Flush(soon, families.all()));
+    flush(soon, families);
+  }
+
+  // RocksDB declines while it is behind with its own flushes, and those do as well.
+  void flush(const rocksdb::FlushOptions& how, const RocksFamilies& families) {
+    if (const rocksdb::Status status = db_->Flush(how, families.all()); !status.IsTryAgain()) check(status);
   }
 
   std::filesystem::path folder_;

@@ -27,6 +27,7 @@ rocksdb::ColumnFamilyOptions rocks_options_of_table(rocksdb::BlockBasedTableOpti
   options.compression = rocksdb::kNoCompression;  // keys and hashes are random
   options.level_compaction_dynamic_level_bytes = true;
   options.write_buffer_size = kMostMemtableBytes;
+  options.max_write_buffer_number = 3;  // so that a step need not wait for the last one's flush
   options.arena_block_size = std::size_t{64} << 10;
   options.target_file_size_base = kTableFileBytes;
   options.max_compaction_bytes = kMostCompactedBytes;
