@@ -1,10 +1,14 @@
 // `larkspur-lab sim FILE`: one run, or a sweep over keys and over seeds.
 #include <fmt/format.h>
 
+#include <boost/json/serialize.hpp>
+#include <fstream>
+
 #include "lab/cli/commands.hpp"
 #include "lab/report/progress_bar.hpp"
 #include "lab/report/result_json.hpp"
 #include "lab/report/summary.hpp"
+#include "lab/report/timesheet.hpp"
 #include "lab/sim/simulator.hpp"
 
 namespace larkspur::lab {
@@ -18,6 +22,9 @@ struct SimCommand {
   // docs/research/simulator.md does.
   std::vector<std::string> sweeps;
   std::string seeds;
+  // Says where each payment's time went. It is off, since it takes 4 GB at full size. Turn it on before you
+  // choose what to speed up. journal/where-the-time-goes.md
+  std::string timesheets;
 };
 
 tl::expected<Result, std::string> run_once(const RunOptions& run, const Plan& plan, SimOptions sim) {
@@ -110,8 +117,19 @@ ExitStatus run(const SimCommand& options) {
   }
   if (!options.sweeps.empty()) return sweep(options, *settings, std::nullopt);
   const Plan plan = make_plan(settings->front().scenario);
-  const auto result = run_once(options.run, plan, options.sim);
+  SimOptions sim = options.sim;
+  std::ofstream sheets;
+  if (!options.timesheets.empty()) {
+    sheets.open(options.timesheets);
+    sim.each_journey = [&](const Journey& journey, const Answer& answer) {
+      if (answer.acknowledged()) sheets << boost::json::serialize(timesheet(plan, journey, answer)) << '\n';
+    };
+  }
+  const auto unwritten = [&] { return fail(kFailed, "can't write " + options.timesheets); };
+  if (!sheets) return unwritten();
+  const auto result = run_once(options.run, plan, sim);
   if (!result) return fail(kFailed, result.error());
+  if (!sheets.flush()) return unwritten();
   HtmlReport html;
   if (result->details) html.add(plan, *result, to_json(*result));
   return report(options.run, *result, html);
@@ -128,16 +146,20 @@ void add_sim_command(CLI::App& app, ExitStatus& status) {
   CLI::Option* sightings =
       command.add_option("--sightings", options->sim.sightings, "Export what the spies saw, as CSV")
           ->type_name("DIR");
+  CLI::Option* timesheets = command
+                                .add_option("--timesheets", options->timesheets,
+                                            "Write where each payment's time went, as JSON lines")
+                                ->type_name("FILE");
   command
       .add_option(
           "--sweep", options->sweeps,
           "Run once for each value, and if given again, for each combination; --json then writes a list")
       ->allow_extra_args(false)
       ->type_name("KEY=A,B,C")
-      ->excludes(trace, sightings);
+      ->excludes(trace, sightings, timesheets);
   command.add_option("--seeds", options->seeds, "Run once for each seed, and print means and ranges")
       ->type_name("A..B")
-      ->excludes(trace, sightings, command.get_option("--seed"));
+      ->excludes(trace, sightings, timesheets, command.get_option("--seed"));
   command.footer(R"(Examples:
   larkspur-lab sim scenarios/small.toml --trace 100
   larkspur-lab sim scenarios/spies.toml --set protocol.design=textbook --json result.json

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "lab/judge/record/record.hpp"
 #include "lab/judge/record/result.hpp"
 #include "lab/scenario/plan/plan.hpp"
 
@@ -25,6 +26,8 @@ struct SimOptions {
   std::function<void(double)> progress;            // from 0 to 1
   bool estimators = true;                          // false: leave privacy unmeasured
   bool details = false;                            // fill in the result's
+  // If set, every valid payment is followed, and its journey is passed here after the run.
+  std::function<void(const Journey&, const Answer&)> each_journey;
 };
 
 // Fills in all of the result but `replay`. Fails only on options that can't be carried out.

@@ -27,6 +27,23 @@ TEST(Journeys, ArrivalsAreThoseOfARunThatNobodyFollowed) {
   }
 }
 
+TEST(Journeys, AFrameAccountsForItsLinkAndForNoMoreThanTheTimeBetweenTwoPools) {
+  const Plan plan = small_plan({"network.jitter=0"});
+  Stage stage(plan);
+  Simulation simulation(stage);
+  for (const Journey& journey : follow_all(stage, simulation)) {
+    for (NodeIndex node = 0; node < stage.nodes(); ++node) {
+      const auto [at, from, frame] = journey.arrivals[node];
+      if (journey.arrivals[node].starts_fluff()) continue;
+      ASSERT_EQ(Duration(frame.latency_us), stage.latency(from, node));
+      ASSERT_GT(frame.sending_us, 0);
+      ASSERT_GT(frame.computing_us, 0);
+      ASSERT_LE(Duration(frame.sending_us + frame.latency_us + frame.computing_us),
+                at - journey.arrivals[from].at);
+    }
+  }
+}
+
 TEST(Journeys, AFluffStartsOnlyWhereTheStemHasBeenAndATimerOnlyAfterAWait) {
   const Plan plan = small_plan({"adversary.0.role=black-hole"});
   Stage stage(plan);

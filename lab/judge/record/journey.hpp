@@ -7,11 +7,18 @@
 namespace larkspur::lab {
 
 struct Journey {
+  // What the frame that brought it took, in microseconds. Under TCP only its last machine's part is known.
+  struct Passage {
+    std::uint32_t sending_us = 0;  // on both ends' lines, and in their queues
+    std::uint32_t latency_us = 0;
+    std::uint32_t computing_us : 31 = 0;
+    std::uint32_t requested : 1 = 0;  // it was offered first, and then asked for
+  };
   struct StemHop {
     Duration at{};  // when it was read
     NodeIndex from = 0;
     NodeIndex to = 0;
-    auto operator<=>(const StemHop&) const = default;
+    Passage passage{};
   };
   // The first time that it entered a node's pool.
   struct Arrival {
@@ -21,6 +28,7 @@ struct Journey {
 
     Duration at = kForever;
     NodeIndex from = kNoNode;  // left so if nobody saw
+    Passage passage{};
 
     bool starts_fluff() const { return from == kStemEnded || from == kTimerFired; }
   };
@@ -30,10 +38,11 @@ struct Journey {
   std::vector<Arrival> arrivals;  // by node
 };
 
-// Enough that some meet a black hole, and that the slowest is near the p99. Each costs 16 bytes a node.
+// Enough that some meet a black hole, and that the slowest is near the p99. Each costs 24 bytes a node.
 inline constexpr std::size_t kJourneysFollowed = 256;
 
-// That many valid transactions, spread evenly over the first `submissions` of the plan.
-std::vector<TxIndex> transactions_to_follow(const Plan& plan, std::size_t submissions);
+// At `most` so many valid transactions, spread evenly over the first `submissions` of the plan.
+std::vector<TxIndex> transactions_to_follow(const Plan& plan, std::size_t submissions,
+                                            std::size_t most = kJourneysFollowed);
 
 }  // namespace larkspur::lab

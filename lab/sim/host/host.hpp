@@ -56,6 +56,12 @@ class Host {
   LineTraffic& traffic() { return line_.traffic(); }
 
  private:
+  // The frame that the processor has in hand.
+  struct Reading {
+    Duration from;
+    Journey::Passage so_far;
+  };
+
   void step(Duration at);
   // A packet that has come down the line, or through TCP.
   void deliver(Packet&& packet);
@@ -67,7 +73,8 @@ class Host {
   void submit(TxIndex submission);
   void await_block();
   void take_block();
-  void note_deliveries(NodeIndex from);
+  Journey::Passage passage(const Reading& reading) const;
+  void note_deliveries(NodeIndex from, const std::optional<Reading>& reading = std::nullopt);
   // Polls the process for output after any input, and works out when it is next due.
   void poll_process();
   void perform(const Action& action);

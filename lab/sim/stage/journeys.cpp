@@ -28,7 +28,8 @@ void Journeys::delivered(TxIndex tx, NodeIndex node, Journey::Arrival arrival) {
 }
 
 std::vector<Journey> Journeys::finish() {
-  for (Journey& journey : journeys_) std::ranges::sort(journey.stem);
+  const auto order = [](const Journey::StemHop& hop) { return std::tuple(hop.at, hop.from, hop.to); };
+  for (Journey& journey : journeys_) std::ranges::sort(journey.stem, {}, order);
   by_tx_.clear();
   return std::move(journeys_);
 }
@@ -58,7 +59,7 @@ std::vector<std::string> tell(const Plan& plan, const Journey& journey, const An
                     fmt::format("{}% of its {} deliveries are made", percent, reached.size()));
     }
     for (NodeIndex node = reached.back(); arrivals[node].from < arrivals.size(); node = arrivals[node].from) {
-      const auto [at, from] = arrivals[node];
+      const auto [at, from, frame] = arrivals[node];
       steps.emplace(
           at, fmt::format("fluff  {} -> {}, on the way to the last node", describe(from), describe(node)));
       if (arrivals[from].at >= at) break;  // an echo, or handed on by a node that awaited witnesses
