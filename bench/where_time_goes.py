@@ -92,9 +92,9 @@ def print_phases(sheets: list[Sheet]) -> None:
         return float(sum(time for use, time in sheet["first_90"].items() if use.startswith("stem_")))
 
     phases: dict[str, Callable[[Sheet], float]] = {
-        "first try to acknowledgement": lambda sheet: sheet["acknowledged"],
-        "stem, without its timers": lambda sheet: stem(sheet) - sheet["first_90"]["stem_timers"],
-        "waits for black holes": lambda sheet: sheet["first_90"]["stem_timers"],
+        "first try to acknowledgement": lambda sheet: float(sheet["acknowledged"]),
+        "stem, without its timers": lambda sheet: stem(sheet) - float(sheet["first_90"]["stem_timers"]),
+        "waits for black holes": lambda sheet: float(sheet["first_90"]["stem_timers"]),
     }
     rows = [[name, *percentiles(map(phase, sheets))] for name, phase in phases.items()]
     for name, start in (("fluff", launched), ("first try", lambda _: 0)):
@@ -153,7 +153,7 @@ def main() -> None:
     parser.add_argument("--black-holes", type=float, default=0.05, help="their share of the nodes, for the floor")
     options = parser.parse_args()
     every = [json.loads(line) for line in options.timesheets.read_text().splitlines()]
-    sheets = sorted((sheet for sheet in every if sheet["launches"]), key=lambda sheet: sheet["reach"]["99"])
+    sheets = sorted((sheet for sheet in every if sheet["launches"]), key=lambda sheet: float(sheet["reach"]["99"]))
     print(f"{len(sheets)} of {len(every)} acknowledged payments were launched.\n")
     print_floors(sheets, options.black_holes)
     print_phases(sheets)

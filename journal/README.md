@@ -1,6 +1,6 @@
 # Journal
 
-Each page has one decision: the problem, what was tried, the numbers, and the wrong guesses. [results.md](results.md) has where things stand, and [bugs/](bugs/README.md) has the bugs, by cause. [at-scale.md](at-scale.md) has the runs across machines.
+Each page has one decision: the problem, what was tried, the numbers, and the wrong guesses. [results.md](results.md) has where things stand, and [bugs/](bugs/README.md) has the bugs, by cause. [at-scale.md](at-scale.md) has the runs across machines, and [where-the-time-goes.md](where-the-time-goes.md) splits the main job's time.
 
 The first working version is commit `03ca466`: plain Dandelion++, on which 420 real nodes kept every promise. [baseline.md](baseline.md) measures it.
 
