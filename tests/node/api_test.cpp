@@ -137,7 +137,7 @@ TEST_F(LaterAnswers, ASuddenSurplusInHeavyTrafficIsHeldAndThenAnswered) {
     return monotonic_time() - began;
   };
   const std::string body(2, '\0');
-  const HttpRequest single{.content_type = "application/octet-stream", .body = body};
+  const HttpRequest single{.body = body, .content_type = "application/octet-stream"};
   EXPECT_GE(wait_for([&] { submit_batch({"0000"}); }), tuning::kLongestHold);
   EXPECT_GE(wait_for([&] { answer_prepared(submissions.prepare(single), single, note()); }),
             tuning::kLongestHold);
