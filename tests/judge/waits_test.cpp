@@ -98,6 +98,20 @@ TEST(UnpaidSale, AForkIsNoExcuseIfTheEarlierNonceCameBackOrTheMakersKnewOfItBefo
   }
 }
 
+TEST(UnpaidSale, ADroppedSpendThatStillWaitsIsAnExcuseOnlyOnceItHasExpired) {
+  for (const auto& [last_block, unpaid] : {std::pair(179.9, 1), {180.0, 0}}) {
+    Purchase run(/*follows=*/true);
+    const TxIndex first = run.rival + 1;
+    run.record.spam_expiries[1] = 3;
+    run.block(10, {first});
+    run.tell(5, 15, run.payment, Purchase::kPledged);
+    run.drop(20, {first});
+    run.block(last_block, {});
+    run.record.settlements.turned_down[run.payment] = 179s;
+    EXPECT_EQ(run.unpaid(), unpaid) << last_block;
+  }
+}
+
 TEST(UnpaidSale, AWipeIsAnExcuseOnlyIfItTookEveryMakerAndNoRivalWasBuilt) {
   for (const auto& [spared, builds_rival, unpaid] : {std::tuple(0, false, 0), {1, false, 1}, {0, true, 1}}) {
     Purchase run;

@@ -32,13 +32,19 @@ bool is_news_after(const Evidence& evidence, BlockNumber block, Duration at) {
          });
 }
 
+bool has_expired_on_the_chain(const Evidence& evidence, TxIndex tx) {
+  const std::vector<Duration>& made = evidence.record.settlements.made;
+  return !made.empty() && expiry_of(evidence, tx) <= made.back();
+}
+
 bool lost_an_earlier_nonce(const Evidence& evidence, const Spend& sale, Duration pledged_at) {
   const Settlements& settlements = evidence.record.settlements;
   return std::ranges::any_of(settlements.undone, [&](const auto& each) {
     const auto& [tx, settling] = each;
     const Spend earlier = spend_of(evidence.plan, tx);
     return settling.confirmed && earlier.payer == sale.payer && earlier.nonce < sale.nonce &&
-           settlements.settled_in[tx] != 0 && !settlements.confirmed[tx] &&
+           !settlements.confirmed[tx] &&
+           (settlements.settled_in[tx] != 0 || has_expired_on_the_chain(evidence, tx)) &&
            is_news_after(evidence, settling.dropped_by, pledged_at);
   });
 }
@@ -65,9 +71,8 @@ std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Dura
   if (const auto found = settlements.turned_down.find(tx);
       found != settlements.turned_down.end() && found->second > pledged_at)
     return fmt::format("the block that was drafted at {:.3f} s could not take it", to_seconds(found->second));
-  if (const Duration expiry = expiry_of(evidence, tx);
-      !settlements.made.empty() && expiry <= settlements.made.back())
-    return fmt::format("it expired at {:.3f} s", to_seconds(expiry));
+  if (has_expired_on_the_chain(evidence, tx))
+    return fmt::format("it expired at {:.3f} s", to_seconds(expiry_of(evidence, tx)));
   return std::nullopt;
 }
 
