@@ -58,7 +58,8 @@ def test_a_damaged_copy_of_the_followed_keys_costs_nothing_and_is_made_again(sho
     assert read(shop.start())[0] == shop.events
     shop.stop()
     shop.reset_ledger()
-    block(shop.start(), "a7", "0", sale := wallet.pay(SHOP), accounts=[wallet.account(10**6, 8)], snapshot=True, since=0)
+    sale = wallet.pay(SHOP)
+    block(shop.start(), "a7", "0", sale, accounts=[wallet.account(10**6, 8)], snapshot=True, since=0)
     wait_for(lambda: tx_id(sale) in [event.get("id") for event in read(shop)[0]], "the sale")
 
 
@@ -99,6 +100,8 @@ def test_the_guides_way_to_make_a_node_forget_its_watches_works(lone):
         for path in lone.data.glob(f"{prefix}[0-9]*"):
             path.unlink()
     assert lone.start().request("GET", f"{WATCH}/events").status == 404
+    change(lone, add=[SHOP])
+    assert [event["type"] for event in read(lone)[0]] == ["start"]
 
 
 def test_an_operators_reset_asks_the_chain_for_a_snapshot(shop):

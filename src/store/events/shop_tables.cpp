@@ -29,7 +29,6 @@ ShopTables::ShopTables(const Chain& chain, Folder& folder, LedgerTables& tables,
 void ShopTables::start(std::uint64_t pool_end) {
   now_ms_ = options_.wall_ms();
   for (StreamNumber stream = 0; stream < log_.stream_count(); ++stream) {
-    news_.heads.emplace_back(stream, log_.head(stream));
     if (log_.head(stream).kind == StreamHead::Kind::kEnded) unswept_.push_back(stream);
   }
   if (const auto copied = copy_.correction()) take_back_keys(*copied);
@@ -39,6 +38,9 @@ void ShopTables::start(std::uint64_t pool_end) {
   commit(has_lost_entries);
   copy_.after_commit();
   play_snapshot();
+  news_.heads.clear();
+  for (StreamNumber stream = 0; stream < log_.stream_count(); ++stream)
+    news_.heads.emplace_back(stream, log_.head(stream));
   news_.new_keys.clear();
   news_.wants_turn = log_.stream_count() > 0;
   publish();
