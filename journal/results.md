@@ -14,7 +14,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | The swarm keeps its promises (D) | 1 of 450 seeds fails, as before: 91432051 has 18 late. Two more refused needlessly, and [are cured](block-time.md#which-block-is-new). | As before |
 | **Wallets.** Paid once, through kills and a repeating proxy | [Tested on real nodes](wrong-answers.md) (W8). Old files' orders have tests, and no figure. | Met |
 | 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model). Planted, W7 fails 19 of 20, and W8 2 of 48. A restored wallet still paid twice, until `e56b1e53`. | Met |
-| No known wrong answer is open | [Of the wallets', only W53](wrong-answers.md), which takes a restored backup, though W14 and W15 can have no cure. W22, W45 and W46 are open, and W32 is unknown. | **Missed** in the store |
+| No known wrong answer is open | [Of the wallets', only W53](wrong-answers.md), which takes a restored backup, though W14 and W15 can have no cure. W45 is cured, and W22 [now says `unknown`](one-commit.md#a-sale-with-no-sender). W46 is gone, and W32 is unknown. | **Missed** in the store |
 | **The ledger.** 30,000 a second are all in time (A) | 29,932, 29,936 and 29,944. None was late, but 0.23, 0.21 and 0.19% got `queue-full`. Before: 30,000 each time. | **Missed; worse** |
 | What that costs (A) | µs a payment, on the deciding thread and on others: 16 to 19 and 123 to 139 at home (before, 15 to 16 and 115 to 122); 18 to 24 and 110 to 168 at a public node (17 to 23 and 101 to 162). Memory: 446 to 574 MiB (193 to 289). Disk: 808 to 889 MiB (1,458 to 1,496). The median block took 1.2 to 1.6 s of its 2 s (0.5 to 0.6). | Twice the memory, and 0.6 of the disk |
 | 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | [20 million, for 30 s](engine.md#what-it-carries): loaded in 30 s, none late, 832 of 300,000 refused, 289 MiB, and 1.7 s after a kill. | **Not run** at size |

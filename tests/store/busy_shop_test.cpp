@@ -48,6 +48,36 @@ TEST(BusyShop, CleaningKeepsUpThoughManySalesComeDuringEachSync) {
   EXPECT_LT(node.bytes_of_events(), kKept + kKept / 2);
 }
 
+TEST(BusyShop, OldSalesAndTheirEventsAreDeletedAndAForkStillFindsTheRecentOnes) {
+  constexpr std::size_t kKept = 40'000;
+  constexpr std::size_t kSalesInBlock = 20;
+  FragileFolder folder;
+  BusyShop node(folder, kKept);
+  node.follow(1);
+  std::vector<TxId> ids;
+  for (std::uint64_t height = 1; height <= 80; ++height) {
+    node.pool.expire(node.minute += 30);
+    node.pool.append(make({.serial = ++node.serial, .expiry = node.minute + 5}), false);
+    ASSERT_TRUE(node.settle());
+    TestBlock block{height};
+    while (block.confirmed.size() < kSalesInBlock)
+      block.confirmed.push_back(
+          ids.emplace_back(make({.serial = ++node.serial, .expiry = node.minute + 5, .payee = 1}).id()));
+    ASSERT_TRUE(node.take(block) && node.catch_up());
+  }
+  // Those of the last five blocks expired under two hours ago, and the pool's disk may lag by a few more.
+  const auto followed = static_cast<std::size_t>(
+      std::ranges::count_if(ids, [&](const TxId& id) { return node.events.find_sale(id).has_value(); }));
+  EXPECT_GE(followed, 5 * kSalesInBlock);
+  EXPECT_LE(followed, 10 * kSalesInBlock);
+  EXPECT_LE(node.bytes_of_events(), kKept + (followed + kSalesInBlock) * ShopTables::kBytesPerSettledSale);
+  EXPECT_EQ(node.page_of(0).gap, EventPage::Gap::kTooOld);
+
+  const std::uint64_t last = node.events.last_seq(0);
+  ASSERT_TRUE(node.take({80}, 79));
+  EXPECT_EQ(node.events.last_seq(0), last + kSalesInBlock) << "each is unsettled";
+}
+
 TEST(BusyShop, ASaleCostsLittleMoreHoweverManyGapsItsKeyHasHadSinceTheLast) {
   FragileFolder folder;
   BusyShop node(folder, kPlentyKept);
