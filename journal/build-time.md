@@ -46,6 +46,34 @@ Starting the long fault tests first was considered, and left. They run almost al
 **Later: two lanes.** By `96436352` a run took 35 to 42 minutes. The stages that no clock holds now run in two lanes, each with three quarters of the cores: the plain build, its tests and the linters in one, and the static and sanitized builds in the other.
 The tests of real nodes still run alone, on three workers for every eight cores in place of two. With twenty workers on 32 overloaded cores they took 11 minutes, and what failed by timing was traced to races.
 
+**Later: the order of things.** The aim was 25 minutes. These are the stages of two runs on 32 cores, in minutes. The first had a warm compiler cache for all but the two builds with sanitizers, and the second for all.
+
+| | `ec3dab51` | `b9bb2ddb` |
+| --- | --- | --- |
+| the plain build, its tests and the known issues | 3.8 | 4.5 |
+| then clang-tidy and the other linters | 7.3 | 9.3 |
+| beside those, the static and sanitized builds | 9.8 | 0.8 |
+| then the sanitized tests | 8.8 | 17.1 |
+| the tests of real processes | 11.0 | 11.3 |
+| the static programs, the tarball and the races | 1.7 | not reached |
+
+In the second, the sanitized tests began before the plain ones had left any times. So the longest started late, and the last four minutes had a few tests on 32 cores. One took 590 s, of the 600 after which CTest ends it.
+
+| change | gain |
+| --- | --- |
+| The sanitized tests wait for the plain ones, and then get every core. They may take 30 minutes each. | Not measured. About 3 minutes with a warm cache, and 1 without. |
+| Each file's tests of real processes are spread over the run, and their files are [in memory](flaky-tests.md). | From 685 s to 605 and 595, with 12 workers on eight cores. |
+| One worker for two cores, in place of three for eight | Not measured on 32 cores. A model of xdist's scheduler, given one run's durations, goes from 550 s to 420. |
+
+That should make about 24 minutes with a warm cache, and 30 from cold. So **the aim is missed** from cold. Until the real processes begin, every core is busy, and only less work would help.
+
+| considered | why not |
+| --- | --- |
+| Starting `tests/promises` first | The model gave 690 s, against 650 before. A worker gets 50 neighbouring tests at once, so one would have all the long ones. |
+| A list of the longest files, to start early | It gained under 10 s in the model, over spreading alone. |
+| Fewer seeds under the sanitizers | The swarms and `Teeth` are 5,400 of their 12,550 s, or nearly 3 minutes of all cores. But rare paths are where a sanitizer finds bugs. |
+| clang-tidy on each module as one file | Not tried. It might save a minute, and some checks read only the main file. |
+
 ## A quick loop
 
 **Problem.** By `185ce3b3`, `make test` took 23 minutes on 32 cores. Nobody runs that after each edit.
