@@ -167,9 +167,10 @@ def test_machines_with_wrong_clocks_make_one_network_with_the_planned_latency_an
 
 
 def test_nodes_discover_each_other_and_get_blocks_though_the_node_that_the_chain_follows_loses_power(cluster, own_loopbacks):
-    chain = "[discovery]\nseeds = 2\n[chain]\ninterval = 1\nconfirms_after = 1\n"
+    # Behind a turn that a wallet skips, the chain holds that key's payments back until the run is over.
+    chain = "[discovery]\nseeds = 2\n[chain]\ninterval = 1\nconfirms_after = 1\nkeys = 1000\n"
     faults = '[[fault]]\nkind = "power-loss"\nat = 0\nseconds = 3\nmachines = 2\n'
-    cluster.plan(f"drain = 5\n[network]\npublic = 9\nhome = 9\n[[load]]\nseconds = 4\nrate = 0\n[[load]]\nseconds = 3\nrate = 60\n{chain}{faults}")
+    cluster.plan(f"drain = 8\n[network]\npublic = 9\nhome = 9\n[[load]]\nseconds = 4\nrate = 0\n[[load]]\nseconds = 3\nrate = 60\n{chain}{faults}")
     for index, enter in enumerate(own_loopbacks):
         cluster.enter = enter
         cluster.launch(index)
