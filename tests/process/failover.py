@@ -102,7 +102,7 @@ class Failover(ExitStack):
     def spread(self, payments):
         plant(self.hub.node, payments)
         for site in self.sites:
-            if site.node.process and site.gets_blocks:
+            if site.node.process and site.gets_blocks and site.is_well:  # or it may not know of the funds
                 site.node.wait_holds(payments)
         return payments
 
