@@ -12,6 +12,7 @@
 | A height that no node has any more | The reader had rightly moved to the spare, and the test waited for it at the first node. | The test sends it there. |
 | A huge block fits | The product's fault: a start checked the block's 180,000 signatures. | They are checked before the commit. |
 | A cluster's machine rejoins the chain | The disk stalled, and a node rightly refused a payment. | See below. |
+| A cluster's nodes discover each other | The stand-in chain holds a key's payments behind a turn that its wallet skips, as one does if its node is 0.2 s late with a block. Two such turns left 22 of 180 unconfirmed. And a payment that waits out its embargo needs 6 s to be in a block, but had 5. | Each wallet has 1,000 keys, and the run ends 8 s after its load. |
 | None yet | In `tests/promises`, a killed node's port was free while its peers dialled it, and some nodes came back on it. Selenium freed its driver's port too. | The ports are reserved until the test ends. |
 
 Two earlier failures seem cured: the wiped node of `test_client_watches.py`, and the restored disk of `test_pledges.py`. They passed 120 and 60 runs, with six workers on three busy cores.
@@ -19,7 +20,7 @@ Two earlier failures seem cured: the wiped node of `test_client_watches.py`, and
 ## A disk that all tests share
 
 A node that can't sync a payment within its second refuses it, as it promises to. Hundreds of tests demand an acknowledgement, so any stall of the disk could fail one.
-In the cluster's run that failed, a sync took 268 ms at p99. A small program that synced 100 bytes ten times a second waited up to STALL s in that hour.
+In the cluster's run that failed, a sync took 268 ms at p99. A small program that synced 100 bytes ten times a second waited up to 0.5 s in that hour.
 
 **Decision.** The tests' files are in `/dev/shm`, as those of `tests/promises` already were. No test of real processes loses power on a real disk, and those that need a slow disk make one.
 
@@ -38,4 +39,15 @@ In the cluster's run that failed, a sync took 268 ms at p99. A small program tha
 
 ## Full runs
 
-RUNS
+| commit | files | workers | seconds | failures |
+| --- | --- | --- | --- | --- |
+| `b9bb2ddb` | on the disk | 12 | 685 | the cluster's refusal, and the reader at the spare |
+| `68d6592f` | in memory | 12 | 605 | none, but for a page that the index lacked |
+| `b9a39d15` | in memory | 12 | 595 | none |
+| `8f4ca2ad` | in memory | 18 | 533 | none |
+| before `e4d2ec7c` landed | in memory | 18 | about 600 | the cluster's discovery and the siege, besides tests that were not yet ported |
+
+## What remains
+
+- **The siege** failed once, with 18 workers on eight cores. Its victim hung up on an honest home node, which had just said that it could not keep up. Why is not traced, since a node logs that only at the debug level.
+- **The lab's runs are held to the clock.** With 22 workers on eight cores, of which the host took a quarter, nodes answered late and the judge rightly said so. They need a machine that does nothing else.
