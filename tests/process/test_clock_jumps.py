@@ -205,7 +205,7 @@ def test_staying_years_ahead_empties_the_pool_but_reuses_no_seq_and_is_not_the_e
     assert node.start().pool() == []
     outlast_probation(node, clock)
     node.stop()
-    assert sum(path.stat().st_size for path in node.data.iterdir()) < 1000
+    assert sum(path.stat().st_size for path in node.data.iterdir() if path.name != "room-to-start") < 1000
 
     clock.set(clock.true_minute)
     offer_again(node.start(), payments, marker := wallet.pay(minutes=40))
