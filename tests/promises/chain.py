@@ -71,9 +71,9 @@ class Chain:
         bodies = [self.economy.bodies[tx].hex() for tx in block.confirmed]
         return {"height": height, "hash": hash_of(number), "time": int(block.made), "transactions": bodies, "failed": []}
 
-    def step(self, held, kept, height, whole, more_keys):
-        """From the branch `held`, of which `kept` blocks stand, to that height of the best one."""
-        numbers, after = self.branch[kept:height], self.accounts[self.branch[height - 1]]
+    def step(self, held, kept, wanted, whole, more_keys):
+        """From the branch `held`, of which `kept` blocks stand, to the end of the branch `wanted`."""
+        numbers, after = wanted[kept:], self.accounts[wanted[-1]]
         changed = {key for number in held[kept:] + numbers for key in self.record.blocks[number - 1].accounts}
         return {
             "keep": {"height": kept, "hash": hash_of(held[kept - 1] if kept else 0)},

@@ -122,8 +122,9 @@ class ChainCluster(Cluster):
         height = len(branch) if self.random.random() < 0.3 else min(kept + 1, len(branch))
         whole = head["needs_snapshot"] or self.random.random() < 0.05
         number, parent, keys = branch[height - 1], held[kept - 1] if kept else 0, []
+        wanted = branch[:height]  # A copy, since the chain may fork again between two tries.
         for _ in range(3):  # A fork may have to restate more accounts, or to come as a snapshot.
-            step = heartbeat(head, **self.chain.step(held, kept, height, whole, keys))
+            step = heartbeat(head, **self.chain.step(held, kept, wanted, whole, keys))
             answer = await self._post(name, api, "snapshot" if whole else "next", step, number, parent)
             code = answer.status == 409 and kept < len(held) and not whole and answer.outcome[1]
             if code != "needs-snapshot" and (code != "missing-accounts" or keys):
