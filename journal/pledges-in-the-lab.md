@@ -37,7 +37,20 @@ Each weakening was planted in the real code behind a switch, and run in the simu
 | A maker's own pledge of the earlier nonce is enough | **0, 0, 0** |
 
 The last needs two makers that disagree on two nonces, and blocks that take one from each. No cheat of the lab does that.
-Three more were not planted. The lab's `BYTES` cover every payment, its roster never goes back with a fork, and no adversary replays an old roster's sheets. [The search](../tests/watch/pledge_rules_test.cpp) has such cases.
+Nor can it stage three more. The lab's `BYTES` cover every payment, its roster never goes back with a fork, and no adversary replays an old roster's sheets.
+So each of these four has [a story](../tests/blocks/cheats_test.cpp) on real relays, and a patch. [The search](../tests/watch/pledge_rules_test.cpp) has such cases too.
+
+`scripts/plant-bug` then caught all eleven, each with no unpaid sale without its patch.
+
+| patch | caught by | unpaid sales |
+| --- | --- | --- |
+| `pledge-by-majority`, `pledge-unfunded`, `pledge-near-expiry` | pledges.toml | 97, 51, 12 |
+| `forget-marks`, `unmark-at-confirmation`, `newcomer-builds` | pledges.toml | 8, 18, 21 |
+| `build-unmarked` | drafts.toml | 78 |
+| `pledge-after-own-pledge`, `pledge-beyond-a-block`, `pledge-under-any-roster`, `leave-before-final` | their stories | 1, 6, 1, 1 |
+
+Of the 18 other patches, it caught twelve on real nodes. One of those, `skip-missed-sales`, first went uncaught, since shops get their sales from a step and not from the pool. It was remade, and then made 10 `missed_sale`.
+It was stopped for want of cores before `third-spend`, `blame-early-news`, `no-catch-up` and the three for the search. `watch-through-freezes` went with the count.
 
 ## Figures
 
@@ -70,11 +83,20 @@ So the cost is the 5 s that the chain waits, the next block, and the time to fin
 | --- | --- | --- |
 | `96436352`, with vouching | 0.941 | 1.074 |
 | No shop; it gets no sheet | 0.841 | 0.968 |
-| A shop | 1.036 | 1.259 |
+| A shop that asked for each sheet | 1.036 | 1.259 |
+| A shop, with [pushed sheets](pledges.md#what-changed-in-the-building) | 1.020 | 1.182 |
 
-So a shop moves 23% more than a node without one, or 30% with headers. Against `96436352` that is 10% and 17%.
+So a shop moves 21% more than a node without one, or 22% with headers. Against `96436352` that is 8% and 10%.
 
 **Privacy.** On spies.toml with 1,170 nodes, a chain and a shop at every fifth node, the best estimator named 10.3% of senders (seed 213).
 
 **The swarm.** 780 fresh seeds of `swarm --shops --edges` had no unpaid sale among 221,596 pledged payments, of which 42,696 were cheats'. Twenty were excused, since a fork had taken back an earlier nonce.
 The first 500 ran before evidence and the old rules for time were deleted, and before the cheat that cancels was added. One of those, 7300464, had late and lost payments in full pools, as it has at `96436352`. The aim of 20,000 seeds is not met: a seed takes about 3 CPU seconds.
+
+**A wiped maker.** Seed 91441115 wipes every node at once. Its only maker did notice: it returned with a new key, and signed and drafted nothing. But two honest payments had lost their every copy, and the chain passed over them.
+No design can confirm those. So the judge knows that assumption of the promise, and counts such sales. It excuses none whose rival was built.
+
+**Forks.** We first narrowed that excuse to a dropped nonce that another spend had taken. Seeds 92550013 and 92550031 then failed, since the dropped spend had expired before a block could take it again. That is the same assumption, so it counts too.
+
+**Fresh seeds since.** Only 120 more were run, on a machine with four times as much work as cores: 92550000 to 92550079, and 92560000 to 92560039. They had 31,816 pledged payments, and four unpaid, all after such a fork. The first 80 showed that rule's gap, so they are not fresh for it.
+Seed 92550037 has a `silent_rival` at a node with a wrong clock, as it has at `b9bb2ddb`. It is not traced.

@@ -80,7 +80,14 @@ We also expected that a follower must name its leader's signature, and not just 
 | 16 real nodes, 3 makers, the world's latencies, a busy machine | 400 | 100% | 0.82, 0.60, 0.83 s | 1.17, 0.96, 1.36 s |
 | 64 simulated nodes | 10,000 | 100% | 0.79, 0.55, 0.82 s | 1.15, 0.91, 1.12 s |
 
-In one real run at 400 a second, a shop's node moved 23% more bytes through its sockets, or 28% with the packets' headers. A home node with no shop moved the same as before.
+Before sheets were pushed, in one real run at 400 a second, a shop's node moved 23% more bytes through its sockets, or 28% with the packets' headers. A home node with no shop moved the same as before.
 We have no valid figure for real nodes at 10,000 a second: three shared cores did not carry that load even without makers.
 
-[The recorder](../tests/process/pledge_recorder.py) saw 2,867 sales pledged in four runs with faults, and none unpaid. In them 47 blocks were dropped, and 153 cancellations came after a pledge.
+[The recorder](../tests/process/pledge_soak.py) ran seeds 11 to 19 for two minutes each. It saw 10,734 of 19,641 sales pledged, and none unpaid, so it needed no excuse. Its blocks come every second, and often before the last signature.
+The runs had 68 power cuts, 21 of them of every maker at once, and 64 jumps of clocks by up to 400 days. There were also 68 restored or wiped disks, 232 dropped blocks, and 704 cancellations after a pledge.
+
+Its test in CI waited up to 50 s for a last pledge in 5 runs of 25. We suspected the pushed sheets. But it tried a sale every 2 s, in step with the blocks. With random pauses, none of 20 runs waited.
+
+**Marks at size.** A scratch program gave `Marks` 10,000 payments a second for 65 minutes, each expiring in an hour, with blocks final after 10 s. Of 39 million, at most 272,144 were in memory, in 192 MiB, and there were at most 2,188 shelves. Each took 4 µs. It had no disk, and no recall at that size was run.
+
+**The old shop.** [The example of `96436352`](../tests/process/test_old_shop.py) runs unchanged. With a maker it ships before the block, and a cancellation then loses. With none it ships only on a block.

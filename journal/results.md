@@ -26,11 +26,11 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | src/store halves; the chain's page has 900 words | 12,919 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
 | **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 | [30 real nodes at 400 a second](pledges-in-the-lab.md#figures): 100%, in 0.62 to 1.03 s and 1.06 to 1.99 s. | Met |
 | The same at 10,000 a second (B) | 100%, in 0.96 / 1.69 / 2.24, 0.75 / 1.26 / 4.74 and 0.61 / 1.12 / 1.55. None was refused, or took over 10 s. But wallets skipped 9.3, 10.0 and 8.9% of their turns, as they do while their node is 0.2 s behind the chain. | Met only at **about 9,050** a second |
-| No unpaid sale in 20,000 seeds (E) | **Seed 91441115 has two unpaid sales.** It wipes every node at once, the only maker too, which the promise assumes away. The judge does not know that assumption. These 360 seeds had 103,020 pledged payments, and 24 other unpaid ones were excused by forks. 91441017 has a `silent_rival`. [780 earlier seeds](pledges-in-the-lab.md#figures) had no unpaid sale. | **Missed** |
-| Each weakening makes an unpaid sale | [7 of 8 do](pledges-in-the-lab.md#can-the-judge-fail). Three more were not planted. | **Missed** |
-| None on real nodes under faults | [0 of 2,867](pledges.md#what-was-measured). | Met |
+| No unpaid sale in 20,000 seeds (E) | [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`. | **Not run** at size |
+| Each weakening makes an unpaid sale | [All 11 do](pledges-in-the-lab.md#can-the-judge-fail): seven in the simulator, and four in stories on real relays. | Met |
+| None on real nodes under faults | [0 of 10,734](pledges.md#what-was-measured), with power cuts and wrong clocks too. | Met |
 | p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
-| No more bytes at home, and a quarter more at a shop | [0.841 and 1.036 for each byte, from 0.941](pledges-in-the-lab.md#figures). A shop moves 23% more than its neighbour, or 30% with headers. | Met against `96436352` |
+| No more bytes at home, and a quarter more at a shop | [0.841 and 1.020 for each byte, from 0.941](pledges-in-the-lab.md#figures). A shop moves 21% more than its neighbour, or 22% with headers. | Met, in the simulator |
 | What an absent maker costs | [A wait of up to 6.3 s](pledges-in-the-lab.md#figures), or 12.3 s if finality takes three blocks. | |
 | **Overload.** None late at twice and ten times, with 85% of the capacity taken | [Processors, and home lines at twice](admission-window.md#results): none late, and 89% or more taken. Late in `home-10x`: 10,236 to 13,978; `uploads-2x`: 0, 21 and 6; `uploads-10x`: 11,475 to 23,379. All are simulated. | **Missed** in three of six; **not run** on real nodes |
 | Quiet wallets keep 99% in a flood | [The quietest kept all, and the next 93%](admission-window.md#results), in one tuning run. One fresh seed of three had 12,487 late. | **Partly** |

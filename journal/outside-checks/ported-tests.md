@@ -12,7 +12,7 @@ Each is listed as a known issue or a limit. Each is a regression all the same.
 | --- | --- | --- | --- |
 | `NothingIsAcknowledgedByASlowClockThatAnOldBlock…` | It passed as `PeersTime.OneOldBlock…`. The node now acknowledges an expired payment. | A new wrong answer. | Say `ledger-behind` until a block has come that is known to be new. |
 | Five new known issues of the store's model | 10 of 15,100 stories have a wrong answer, none traced. It was 2 of 140,000, with other stories. | New wrong answers. | Trace and cure them. |
-| `test_rivals_in_two_full_pools…`, four seeds, and `AFullPoolHearsOfARival…` | They fail by `silent_rival`. The judge was rightly left alone. `FullPools.NoShopShipsThough…` no longer asks whether both stay covered. | Breaks the shops' first promise. No pledge rests on it. | Room for one rival of each held payment. |
+| `test_rivals_in_two_full_pools…`, four seeds, and `AFullPoolHearsOfARival…` | They fail by `silent_rival`. The judge was rightly left alone. `FullPools.NoShopShipsThough…` no longer asks whether both stay covered. | Breaks the shops' first promise. No pledge rests on it. | Restored: [a full pool sifts for rivals](../bugs/full-pools-between-rivals.md#sifting). Full pools that hold neither are a known issue again, as at `96436352`. |
 | `test_twice_what_the_public_uploads_carry…` | It fails by `late`, for 3 payments of 216,202. | Breaks promise 2. | Cure the admission. |
 | `return-beside-a-backlog`, seeds 2 and 3; `burst-after-a-heal`, seed 20 | They changed places with the failing seeds 4 and 138. | The bugs are old, but these seeds were changed to pass. | Compare the share of failing seeds before and after. |
 | `ConfirmedPaymentsAreInTimeAtAWipedNode…`, seed 9110361 | It is late, and [the limits](../../docs/limits.md) gained a sentence for it. It accepts any number of late payments. | A new limit, where no promise allows one. | Move it to the known issues, and bound the delay. |
@@ -22,23 +22,21 @@ Each is listed as a known issue or a limit. Each is a regression all the same.
 
 | test or excuse | what changed | verdict | what would restore it |
 | --- | --- | --- | --- |
-| `ThinDownloads.ThatFreshPaymentsNearlyFill…` | It sets `chain.makers=0`. With the default, about every other seed is late. | Its load was changed to pass. An expected failure admits that. | Smaller sheets, then the default. |
-| Marks beyond 262,144 | A maker forgets those whose nonce a final block has spent. No test reaches that, though 10,000 payments a second do in 27 s. | Only a final block's time was to end a mark. It is sound unless a snapshot lowers `final`. | Test it with such a snapshot and a restart, and name it in the promise. |
+| `ThinDownloads.ThatFreshPaymentsNearlyFill…` | It sets `chain.makers=0`. With the default, about every other seed is late. | Its load was changed to pass. An expected failure admits that. | Restored, as it was at `96436352`. |
+| Marks beyond 262,144 | A maker forgets those whose nonce a final block has spent. No test reaches that, though 10,000 payments a second do in 27 s. | Only a final block's time was to end a mark. It is sound unless a snapshot lowers `final`. | Cured: they go to shelves on disk. `Shelves.*` has such a snapshot, restarts and power cuts. |
 | `…mistaken_word…` | Both calls had to fail. Now either may succeed with any other payment. | Looser, just where a wallet takes a second nonce. | Restored: it demands the exact answers, and counts what was signed. At its own node the order now gets one more nonce, since a final block gave its first to the other. |
 | `…lost_branch_calls_no_order_cancelled` | Its wait of 200 minutes has gone. | A fault was removed. | Restored: it waits, and demands doubt and no second nonce. |
 | The seventh wallet of `test_each_wallet_repeats_no_confirmation…` | Its answer is not looked at. | Lost. | Restored: it must say `ledger-behind`, the other six must be in doubt, and no file may have a second payment. |
 | `beyond_the_promise` | One honest node with too slow a processor excuses refusals everywhere, under 3,000 a second too. | Wider than promise 4, and against V2 of [the list](../../tests/promises/LIST.md). | Excuse only that node, or demand a majority. |
-| The excuse for a fork, in `judge_pledges` and the pledges' recorder | Any dropped earlier nonce of the payer will do, even one that was confirmed again before the pledge. | Wider than it need be. It is counted. | Demand a drop after the pledge, and another spend in its place. |
+| The excuse for a fork, in `judge_pledges` and the pledges' recorder | Any dropped earlier nonce of the payer will do, even one that was confirmed again before the pledge. | Wider than it need be. It is counted. | Narrowed: the drop must follow the pledge, and that spend must be replaced or have expired. The recorder goes by when the sale was made. |
 | `expect_promises_kept`, and the swarm | A block now counts as a delivery, and the bound of 1% is not applied. | Allowed, but a pinned seed with a quick chain can't see a slow relay. | Apply `passed()` to the seeds that pin a late payment. |
-| `unpaid_sales` of `shipping_checker.py` | It became `pledged_rivals`, with one maker, and is off if that is ever wiped. The soak has no makers. | A fair port of a promise that has gone. But no real maker meets a power cut or a wrong clock in the recorder that judges payment. | Add both to the pledges' recorder, which plays one seed for 25 s. |
+| `unpaid_sales` of `shipping_checker.py` | It became `pledged_rivals`, with one maker, and is off if that is ever wiped. The soak has no makers. | A fair port of a promise that has gone. But no real maker meets a power cut or a wrong clock in the recorder that judges payment. | tests/process/pledge_soak.py has both. |
 | `ShortDisk.AStepThatDoesNotFit…` | The disk gets unlimited room before the retry. | It no longer shows that a node recovers alone. | Retry on the same disk. |
 | An unreadable sector of the ledger | Both `spoil_a_sector` and the read error that passes were dropped for it. | Faults were removed, just as its engine changed. | Put both back. |
 | `SmallLedger.HoursOfBlocks…`, `DroppedBlocksTakeNoDisk`, `AForkNeedsNoRoom…` | A fifth or a tenth of the load, a later baseline, 10% of growth, and more free room. | Looser. | The old loads, with bounds that the engine explains. |
 | `test_a_node_acknowledges_no_more…` | It now also accepts `late`. | The bug got worse on that seed. | Cure it. |
 | `TheirNodesWatchWithoutABreak…` | Nothing bounds the share of time watching, or the 5 s after a restart. | Lost, though `watching` stays. | Keep both figures. |
 | The model's 42 `cured` seeds | The stories draw other numbers now. | They probably pin nothing. | Store scripts in place of seeds. |
-
-[The interfaces](../../docs/interfaces.md) still have the shops' old second promise, with peers and gaps, and say that `at_ms` may go by the peers' clock. They don't say when a mark ends.
 
 ## As strict, or allowed
 
