@@ -46,7 +46,7 @@ Starting the long fault tests first was considered, and left. They run almost al
 **Later: two lanes.** By `96436352` a run took 35 to 42 minutes. The stages that no clock holds now run in two lanes, each with three quarters of the cores: the plain build, its tests and the linters in one, and the static and sanitized builds in the other.
 The tests of real nodes still run alone, on three workers for every eight cores in place of two. With twenty workers on 32 overloaded cores they took 11 minutes, and what failed by timing was traced to races.
 
-**Later: the order of things.** The aim was 25 minutes. These are the stages of two runs on 32 cores, in minutes. The first had a warm compiler cache for all but the two builds with sanitizers, and the second for all.
+**Later: the order of things.** The aim was 25 minutes. These are the stages of two runs on 32 cores, in minutes. The first had a warm compiler cache for the plain build, and the second for all.
 
 | | `ec3dab51` | `b9bb2ddb` |
 | --- | --- | --- |

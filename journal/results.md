@@ -40,6 +40,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | After 90 s away at 10,000 a second, a node catches up in 10 s | | **Not run** |
 | Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
 | Spies name under 20% in an overload | [28%, within 16 to 46%](admission-window.md#what-remains), in one run that was too small to judge. | **Not shown** |
+| **CI** in under 25 minutes | It took 30 and 31 with a cache that was wholly or partly warm. [Since then](build-time.md#the-time-of-make-test) the estimate is 24 with a warm cache, and 30 from cold. | **Missed** from cold, and not run |
 
 A and B ran alone. C, D and E ran side by side. On the first seed of A and B, the virtual cores waited most for their host.
 
