@@ -7,6 +7,7 @@
 #include "lab/testnet/machine/child_process.hpp"
 #include "lab/testnet/shim/synced_disk.hpp"
 #include "store/disk/rocks_engine.hpp"
+#include "store/disk/rocks_options.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/random_changes.hpp"
 
@@ -90,6 +91,29 @@ TEST_P(EngineThroughPowerCuts, KeepsEachCommitThatReturnedAndNoPartOfAnother) {
   }
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, EngineThroughPowerCuts, testing::Range<std::uint64_t>(1, 3));
+
+TEST(EngineOnASlowDisk, TakesNoFlushThatIsDeclinedForDamage) {
+  const lab::ScratchFolder scratch;
+  std::atomic<bool> is_slow = true;
+  const std::function<void(int)> hang = [&](int descriptor) {
+    if (fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).extension() == ".sst")
+      is_slow.wait(true);
+  };
+  instead_of_sync = &hang;
+  auto engine = open_rocks_engine(scratch.path() / "tables");
+  Batch batch;
+  batch.put(Table::kBlocks, Bytes(1), Bytes(kLeastFlushedBytes / kCommitsPerFlush));
+  // No flush ends, so the third finds that writes have been stopped.
+  const auto commit_all = [&] {
+    for (std::uint64_t commit = 0; commit < 3 * kCommitsPerFlush; ++commit) engine->commit(batch);
+  };
+  EXPECT_NO_THROW(commit_all());
+  is_slow = false;
+  is_slow.notify_all();
+  engine.reset();
+  EXPECT_NO_THROW(open_rocks_engine(scratch.path() / "tables"));
+  instead_of_sync = nullptr;
+}
 
 }  // namespace
 }  // namespace larkspur::store
