@@ -9,7 +9,7 @@ With the chain's ledger, each segment but the newest 16 gets an [index file](../
 A confirmed entry that never had a rival then leaves memory, but for 12 bytes: its height, and a slot in [the table of ids](../src/relay/containers/position_table.hpp).
 
 - **A new id reads no disk.** The table keeps 42 bits of each id's hash. Among 36 million, one new id in 120,000 matches falsely, and reads one page.
-- **The file holds no fate.** A start adds its rows as open, and the ledger confirms them, as it always has. So a fork, a reset or a power cut can't make the file wrong.
+- **The file's fates [count only while its branch stands](engine-at-size.md#a-slow-start).** Otherwise a start adds its rows as open, and the ledger confirms them, as it always has. So a fork, a reset or a power cut can't make the file wrong.
 - **An open entry holds up nothing.** Its row stays in memory, and those of its neighbours go.
 - **A fork thaws** the rows that it reopens.
 

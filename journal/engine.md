@@ -49,7 +49,7 @@ There is no undo data, so nobody knows the accounts *at* a fork. We first meant 
 ## Reads that show nothing
 
 If a cached payer were answered sooner, a peer could time a payment of that key, and learn whether its stem had passed. So each payment that the pool lacks is read from the disk, cached or not, with no block cache and with `O_DIRECT`. So is a question about an account.
-That costs a read for each copy that arrives before the first is admitted. The disk's own cache is beyond our reach, and nobody has tried to time a real node.
+That costs a read for each copy that arrives before the first is admitted. The disk's own cache is beyond our reach, and nobody has tried to time a real node. A test stalls the disk, and sees a cached payer wait.
 A link has one fetch under way at a time, and inbound links share eight readers of their own. So keys with no money slow their sender, whose bodies also count as waste.
 
 ## The spares
@@ -66,8 +66,8 @@ Peers refill a pool and the chain refills a ledger. Only followed keys can't be 
 
 ## What it carries
 
-`bench/many_accounts.py` with 20 million accounts, for 30 s, once at each rate. The node, the node that took the wallets' payments, and the script shared three cores of a busy machine.
-The snapshot took about 30 s, 1.1 GiB of disk and 36 MiB of memory. Nobody has run 200 million, or for long enough to see the compactions settle.
+A script, since replaced by `capacity alone`, ran 20 million accounts, for 30 s, once at each rate. The node, the node that took the wallets' payments, and the script shared three cores of a busy machine.
+The snapshot took about 30 s, 1.1 GiB of disk and 36 MiB of memory. [Another page](engine-at-size.md) has 200 million.
 
 | payments a second | refused by the wallets' node | late | p99 to the pool, s | median step, s | most memory, MiB | answers after a kill, s |
 | --- | --- | --- | --- | --- | --- | --- |

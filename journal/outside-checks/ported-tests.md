@@ -31,9 +31,9 @@ Each is listed as a known issue or a limit. Each is a regression all the same.
 | The excuse for a fork, in `judge_pledges` and the pledges' recorder | Any dropped earlier nonce of the payer will do, even one that was confirmed again before the pledge. | Wider than it need be. It is counted. | Narrowed: the drop must follow the pledge, and that spend must be replaced or have expired. The recorder goes by when the sale was made. |
 | `expect_promises_kept`, and the swarm | A block now counts as a delivery, and the bound of 1% is not applied. | Allowed, but a pinned seed with a quick chain can't see a slow relay. | Apply `passed()` to the seeds that pin a late payment. |
 | `unpaid_sales` of `shipping_checker.py` | It became `pledged_rivals`, with one maker, and is off if that is ever wiped. The soak has no makers. | A fair port of a promise that has gone. But no real maker meets a power cut or a wrong clock in the recorder that judges payment. | tests/process/pledge_soak.py has both. |
-| `ShortDisk.AStepThatDoesNotFit…` | The disk gets unlimited room before the retry. | It no longer shows that a node recovers alone. | Retry on the same disk. |
-| An unreadable sector of the ledger | Both `spoil_a_sector` and the read error that passes were dropped for it. | Faults were removed, just as its engine changed. | Put both back. |
-| `SmallLedger.HoursOfBlocks…`, `DroppedBlocksTakeNoDisk`, `AForkNeedsNoRoom…` | A fifth or a tenth of the load, a later baseline, 10% of growth, and more free room. | Looser. | The old loads, with bounds that the engine explains. |
+| `ShortDisk.AStepThatDoesNotFit…` | The disk gets unlimited room before the retry. | It no longer shows that a node recovers alone. | Done, on RocksDB and with a smaller step. The node did not recover alone, and now does. |
+| An unreadable sector of the ledger | Both `spoil_a_sector` and the read error that passes were dropped for it. | Faults were removed, just as its engine changed. | Done. An error that passed had cost the ledger. |
+| `SmallLedger.HoursOfBlocks…`, `DroppedBlocksTakeNoDisk`, `AForkNeedsNoRoom…` | A fifth or a tenth of the load, a later baseline, 10% of growth, and more free room. | Looser. | Done for the first. The others need the old loads, with bounds that the engine explains. |
 | `test_a_node_acknowledges_no_more…` | It now also accepts `late`. | The bug got worse on that seed. | Cure it. |
 | `TheirNodesWatchWithoutABreak…` | Nothing bounds the share of time watching, or the 5 s after a restart. | Lost, though `watching` stays. | Keep both figures. |
 | The model's 42 `cured` seeds | The stories draw other numbers now. | They probably pin nothing. | Store scripts in place of seeds. |

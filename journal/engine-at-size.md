@@ -1,0 +1,81 @@
+# The engine at size
+
+This follows [the choice of the engine](engine.md). Every run shared a machine that had three to six times as much work as cores, and each was made once. So the times are upper bounds, and small differences mean nothing.
+
+## A slow start
+
+A node once took over 30 s to restart after a block of 180,000 payments. A start puts back the last step's bodies that the pool lacks, and it checked their signatures one at a time.
+
+| option | outcome |
+| --- | --- |
+| Trust the chain, and check none | A peer that is served a forgery disconnects us. |
+| Put them back after the start | Lookups would have to wait for that, so nothing is gained. |
+| **Check before the commit, and store the verdict** | The start checks none. The checks also leave the deciding thread, and use every core. |
+
+A snapshot's bodies can fill a disk, so they are not checked ahead. After a kill in the middle of one, the pool gets only some of them. All stay confirmed.
+
+A start also matched each of the blocks' ids with a row of the pool's index files, at about 0.35 µs each. An index now names the newest block of its time, and its confirmations hold while that block stands.
+An id then costs one look in a table. The gain was not timed at size. A start still takes time for each payment of the last 80 minutes.
+
+## A step
+
+A step of 60,000 payments and 112,000 accounts is 50 MB of JSON. These are milliseconds of processor time, from `perf` on `capacity alone --rate 20000 --block-every 3`. The floors are estimates.
+
+| part | before | now | floor | what sets the floor |
+| --- | --- | --- | --- | --- |
+| The socket | 45 | 50 | 15 | One copy. The rest is page faults. |
+| Parsing | 200 | 170 | 70 | Hex, and a hash for each id |
+| The commit | 360 | 265 | 150 | 172,000 rows in memory, and 15 MB of log |
+| The median step by the clock, with the lab's JSON and the pool's part | 1,420 | 760 | | |
+
+So a step still takes about twice its floor, and its parts run one after another. Parsing while the body arrives was not tried.
+
+We guessed that JSON was the main cost, and it was RocksDB's memtable. A test program wrote 100,000 sorted rows at a time:
+
+| memtable | hint | ms to write | ms in the background |
+| --- | --- | --- | --- |
+| 32 MiB | for each batch, as we had it. It seems to do nothing for a lone writer. | 291 | 33 |
+| 32 MiB | for each prefix | 167 | 34 |
+| 32 MiB | the same, and no counters | 144 | 36 |
+| 12 MiB | the same | 103 | 81 |
+| 4 MiB | the same | 73 | 83 |
+
+We took 8 MiB. `capacity wallets --rate 10000 --seconds 24 --block-every 6` then compared three versions:
+
+| | median step, s | public node, MiB | home node, MiB |
+| --- | --- | --- | --- |
+| `96436352`, whose blocks have only ids | 0.50 | 211 | 142 |
+| Before | 1.83 | 400 | 311 |
+| Now | 1.14 | 315 | 249 |
+
+Of the rest, 50 MB is the step's text and 27 MB its transactions. A body goes into the ledger only if the pool does not have it on disk, so a healthy node writes it once.
+
+## The refusals at 30,000 a second
+
+The busiest of a million payers makes 1.3% of the payments, which fills its cap of 512 KiB in 4.4 s. A payment is unsettled for up to 2 s until the next block, and while the nodes take that.
+Since `96436352` the lab's chain also waits 2 s, so that blocks don't stand in for the relay. That leaves 0.4 s for a step, where there were 2.4. This is arithmetic, and the run was not repeated.
+`--confirm-after 1` and the count of refused payers would show it.
+
+## 200 million accounts
+
+`capacity alone --rate 10000 --accounts 200000000 --cold --restart` was started three times, and none came to its end. So nothing is known of late payments or of a restart at that size.
+
+| run | machine's load, on 32 cores | loading, s | carried the load for | most resident memory, MiB | disk, GiB |
+| --- | --- | --- | --- | --- | --- |
+| Before the changes above | 60 to 120 | 245 | 17 minutes | 726 | 16.6 |
+| After them | 130 to 150 | 290 | 1 minute | 294 | 10.9 |
+| The same, on three cores | 120 to 165 | 345 | 4 minutes | 446 | 12.0 |
+
+Loading takes 37 MiB, and one core for parsing. The node needs about 1.25 cores at that rate. No cgroup held it, and the runs ended before they reported the kernel's cache. With 20 million accounts that had 31 MiB.
+
+**The third run found a bug that lost the ledger.** RocksDB declines a flush with `TryAgain` while it is behind with its own, and the engine took every unknown status for damage. The first two ended in the same way, but their logs were not kept.
+The first had also slowed in its last minute. All its load came by one inbound link, so it had only the strangers' four readers. There are now eight, which was not measured.
+
+## Other bounds
+
+- The check of a snapshot's spends took 40 bytes for each sender. Sorted runs now wait in the tables, and memory has 20 MB. Checking a sample would have weakened the promise.
+- The engine could open 256 files, which was all of the store's share. It now has 128, and its files are twice as large.
+- Erased rows free no room until RocksDB compacts them, so a node whose step did not fit never recovered alone. It now asks for that.
+- A start on a full disk could open the tables read-only, but it writes other small files too. A file of 512 KiB keeps room for all of them.
+- A read error is tried again for 10 s before it counts as damage.
+- [The power is cut after every sync](../tests/testnet/engine_power_test.cpp), those of RocksDB's own threads too, and the tables are held to the map. That disk keeps nothing that was unsynced, so it tears no write.
