@@ -48,6 +48,7 @@ We took 8 MiB. `capacity wallets --rate 10000 --seconds 24 --block-every 6` then
 | Before | 1.83 | 400 | 311 |
 | Now | 1.14 | 315 | 249 |
 
+A list's items first shared one arena, which Boost doubles at each overflow even after a release. A block of large transactions then ran out of memory.
 Of the rest, 50 MB is the step's text and 27 MB its transactions. A body goes into the ledger only if the pool does not have it on disk, so a healthy node writes it once.
 
 ## The refusals at 30,000 a second
@@ -66,16 +67,18 @@ Since `96436352` the lab's chain also waits 2 s, so that blocks don't stand in f
 | After them | 130 to 150 | 290 | 1 minute | 294 | 10.9 |
 | The same, on three cores | 120 to 165 | 345 | 4 minutes | 446 | 12.0 |
 
-Loading takes 37 MiB, and one core for parsing. The node needs about 1.25 cores at that rate. No cgroup held it, and the runs ended before they reported the kernel's cache. With 20 million accounts that had 31 MiB.
+Loading takes 37 MiB, and one core for parsing. The node needs about 1.25 cores at that rate. No cgroup held it, and the runs ended before they reported the kernel's cache.
 
 **The third run found a bug that lost the ledger.** RocksDB declines a flush with `TryAgain` while it is behind with its own, and the engine took every unknown status for damage. The first two ended in the same way, but their logs were not kept.
-The first had also slowed in its last minute. All its load came by one inbound link, so it had only the strangers' four readers. There are now eight, which was not measured.
+The first had also slowed in its last minute. All its load came by one inbound link, so it had only the strangers' four readers. There are now eight, whose gain was not measured.
+
+With that bug cured, 20 million accounts carried 10,000 a second for two minutes, and none was late. The node had 350 MiB, and the kernel cached up to 337 more. It answered 1.8 s after a kill, with nothing cached.
 
 ## Other bounds
 
 - The check of a snapshot's spends took 40 bytes for each sender. Sorted runs now wait in the tables, and memory has 20 MB. Checking a sample would have weakened the promise.
 - The engine could open 256 files, which was all of the store's share. It now has 128, and its files are twice as large.
 - Erased rows free no room until RocksDB compacts them, so a node whose step did not fit never recovered alone. It now asks for that.
-- A start on a full disk could open the tables read-only, but it writes other small files too. A file of 512 KiB keeps room for all of them.
+- A start on a full disk could open the tables read-only, but it writes other small files too. A file of 512 KiB keeps room for all of them. On a full tmpfs a node then started three times, and answered. It takes no block until the operator makes room.
 - A read error is tried again for 10 s before it counts as damage.
 - [The power is cut after every sync](../tests/testnet/engine_power_test.cpp), those of RocksDB's own threads too, and the tables are held to the map. That disk keeps nothing that was unsynced, so it tears no write.

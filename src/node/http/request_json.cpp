@@ -101,13 +101,15 @@ class StrictJsonBuilder {
   struct List {
     List(LongLists::ItemReader its_reader, std::size_t its_depth)
         : reader(std::move(its_reader)), depth(its_depth) {
-      item.stack.reset(&memory);
+      begin_item();
     }
+    // With new memory, since Boost's `release` leaves each block twice the size of the last.
+    void begin_item() { item.stack.reset(&memory.emplace(room.data(), room.size())); }
 
     LongLists::ItemReader reader;
     std::size_t depth;
     std::array<unsigned char, 4096> room;
-    boost::json::monotonic_resource memory{room.data(), room.size()};
+    std::optional<boost::json::monotonic_resource> memory;
     Values item;
   };
 
@@ -116,8 +118,7 @@ class StrictJsonBuilder {
   bool end_value() {
     if (!is_in_list()) return true;
     list_->reader(values().release());
-    list_->memory.release();
-    values().reset(&list_->memory);
+    list_->begin_item();
     return true;
   }
 
