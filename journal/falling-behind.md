@@ -1,7 +1,5 @@
 # Serving a slow node oldest first
 
-**This is built and measured, but not merged.** It adds a message to the wire, and has not been through the swarms. Only the charge for copies and [the last section](#a-return-to-a-thin-line) are in the tree.
-
 ## The problem
 
 On twenty machines at 10,000 payments a second, one public node was short of processor. It had to lag. But it got most payments in 3.5 s, and others in 50, when the load had ended.
@@ -56,10 +54,23 @@ Those figures are from just before the last threshold rose to 2.5 s. That took t
 - **A second's delay is a sign of a slow node.** So is a longer route, and a home node behind such a peer then waited 11 s. It takes 2.5 s, as at home. Demanding that a backlog has come lost the whole gain, since that is what starves.
 - **Peers must demote a pusher that says it is behind.** They notice by themselves, and a liar could have used the word to escape being judged.
 
-## What is left
+## After the rebase
 
-The second fresh seed gained nothing. Its slow node fetches little, and still takes in most fresh payments at once. We think that most stems pass through it, which takes a tiny network, but have not confirmed that.
-The prototype dropped stems while behind. In a general overload that would end the stem everywhere, so we did not.
+The same four nodes took 3,000 a second for 25 s. Seeds 701 to 703 were not tuned on.
+
+| seed | slowest before, s | after | over 10 s before | after | refused before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 | 27.5 | 15.5 | 19,231 | 29,160 | 0 | 0 |
+| 701 | 26.9 | 13.7 | 11,470 | 25,314 | 0 | 0 |
+| 702 | 24.5 | 13.7 | 15,358 | 1,875 | 0 | 7,896 |
+| 703 | 27.3 | 29.4 | 10,923 | 7,548 | 5,350 | 9,342 |
+
+So the slowest payment halves, but more can take over 10 s, since none jumps the queue. More are refused on two seeds, and we did not check at which nodes.
+
+**Seed 703 gains nothing, since nearly every stem passes through its slow node.** We counted how each entry came. From the ninth second to the twenty-seventh, the node launched 2,000 to 3,900 a second itself, and fetched none.
+Stems go first on a link, so the tallies and answers behind them waited until the load had ended. Among hundreds of public nodes, each sees only a few stems in a hundred.
+
+To drop stems while behind would end the stem everywhere in a general overload. To route around such a node would let a flood at it move its peers' routes. So we did neither, and it is a known issue.
 
 ## A return to a thin line
 
@@ -74,3 +85,35 @@ A backlog's answers wait behind all pushes, and the node took that wait for its 
 | In a catch-up, go by the pushes' own lag | 10.8, 8.3, 9.7 |
 | That, and judge no pusher while the line is crowded | 9.7, 10.6, 8.8 |
 | **That, and leave an offer to its pusher for 2.5 s at most, not 5** | 9.5, 7.7, 7.4; and 7.2, 5.0, 5.9 on three fresh ones |
+
+That left the test half a second of margin. Each peer's first request was small, but its second took a whole first window, however late the answer had been. Eight of those hold 1.6 s of the line, which has little to spare.
+These figures are for the two nodes of seeds 1 to 4, with the load cut to 62 s. We tuned on them.
+
+| option | slowest fresh payment, s |
+| --- | --- |
+| Before | 9.5, 7.7, 7.4, 7.2 |
+| Judge no pusher while the line is crowded. The table above claims that, but the code lacked it. | 7.6, 8.3, 8.0, 6.9 |
+| That, and only two peers offer. One honest peer would no longer do. | 5.3, 7.2, 5.8, 6.5 |
+| That first change, and a starved link claims no ids | 7.4, 8.1, 7.7, 6.8 |
+| Ask the latest peers last | 9.3, 8.4, 6.1, 7.2 |
+| Pace every peer that is not prompt. It would slow every catch-up. | 5.7, 7.8, 4.1, 7.1 |
+| Each window grows from its share of the first two | 5.5, 6.8, 6.7, 7.2 |
+| **That, and judge no pusher** | 3.9, 7.0, 4.6, 5.6 |
+
+## A return at 10,000 a second
+
+The aim is that a node which was away for 90 s has caught up 10 s after its return. **It is missed.** `larkspur-lab capacity wallets --rate 10000 --seconds 112 --away 90` measures it, with a million accounts.
+The node had every payment after 44 s, and no entry was wrong. That was one run, on nine cores of a machine with five times more work than cores.
+
+It takes about 20,000 payments a second from blocks, and needs 100,000. A step goes through three threads in turn, and the next can't be posted before its answer. A profile of the first 20 s gave these shares.
+
+| phase | µs a payment, roughly | where it goes |
+| --- | --- | --- |
+| Reading the JSON, and checking signatures | 19 | The checks use every core, but the rest waits for them. |
+| The commit | 12 | Comparing keys in RocksDB's table in memory |
+| The relay's thread | 18 | Each payment joins the pool's log and the policy's tables, and is settled at once. |
+
+Peers are no part of it. No single phase fits in 10 µs, so overlapping them would not be enough. Payments of final blocks could skip the pool and the checks, since they can't be relayed again. That would leave about 20 µs, and was not built.
+Meanwhile some fresh payments took as long, since an old ledger holds a busy payer's later nonces back. We did not confirm that cause.
+
+The testnet could not make this run. Its wallets post one payment at a time, and fell 36 s behind on three cores.
