@@ -65,7 +65,9 @@ The same four nodes took 3,000 a second for 25 s. Seeds 701 to 703 were not tune
 | 702 | 24.5 | 13.7 | 15,358 | 1,875 | 0 | 7,896 |
 | 703 | 27.3 | 29.4 | 10,923 | 7,548 | 5,350 | 9,342 |
 
-So the slowest payment halves, but more can take over 10 s, since none jumps the queue. More are refused on two seeds, and we did not check at which nodes.
+None of 300 fresh swarm seeds broke a promise, before or after. A slow node also worked beside two of `96436352`, and no link was dropped for misbehaviour.
+
+The slowest payment halves, but more can take over 10 s, since none jumps the queue. More are refused on two seeds, and we did not check at which nodes.
 
 **Seed 703 gains nothing, since nearly every stem passes through its slow node.** We counted how each entry came. From the ninth second to the twenty-seventh, the node launched 2,000 to 3,900 a second itself, and fetched none.
 Stems go first on a link, so the tallies and answers behind them waited until the load had ended. Among hundreds of public nodes, each sees only a few stems in a hundred.
@@ -98,12 +100,14 @@ These figures are for the two nodes of seeds 1 to 4, with the load cut to 62 s. 
 | Ask the latest peers last | 9.3, 8.4, 6.1, 7.2 |
 | Pace every peer that is not prompt. It would slow every catch-up. | 5.7, 7.8, 4.1, 7.1 |
 | Each window grows from its share of the first two | 5.5, 6.8, 6.7, 7.2 |
-| **That, and judge no pusher** | 3.9, 7.0, 4.6, 5.6 |
+| That, and judge no pusher | 3.9, 7.0, 4.6, 5.6 |
+
+That also slowed a node whose backlog comes from one peer of eight, by a quarter. **So a window is narrowed only if its first answer is half a second late.** Seed 1 then took 6.0 s, and the fresh seed 11 took 5.4.
 
 ## A return at 10,000 a second
 
 The aim is that a node which was away for 90 s has caught up 10 s after its return. **It is missed.** `larkspur-lab capacity wallets --rate 10000 --seconds 112 --away 90` measures it, with a million accounts.
-The node had every payment after 44 s, and no entry was wrong. That was one run, on nine cores of a machine with five times more work than cores.
+The node had every payment after 44 and 47 s in two runs, and no entry was wrong. Both were on nine cores of a machine with five times more work than cores.
 
 It takes about 20,000 payments a second from blocks, and needs 100,000. A step goes through three threads in turn, and the next can't be posted before its answer. A profile of the first 20 s gave these shares.
 

@@ -36,8 +36,8 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | Quiet wallets keep 99% in a flood | [The quietest kept all, and the next 93%](admission-window.md#results), in one tuning run. One fresh seed of three had 12,487 late. | **Partly** |
 | Under 0.1% refused, and under 2% in `near` | [`stalls`, the heals and one seed of `national`](admission-window.md#results): none. `near`: up to 1.3%. `longer-route`: 0, 0.6 and 0.25%. | **Missed** in `longer-route` |
 | A node that is offered double takes 85% of its best, and answers in 1 s | [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
-| A slow node shows no fault | [The cure is not merged](falling-behind.md). Without it the slowest took 25 to 28 s on fresh seeds. | **Missed** |
-| After 90 s away at 10,000 a second, a node catches up in 10 s | | **Not run** |
+| A slow node shows no fault | All five scripts of the study pass. With no chain, [the slowest fell from 25 to 27 s to 14 on two fresh seeds, and took 29 on the third](falling-behind.md#after-the-rebase). | Met, but for a node that most stems pass |
+| After 90 s away at 10,000 a second, a node catches up in 10 s | [44 and 47 s](falling-behind.md#a-return-at-10000-a-second), on an overloaded machine. Blocks are taken at 20,000 payments a second. | **Missed** |
 | Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
 | Spies name under 20% in an overload | [28%, within 16 to 46%](admission-window.md#what-remains), in one run that was too small to judge. | **Not shown** |
 | **CI** in under 25 minutes | It took 30 and 31 with a cache that was wholly or partly warm. [Since then](build-time.md#the-time-of-make-test) the estimate is 24 with a warm cache, and 30 from cold. | **Missed** from cold, and not run |

@@ -27,6 +27,8 @@ class RequestWindow {
   std::size_t load() const {
     return outstanding_ - std::min(outstanding_, tuning::kLeastRequestWindow * 3 / 2);
   }
+  // Whether it is as wide as it began.
+  bool untried() const { return size_ == tuning::kFirstRequestWindow; }
   void narrow_to(std::size_t ids) { size_ = std::clamp(ids, tuning::kLeastRequestWindow, size_); }
   void requested(std::size_t ids) {
     outstanding_ += ids;
