@@ -2,7 +2,7 @@
 
   /usr/bin/python3 bench/busy_watch.py --keys 1000000 --rate 10000
 
-The load is that of many_accounts.py, on a ledger that fits in memory. Half of the payees are in the watch, whose
+The load is that of paying_chain.py, on a ledger that fits in memory. Half of the payees are in the watch, whose
 reader asks for pages throughout. After a kill the watch is read again, and each sale must be `seen` and then
 `confirmed`, once.
 """
@@ -16,8 +16,8 @@ from collections import defaultdict
 from typing import Any
 
 from load import parse_options, quantile, started_network
-from many_accounts import Chain, carry, in_groups, peak_mib
 from node_cost import in_background
+from paying_chain import Chain, carry, in_groups, peak_mib
 from payments import tx_id
 
 WATCH = "/v1/watches/orders"
