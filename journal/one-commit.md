@@ -60,6 +60,8 @@ Two nodes and the script shared three cores of a machine with a load of over 100
 | Adding the keys, s | 5.2, 5.0 | **14.2, 11.2** | | |
 | An answer after a kill, s | 3.0, 3.2 | **5.7, 6.3** | 0.8 | 0.8 |
 
+A third run, with that day's changes to the ledger too, gave 1.20 s for a step, 28 and 117 µs, 94 ms for a page, 226 MiB, 10.3 s for the keys and 4.4 s after a kill.
+
 So the loop does half the work, and the node in all does about a third more. RocksDB takes a row for each key and two or three for each sale, where the log only appended.
 Nobody has run it for long enough to see the oldest sales deleted at that rate.
 
