@@ -11,6 +11,7 @@
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/sim_pool.hpp"
 #include "proxied/proxied_payments.hpp"
+#include "relay/containers/fifo.hpp"
 #include "watch/ledger_age.hpp"
 
 namespace larkspur::lab {
