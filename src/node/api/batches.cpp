@@ -15,6 +15,8 @@ constexpr Duration kBatchTurn = std::chrono::milliseconds(5);
 // Each transaction that waits has held up the reading of a later batch, and will hold up its answer. That
 // batch gives up sooner by this much.
 constexpr Duration kDelayPerTransaction = std::chrono::microseconds(15);
+// What one takes of a busy node's deciding thread.
+constexpr Duration kTimeToTake = std::chrono::microseconds(50);
 
 // If it could not be read, what the chain threw, or nothing if it is not hex.
 using Listed = tl::expected<RawTx, std::optional<std::runtime_error>>;
@@ -107,13 +109,16 @@ void Batches::wake() {
   if (!std::exchange(turn_posted_, true)) boost::asio::post(io_, [this] { take_turn(); });
 }
 
+// What piles up during a hold must still be taken within its second, so that time counts as held.
+Time Batches::held_since() const {
+  const Batch& first = *queue_.front();
+  return first.arrived - kTimeToTake * static_cast<std::int64_t>(unanswered_ - first.results.size());
+}
+
 void Batches::take_turn() {
   turn_posted_ = false;
   for (const Time end = monotonic_time() + kBatchTurn; monotonic_time() < end;) {
-    // The last batch may be due before the first, by `kDelayPerTransaction`.
-    const bool begins =
-        !queue_.empty() && submissions_.may_begin(std::min(queue_.front()->arrived, queue_.back()->arrived),
-                                                  parts_, queue_alarm_);
+    const bool begins = !queue_.empty() && submissions_.may_begin(held_since(), parts_, queue_alarm_);
     if (begins) check_next_part();
     auto part = parts_.pop();
     if (!begins && !part) return;

@@ -34,6 +34,7 @@ class Batches {
 
   void enqueue(std::shared_ptr<Batch> batch, HttpReply reply);
   void wake();
+  Time held_since() const;
   void take_turn();
   void check_next_part();
 
