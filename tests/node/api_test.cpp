@@ -124,23 +124,18 @@ TEST_F(LaterAnswers, APaymentTooNearItsDeadlineToBeSavedIsRefusedUnchecked) {
   EXPECT_EQ(chain.checks, 0);
 }
 
-// Nothing but an alarm can end these waits, and a slow machine can only make them longer.
-TEST_F(LaterAnswers, ASuddenSurplusInHeavyTrafficIsHeldAndThenAnswered) {
+TEST_F(LaterAnswers, ASuddenSurplusIsHeldOnlyInHeavyTrafficAndOnlyForPartOfItsSecond) {
+  std::this_thread::sleep_for(tuning::kReviewInterval);
+  relay.tick(read_clocks());
+  CheckQueue<Submissions::Arrivals> queue(workers, WorkerPool::Party::kWallets, 1 << 20, [] {});
+  queue.push(Submissions::Arrivals(1000, {RawTx(chain, {0, 0})}), 0, {});
+  Alarm alarm(io, [this] { answers.emplace_back(); });
+  const Time fresh = monotonic_time() + 1min;  // however slow the machine is
+  EXPECT_TRUE(submissions.may_begin(fresh, queue, alarm));
   relay.input_waits(2 * tuning::kMuchInput);
-  Now later = read_clocks();
-  later.time += tuning::kReviewInterval;
-  relay.tick(later);
-  const auto wait_for = [&](const auto& post) {
-    const Time began = monotonic_time();
-    post();
-    EXPECT_TRUE(run_until_answers(answers.size() + 1));
-    return monotonic_time() - began;
-  };
-  const std::string body(2, '\0');
-  const HttpRequest single{.body = body, .content_type = "application/octet-stream"};
-  EXPECT_GE(wait_for([&] { submit_batch({"0000"}); }), tuning::kLongestHold);
-  EXPECT_GE(wait_for([&] { answer_prepared(submissions.prepare(single), single, note()); }),
-            tuning::kLongestHold);
+  EXPECT_TRUE(submissions.may_begin(monotonic_time() - tuning::kLongestHold, queue, alarm));
+  EXPECT_FALSE(submissions.may_begin(fresh, queue, alarm));
+  EXPECT_TRUE(run_until_answers(1));
 }
 
 TEST_F(LaterAnswers, AreNotRefusalsBecauseTheNodeWasFrozenBeforeItCouldJudge) {
