@@ -46,6 +46,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
 | [A result has figures that nothing excuses](plain-figures.md) | The judge had passed a run in which 71% of the payments took over 10 s. |
 | [The simulator can run TCP](simulated-tcp.md) | It shows the late payments of thin lines as real TCP does. Of 100 seeds with thin uploads 21 fail, where the ideal line failed one. |
+| [A sudden surplus is held for half a second](slow-start.md) | At ten times what home lines carry, over 10,000 payments were late. Now the slowest takes 2 s. |
 | [Wallets are refused by a congestion window](admission-window.md) | At ten times what the processors carry, most of what was acknowledged was late. Now none is, and stalls get nobody refused. |
 | [Wallets are refused by measured lag](admission-by-lag.md) | A constant had held every network to 3,600 a second. Five nodes on three cores, offered 24,000, took 13,000 with none late. |
 | [One window and one scheduler for the upload](upload-window.md) | TCP's acknowledgements replace seven rules that guessed at a full line. Of 100 seeds with thin uploads 12 fail, where 21 did. |

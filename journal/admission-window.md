@@ -92,6 +92,8 @@ A batch that is refused whole costs nothing. So [the limit of batches](../src/no
 
 ## What remains
 
+[A slow start](slow-start.md) has since cured most of this.
+
 - **A leap to five or ten times what lines carry still makes payments late.** About half a second of it gets in before any lag shows, which is 4 to 7 s of work.
   Public nodes then go on taking the floor, since they can't tell this lag from a lie. Fresh payments overtake the burst at slow nodes, so it drains slowly. Serving those nodes oldest first should help, and was not measured with the window.
 - **`uploads-2x` is worse than with the cap on time.** It takes a fifth more, but its median is 3.2 s in place of 1.1, and a few payments are late. Its fault test passed with the cap, and now has 3 late by under 0.2 s. The lag that pulses show is far under the true one there.

@@ -32,14 +32,14 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
 | No more bytes at home, and a quarter more at a shop | [0.841 and 1.020 for each byte, from 0.941](pledges-in-the-lab.md#figures). A shop moves 21% more than its neighbour, or 22% with headers. | Met, in the simulator |
 | What an absent maker costs | [A wait of up to 6.3 s](pledges-in-the-lab.md#figures), or 12.3 s if finality takes three blocks. | |
-| **Overload.** None late at twice and ten times, with 85% of the capacity taken | [Processors, and home lines at twice](admission-window.md#results): none late, and 89% or more taken. Late in `home-10x`: 10,236 to 13,978; `uploads-2x`: 0, 21 and 6; `uploads-10x`: 11,475 to 23,379. All are simulated. | **Missed** in three of six; **not run** on real nodes |
-| Quiet wallets keep 99% in a flood | [The quietest kept all, and the next 93%](admission-window.md#results), in one tuning run. One fresh seed of three had 12,487 late. | **Partly** |
-| Under 0.1% refused, and under 2% in `near` | [`stalls`, the heals and one seed of `national`](admission-window.md#results): none. `near`: up to 1.3%. `longer-route`: 0, 0.6 and 0.25%. | **Missed** in `longer-route` |
+| **Overload.** None late at twice and ten times, with 85% of the capacity taken | [Home lines and processors](slow-start.md#results): none late, and 89% or more taken. `uploads-2x` had 2 late, or [up to 6,425 on another seed](slow-start.md#what-remains), and `uploads-10x` 15. Only `home-10x` has three fresh seeds. [Five real nodes](slow-start.md#real-nodes) had none late at twice and ten times. | **Missed** in two of six |
+| Quiet wallets keep 99% in a flood | [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on two fresh seeds. | Met, on one seed |
+| Under 0.1% refused, and under 2% in `near` | [`stalls`, `near` and `longer-route`](slow-start.md#results): none, on one fresh seed. `national` was not run again. | Met, on one seed |
 | A node that is offered double takes 85% of its best, and answers in 1 s | [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
 | A slow node shows no fault | All five scripts of the study pass. With no chain, [the slowest fell from 25 to 27 s to 14 on two fresh seeds, and took 29 on the third](falling-behind.md#after-the-rebase). | Met, but for a node that most stems pass |
 | After 90 s away at 10,000 a second, a node catches up in 10 s | [44 and 47 s](falling-behind.md#a-return-at-10000-a-second), on an overloaded machine. Blocks are taken at 20,000 payments a second. | **Missed** |
 | Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
-| Spies name under 20% in an overload | [28%, within 16 to 46%](admission-window.md#what-remains), in one run that was too small to judge. | **Not shown** |
+| Spies name under 20% in an overload | [A hit rate of 12.3%, and a precision of 22.4%](slow-start.md#spies), in one run with 1,035 senders. | **Missed** |
 | **CI** in under 25 minutes | It took 30 and 31 with a cache that was wholly or partly warm. [Since then](build-time.md#the-time-of-make-test) the estimate is 24 with a warm cache, and 30 from cold. | **Missed** from cold, and not run |
 
 A and B ran alone. C, D and E ran side by side. On the first seed of A and B, the virtual cores waited most for their host.

@@ -27,7 +27,7 @@ Each is listed as a known issue or a limit. Each is a regression all the same.
 | `…mistaken_word…` | Both calls had to fail. Now either may succeed with any other payment. | Looser, just where a wallet takes a second nonce. | Restored: it demands the exact answers, and counts what was signed. At its own node the order now gets one more nonce, since a final block gave its first to the other. |
 | `…lost_branch_calls_no_order_cancelled` | Its wait of 200 minutes has gone. | A fault was removed. | Restored: it waits, and demands doubt and no second nonce. |
 | The seventh wallet of `test_each_wallet_repeats_no_confirmation…` | Its answer is not looked at. | Lost. | Restored: it must say `ledger-behind`, the other six must be in doubt, and no file may have a second payment. |
-| `beyond_the_promise` | One honest node with too slow a processor excuses refusals everywhere, under 3,000 a second too. | Wider than promise 4, and against V2 of [the list](../../tests/promises/LIST.md). | Excuse only that node, or demand a majority. |
+| `beyond_the_promise` | One honest node with too slow a processor excuses refusals everywhere, under 3,000 a second too. | Wider than promise 4, and against V2 of [the list](../../tests/promises/LIST.md). | Done: up to 3,000 a second it excuses only that node. |
 | The excuse for a fork, in `judge_pledges` and the pledges' recorder | Any dropped earlier nonce of the payer will do, even one that was confirmed again before the pledge. | Wider than it need be. It is counted. | Narrowed: the drop must follow the pledge, and that spend must be replaced or have expired. The recorder goes by when the sale was made. |
 | `expect_promises_kept`, and the swarm | A block now counts as a delivery, and the bound of 1% is not applied. | Allowed, but a pinned seed with a quick chain can't see a slow relay. | Apply `passed()` to the seeds that pin a late payment. |
 | `unpaid_sales` of `shipping_checker.py` | It became `pledged_rivals`, with one maker, and is off if that is ever wiped. The soak has no makers. | A fair port of a promise that has gone. But no real maker meets a power cut or a wrong clock in the recorder that judges payment. | tests/process/pledge_soak.py has both. |

@@ -58,16 +58,20 @@ def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog_at_the_peak():
 
 @fails_by("late")
 def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
-    simulate("overload-of-public-uploads")
+    simulate("overload-of-public-uploads", "--seed", "702")
 
 
-@fails_by("late")
-@pytest.mark.parametrize(("scenario", "seed"), [("home-10x", "701"), ("flood", "702"), ("uploads-2x", "702")])
+@fails_by("private")
+def test_spies_name_under_a_fifth_in_an_overload():
+    simulate("../../../scenarios/overload/spies", "--seed", "901")
+
+
+# Fixed, as is the next.
+@pytest.mark.parametrize(("scenario", "seed"), [("home-10x", "701"), ("flood", "702")])
 def test_a_leap_to_many_times_what_lines_carry_makes_no_payment_late(scenario, seed):
     simulate(f"../../../scenarios/overload/{scenario}", "--seed", seed)
 
 
-@fails_by("refused_needlessly")
 def test_a_longer_route_gets_nobody_refused():
     simulate("../../../scenarios/overload/longer-route", "--seed", "702")
 
