@@ -50,7 +50,7 @@ So each of these four has [a story](../tests/blocks/cheats_test.cpp) on real rel
 | `pledge-after-own-pledge`, `pledge-beyond-a-block`, `pledge-under-any-roster`, `leave-before-final` | their stories | 1, 6, 1, 1 |
 
 Of the 18 other patches, it caught twelve on real nodes. One of those, `skip-missed-sales`, first went uncaught, since shops get their sales from a step and not from the pool. It was remade, and then made 10 `missed_sale`.
-It was stopped for want of cores before `third-spend`, `blame-early-news`, `no-catch-up` and the three for the search. `watch-through-freezes` went with the count.
+It was stopped for want of cores before `third-spend`, `blame-early-news`, `no-catch-up` and the three for the search. `watch-through-freezes` can make no unpaid sale now. It is for the checks in tests/promises, and was not run.
 
 ## Figures
 
