@@ -31,3 +31,16 @@ A lookup has only an id, and the spends are found by sender and nonce. These opt
 | The spend's hash in each row of the pool | BLAKE2 for each payment, and a wider row. |
 | A ring of heights | It must follow each fork, and can't turn `expired` into `replaced`. |
 | **A ring of headers** | The sweep reads up to 32,768 bodies a minute, in slices of 1,024. Cold entries need none, since they stay until their file goes. |
+
+## An own payment's verdict
+
+An own record can outlast its block's spends: the node may have been stopped for hours, or finality may be slow. So something must remember the verdict.
+
+| option | why not |
+| --- | --- |
+| The ledger keeps all spends while any record can ask | A chain whose `final` stands still would keep the whole network's spends for good. |
+| It keeps only own payments' spends | The writer would have to know them, in a streamed snapshot too. A wallet can also repeat a payment after its block. |
+| Erase verdicts at each fork, as before | Blocks waited for that, and a start had to find out whether a crash had cut it short. |
+| **A note that names its block** | It counts only while that block stands, so a note that is missed or stale can only make an outcome unknown. |
+
+**Wrong guess.** A sweep of all open records once a minute was to replace the two indexes by sender. With accounts on disk, it would have read one for each expired record.

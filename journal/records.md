@@ -10,7 +10,7 @@ Each earlier fix had added one more correction. A node also followed only 1,024 
 
 A payment is *tracked* if the node acknowledged it, or it pays a followed key. It has one [record](../src/store/records/record.hpp): its body, its witness, and at most one settlement with a height.
 
-- `state_of` is a pure function of the record and the minute. The lookup and the events both call it.
+- (States have since become [computed](computed-states.md).) `state_of` is a pure function of the record and the minute. The lookup and the events both call it.
 - [`Settlements`](../src/store/records/settlements.hpp) alone settles a record. A rollback erases by height.
 - The records live in two [logs by key](../src/store/disk/keyed_log.hpp). The outbox's is mirrored. The shops' has a sale's record in one batch with its events.
 - Memory holds a record only until it is confirmed. After that it costs 8 bytes of index.

@@ -40,6 +40,7 @@ bool ChainSoftware::may_need_snapshot(TestedNode& node, std::uint64_t keep) {
   check_state(state.body);
   if (state.body.at("needs_snapshot") == true) return true;
   if (must_need_snapshot(keep)) {
+    model_.current_at.reset();
     const Answer answer = ask(node, head_of(node, keep, true), {}, {}, false);
     if (answer.code() != "needs-snapshot") diverge("chain: a drop that needs a snapshot gets", answer);
     return true;

@@ -67,8 +67,13 @@ bool Dates::is_right() const { return believed().latest - believed().earliest < 
 
 DateRange Dates::of_all_clocks() const {
   Duration behind = std::min<Duration>(ahead_, 0s);
-  for (const Duration error : block_errors_) behind = std::min(behind, error);
-  return {true_date() + behind - kSlack, true_date() + std::max<Duration>(ahead_, 0s) + kSlack};
+  Duration ahead = std::max<Duration>(ahead_, 0s);
+  for (const Duration error : block_errors_) {
+    behind = std::min(behind, error);
+    // Excuse: after a start, one block corrects a clock that it shows to be slow ("Time").
+    if (!has_chain_time()) ahead = std::max(ahead, error);
+  }
+  return {true_date() + behind - kSlack, true_date() + ahead + kSlack};
 }
 
 }  // namespace larkspur::model

@@ -27,7 +27,8 @@ class Dates {
   Duration wall() const;
   // Whether enough blocks have told the true time since the machine booted.
   bool has_chain_time() const {
-    return ((carried_ && (ahead_ <= Duration{} || blocks_taken_ > 2)) || has_had_enough_blocks()) &&
+    const bool is_undisputed = ahead_ <= Duration{} && wrong_blocks() == 0;
+    return ((carried_ && (is_undisputed || blocks_taken_ > 2)) || has_had_enough_blocks()) &&
            wrong_blocks() <= 2;
   }
   // Whether it may withhold an answer that depends on the time.
