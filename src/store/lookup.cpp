@@ -6,6 +6,9 @@ namespace {
 using Kind = LedgerVerdict::Kind;
 using State = TxHistory::State;
 
+// So long after its expiry, a snapshot may still have a payment's block.
+constexpr Minute kMinutesListedAgain = 60;
+
 // The relay learns a step's time only after its last piece.
 Minute lapsed_through(const DurablePool& pool, const LedgerState& state) {
   return pool.clock_memory().dated && state.height() > 0 ? state.blocks.back().minute()
@@ -61,8 +64,11 @@ TxHistory Lookup::history(const TxId& id) const {
   const bool is_tracked = record || sale;
   if (header->expiry <= lapsed_through(pool, ledger.committed()) ||
       (!is_unspent && pool.clock_memory().dated && header->expiry <= pool.gone_through())) {
-    // A wallet that has had 202 takes anything but `expired` for a success.
-    history.state = is_unspent || (record && !record->is_confirmed()) ? State::kExpired : State::kUnknown;
+    // A wallet that has had 202 takes anything but `expired` for a success. That is right if it was
+    // confirmed, too long ago for a snapshot to tell.
+    const bool stays_paid =
+        record && record->is_confirmed() && record->expiry + kMinutesListedAgain < pool.minute();
+    history.state = is_unspent || (record && !stays_paid) ? State::kExpired : State::kUnknown;
     history.is_undecided = is_tracked && !is_unspent;
   } else if (record && (!record->own.witnessed || record->set_aside)) {
     history.state = State::kOwn;
