@@ -14,7 +14,7 @@ A lookup reads the newest commit, and the status shows the newest step that has 
 | `"final": false` for a final payment, also in [an outside check](outside-checks/steps-and-pledges.md) | The ring had no height, so the newest block's stood in. | The spends have the height. |
 | An own payment was forgotten under a slow clock. | Records went by chain time alone. | They go when the pool's entries do, by both clocks. |
 | A fork needed a snapshot. | A block counted as old if its parent was, so one wrong date after a halt aged it. | Its child must be old. |
-| `bad-expiry` after a kill | A wild block and a fast clock agreed on a minute, and the start took that for chain time. | A memory that contradicts itself leaves the time in doubt. |
+| `bad-expiry` after a kill | A wild block and a fast clock agreed on a minute, and the start took that for chain time. | A memory that contradicts itself leaves the time in doubt. That was half of the cure: the minute is also cut back to the newest block's. |
 | `queue-full` for a cheap rival | The dearer rival was counted, though lower nonces left no money for it. | It no longer counts. |
 | A page stepped over an entry. | The entry was deleted in memory, and a power cut brought it back. | Such a page waits for the sync. |
 | `404` for an acknowledged payment | Its file had lost its copy once the pool had the payment, and the pool's entry had since expired. | Both copies stay. That doubles the outbox, to about 1,000 bytes a payment. |

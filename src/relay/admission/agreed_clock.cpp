@@ -11,13 +11,19 @@ Minute minute_of_block(std::chrono::sys_seconds time) {
       1, Now::at({}, std::min<Duration>(time.time_since_epoch(), tuning::kLatestChainTime)).minute);
 }
 
+// The ledger is on disk sooner than this memory, so it knows if a block has taken a wrong time back.
+ClockMemory borne_out(ClockMemory memory, AgreedClock::BlockTime newest) {
+  if (newest) memory.minute = std::min(memory.minute, minute_of_block(*newest));
+  return memory;
+}
+
 }  // namespace
 
 AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory, BlockTime newest,
                          bool holds_nothing)
     : needs_blocks_(settings.chain_ledger),
       is_on_a_chain_(newest || settings.dated_blocks || (memory.dated && needs_blocks_)),
-      chain_(wall, settings.boot, is_on_a_chain_ ? memory : ClockMemory{}),
+      chain_(wall, settings.boot, is_on_a_chain_ ? borne_out(memory, newest) : ClockMemory{}),
       without_chain_(wall, settings.clock_probation, memory.minute, holds_nothing),
       // Without its ledger, the node still knows what blocks had expired.
       newest_block_(newest ? minute_of_block(*newest)
