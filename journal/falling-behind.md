@@ -1,5 +1,7 @@
 # Serving a slow node oldest first
 
+**This is built and measured, but [not in the tree](#why-it-was-taken-out).** Commit `8748ee76` has it. The charge for copies and the last two sections are in the tree.
+
 ## The problem
 
 On twenty machines at 10,000 payments a second, one public node was short of processor. It had to lag. But it got most payments in 3.5 s, and others in 50, when the load had ended.
@@ -72,7 +74,21 @@ The slowest payment halves, but more can take over 10 s, since none jumps the qu
 **Seed 703 gains nothing, since nearly every stem passes through its slow node.** We counted how each entry came. From the ninth second to the twenty-seventh, the node launched 2,000 to 3,900 a second itself, and fetched none.
 Stems go first on a link, so the tallies and answers behind them waited until the load had ended. Among hundreds of public nodes, each sees only a few stems in a hundred.
 
-To drop stems while behind would end the stem everywhere in a general overload. To route around such a node would let a flood at it move its peers' routes. So we did neither, and it is a known issue.
+To drop stems while behind would end the stem everywhere in a general overload. To route around such a node would let a flood at it move its peers' routes. So we did neither.
+
+With it, all five of the study's scripts passed, the two on real nodes too.
+
+## Why it was taken out
+
+A public node takes itself for slow when its peers answer late. They also do when their own uploads are full, and it then gives up their pushes. These are runs of `overload/uploads-2x.toml` with seed 702.
+
+| | acknowledged | late |
+| --- | --- | --- |
+| As built, but a node whose own upload is short does not begin | 159,031 | 5,329 |
+| As built, but home nodes' `Behind` is ignored | 159,031 | 5,329 |
+| No public node begins | 223,597 | 1,235 |
+
+The swarms draw no such load, so they missed it. The next thing to try is to begin only while the node's own input waits, which `Lag` already measures. The last row's late payments are not traced.
 
 ## A return to a thin line
 

@@ -36,7 +36,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | Quiet wallets keep 99% in a flood | [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on two fresh seeds. | Met, on one seed |
 | Under 0.1% refused, and under 2% in `near` | [`stalls`, `near` and `longer-route`](slow-start.md#results): none, on one fresh seed. `national` was not run again. | Met, on one seed |
 | A node that is offered double takes 85% of its best, and answers in 1 s | [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
-| A slow node shows no fault | All five scripts of the study pass. With no chain, [the slowest fell from 25 to 27 s to 14 on two fresh seeds, and took 29 on the third](falling-behind.md#after-the-rebase). | Met, but for a node that most stems pass |
+| A slow node shows no fault | [The cure was taken out again](falling-behind.md#why-it-was-taken-out), since it harms a network whose uploads are full. Without it the slowest takes 25 to 27 s on fresh seeds. | **Missed** |
 | After 90 s away at 10,000 a second, a node catches up in 10 s | [44 and 47 s](falling-behind.md#a-return-at-10000-a-second), on an overloaded machine. Blocks are taken at 20,000 payments a second. | **Missed** |
 | Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
 | Spies name under 20% in an overload | [A hit rate of 12.3%, and a precision of 22.4%](slow-start.md#spies), in one run with 1,035 senders. | **Missed** |

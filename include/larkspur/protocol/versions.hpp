@@ -29,8 +29,7 @@ inline constexpr Features kPulses = 16;        // `Pulse`
 inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
-inline constexpr Features kBehind = 2048;      // `Behind`
 inline constexpr Features kFeatures =
-    kBehind | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
+    kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

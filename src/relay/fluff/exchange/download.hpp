@@ -1,4 +1,4 @@
-// Whether a node's line can bring in all that the network carries.
+// Whether a home node's line can bring in all that the network carries.
 //
 // Nothing paces a push. So on a line that is too thin for them, queues grow until links fall silent, and what
 // the node has sent on those links is lost with them. Such a node takes no pushes. It fetches what tallies
@@ -7,14 +7,6 @@
 //
 // The line is *too thin* once most pushers are seconds late, and less comes in than the network makes. That
 // is over when the network makes less than the line has brought meanwhile, or when the node has caught up.
-//
-// A slow processor looks the same, and a public node does the same: see `Fluff::review_public_download`. It
-// is sent each payment several times, so it starts once most pushers are late and it is not level, and goes
-// on until it is. Each payment then comes once, and what a block has brought meanwhile does not come at all.
-// No peer can withhold any, since every peer's tallies cover everything.
-//
-// The node tells its peers. They spare it their launches, and list their oldest entries first. Otherwise
-// fresh payments would pass the old ones, which would wait until the load had ended.
 #pragma once
 
 #include "larkspur/protocol/tuning.hpp"
