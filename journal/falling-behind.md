@@ -88,7 +88,7 @@ A public node takes itself for slow when its peers answer late. They also do whe
 | As built, but home nodes' `Behind` is ignored | 159,031 | 5,329 |
 | No public node begins | 223,597 | 1,235 |
 
-The swarms draw no such load, so they missed it. The next thing to try is to begin only while the node's own input waits, which `Lag` already measures. The last row's late payments are not traced.
+Three hundred swarm seeds did not show it. The next thing to try is to begin only while the node's own input waits, which `Lag` already measures. The last row's late payments are not traced.
 
 ## A return to a thin line
 
