@@ -32,9 +32,9 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
 | No more bytes at home, and a quarter more at a shop | [0.841 and 1.020 for each byte, from 0.941](pledges-in-the-lab.md#figures). A shop moves 21% more than its neighbour, or 22% with headers. | Met, in the simulator |
 | What an absent maker costs | [A wait of up to 6.3 s](pledges-in-the-lab.md#figures), or 12.3 s if finality takes three blocks. | |
-| **Overload.** None late at twice and ten times, with 85% of the capacity taken | [Home lines and processors](slow-start.md#results): none late, and 89% or more taken. `uploads-2x` had 2 late, or [up to 6,425 on another seed](slow-start.md#what-remains), and `uploads-10x` 15. Only `home-10x` has three fresh seeds. [Five real nodes](slow-start.md#real-nodes) had none late at twice and ten times. | **Missed** in two of six |
-| Quiet wallets keep 99% in a flood | [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on two fresh seeds. | Met, on one seed |
-| Under 0.1% refused, and under 2% in `near` | [`stalls`, `near` and `longer-route`](slow-start.md#results): none, on one fresh seed. `national` was not run again. | Met, on one seed |
+| **Overload.** None late at twice and ten times, with 85% of the capacity taken | [Home lines](slow-start.md#results): none late, and 89% or more taken. `uploads-2x` had 2 late, or [up to 6,425 on another seed](slow-start.md#what-remains), and `uploads-10x` 15. Processors had [up to 3,952 late](slow-start.md#further-seeds) at `e0e8e46d`. Only `home-10x` has three fresh seeds. [Five real nodes](slow-start.md#real-nodes) had none late at twice and ten times. | **Missed** in four of six |
+| Quiet wallets keep 99% in a flood | [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on three fresh seeds. | Met, on one seed |
+| Under 0.1% refused, and under 2% in `near` | [`stalls`, `near` and the heals](slow-start.md#further-seeds): none. `longer-route`: 1.9% on one seed, and 57 late on another. `national` was not run again. | **Missed** in `longer-route` |
 | A node that is offered double takes 85% of its best, and answers in 1 s | [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
 | A slow node shows no fault | [The cure was taken out again](falling-behind.md#why-it-was-taken-out), since it harms a network whose uploads are full. Without it the slowest takes 25 to 27 s on fresh seeds. | **Missed** |
 | After 90 s away at 10,000 a second, a node catches up in 10 s | [44 and 47 s](falling-behind.md#a-return-at-10000-a-second), on an overloaded machine. Blocks are taken at 20,000 payments a second. | **Missed** |

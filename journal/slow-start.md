@@ -59,6 +59,21 @@ We kept 0.2 s and 3. With a shorter lag the unit tests' network oscillates, sinc
 
 On seed 801 nobody was refused in `longer-route`, `near` or `stalls`, nor in a step to 30,000 a second on lines that carry it. Nor was anybody on seed 702 of `longer-route`, which had 0.4% refused. All of those had come at the load's start, and not on the longer route.
 
+### Further seeds
+
+These are seeds 811 and 812, again without signing. The middle column is from before the last change to the standing queue. `e0e8e46d` has that change, and also serves slow nodes oldest first.
+
+| | before | the slow start | `e0e8e46d` |
+| --- | --- | --- | --- |
+| `cpu-2x`, late and slowest | 0 and 6.2 s; 0 and 4.3 s | 0 and 8.8 s; 0 and 7.2 s | 146 and 11.8 s; 0 and 10.0 s |
+| `cpu-10x`, the same | | 0 and 6.5 s, twice | 19 and 11.1 s; 0 and 9.8 s |
+| `home-2x`, slowest on 811 | 3.3 s | 8.7 s | 8.6 s |
+| `longer-route`, refused | 0.11% and 0 | 0.88% and 0 | 1.9% and 0 |
+| `longer-route`, late | 0 and 0 | 0 and 56 | 0 and 57 |
+
+So the hold costs margin at twice the capacity, and does not cure `longer-route`. With signing, which changes the dice, `cpu-2x` had 3,952 late on seed 811 at `e0e8e46d`, and `longer-route` refused nobody on four seeds.
+At that commit `near`, `stalls` and `heal-at-the-peak` refused nobody on either seed, and `flood` had none late.
+
 ## Quiet wallets
 
 A flood's lag now stays short, and the windows alone protect quiet wallets from it. So their fixed allowance ends at a lag of 0.7 s, and not 4. Wallets that go on as before keep theirs.

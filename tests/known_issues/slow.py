@@ -66,7 +66,7 @@ def test_spies_name_under_a_fifth_in_an_overload():
     simulate("../../../scenarios/overload/spies", "--seed", "901")
 
 
-# Fixed, as is the next.
+# Fixed. The next passes on most seeds.
 @pytest.mark.parametrize(("scenario", "seed"), [("home-10x", "701"), ("flood", "702")])
 def test_a_leap_to_many_times_what_lines_carry_makes_no_payment_late(scenario, seed):
     simulate(f"../../../scenarios/overload/{scenario}", "--seed", seed)
@@ -74,6 +74,11 @@ def test_a_leap_to_many_times_what_lines_carry_makes_no_payment_late(scenario, s
 
 def test_a_longer_route_gets_nobody_refused():
     simulate("../../../scenarios/overload/longer-route", "--seed", "702")
+
+
+@fails_by("late")
+def test_a_longer_route_makes_no_payment_late():
+    simulate("../../../scenarios/overload/longer-route", "--seed", "812")
 
 
 @fails_by("late")
