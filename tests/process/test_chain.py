@@ -137,6 +137,24 @@ def test_a_block_shows_only_once_synced_and_holds_up_no_wallet(network, wallet, 
     node.kill()
 
 
+def test_a_stop_refuses_no_step_that_the_node_then_has(network, tmp_path):
+    disk = tmp_path / "disk"
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES="ledger"))
+    node.take_block(1)
+    step = node.step(2)
+    disk.with_suffix(".hangs").touch()
+    with ThreadPoolExecutor(1) as chain:
+        posting = chain.submit(node.post_step, step)
+        try:
+            wait_for(disk.with_suffix(".waits").exists, "the step to reach the disk")
+            node.process.terminate()
+            was_answered = posting.exception() is None
+        finally:
+            disk.with_suffix(".hangs").unlink()
+    assert node.wait_exit() == 0
+    assert not (was_answered and height(node.start()) == 2), posting.result().body
+
+
 def test_what_is_settled_leaves_the_pool_and_never_comes_back_though_no_account_is_listed(lone, wallet):
     confirmed, unseen, waiting = wallet.pay_many(3)
     replaced = wallet.pay(nonce=0, amount=2)

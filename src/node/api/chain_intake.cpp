@@ -113,8 +113,10 @@ void ChainIntake::begin_turn() {
     return finish(request, chain_answer(store_.steps().chain_state()));
   if (request->head) return begin_snapshot(request);
   watch_.block_waiting_since(request->came_at);
-  if (request->sink)
+  if (request->sink) {
+    request->is_at_store = true;
     return store_.steps().take(std::move(request->sink), std::bind_front(&ChainIntake::taken, this));
+  }
   off_the_loop(request, [this, request] {
     return [this, request, posted = boxed(json_.step(std::exchange(request->body, {})))] {
       take_step(request, std::move(*posted));
@@ -135,6 +137,7 @@ void ChainIntake::take_step(Place request, StepJson::Read<StepJson::Posted> post
   request->unlisted_sender = std::move(posted->unlisted_sender);
   request->drops = {posted->step.keep.height, store_.ledger().height()};
   if (!request->newest) watch_.ledger_behind();
+  request->is_at_store = true;
   store_.steps().take(std::move(posted->step), std::bind_front(&ChainIntake::taken, this));
 }
 
@@ -226,19 +229,19 @@ void ChainIntake::finish(Place request, HttpResponse response) {
   if (has_turn) end_turn();
 }
 
-void ChainIntake::refuse_all(const std::function<HttpResponse()>& refusal) {
-  closed_ = refusal;
-  for (Request& request : requests_) answer(request, refusal());
-}
-
 void ChainIntake::stop() {
-  if (!closed_) refuse_all([] { return send_again("The node is stopping."); });
+  if (closed_) return;
+  closed_ = [] { return send_again("The node is stopping."); };
+  for (Request& request : requests_) {
+    if (!request.is_at_store) answer(request, closed_());
+  }
 }
 
 void ChainIntake::disk_failed() {
   has_failed_ = true;
   watch_.ledger_behind();
-  refuse_all([] { return refusal_answer({StepRefusal::Kind::kDiskFailed}); });
+  closed_ = [] { return refusal_answer({StepRefusal::Kind::kDiskFailed}); };
+  for (Request& request : requests_) answer(request, closed_());
   release_readers();
 }
 

@@ -49,7 +49,8 @@ class ChainIntake {
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();
-  // Answers the requests that wait, since a large one takes seconds.
+  // Refuses the requests that wait, since a large one takes seconds. The step that the store already has may
+  // be committed, so it gets its 200 or no answer.
   void stop();
   // Calls `read` at once, or else as soon as the pool has been reviewed by all of a step.
   void between_steps(std::function<void()> read);
@@ -67,6 +68,7 @@ class ChainIntake {
     std::string body{};
     Time came_at = kLongAgo;   // of a snapshot too, it is the first byte that counts
     bool is_outdated = false;  // a later step was missed
+    bool is_at_store = false;
     bool newest = false;
     bool has_blocks = false;
     std::pair<std::uint64_t, std::uint64_t> drops{};  // the blocks above the first height, up to the second
@@ -94,7 +96,6 @@ class ChainIntake {
   void finish(Place request, HttpResponse response);
   bool events_show();
   void release_readers();
-  void refuse_all(const std::function<HttpResponse()>& refusal);
 
   boost::asio::io_context& io_;
   StepJson json_;
