@@ -52,3 +52,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [Dates, and clusters](dates-and-clusters.md) | The cure for a slow way up, which it undid, and seven recorded clusters at `05f46d50` |
 | [The ported tests](ported-tests.md) | Tests and judges that steps, pledges and order ids changed, by reading, at `ec3dab51` |
 | [Steps and pledges](steps-and-pledges.md) | Eight recorded networks with makers, the upgrade from `96436352`, and restored wallets, at `077da6d9` and `ec3dab51` |
+| [The changed tests](changed-tests.md) | Tests and judges that one commit, computed states and the slow start changed, by reading, at `0a9ca414` |

@@ -1,21 +1,22 @@
 # The ported tests
 
 This reads the changes to tests and judges from `aa5633e1` to `ec3dab51`, which brought steps, pledges and order ids. Nothing was built or run. The verdicts are model-labelled.
+The last column says what had been restored by `0a9ca414`. [The next reading](changed-tests.md) has the changes since `b9bb2ddb`.
 
 A test of a deleted mechanism may go. A test of what a user sees must keep its faults and stay as strict, and a judge may excuse only what a promise does.
 
 ## Passing tests that now expect a failure
 
-Each is listed as a known issue or a limit. Each is a regression all the same.
+Each was listed as a known issue or a limit. Each was a regression all the same.
 
 | test | what changed | verdict | what would restore it |
 | --- | --- | --- | --- |
-| `NothingIsAcknowledgedByASlowClockThatAnOldBlock…` | It passed as `PeersTime.OneOldBlock…`. The node now acknowledges an expired payment. | A new wrong answer. | Say `ledger-behind` until a block has come that is known to be new. |
-| Five new known issues of the store's model | 10 of 15,100 stories have a wrong answer, none traced. It was 2 of 140,000, with other stories. | New wrong answers. | Trace and cure them. |
+| `NothingIsAcknowledgedByASlowClockThatAnOldBlock…` | It passed as `PeersTime.OneOldBlock…`. The node now acknowledges an expired payment. | A new wrong answer. | Restored after a boot. It is still a known issue on a new disk. |
+| Five new known issues of the store's model | 10 of 15,100 stories have a wrong answer, none traced. It was 2 of 140,000, with other stories. | New wrong answers. | Traced and cured by [computed states](../computed-states.md). Their seeds are no longer pinned. |
 | `test_rivals_in_two_full_pools…`, four seeds, and `AFullPoolHearsOfARival…` | They fail by `silent_rival`. The judge was rightly left alone. `FullPools.NoShopShipsThough…` no longer asks whether both stay covered. | Breaks the shops' first promise. No pledge rests on it. | Restored: [a full pool sifts for rivals](../bugs/full-pools-between-rivals.md#sifting). Full pools that hold neither are a known issue again, as at `96436352`. |
-| `test_twice_what_the_public_uploads_carry…` | It fails by `late`, for 3 payments of 216,202. | Breaks promise 2. | Cure the admission. |
+| `test_twice_what_the_public_uploads_carry…` | It fails by `late`, for 3 payments of 216,202. | Breaks promise 2. | Cure the admission. It still fails, now on seed 702. |
 | `return-beside-a-backlog`, seeds 2 and 3; `burst-after-a-heal`, seed 20 | They changed places with the failing seeds 4 and 138. | The bugs are old, but these seeds were changed to pass. | Compare the share of failing seeds before and after. |
-| `ConfirmedPaymentsAreInTimeAtAWipedNode…`, seed 9110361 | It is late, and [the limits](../../docs/limits.md) gained a sentence for it. It accepts any number of late payments. | A new limit, where no promise allows one. | Move it to the known issues, and bound the delay. |
+| `ConfirmedPaymentsAreInTimeAtAWipedNode…`, seed 9110361 | It is late, and [the limits](../../docs/limits.md) gained a sentence for it. It accepts any number of late payments. | A new limit, where no promise allows one. | Done: it is a known issue, and none may be over 0.1 s late. |
 | `TwoHopsThatLie…NoBlockSinceItsBoot` | One honest peer used to prevent it. The passing twin now gives the sender a block. | It follows from peers having no say in the time. | Nothing. |
 
 ## Looser tests and judges
@@ -36,7 +37,7 @@ Each is listed as a known issue or a limit. Each is a regression all the same.
 | `SmallLedger.HoursOfBlocks…`, `DroppedBlocksTakeNoDisk`, `AForkNeedsNoRoom…` | A fifth or a tenth of the load, a later baseline, 10% of growth, and more free room. | Looser. | Done for the first. The others need the old loads, with bounds that the engine explains. |
 | `test_a_node_acknowledges_no_more…` | It now also accepts `late`. | The bug got worse on that seed. | Cure it. |
 | `TheirNodesWatchWithoutABreak…` | Nothing bounds the share of time watching, or the 5 s after a restart. | Lost, though `watching` stays. | Keep both figures. |
-| The model's 42 `cured` seeds | The stories draw other numbers now. | They probably pin nothing. | Store scripts in place of seeds. |
+| The model's 42 `cured` seeds | The stories draw other numbers now. | They probably pin nothing. | The seeds are gone. `stories.txt` stores scripts, but none of these. |
 
 ## As strict, or allowed
 
