@@ -11,7 +11,7 @@ Both are in [the list](../../tests/promises/LIST.md). The new contract names nei
 
 | promise | what changed | verdict | what would restore it |
 | --- | --- | --- | --- |
-| S16 | An operator's reset of the ledger gave `ledger-reset`, and `unsettled` for each recent `confirmed` and each `replaced`. Now it deletes all events, unread ones too. A sale that neither the pool nor the snapshot has is never mentioned again. | Broken. The contract allows this for damage, but a reset is none. The changelog tells of the loss, but not that `unsettled` no longer comes, or what a shop must do. | A reset that keeps the shops' tables. Or change the contract, and give the step. |
+| S16 | An operator's reset of the ledger gave `ledger-reset`, and `unsettled` for each recent `confirmed` and each `replaced`. Now it deletes all events, unread ones too. A sale that neither the pool nor the snapshot has is never mentioned again. | Broken. The contract allows this for damage, but a reset is none. The changelog has since gained the step that a shop must take. | A reset that keeps the shops' tables. Or change the contract, and give the step. |
 | V4 | A quiet node refused its wallets at a lag of 4 s, and now does at 0.7 s. | Weakened, and the changelog says so. Promise 4 stands. | It is a trade for fewer late payments, so the contract should name it. |
 
 By their code, the example shop, processor and `Watch` of `96436352` ship nothing wrongly after a reset. They trust no earlier `confirmed` after either gap.
@@ -24,7 +24,7 @@ These tests of S16 lost their point.
 | `AResetOfTheLedgerUnsettlesIt…`, `…LeavesItConfirmed…`, `AResetTakesAReplacementBack…`, `AnOldReplacementThatOutlastsAReset…`, `AfterAResetASnapshotThatListsTooFew…` | They are gone, or ask only for a new stream. |
 | `test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more` | `unsettled` and `unknown` after a reset. |
 | `test_a_reset_of_the_ledger_leaves_a_confirmed_payment_known…` | A paid sale's lookup had the `outcome` `unknown`, and is now a plain `404`. [The manual](../../docs/shops-and-wallets/api.md) still promises the first. An unpaid sale's `expired` is not asked for. |
-| `test_a_reset_leaves_a_sale_of_a_month_ago_confirmed…` | It now demands the opposite of its name. |
+| `test_a_reset_leaves_a_sale_of_a_month_ago_confirmed…` | It now demands the opposite of its name. It has since been renamed. |
 | The soak of verdicts | `start_over` throws away what a node's readers had recorded before a reset, so that is never judged. |
 
 ## Failures that are new, or that no test shows
@@ -50,7 +50,7 @@ These tests of S16 lost their point.
 | `spoil_a_sector` and the read error that passes, for events | They now hit only the keys' copy, or a ledger with no shop. | Weaker. | Give the node of `test_ledger_disk.py` a shop. |
 | `NothingIsDeletedBecauseOfOneThatIsNamedExactly…` | A stray file stopped the start. Now an upgrade takes it for damage. | *Tried*: `events-0000002024` costs a sound folder its events and keys. `events-2026010112` costs nothing, so it is remote. | Refuse to start, as before. |
 | `OneWrongByteAnywhereLosesNothing` | It skips the tables, so the events too. | The contract allows that. Its name is too wide. | Rename it. |
-| Three checks that no `events-*` file exists | Events are no longer in those files. | They now see only the keys' copy. | Demand no `ledger-tables` either. *Tried*: that passes. |
+| Three checks that no `events-*` file exists | Events are no longer in those files. | They now see only the keys' copy. | Demand no `ledger-tables` either, as they now do. |
 | `PoolExpiry.OfAHugeMinute…` | It looks up the first entry, and no longer the last. | The last was the one that waited for the sweep. | Look up both. |
 | `ARepeatIsAnsweredFromTheRecord…` | It asks only that the body has gone, where it demanded `unknown`. | Looser. | Demand the state. |
 | `test_nodes_discover_each_other…` | The run ends after 8 s, not 5, and each wallet has 1,000 keys, not one. | Timing and load were changed to pass. The cause was in the stand-in chain, and the relay's deadlines stand. No payer now has a run of nonces. | Mend the chain's handling of a skipped turn. |

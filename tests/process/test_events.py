@@ -68,7 +68,7 @@ def following(node):
 def test_a_node_that_no_shop_has_asked_keeps_no_events(lone, wallet):
     plant(lone, wallet.pay_many(10, payee=SHOP))
     lone.stop()
-    assert list(lone.data.glob("events-*")) == []
+    assert [*lone.data.glob("events-*"), *lone.data.glob("ledger-tables")] == []
 
 
 def test_a_stream_starts_with_what_the_pool_holds_for_its_payee(lone, wallet):
@@ -98,7 +98,7 @@ def test_a_bad_query_is_refused_and_follows_nobody(lone, query):
     answer = lone.request("GET", "/v1/events?" + query.replace("KEY", SHOP.hex()))
     assert (answer.status, answer.body["code"]) == (400, "bad-request")
     lone.stop()
-    assert list(lone.data.glob("events-*")) == []
+    assert [*lone.data.glob("events-*"), *lone.data.glob("ledger-tables")] == []
 
 
 @pytest.mark.parametrize("other_comes", ["first", "second"])

@@ -102,7 +102,7 @@ def test_a_kill_during_a_snapshot_of_another_branch_still_unsettles_an_expired_s
     assert last_word(node, sale) != "confirmed" and "unsettled" in story(node, sale)
 
 
-def test_a_reset_leaves_a_sale_of_a_month_ago_confirmed_and_confirms_a_recent_one_again(network, wallet, clock):
+def test_after_a_reset_only_the_sales_that_the_snapshot_brings_are_told_again(network, wallet, clock):
     month = 30 * 24 * 60
     config = network.folder / "brief.toml"
     config.write_text("[protocol]\nclock_probation = 0.01\n")

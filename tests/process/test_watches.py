@@ -111,7 +111,7 @@ def test_a_bad_request_is_refused_by_name_and_begins_no_watch(lone):
         answer = lone.request(method, f"/v1/watches/{path}", None if body is None else json.dumps(body, indent=4))
         assert (answer.status, answer.body["field"]) == (status, field)
     lone.stop()
-    assert list(lone.data.glob("events-*")) == []
+    assert [*lone.data.glob("events-*"), *lone.data.glob("ledger-tables")] == []
 
 
 @pytest.mark.parametrize("limit", [1, 1000])
