@@ -55,6 +55,11 @@ TxHistory Lookup::history(const TxId& id) const {
                           : header ? ledger.verdict(*header)
                                    : ledger.verdict(id);
   if (sale) verdict = with_sale(verdict, *sale);
+  // Only its account shows that, so nothing says whether it is final. A stranger's expired one may be
+  // forgotten.
+  if (verdict.kind == Kind::kReplaced && !record && !sale && !history.raw && header &&
+      ledger.committed().head.forgotten_through != 0 && !ledger.spend_of(*header))
+    verdict = {};
   history.fate = Fate::kOpen;
   history.height = 0;
   if (verdict.is_settled()) settle(history, verdict, record ? record->settlement : Settlement{}, ledger);
