@@ -21,6 +21,17 @@ A lookup reads the newest commit, and the status shows the newest step that has 
 
 Only the first two were stored states. The guess that all five kinds were was wrong.
 
+## After damage
+
+| what the model found | cause | cure |
+| --- | --- | --- |
+| The pool lost an entry, and readers were not told. | Damage took a file's newer mark and the record that only it vouched for. That passed for a torn tail. | A crash that tears a mark leaves an intact record past the other. So a bad mark and a bad record there are damage. |
+| A reset gave shops no gap. | A kill came between the first block's commit and `had-blocks`, and only the next step wrote that. | A start writes it too. |
+| A confirmed own payment that damage took from the pool was not served. | The outbox returns only what is unsettled. | None: the check was too strict. A block brings the payment to every node, and a story shows that a fork has it sent again. |
+
+Calling every bad mark with a bad tail damage was weighed. But a power cut may tear both, and would then begin a new log for nothing.
+So one case stays silent: two separate faults, one in the newer mark and one in the last sync's records, that leave no bad record just past the older mark.
+
 ## A stranger's expired payment
 
 A lookup has only an id, and the spends are found by sender and nonce. These options were weighed, and only the last was built.

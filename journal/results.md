@@ -18,7 +18,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | **The ledger.** 30,000 a second are all in time (A) | 29,932, 29,936 and 29,944. None was late, but 0.23, 0.21 and 0.19% got `queue-full`. Before: 30,000 each time. | **Missed; worse** |
 | What that costs (A) | µs a payment, on the deciding thread and on others: 16 to 19 and 123 to 139 at home (before, 15 to 16 and 115 to 122); 18 to 24 and 110 to 168 at a public node (17 to 23 and 101 to 162). Memory: 446 to 574 MiB (193 to 289). Disk: 808 to 889 MiB (1,458 to 1,496). The median block took 1.2 to 1.6 s of its 2 s (0.5 to 0.6). [Since then](engine-at-size.md#a-step) a step of that size takes 0.6 of the time and 0.8 of the memory, in a smaller run. | Twice the memory, and 0.6 of the disk |
 | 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | [Three runs on a very busy machine](engine-at-size.md#200-million-accounts) loaded in 245, 290 and 345 s, and stayed under 730 MiB. They ended after 17, 1 and 4 minutes, the last by a bug that is since cured. | **Not shown** |
-| 200,000 seeds of the store's model pass | 4 of 6,000 fresh ones had a wrong answer. Three are cured since, and [one is open](../docs/known-issues.md#with-no-test-yet), as are 2 of 201 in which the pool is ruined too. | **Missed** |
+| 200,000 seeds of the store's model pass | 4 of 6,000 fresh ones had a wrong answer, and those are cured. Of 1,920 more, [2 fail](../docs/known-issues.md#with-no-test-yet). In 1,000 of the 1,920 the pool and the tables are ruined, and none of those fails. | **Missed** |
 | The engine through real power cuts | [The testnet's disk lost power after every sync](engine-at-size.md#other-bounds), and RocksDB kept each commit. No machine's own power was cut. | Met on that disk |
 | The processor ships each paid order once | [1,182 orders among 233 faults and forks](feeder.md#what-the-checks-found), and no other. | Met |
 | A small node has under 32 MiB, and starts as quickly | [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |

@@ -57,7 +57,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
 | W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |
 | W49 | While a fork is being taken, a lookup shows its parent. | Readers see one committed ledger. | The store's model reads during steps | cured, but for a gateway's lists |
-| W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | [A payment's state is computed](computed-states.md) from the ledger's spends and the time. | The store's model | those five are cured; [three other kinds](../docs/known-issues.md#with-no-test-yet) are open |
+| W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | [A payment's state is computed](computed-states.md) from the ledger's spends and the time. | The store's model | those five are cured, as are [two more after damage](computed-states.md#after-damage); [two other kinds](../docs/known-issues.md#with-no-test-yet) are open |
 | W51 | **Loss.** A restored file takes a third nonce, if it has another order's expired payment with the second, or was backed up just before the second try was saved. | A later nonce counts as known only if the payment that has it is in the file. A try is given up only as the next is saved. | `…takes_no_third_nonce…`, twice | cured |
 | W52 | A file that is restored from before a confirmed bump refuses the payee's id, and giving up pays twice. | The payee's word may name a payment that the file lacks. | `TestAFileThatIsRestoredFromBefore…`, the wallets' model | cured |
 | W53 | **Loss.** An order is given up and paid with a lower nonce. A backup from before that pays it again. | A backup lacks what was made or given up after it. |  | a limit, as at `96436352`: [no rule makes a restore safe](order-ids.md#a-restored-file-could-not-finish-an-order), and the two that would end this story cost too much |

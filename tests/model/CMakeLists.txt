@@ -16,4 +16,5 @@ add_test(NAME StoreModelSwarm.SoIsEveryAnswerOnAShortDiskAndTheFolderLevelsOff C
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThroughWipesRestoresAndBadPosts COMMAND store-model --seeds 300000000..300000600)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughFilesAreRuined COMMAND store-model --seeds 400000000..400000400)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughSnapshotsReplaceOldLedgers COMMAND store-model --seeds 500000000..500000200)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughThePoolAndTheTablesAreRuined COMMAND store-model --seeds 600000000..600000200)
 add_test(NAME StoreModel.TheStoriesThatOnceWentWrongAreRight COMMAND store-model --stories ${CMAKE_CURRENT_SOURCE_DIR}/stories.txt)

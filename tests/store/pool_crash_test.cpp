@@ -420,6 +420,24 @@ TEST_F(PoolDamage, APoolThatAnOlderVersionClosedForGoodGetsNewSeqsAndKeepsThem) 
   EXPECT_EQ(RunningPool(folder).pool.seq_base(), kLeastLeapOfSeq);
 }
 
+TEST(RecordFile, DoesNotTakeTheLossOfItsNewerMarkAndItsRecordForATornTail) {
+  for (const std::size_t ruined_mark : {0, 1}) {
+    FragileFolder folder;
+    const auto recover = [&] { return RecordFile::recover(folder, "log", [](std::size_t, ByteView) {}); };
+    RecordFile file = RecordFile::draft(folder, "log");
+    for (std::size_t syncs = 0; syncs < 2 + ruined_mark; ++syncs) {
+      file.add(Bytes(10, 'x'), {});
+      file.sync();
+    }
+    folder.tamper("log", [&](Bytes& bytes) {
+      bytes[ruined_mark * RecordFile::kHeaderSize / 2] ^= 1;
+      std::fill_n(bytes.rbegin(), 4, 0);
+    });
+    EXPECT_FALSE(RecordFile::remains_of(folder, "log").whole) << ruined_mark;
+    EXPECT_THROW(recover(), Damage) << ruined_mark;
+  }
+}
+
 TEST(RecordFile, OutlivesATornMarkAFailedSyncAndAnotherTornMark) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     FragileFolder folder;

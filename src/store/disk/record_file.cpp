@@ -48,6 +48,16 @@ std::size_t newest_mark(ByteView file, std::uint64_t stamp) {
   return std::max(marked_length(file, 0, stamp), marked_length(file, 1, stamp));
 }
 
+// Up to where a bad record is damage, and no torn tail. A mark is written only after its records are synced,
+// so a crash that tears it leaves an intact record past the other one. If a bad one lies there, damage has
+// taken a mark, which may have vouched for the whole file.
+std::size_t vouched_length(ByteView file, std::uint64_t stamp) {
+  const std::size_t newest = newest_mark(file, stamp);
+  if (newest < RecordFile::kHeaderSize || newest >= file.size()) return newest;
+  const bool has_both = marked_length(file, 0, stamp) != 0 && marked_length(file, 1, stamp) != 0;
+  return has_both || open_record(file.subspan(newest), stamp + newest) ? newest : file.size();
+}
+
 // Whether the record at `at` surely lies outside the bad one at `hole`, and any that follow that.
 bool is_past_hole(ByteView file, std::uint64_t stamp, std::size_t hole, std::size_t at, std::size_t synced,
                   std::size_t largest) {
@@ -94,7 +104,7 @@ Contents read_undamaged(Folder& folder, const std::string& name) {
   Contents contents{file->read(0, file->size())};
   const ByteView bytes = contents.bytes;
   const std::uint64_t stamp = stamp_of(name);
-  const std::size_t synced = newest_mark(bytes, stamp);
+  const std::size_t synced = vouched_length(bytes, stamp);
   if (synced < RecordFile::kHeaderSize) throw Damage(name, "its header is cut short or altered");
   while (const auto payload = open_record(bytes.subspan(contents.end), stamp + contents.end))
     contents.end += RecordFile::kRecordOverhead + payload->size();
@@ -215,7 +225,7 @@ RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& na
   if (contents.size() < kHeaderSize) return {};
   const ByteView bytes = contents;
   const std::uint64_t stamp = stamp_of(name);
-  const std::size_t marked = newest_mark(bytes, stamp);
+  const std::size_t marked = vouched_length(bytes, stamp);
   const std::size_t synced = marked >= kHeaderSize ? marked : bytes.size();
   const auto read_run = [&](std::size_t at, std::vector<Bytes>& run) {
     while (const auto payload = open_record(bytes.subspan(at), stamp + at)) {

@@ -158,6 +158,8 @@ LedgerTables::LedgerTables(Folder& folder) : folder_(folder), engine_(folder.ope
   });
   if (state->head.steps == 0) state->view.reset();  // a view keeps what is erased after it
   next_serial_ = std::max(state->head.next_serial, unswept_.empty() ? 0 : *unswept_.rbegin() + 1);
+  // A crash may have come between the first block's commit and its note.
+  if (state->height() > 0 && !had_blocks_.exchange(true)) note_blocks(folder);
 }
 
 Engine& LedgerTables::engine() {

@@ -38,6 +38,7 @@ struct History {
 
   bool may_be_deleted = false;     // as expired
   bool may_be_unfollowed = false;  // for its shop
+  bool may_be_ruined = false;      // its entry in the pool, since a wallet submitted it
   Duration aside_at{};             // when the pool last may have set it aside
   bool came_in_a_block = false;    // confirmed or failed
   std::optional<Duration> first_listed_at;

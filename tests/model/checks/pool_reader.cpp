@@ -21,7 +21,10 @@ void PoolReader::started(TestedNode& node) {
   if (pages_.after == 0 || node.get("/v1/pool", from(pages_.after)).code() == "unknown-cursor") {
     model_.transcript.note("    the pool's readers start again");
     pages_ = stream_ = {};
-    for (History& history : model_.histories) history.seq = 0;
+    for (History& history : model_.histories) {
+      history.seq = 0;
+      history.may_be_ruined = history.submitted;
+    }
     model_.crashed_at = true_date();
   }
   is_damaged_ = false;

@@ -114,8 +114,12 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
 }
 
 bool Wallet::is_owed(const Payment& payment) const {
+  // Excuse: the pool has one copy, and a block brings its payments to every node (R4, R6). So one that damage
+  // took is owed again only once its block is dropped (R3), or the pool has it back.
+  const History& history = model_.of(payment);
+  if (history.may_be_ruined && history.seq == 0 && model_.ledger.listing(payment) != nullptr) return false;
   // Excuse: nothing is promised for one that has lost its nonce, or for a cheat's surplus (R2, R3).
-  return model_.of(payment).acknowledged && model_.must_be_admitted(payment);
+  return history.acknowledged && model_.must_be_admitted(payment);
 }
 
 void Wallet::check(TestedNode& node) {
