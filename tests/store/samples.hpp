@@ -39,9 +39,11 @@ inline Transaction make(const Sample& sample) {
   return Transaction::checked_earlier(raw);
 }
 
+// The limit only ends a hang. Under the sanitizers, a busy machine needs most of a minute for the largest
+// flood.
 template <typename Condition>
 bool eventually(const Condition& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(5);
   while (!condition()) {
     if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(std::chrono::microseconds(200));
