@@ -67,11 +67,11 @@ class Judge:
 
     def may_say(self, tx, a, b):
         """The verdicts, with `expired` or `unknown` where an open payment may or must be so."""
-        verdicts, error = self.verdicts(tx, a, b), self.clock_error(a)
+        verdicts, views = self.verdicts(tx, a, b), self.held_views(a, b)
         if "open" in verdicts and tx.expiry * 60 <= self.time(b) + 5:
-            for view in self.held_views(a, b):
+            for view in views:
                 verdicts.add("expired" if view.steps and not self.r.chain.spend(tx, view)[0] else "unknown")
-            if tx.expiry * 60 < self.time(a) + min(error, 0) - 5:
+            if all(view.steps and tx.expiry * 60 <= view.steps[-1].top.time for view in views):  # No clock has a say.
                 verdicts.remove("open")
         return verdicts
 
@@ -149,10 +149,16 @@ class Judge:
         views = self.held_views(whole + 0.001, b)
         return any(view.hashes - views[-1].hashes for view in views)
 
+    def expired_only_by_the_clock(self, tx, a, b):
+        return tx.expiry * 60 <= self.time(b) and "open" in self.may_say(tx, a, b)
+
     def refusal_is_true(self, tx, code, a, b):
         views, chain = self.held_views(a, b), self.r.chain
         poor = any(chain.account(tx.payer, view.hashes)[0] < tx.cost for view in views)
         if code == "ledger-behind" and self.may_doubt_the_time(a):
+            return True
+        if code == "ledger-behind" and any(self.expired_only_by_the_clock(other, a, b)
+                                           for other in self.rivals[tx.payer, tx.nonce]):
             return True
         if code in ("unfunded", "ledger-behind"):
             return poor and (code == "ledger-behind") in self.may_be_behind(a, b)
@@ -254,7 +260,8 @@ class Judge:
         if any(one != told[0] for one in told):
             self.flag("keys-got-different-gaps", self.r.end)
         self.counts.update(f"gaps: {gap['reason']}" for gap in gaps[0])
-        steps = {step for view, _, _ in self.views for step in view.steps}
+        reset = max((f.end for f in self.node.faults if f.kind == "reset"), default=0)  # It took the earlier events.
+        steps = {step for view, start, _ in self.views if start >= reset for step in view.steps}
         partial = {step.since + 1 for step in steps if step.since > step.base}
         skipped = {height for reason, height in told[0] if reason == "skipped-blocks"}
         self.counts["snapshots"] += sum(step.snapshot for step in steps)

@@ -23,7 +23,7 @@ from .wallets import Wallets
 Terms = collections.namedtuple("Terms", "payee amount fee size known")
 NEVER = float("inf")
 WRONG_CLOCKS = (0, 0, 90, -90, 900, -900, 7200, -7200, 86400 * 400)
-RESET = "restore({path: data for path, data in d.contents().items() if path.parts[0] != 'ledger-tables'})"
+RESET = "restore({path: data for path, data in d.contents().items() if not str(path).startswith('ledger-')})"
 
 
 @dataclasses.dataclass
