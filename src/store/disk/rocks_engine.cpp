@@ -413,5 +413,8 @@ std::unique_ptr<Engine> open_rocks_engine(const std::filesystem::path& folder, R
 
 #ifdef __SANITIZE_THREAD__
 // Debian's RocksDB is not instrumented, so the sanitizer sees its calls to the C library and not its atomics.
-extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:librocksdb.so\n"; }
+// It also sees RocksDB's use of our copies of the standard templates, and not the locks around that.
+extern "C" const char* __tsan_default_suppressions() {
+  return "called_from_lib:librocksdb.so\nrace:librocksdb.so\n";
+}
 #endif
