@@ -54,8 +54,10 @@ Of the rest, 50 MB is the step's text and 27 MB its transactions. A body goes in
 ## The refusals at 30,000 a second
 
 The busiest of a million payers makes 1.3% of the payments, which fills its cap of 512 KiB in 4.4 s. A payment is unsettled for up to 2 s until the next block, and while the nodes take that.
-Since `96436352` the lab's chain also waits 2 s, so that blocks don't stand in for the relay. That leaves 0.4 s for a step, where there were 2.4. This is arithmetic, and the run was not repeated.
-`--confirm-after 1` and the count of refused payers would show it.
+Since `96436352` the lab's chain also waits 2 s, so that blocks don't stand in for the relay. That leaves 0.4 s for a step, where there were 2.4. That could explain the 0.2% that `22482638` refused.
+
+It does not explain [the 21 to 32% at `31cfc84d`](results.md), which hit 136,000 to 189,000 payers. With `--confirm-after 1`, two runs still refused 23 and 10%, among 143,000 and 66,000 payers. The third, for which the host was least busy, refused none.
+So these look like the window's refusals, on a machine at its limit. `96436352` refused 4 to 10% in turns with them. No run had the slow start off, so its part in the difference is unknown. A step to 20,000 a second was taken whole three times.
 
 ## 200 million accounts
 

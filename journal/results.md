@@ -5,7 +5,7 @@ The newest sections come first, and name their commits. The section on the last 
 
 ## With steps, RocksDB, pledges and the congestion window
 
-Rows with a letter were run at `22482638` on 32 idle EPYC cores, on fresh seeds. *Before* is `96436352` with its own lab, in turns with it, on the same seeds. No failure of those runs is traced.
+Rows with a letter were run on 32 EPYC cores without AVX-512, on fresh seeds: C, D and E at `22482638`, and the others at `31cfc84d`. *Before* is `96436352` with its own lab, in turns with it, on the same seeds. No failure of those runs is traced.
 The other rows come from the pages that they link to. Those ran at earlier commits, on a busy machine. *Not run* means that the journal has no such run.
 
 | aim | measured | verdict |
@@ -15,8 +15,11 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | **Wallets.** Paid once, through kills and a repeating proxy | [Tested on real nodes](wrong-answers.md) (W8). Old files' orders have tests, and no figure. | Met |
 | 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model). Planted, W7 fails 19 of 20, and W8 2 of 48. A restored wallet still paid twice, until `e56b1e53`. | Met |
 | No known wrong answer is open | [Of the wallets', only W53](wrong-answers.md), which takes a restored backup, though W14 and W15 can have no cure. W45 is cured, and W22 [now says `unknown`](one-commit.md#a-sale-with-no-sender). W46 is gone, and W32 is unknown. | **Missed** in the store |
-| **The ledger.** 30,000 a second are all in time (A) | 29,932, 29,936 and 29,944. None was late, but 0.23, 0.21 and 0.19% got `queue-full`. Before: 30,000 each time. | **Missed; worse** |
-| What that costs (A) | µs a payment, on the deciding thread and on others: 16 to 19 and 123 to 139 at home (before, 15 to 16 and 115 to 122); 18 to 24 and 110 to 168 at a public node (17 to 23 and 101 to 162). Memory: 446 to 574 MiB (193 to 289). Disk: 808 to 889 MiB (1,458 to 1,496). The median block took 1.2 to 1.6 s of its 2 s (0.5 to 0.6). [Since then](engine-at-size.md#a-step) a step of that size takes 0.6 of the time and 0.8 of the memory, in a smaller run. | Twice the memory, and 0.6 of the disk |
+| **The ledger.** 30,000 a second are all in time (A) | 20,453, 20,383 and 23,792. None was late, but 32, 32 and 21% got `queue-full`. Before: 27,057, 27,538 and 28,762, with 10, 8 and 4% refused. The host was busy. On another day `22482638` refused 0.2%, and `96436352` none. | **Missed; worse** |
+| The same with `--confirm-after 1` | 23,114, 26,983 and 30,000. On the second seed **one payment was late,** at 10.46 s. [The refusals are not just one payer's cap](engine-at-size.md#the-refusals-at-30000-a-second). | **Missed** in two of three |
+| The same at 20,000 a second (F) | All, three times. The slowest took 0.34 s, and nodes had 251 to 345 MiB. | Met, at that rate |
+| What 30,000 a second cost (A) | µs a payment, on the deciding thread and on others: 23 to 25 and 135 to 141 at home (before, 19 to 21 and 124 to 130); 26 to 28 and 122 to 160 at a public node (20 to 26 and 110 to 150). Memory: 286 to 404 MiB (196 to 297). Disk: 580 to 795 MiB (1,289 to 1,492), for fewer payments. The median block took 1.0 to 1.2 s of its 2 s (0.8). The one run that took all had 332 to 420 MiB, and 936 to 950 of disk. | 1.4 times the memory, and 0.6 of the disk for each payment |
+| A node relays 100,000 a second to 120 peers (G) | The first run did not end in its 90 s. The others had 29,192 and 41,907 in time everywhere, but blocks made 24 and 20% of the deliveries. Before: 10,670, 18,732 and 8,812. The home node was late in every run, and the relaying node too on the second seed, in both versions. On the third, **9,276 payments were missing at every node,** even the source (before, a million at the home node alone). The relaying node's deciding thread took 17 to 19 µs (14 to 16). Memory: 887 to 1,040 MiB (229 to 458). The median block took 2.7 and 3.4 s of its 1 s (0.7 to 0.8). | **Missed,** as before |
 | 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | [Three runs on a very busy machine](engine-at-size.md#200-million-accounts) loaded in 245, 290 and 345 s, and stayed under 730 MiB. They ended after 17, 1 and 4 minutes, the last by a bug that is since cured. | **Not shown** |
 | 200,000 seeds of the store's model pass | 4 of 6,000 fresh ones had a wrong answer, and those are cured. Of 1,920 more, [2 fail](../docs/known-issues.md#with-no-test-yet). In 1,000 of the 1,920 the pool and the tables are ruined, and none of those fails. | **Missed** |
 | The engine through real power cuts | [The testnet's disk lost power after every sync](engine-at-size.md#other-bounds), and RocksDB kept each commit. No machine's own power was cut. | Met on that disk |
@@ -24,8 +27,8 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | A small node has under 32 MiB, and starts as quickly | [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |
 | The package, the tarball and an embedder build and run | | **Not run** |
 | src/store halves; the chain's page has 900 words | 12,919 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
-| **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 | [30 real nodes at 400 a second](pledges-in-the-lab.md#figures): 100%, in 0.62 to 1.03 s and 1.06 to 1.99 s. | Met |
-| The same at 10,000 a second (B) | 100%, in 0.96 / 1.69 / 2.24, 0.75 / 1.26 / 4.74 and 0.61 / 1.12 / 1.55. None was refused, or took over 10 s. But wallets skipped 9.3, 10.0 and 8.9% of their turns, as they do while their node is 0.2 s behind the chain. | Met only at **about 9,050** a second |
+| **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 (H) | 30 real nodes at 400 a second: 100%, in 0.49 / 0.74 / 4.07, 0.73 / 1.01 / 4.43 and 0.52 / 0.72 / 4.17. None was refused or skipped. Overhead at home was −0.12, or 0.02 with headers. The result does not tell a shop's bytes from the others'. | Met |
+| The same at 10,000 a second (B) | 100%, in 1.06 / **3.59** / 5.19, 1.25 / 2.28 / 3.25 and 0.75 / 1.28 / 4.79. None was refused, or took over 10 s. But wallets skipped 14.3, 12.3 and 7.1% of their turns, as they do while their node is 0.2 s behind the chain. The lab called the machine overloaded in the first two. | **Missed** once at p99, and only **8,500 to 9,300** a second |
 | No unpaid sale in 20,000 seeds (E) | [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`. | **Not run** at size |
 | Each weakening makes an unpaid sale | [All 11 do](pledges-in-the-lab.md#can-the-judge-fail): seven in the simulator, and four in stories on real relays. | Met |
 | None on real nodes under faults | [0 of 10,734](pledges.md#what-was-measured), with power cuts and wrong clocks too. | Met |
@@ -37,22 +40,28 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | Under 0.1% refused, and under 2% in `near` | [`stalls`, `near` and the heals](slow-start.md#further-seeds): none. `longer-route`: 1.9% on one seed, and 57 late on another. `national` was not run again. | **Missed** in `longer-route` |
 | A node that is offered double takes 85% of its best, and answers in 1 s | [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
 | A slow node shows no fault | [The cure was taken out again](falling-behind.md#why-it-was-taken-out), since it harms a network whose uploads are full. Without it the slowest takes 25 to 27 s on fresh seeds. | **Missed** |
-| After 90 s away at 10,000 a second, a node catches up in 10 s | [44 and 47 s](falling-behind.md#a-return-at-10000-a-second), on an overloaded machine. Blocks are taken at 20,000 payments a second. | **Missed** |
+| After 90 s away at 10,000 a second, a node catches up in 10 s (I) | It had every payment after 23.3, 17.2 and 19.6 s, and every block after 27.0, 19.5 and 22.6. Fresh payments took up to **12.4,** 6.3 and 8.5 s to it. No entry was wrong. [Where the time goes](falling-behind.md#a-return-at-10000-a-second). | **Missed** |
 | Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
 | Spies name under 20% in an overload | [A hit rate of 12.3%, and a precision of 22.4%](slow-start.md#spies), in one run with 1,035 senders. | **Missed** |
 | **CI** in under 25 minutes | It took 30 and 31 with a cache that was wholly or partly warm. [Since then](build-time.md#the-time-of-make-test) the estimate is 24 with a warm cache, and 30 from cold. | **Missed** from cold, and not run |
 
-A and B ran alone. C, D and E ran side by side. On the first seed of A and B, the virtual cores waited most for their host.
+C, D and E ran side by side, and the others alone. B, F, H and I have no *before*. The older lab's chain does not wait 2 s to confirm, so A and G compare the labs too.
+The host was busy during A and B. In each round the virtual cores waited for it for 808, 625 and 244 s in all, out of about 6,700 (before: 262, 211 and 163, out of 2,850). During F to I they waited 6 to 110 s, out of 11,000.
 
 ```sh
 for n in 1 2 3; do
-  build/larkspur-lab capacity network --rate 30000 --seconds 40 --seed 9140$n       # A
-  build/larkspur-lab testnet scenarios/till.toml --seed 9141$n --set network.public=3 --set network.home=3 \
+  build/larkspur-lab capacity network --rate 30000 --seconds 40 --seed 9340$n       # A
+  build/larkspur-lab testnet scenarios/till.toml --seed 9341$n --set network.public=3 --set network.home=3 \
     --set load.rate=10000 --set load.seconds=20 --set chain.keys=1000 --set chain.shops=0.5 \
     --set 'network.public_mbit=[10000,10000]' --set 'network.home_mbit=[1000,1000]' # B
   build/larkspur-lab sim scenarios/black-holes.toml --seed 9142$n                   # C
   build/larkspur-lab swarm --seeds 9143${n}001..9143${n}150                         # D
   build/larkspur-lab swarm --shops --edges --seeds 9144${n}001..9144${n}120         # E
+  build/larkspur-lab capacity network --rate 20000 --seconds 40 --seed 9345$n       # F
+  build/larkspur-lab capacity relay --rate 100000 --peers 120 --cores 16 --block-every 1 \
+    --skew 0.6 --seconds 12 --seed 9342$n                                           # G
+  build/larkspur-lab testnet scenarios/till.toml --seed 9343$n                      # H
+  build/larkspur-lab capacity wallets --rate 10000 --seconds 112 --away 90 --seed 9344$n # I
 done
 ```
 
