@@ -8,12 +8,13 @@
 
 | test | cause | cure |
 | --- | --- | --- |
-| A TypeScript client's changes of the pool | The node had drawn port 10,080, from which `fetch` refuses to read. | Claimed ports begin above it. |
+| A TypeScript client's changes of the pool | Probably its node had drawn port 10,080, from which `fetch` refuses to read. That fits, but the port was not recorded. | Claimed ports begin above it. |
 | A height that no node has any more | The reader had rightly moved to the spare, and the test waited for it at the first node. | The test sends it there. |
 | A huge block fits | The product's fault: a start checked the block's 180,000 signatures. | They are checked before the commit. |
 | A cluster's machine rejoins the chain | The disk stalled, and a node rightly refused a payment. | See below. |
 | A cluster's nodes discover each other | The stand-in chain holds a key's payments behind a turn that its wallet skips, as one does if its node is 0.2 s late with a block. Two such turns left 22 of 180 unconfirmed. And a payment that waits out its embargo needs 6 s to be in a block, but had 5. | Each wallet has 1,000 keys, and the run ends 8 s after its load. |
 | The promises hold with a chain | A step got an unexpected `409`, whose code was not recorded. The test's feeder took the second try of a fork from the chain's newest branch, but with the keys that the node had asked for at the first. That fits, and was not reproduced. | Both tries go to one branch. |
+| No flood makes the node forget a sale, under the sanitizers | It took 47 s on a busy machine, and the store's tests called 30 s a hang. | They wait five minutes. |
 | None yet | In `tests/promises`, a killed node's port was free while its peers dialled it, and some nodes came back on it. Selenium freed its driver's port too. | The ports are reserved until the test ends. |
 
 Two earlier failures seem cured: the wiped node of `test_client_watches.py`, and the restored disk of `test_pledges.py`. They passed 120 and 60 runs, with six workers on three busy cores.
@@ -48,6 +49,7 @@ In the cluster's run that failed, a sync took 268 ms at p99. A small program tha
 | `8f4ca2ad` | in memory | 18 | 533 | none |
 | before `e4d2ec7c` landed | in memory | 18 | about 600 | the cluster's discovery and the siege, besides tests that were not yet ported |
 | `8ad12609` | in memory | 18, and up to 6 more | 644 | the promises with a chain, and 40 nodes of the lab that had no CPU, besides 17 that failed every time |
+| `e9c30c2d` | in memory | 14, on 32 cores at a load of over 100 | 507 | none |
 
 ## What remains
 

@@ -14,7 +14,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | The swarm keeps its promises (D) | 1 of 450 seeds fails, as before: 91432051 has 18 late. Two more refused needlessly, and [are cured](block-time.md#which-block-is-new). | As before |
 | **Wallets.** Paid once, through kills and a repeating proxy | [Tested on real nodes](wrong-answers.md) (W8). Old files' orders have tests, and no figure. | Met |
 | 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model). Planted, W7 fails 19 of 20, and W8 2 of 48. A restored wallet still paid twice, until `e56b1e53`. | Met |
-| No known wrong answer is open | [Of the wallets', only W53](wrong-answers.md), which takes a restored backup, though W14 and W15 can have no cure. W45 is cured, and W22 [now says `unknown`](one-commit.md#a-sale-with-no-sender). W46 is gone, and W32 is unknown. | **Missed** in the store |
+| No known wrong answer is open | [W55, W56, W26 on a new disk and two seeds of the store's model](wrong-answers.md) are open. None is the wallets', though W14, W15 and W53 are limits. W22 [now says `unknown`](one-commit.md#a-sale-with-no-sender). | **Missed** in the node |
 | **The ledger.** 30,000 a second are all in time (A) | 20,453, 20,383 and 23,792. None was late, but 32, 32 and 21% got `queue-full`. Before: 27,057, 27,538 and 28,762, with 10, 8 and 4% refused. The host was busy. On another day `22482638` refused 0.2%, and `96436352` none. | **Missed; worse** |
 | The same with `--confirm-after 1` | 23,114, 26,983 and 30,000. On the second seed **one payment was late,** at 10.46 s. [The refusals are not just one payer's cap](engine-at-size.md#the-refusals-at-30000-a-second). | **Missed** in two of three |
 | The same at 20,000 a second (F) | All, three times. The slowest took 0.34 s, and nodes had 251 to 345 MiB. | Met, at that rate |
@@ -26,7 +26,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | The processor ships each paid order once | [1,182 orders among 233 faults and forks](feeder.md#what-the-checks-found), and no other. | Met |
 | A small node has under 32 MiB, and starts as quickly | [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |
 | The package, the tarball and an embedder build and run | | **Not run** |
-| src/store halves; the chain's page has 900 words | 12,919 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
+| src/store halves; the chain's page has 900 words | 13,589 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
 | **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 (H) | 30 real nodes at 400 a second: 100%, in 0.49 / 0.74 / 4.07, 0.73 / 1.01 / 4.43 and 0.52 / 0.72 / 4.17. None was refused or skipped. Overhead at home was −0.12, or 0.02 with headers. The result does not tell a shop's bytes from the others'. | Met |
 | The same at 10,000 a second (B) | 100%, in 1.06 / **3.59** / 5.19, 1.25 / 2.28 / 3.25 and 0.75 / 1.28 / 4.79. None was refused, or took over 10 s. But wallets skipped 14.3, 12.3 and 7.1% of their turns, as they do while their node is 0.2 s behind the chain. The lab called the machine overloaded in the first two. | **Missed** once at p99, and only **8,500 to 9,300** a second |
 | No unpaid sale in 20,000 seeds (E) | [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`. | **Not run** at size |
