@@ -120,7 +120,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [order-ids](order-ids.md) | Why every order needs an id, and no refusal ends a payment |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [one-commit](one-commit.md) | The shops' sales and events join the ledger's commit |
-| [engine-at-size](engine-at-size.md) | A slow start, the cost of a step, and three runs with 200 million accounts |
+| [engine-at-size](engine-at-size.md) | A slow start, the cost of a step, and five runs with 200 million accounts |
 | [engine](engine.md) | The ledger on RocksDB: one commit for each step, and accounts that need not fit in memory |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
 | [node-for-any-chain](node-for-any-chain.md) | What a chain tells the node, and where Larkspur's own parts went |

@@ -1,6 +1,6 @@
 # The engine at size
 
-This follows [the choice of the engine](engine.md). Every run shared a machine that had three to six times as much work as cores, and each was made once. So the times are upper bounds, and small differences mean nothing.
+This follows [the choice of the engine](engine.md). Every run but [two](#on-a-machine-of-its-own) shared a machine that had three to six times as much work as cores, and each was made once. So the times are upper bounds, and small differences mean nothing.
 
 ## A slow start
 
@@ -61,7 +61,7 @@ So these look like the window's refusals, on a machine at its limit. `96436352` 
 
 ## 200 million accounts
 
-`capacity alone --rate 10000 --accounts 200000000 --cold --restart` was started three times, and none came to its end. So nothing is known of late payments or of a restart at that size.
+`capacity alone --rate 10000 --accounts 200000000 --cold --restart` was started three times on the shared machine, and none came to its end. [Two later runs](#on-a-machine-of-its-own) had a machine of their own.
 
 | run | machine's load, on 32 cores | loading, s | carried the load for | most resident memory, MiB | disk, GiB |
 | --- | --- | --- | --- | --- | --- |
@@ -75,6 +75,50 @@ Loading takes 37 MiB, and one core for parsing. The node needs about 1.25 cores 
 The first had also slowed in its last minute. All its load came by one inbound link, so it had only the strangers' four readers. There are now eight, whose gain was not measured.
 
 With that bug cured, 20 million accounts carried 10,000 a second for two minutes, and none was late. The node had 350 MiB, and the kernel cached up to 337 more. It answered 1.8 s after a kill, with nothing cached.
+
+### On a machine of its own
+
+**The question:** with nothing else running, and held to 2 GiB with the kernel's cache, does a node load 200 million accounts in five minutes, carry 10,000 payments a second for half an hour with none late, and answer within 10 s of a kill?
+The shared machine can't say, since the run must not have CI beside it. One machine with 8 cores, 32 GiB of memory and 32 GiB of disk is the least that holds the node and the lab.
+The disk should do: 11 GiB of accounts, 6.7 of payments, 2.8 of blocks and 1.1 kept free make 22 GiB.
+
+**One run of two kept every promise, but it lasted 27 minutes and not 30.** The first failed, and the second was cut to the time that was left.
+Both ran `capacity alone --rate 10000 --accounts 200000000 --restart` at `51ed6154`, on 8 virtual EPYC cores with `avx512ifma`, and 24 GiB of free disk. A wrapper, given as `--program`, put the node in a memory cgroup of 2 GiB with no swap. Payments kept their usual life of 50 minutes.
+
+| | seed 91501, `--seconds 1800` | seed 91502, `--seconds 1620` |
+| --- | --- | --- |
+| Loading, s | 141 | 158 |
+| The load | **Fell behind after 8 minutes**, and the lab gave up after 10 | All 16.2 million confirmed. None late, missing or wrong |
+| To the pool, p50 / p99 / max, s | No result | 0.00 / 0.03 / 0.13 |
+| A step, the same | At most 0.75 | 0.27 / 0.34 / 0.41 |
+| Most resident memory, MiB | 556, a minute before the end | 792. The kernel's cache filled the rest of the 2 GiB |
+| Disk at the end, GiB | 14.3 | 19.9 |
+| The answer after a kill, s | 2.0, with nothing cached | 4.2, and 3.8 in a later start with nothing cached |
+| Cores that the host took away, in the worst minute | 3.5 | 0.5 |
+
+These are some minutes of the second run. Threads are in percent of a core. Steps were timed from outside, by polling the height every 50 ms, so they seem a little longer.
+
+| minute | private MiB | cached MiB | disk, GiB | deciding thread | eight readers | compaction | step, p50 / max, s | read, MB/s | written, MB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 273 | 1,766 | 11.3 | 16 | 48 | 90 | 0.33 / 0.45 | 146 | 112 |
+| 2 | 351 | 1,674 | 11.4 | 17 | 56 | 66 | 0.32 / 0.36 | 118 | 83 |
+| 5 | 421 | 1,403 | 12.5 | 17 | 56 | 8 | 0.32 / 0.35 | 57 | 22 |
+| 10 | 497 | 1,405 | 14.2 | 17 | 56 | 23 | 0.32 / 0.36 | 74 | 38 |
+| 15 | 570 | 1,453 | 16.0 | 18 | 59 | 26 | 0.33 / 0.36 | 73 | 38 |
+| 20 | 669 | 1,343 | 17.7 | 18 | 56 | 33 | 0.32 / 0.35 | 80 | 44 |
+| 26 | 726 | 1,287 | 20.4 | 18 | 62 | 25 | 0.33 / 0.35 | 65 | 31 |
+
+The node took 1.3 cores, and made about 9,700 reads a second, of 0.12 to 0.16 ms each. The host may have cached that disk, so a real one may be slower.
+Private memory was still growing by about 15 MiB a minute, and no payment had expired. So the steady state, after 80 minutes, is not shown.
+The listening stand-ins were pushed all but 5,816 payments. They replace their links every 100 s, which may be why.
+
+**Why the first run failed.** In its last two minutes the host took away 1.2 and then 3.5 cores, and a read went from 0.15 ms to 0.28 and 0.63. The disk then made only 8,500 and 5,700 reads a second.
+Each payment needs a read, and one inbound link has only the strangers' eight readers. So the node was 7 s behind after the first of those minutes, and by the count of reads about 30 s after the second. Those payments were late. It logged no error, and took each step in time.
+The lab stopped since the node dropped the pushing peer, just as that link was 120 s old. A stand-in answers no tally, so it changes links after 100 s, but it can't while its writes block. That cause is read from the code and the times, since only the second run logged inbound links.
+Nothing was changed between the runs. Eight readers carry 10,000 a second only while a read and its thread's waking take under 0.8 ms. More readers, or a cache that a fetch may use, would each weaken a defence, and were not tried.
+
+**Where a start's time goes.** The last one read 3.1 GB, and took 3.0 s of processor time in the node and 0.8 in the kernel. By `perf`, about a third builds the pool's index from its files, and over a quarter matches the blocks' ids with it.
+Both grow with the payments that are kept. From these two runs, the 48 million of a full 80 minutes would take 9 to 12 s. That was not run, and may miss the 10 s.
 
 ## Other bounds
 

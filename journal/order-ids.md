@@ -58,7 +58,7 @@ Its judge has no excuse. Its liar never lies about an account. TypeScript's two 
 | `a106f72f` | The even ones from 0 to 28, with no ids | 28 of 45: 25 false successes, and 3 orders signed with two nonces |
 | `96436352`, with a proxy that repeats requests | 83000 to 83333, Python alone | 7 of 334: 4 orders signed with two nonces, and 3 false successes |
 | These rules | 200000 to 201999, which were fresh | 0 of 6,000: 2,000 for each wallet |
-| With restored files, and their cures | 720000 to 720307, which were fresh | 0 of 924: 308 for each wallet |
+| With restored files, and their cures | 720000 to 721999, which were fresh | 0 of 6,000: 2,000 for each wallet |
 | Python, with W7 planted: a finished order is forgotten | 0 to 19 | 19 of 20 |
 | Python, with W8 planted: a refusal erases the payment | The 48 below 120 that pay at a node | 2 of 48. That proxy's fault was then made twice as common. |
 

@@ -13,20 +13,20 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | **The main number** (C) | 0.45 / 1.11 / 3.36, 0.44 / 1.10 / 3.36 and 0.45 / 1.06 / 3.60, as before. From the first try, the slowest took 3.37, 3.36 and 3.60. Named: 10.8 to 11.0%. Overhead: −0.036 at home, 0.12 with headers, 0.17 in all. | Unchanged, so still over twice the 1.5 s of `83f8e7ba` |
 | The swarm keeps its promises (D) | 1 of 450 seeds fails, as before: 91432051 has 18 late. Two more refused needlessly, and [are cured](block-time.md#which-block-is-new). | As before |
 | **Wallets.** Paid once, through kills and a repeating proxy | [Tested on real nodes](wrong-answers.md) (W8). Old files' orders have tests, and no figure. | Met |
-| 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model). Planted, W7 fails 19 of 20, and W8 2 of 48. A restored wallet still paid twice, until `e56b1e53`. | Met |
+| 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model), with restored files among the faults. Planted, W7 fails 19 of 20, and W8 2 of 48. | Met |
 | No known wrong answer is open | [W55, W56, W26 on a new disk and two seeds of the store's model](wrong-answers.md) are open. None is the wallets', though W14, W15 and W53 are limits. W22 [now says `unknown`](one-commit.md#a-sale-with-no-sender). | **Missed** in the node |
 | **The ledger.** 30,000 a second are all in time (A) | 20,453, 20,383 and 23,792. None was late, but 32, 32 and 21% got `queue-full`. Before: 27,057, 27,538 and 28,762, with 10, 8 and 4% refused. The host was busy. On another day `22482638` refused 0.2%, and `96436352` none. | **Missed; worse** |
 | The same with `--confirm-after 1` | 23,114, 26,983 and 30,000. On the second seed **one payment was late,** at 10.46 s. [The refusals are not just one payer's cap](engine-at-size.md#the-refusals-at-30000-a-second). | **Missed** in two of three |
 | The same at 20,000 a second (F) | All, three times. The slowest took 0.34 s, and nodes had 251 to 345 MiB. | Met, at that rate |
 | What 30,000 a second cost (A) | µs a payment, on the deciding thread and on others: 23 to 25 and 135 to 141 at home (before, 19 to 21 and 124 to 130); 26 to 28 and 122 to 160 at a public node (20 to 26 and 110 to 150). Memory: 286 to 404 MiB (196 to 297). Disk: 580 to 795 MiB (1,289 to 1,492), for fewer payments. The median block took 1.0 to 1.2 s of its 2 s (0.8). The one run that took all had 332 to 420 MiB, and 936 to 950 of disk. | 1.4 times the memory, and 0.6 of the disk for each payment |
 | A node relays 100,000 a second to 120 peers (G) | The first run did not end in its 90 s. The others had 29,192 and 41,907 in time everywhere, but blocks made 24 and 20% of the deliveries. Before: 10,670, 18,732 and 8,812. The home node was late in every run, and the relaying node too on the second seed, in both versions. On the third, **9,276 payments were missing at every node,** even the source (before, a million at the home node alone). The relaying node's deciding thread took 17 to 19 µs (14 to 16). Memory: 887 to 1,040 MiB (229 to 458). The median block took 2.7 and 3.4 s of its 1 s (0.7 to 0.8). | **Missed,** as before |
-| 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | [Three runs on a very busy machine](engine-at-size.md#200-million-accounts) loaded in 245, 290 and 345 s, and stayed under 730 MiB. They ended after 17, 1 and 4 minutes, the last by a bug that is since cured. | **Not shown** |
+| 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | [Two runs on 8 cores of their own](engine-at-size.md#on-a-machine-of-its-own), held to 2 GiB, loaded in 141 and 158 s. The first fell behind after 8 minutes, while its host took up to 3.5 cores away, and ended after 10. The second was cut to 27 minutes: none of 16.2 million was late, the slowest took 0.13 s, and it answered 4.2 s after a kill. Three earlier runs on a busy machine all died. | Met in loading, memory and the restart. The load: **27 minutes of 30, in one run of two** |
 | 200,000 seeds of the store's model pass | 4 of 6,000 fresh ones had a wrong answer, and those are cured. Of 1,920 more, [2 fail](../docs/known-issues.md#with-no-test-yet). In 1,000 of the 1,920 the pool and the tables are ruined, and none of those fails. | **Missed** |
 | The engine through real power cuts | [The testnet's disk lost power after every sync](engine-at-size.md#other-bounds), and RocksDB kept each commit. No machine's own power was cut. | Met on that disk |
 | The processor ships each paid order once | [1,182 orders among 233 faults and forks](feeder.md#what-the-checks-found), and no other. | Met |
 | A small node has under 32 MiB, and starts as quickly | [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |
 | The package, the tarball and an embedder build and run | | **Not run** |
-| src/store halves; the chain's page has 900 words | 13,589 lines without migrations, from 12,231. The page has 894 words. | **Missed**; met |
+| src/store halves; the chain's page has 900 words | 13,589 lines without migrations, from 12,231. The page has 905 words. | **Missed** |
 | **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 (H) | 30 real nodes at 400 a second: 100%, in 0.49 / 0.74 / 4.07, 0.73 / 1.01 / 4.43 and 0.52 / 0.72 / 4.17. None was refused or skipped. Overhead at home was −0.12, or 0.02 with headers. The result does not tell a shop's bytes from the others'. | Met |
 | The same at 10,000 a second (B) | 100%, in 1.06 / **3.59** / 5.19, 1.25 / 2.28 / 3.25 and 0.75 / 1.28 / 4.79. None was refused, or took over 10 s. But wallets skipped 14.3, 12.3 and 7.1% of their turns, as they do while their node is 0.2 s behind the chain. The lab called the machine overloaded in the first two. | **Missed** once at p99, and only **8,500 to 9,300** a second |
 | No unpaid sale in 20,000 seeds (E) | [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`. | **Not run** at size |
