@@ -43,7 +43,7 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | After 90 s away at 10,000 a second, a node catches up in 10 s (I) | It had every payment after 23.3, 17.2 and 19.6 s, and every block after 27.0, 19.5 and 22.6. Fresh payments took up to **12.4,** 6.3 and 8.5 s to it. No entry was wrong. [Where the time goes](falling-behind.md#a-return-at-10000-a-second). | **Missed** |
 | Failing gateways lose nothing | [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
 | Spies name under 20% in an overload | [A hit rate of 12.3%, and a precision of 22.4%](slow-start.md#spies), in one run with 1,035 senders. | **Missed** |
-| **CI** in under 25 minutes | It took 30 and 31 with a cache that was wholly or partly warm. [Since then](build-time.md#the-time-of-make-test) the estimate is 24 with a warm cache, and 30 from cold. | **Missed** from cold, and not run |
+| **CI** in under 25 minutes | About 31 at `e9c30c2d`, with a partly warm cache and other work beside it. The real processes took 7 of those. [The estimate](build-time.md#the-time-of-make-test) for an idle machine is 24 with a warm cache, and 30 from cold. | **Missed** |
 
 C, D and E ran side by side, and the others alone. B, F, H and I have no *before*. The older lab's chain does not wait 2 s to confirm, so A and G compare the labs too.
 The host was busy during A and B. In each round the virtual cores waited for it for 808, 625 and 244 s in all, out of about 6,700 (before: 262, 211 and 163, out of 2,850). During F to I they waited 6 to 110 s, out of 11,000.
