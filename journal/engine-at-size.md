@@ -57,7 +57,14 @@ The busiest of a million payers makes 1.3% of the payments, which fills its cap 
 Since `96436352` the lab's chain also waits 2 s, so that blocks don't stand in for the relay. That leaves 0.4 s for a step, where there were 2.4. That could explain the 0.2% that `22482638` refused.
 
 It does not explain [the 21 to 32% at `31cfc84d`](results.md), which hit 136,000 to 189,000 payers. With `--confirm-after 1`, two runs still refused 23 and 10%, among 143,000 and 66,000 payers. The third, for which the host was least busy, refused none.
-So these look like the window's refusals, on a machine at its limit. `96436352` refused 4 to 10% in turns with them. No run had the slow start off, so its part in the difference is unknown. A step to 20,000 a second was taken whole three times.
+So these look like the window's refusals, on a machine at its limit. `96436352` refused 4 to 10% in turns with them. A step to 20,000 a second was taken whole three times.
+
+We suspected the slow start, and ran `6df37b0b` in turns with a copy that lacks it. The host was quiet this time, so its part on a busy one is still unknown. Nothing was late, and each run refused only one payer, which fits that payer's cap.
+
+| | refused, on seeds 94401 to 94403 | p99 of an answer, s |
+| --- | --- | --- |
+| With the slow start | 0.101, 0.121 and 0.104% | 0.35 to 0.38 |
+| Without | 0.106, 0.097 and 0.103% | 0.17 to 0.20 |
 
 ## 200 million accounts
 

@@ -16,7 +16,8 @@ The other rows come from the pages that they link to. Those ran at earlier commi
 | 2,000 fresh cases for each wallet | [0 of 6,000 fail](order-ids.md#the-model), with restored files among the faults. Planted, W7 fails 19 of 20, and W8 2 of 48. | Met |
 | No known wrong answer is open | [W55, W56, W26 on a new disk and two seeds of the store's model](wrong-answers.md) are open. None is the wallets', though W14, W15 and W53 are limits. W22 [now says `unknown`](one-commit.md#a-sale-with-no-sender). | **Missed** in the node |
 | **The ledger.** 30,000 a second are all in time (A) | 20,453, 20,383 and 23,792. None was late, but 32, 32 and 21% got `queue-full`. Before: 27,057, 27,538 and 28,762, with 10, 8 and 4% refused. The host was busy. On another day `22482638` refused 0.2%, and `96436352` none. | **Missed; worse** |
-| The same with `--confirm-after 1` | 23,114, 26,983 and 30,000. On the second seed **one payment was late,** at 10.46 s. [The refusals are not just one payer's cap](engine-at-size.md#the-refusals-at-30000-a-second). | **Missed** in two of three |
+| The same on a quiet host, at `6df37b0b` | None was late on seeds 94401 to 94403, and [0.10 to 0.12% were refused](engine-at-size.md#the-refusals-at-30000-a-second), all of one payer. | **Missed** by that payer's cap |
+| The same with `--confirm-after 1`, on the busy host | 23,114, 26,983 and 30,000. On the second seed **one payment was late,** at 10.46 s. [The refusals are not just one payer's cap](engine-at-size.md#the-refusals-at-30000-a-second). | **Missed** in two of three |
 | The same at 20,000 a second (F) | All, three times. The slowest took 0.34 s, and nodes had 251 to 345 MiB. | Met, at that rate |
 | What 30,000 a second cost (A) | µs a payment, on the deciding thread and on others: 23 to 25 and 135 to 141 at home (before, 19 to 21 and 124 to 130); 26 to 28 and 122 to 160 at a public node (20 to 26 and 110 to 150). Memory: 286 to 404 MiB (196 to 297). Disk: 580 to 795 MiB (1,289 to 1,492), for fewer payments. The median block took 1.0 to 1.2 s of its 2 s (0.8). The one run that took all had 332 to 420 MiB, and 936 to 950 of disk. | 1.4 times the memory, and 0.6 of the disk for each payment |
 | A node relays 100,000 a second to 120 peers (G) | The first run did not end in its 90 s. The others had 29,192 and 41,907 in time everywhere, but blocks made 24 and 20% of the deliveries. Before: 10,670, 18,732 and 8,812. The home node was late in every run, and the relaying node too on the second seed, in both versions. On the third, **9,276 payments were missing at every node,** even the source (before, a million at the home node alone). The relaying node's deciding thread took 17 to 19 µs (14 to 16). Memory: 887 to 1,040 MiB (229 to 458). The median block took 2.7 and 3.4 s of its 1 s (0.7 to 0.8). | **Missed,** as before |
