@@ -56,16 +56,16 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W46 | A kill at a fork leaves a confirmed payment marked `undone`. | A step and all its verdicts are one commit. | | gone: no answer has `undone` any more |
 | W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
 | W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |
-| W49 | While a fork is being taken, a lookup shows its parent. | Readers see one committed ledger. | The store's model reads during steps | cured, but for a gateway's lists |
+| W49 | While a fork is being taken, a lookup shows its parent. | Readers see one committed ledger. | The store's model reads during steps | cured |
 | W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | [A payment's state is computed](computed-states.md) from the ledger's spends and the time. | The store's model | those five are cured, as are [two more after damage](computed-states.md#after-damage); [two other kinds](../docs/known-issues.md#with-no-test-yet) are open |
 | W51 | **Loss.** A restored file takes a third nonce, if it has another order's expired payment with the second, or was backed up just before the second try was saved. | A later nonce counts as known only if the payment that has it is in the file. A try is given up only as the next is saved. | `…takes_no_third_nonce…`, twice | cured |
 | W52 | A file that is restored from before a confirmed bump refuses the payee's id, and giving up pays twice. | The payee's word may name a payment that the file lacks. | `TestAFileThatIsRestoredFromBefore…`, the wallets' model | cured |
 | W53 | **Loss.** An order is given up and paid with a lower nonce. A backup from before that pays it again. | A backup lacks what was made or given up after it. |  | a limit, as at `96436352`: [no rule makes a restore safe](order-ids.md#a-restored-file-could-not-finish-an-order), and the two that would end this story cost too much |
 | W54 | A node that is stopping refuses a step, and then has it. | A step that the store has gets its `200`, or no answer. | `test_a_stop_refuses_no_step…` | cured |
-| W55 | During a fork's step, a gateway's lists call a payment `seen` that both branches confirm. | Readers see one committed ledger. The lists still read the pool. | | open |
+| W55 | During a fork's step, a gateway's lists call a payment `seen` that both branches confirm. | Readers see one committed ledger. A list waits for the step's end, and reads all its states in one turn. | `AnAnswerHasTheStatesOfOneLedger…`, `test_what_both_branches_confirm…` | cured |
 | W56 | A node whose clock is minutes off calls a payment `covered` behind a spend that has expired. | Not traced. No pledge rests on it. | Seed 92550037 of the shops' swarm | open |
-| W54 | Rivals in two full pools both stay `covered`. | A full pool sifts what its peers hold, and has room for rivals. | `FullLine.*`, `test_rivals_in_two_full_pools…` | cured, unless only full pools that hold neither lie between them |
-| W55 | A busy maker forgets marks, and a snapshot then lowers `final`. | Only a final block's time ends a mark. | `Shelves.*` | cured |
+| W57 | Rivals in two full pools both stay `covered`. | A full pool sifts what its peers hold, and has room for rivals. | `FullLine.*`, `test_rivals_in_two_full_pools…` | cured, unless only full pools that hold neither lie between them |
+| W58 | A busy maker forgets marks, and a snapshot then lowers `final`. | Only a final block's time ends a mark. | `Shelves.*` | cured |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |
 | U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | `test_a_fork_with_no_block…` | cured |
 | U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |

@@ -46,7 +46,7 @@ Two rules of the checker were too strict at first, and now follow the documents.
 
 1. **A gateway says `seen` in the middle of a step, of a payment that is confirmed before and after it.** Confirm 3,000 payments, post a fork that confirms them again, and poll `/v1/ids`.
    It showed in each of six forks, for up to 0.6 s, and in the first snapshot after an upgrade. `GET /v1/transactions/ID` said `confirmed` throughout.
-   The gateway's lists read the pool's entry, and not the ledger's spends. It is [a known issue](../../docs/known-issues.md#with-no-test-yet).
+   The gateway's lists read the pool's entry, and not the ledger's spends. It is [cured since](../wrong-answers.md), as W55.
 2. **A stopping node refused a step that it then had. Cured since.** Stall its disk, post a step, send `SIGTERM`, and let the disk go on. Ten of ten got `503 queue-full`, and had the block after the restart.
    The records have eight more. A feeder that reads again comes to no harm. The cure came after this check, and has a test of its own.
 

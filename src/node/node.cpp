@@ -206,6 +206,7 @@ class Node {
     if (news.recalled) take_recalled(*news.recalled);
     if (news.marks_synced) drafts_.advance();
     if (!relay_.reviewing()) chain_.store_changed();
+    if (gateway_) gateway_->store_changed();
     if (!watch_.half_applied()) tell_submissions(&Submissions::reorganisation_ended);
     relay_changed();
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();

@@ -180,6 +180,36 @@ TEST_F(Published, WhatAnIncompleteSnapshotMayHaveConfirmedIsListedAsSeen) {
   EXPECT_EQ(page.at("entries").at(0).at("state"), "seen");
 }
 
+TEST_F(Published, AnAnswerHasTheStatesOfOneLedgerHoweverAForkFallsIntoItsSearch) {
+  arrive(300);
+  pass_periods();
+  const auto settle_all = [&](Fate fate) {
+    for (Position position = 0; position < pool.end(); ++position) pool.settle(position, fate);
+  };
+  HttpRequest request;
+  read_target("/?prefix=", request);
+  for (const Fate after_the_fork : {Fate::kConfirmed, Fate::kReplaced}) {
+    for (int turns_before = 0; turns_before < 4; ++turns_before) {
+      if (entry_at(pool, 0).fate != Fate::kOpen) settle_all(Fate::kOpen);
+      settle_all(Fate::kConfirmed);
+      const auto search = PrefixQuery::parse(request, List::kIds).value().answer(*bulletin).source;
+      std::string body;
+      for (int turn = 0; turn < turns_before; ++turn)
+        ASSERT_EQ(search->produce(body), BodySource::Next::kMore);
+      bulletin->set_mid_step(true);
+      settle_all(Fate::kOpen);
+      for (int turn = 0; turn < 10; ++turn) ASSERT_EQ(search->produce(body), BodySource::Next::kLater);
+      settle_all(after_the_fork);
+      bulletin->set_mid_step(false);
+      while (search->produce(body) == BodySource::Next::kMore) continue;
+      const auto ids = boost::json::parse(body).at("ids").as_array();
+      ASSERT_EQ(ids.size(), 300);
+      for (const auto& item : ids)
+        ASSERT_EQ(item.at("state"), after_the_fork == Fate::kConfirmed ? "confirmed" : "replaced");
+    }
+  }
+}
+
 TEST_F(Published, AReaderIsToldOnceOfAMissedPaymentAndOfALongTimeWithoutPeers) {
   auto page = ask(List::kPayees, "&after=");
   const auto has_gap_at = [&](Duration time, bool is_ready) {

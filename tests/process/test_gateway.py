@@ -186,6 +186,30 @@ def test_a_repeat_gets_202_though_a_fork_has_taken_its_funds_but_a_copy_of_an_ow
         node.start()
 
 
+def test_what_both_branches_confirm_is_listed_as_confirmed_all_through_a_fork(network, wallet):
+    node, payments = gateway(network, flags=[*CHAIN, "--public-api-rate", 100_000]), wallet.pay_many(3000)
+    accounts = [wallet.account(1, next_nonce=len(payments))]
+    node.take_block(1, accounts=[wallet.account(10**9)], hash="01" * 32, parent="00" * 32)
+    node.take_block(2, payments, accounts, hash="02" * 32, parent="01" * 32)
+    wait_for(lambda: states(node, payments[-1]) == ["confirmed"], "the lists")
+
+    def fork_often():
+        for branch in range(3, 11):
+            node.take_block(2, payments, accounts, hash=f"{branch:02x}" * 32, parent="01" * 32)
+
+    def read_meanwhile():
+        shown = set()
+        while not forking.done():
+            shown |= {item["state"] for item in ask(node, "/v1/ids?prefix=0&after=").body["ids"]}
+        return shown
+
+    with ThreadPoolExecutor(17) as threads:
+        forking = threads.submit(fork_often)
+        readers = [threads.submit(read_meanwhile) for _ in range(16)]
+    forking.result()
+    assert set().union(*(reader.result() for reader in readers)) == {"confirmed"}
+
+
 def test_a_guests_payment_is_seen_once_a_peer_holds_it_and_no_sooner(network, wallet):
     node, payment = gateway(network), wallet.pay()
     assert ask(node, PAY, payment).status == 202

@@ -64,6 +64,9 @@ class Bulletin {
 
   // Call once the pool has settled it.
   void take(const Block& block);
+  // Meanwhile the pool's fates are those of no branch.
+  bool is_mid_step() const { return is_mid_step_; }
+  void set_mid_step(bool is) { is_mid_step_ = is; }
   // Of a published entry that is confirmed.
   bool is_final(Position position) const;
 
@@ -116,6 +119,7 @@ class Bulletin {
   std::optional<BlockHash> settled_hash_ =
       ledger_.chain_head().hash;  // of the last block that the pool has all of
   std::uint64_t final_height_ = 0;
+  bool is_mid_step_ = false;
   bool has_new_gap_ = false;
   bool has_recent_gap_ = false;
   std::uint32_t gaps_ = 0;

@@ -65,6 +65,12 @@ void Gateway::block_taken(const Block& block) {
   if (!block.complete || std::ranges::any_of(block.confirmed, is_lacking)) bulletin_.note_gap();
 }
 
+void Gateway::store_changed() {
+  const bool was_mid_step = bulletin_.is_mid_step();
+  bulletin_.set_mid_step(api_.health.watch.half_applied());
+  if (was_mid_step && !bulletin_.is_mid_step()) server_.resume_bodies();
+}
+
 void Gateway::stop(std::function<void()> stopped) {
   submissions_.stop([this, stopped = std::move(stopped)] { server_.stop(stopped); });
 }

@@ -31,6 +31,8 @@ class Gateway {
   // Call once the relay has been told. If the chain may have confirmed a payment that the pool lacks, readers
   // of the payees' list are told of a gap.
   void block_taken(const Block& block);
+  // Call whenever a step may have begun or ended.
+  void store_changed();
   // For the node's own /metrics. All are zero without a gateway.
   static std::string metrics(const Gateway* gateway);
 

@@ -12,6 +12,7 @@ constexpr std::size_t kMostIdsListed = 1000;
 constexpr std::size_t kMostPaymentsListed = 256;
 constexpr std::size_t kMostRowsSearched = 2 * kMostIdsListed;
 constexpr std::size_t kMostBytesListed = 96 << 10;
+constexpr std::size_t kBytesOfAnItem = 96;  // without its hex
 constexpr std::size_t kSearchStepsAtOnce = 64;
 constexpr std::size_t kLongestWaitSeconds = 55;  // nginx gives up after 60
 
@@ -30,6 +31,7 @@ class PrefixSearch final : public BodySource {
   }
 
   Next produce(std::string& out) override {
+    if (bulletin_.is_mid_step()) return Next::kLater;
     if (!backwards() && (at_.batch < bulletin_.begin() || at_.batch > bulletin_.end())) return Next::kRefused;
     bool more = false;
     for (std::size_t steps = 0; !more && at_.batch >= bulletin_.begin() && at_.batch < bulletin_.end();) {
@@ -39,7 +41,8 @@ class PrefixSearch final : public BodySource {
     const std::uint32_t told = at_.gaps;
     at_.gaps = bulletin_.gaps();
     gap_ |= !of_ids() && at_.gaps != told;
-    if (listed_ == 0 && !more && !gap_ && !backwards() && monotonic_time() < give_up_at_) return Next::kLater;
+    if (found_.empty() && !more && !gap_ && !backwards() && monotonic_time() < give_up_at_)
+      return Next::kLater;
     write(more || (backwards() && bulletin_.lacks_older()), out);
     return Next::kDone;
   }
@@ -52,6 +55,12 @@ class PrefixSearch final : public BodySource {
   }
 
  private:
+  struct Found {
+    Position position;
+    TxId id;
+    std::string hex;  // of a payee's
+  };
+
   bool backwards() const { return query_.from == PrefixQuery::From::kNewestBackwards; }
   bool of_ids() const { return query_.list == Bulletin::List::kIds; }
 
@@ -77,7 +86,7 @@ class PrefixSearch final : public BodySource {
       backwards() ? --at_.batch : ++at_.batch;
       return true;
     }
-    if (listed_ == query_.limit || items_.size() > kMostBytesListed || ++searched_ > kMostRowsSearched)
+    if (found_.size() == query_.limit || bytes_ > kMostBytesListed || ++searched_ > kMostRowsSearched)
       return false;
     add(batch.begin + static_cast<Position>(rows[at_.row++].offset));
     return true;
@@ -90,17 +99,34 @@ class PrefixSearch final : public BodySource {
         !matches(of_ids() ? raw->id().bytes : bulletin_.chain().recipient(*raw).value_or(Recipient{})))
       return;
     if (bulletin_.leaves_out(position)) return bulletin_.note_passed_over(position);
-    const Fate fate = entry_at(bulletin_.pool(), position).fate;
-    items_.append(listed_++ > 0 ? "," : "").append(R"({"id":")").append(raw->id().hex());
-    items_.append(R"(","state":")").append(state_name(fate));
-    if (!of_ids()) items_.append(R"(","hex":")").append(to_hex(raw->bytes()));
-    items_ +=
-        of_ids() && fate == Fate::kConfirmed && bulletin_.is_final(position) ? R"(","final":true})" : R"("})";
+    found_.push_back({position, raw->id(), of_ids() ? "" : to_hex(raw->bytes())});
+    bytes_ += kBytesOfAnItem + found_.back().hex.size();
   }
 
-  void write(bool more, std::string& out) const {
-    out += fmt::format(R"({{"{}":[{}],"more":{},"next_after":"{}")", of_ids() ? "ids" : "entries", items_,
-                       more, to_hex(std::bit_cast<CursorBytes>(backwards() ? began_at_ : at_)));
+  // A step may have come since they were found, so all states are read here, at one moment.
+  void write_items(std::string& out) {
+    const std::size_t empty = out.size();
+    for (const auto& [position, id, hex] : found_) {
+      const PoolEntry entry = entry_at(bulletin_.pool(), position);
+      gap_ |= !entry.present && query_.from == PrefixQuery::From::kCursor;
+      if (!entry.present) continue;
+      if (bulletin_.leaves_out(position)) {
+        bulletin_.note_passed_over(position);
+        continue;
+      }
+      out.append(out.size() > empty ? "," : "").append(R"({"id":")").append(id.hex());
+      out.append(R"(","state":")").append(state_name(entry.fate));
+      if (!of_ids()) out.append(R"(","hex":")").append(hex);
+      const bool is_final = of_ids() && entry.fate == Fate::kConfirmed && bulletin_.is_final(position);
+      out += is_final ? R"(","final":true})" : R"("})";
+    }
+  }
+
+  void write(bool more, std::string& out) {
+    out += of_ids() ? R"({"ids":[)" : R"({"entries":[)";
+    write_items(out);
+    out += fmt::format(R"(],"more":{},"next_after":"{}")", more,
+                       to_hex(std::bit_cast<CursorBytes>(backwards() ? began_at_ : at_)));
     if (of_ids()) out += fmt::format(R"(,"prefix_bits":{})", bulletin_.prefix_bits(monotonic_time()));
     out += gap_ ? ",\"gap\":true}\n" : "}\n";
   }
@@ -110,8 +136,8 @@ class PrefixSearch final : public BodySource {
   PrefixQuery::Cursor at_;
   PrefixQuery::Cursor began_at_;
   Time give_up_at_ = monotonic_time() + query_.wait;
-  std::string items_;
-  std::size_t listed_ = 0;
+  std::vector<Found> found_;
+  std::size_t bytes_ = 0;
   std::size_t searched_ = 0;
   bool gap_ = false;
 };

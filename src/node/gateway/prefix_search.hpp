@@ -4,6 +4,9 @@
 // twice the first of those, however many keys somebody has ground to share a prefix. Searches take turns, a
 // few dozen rows at a time.
 //
+// All states in an answer are those of one committed ledger. So no search goes on in the middle of a step.
+// Asking the ledger instead, as a lookup does, would let a stranger order a thousand reads of the disk.
+//
 // A cursor is a batch's number and a place in that batch. One that names no batch of this run is refused, so
 // a wallet never misses an entry without being told. It also counts the bulletin's gaps.
 #pragma once
@@ -32,7 +35,7 @@ struct PrefixQuery {
 
   static std::span<const std::string_view> parameters(Bulletin::List list);
   static tl::expected<PrefixQuery, BadField> parse(const HttpRequest& request, Bulletin::List list);
-  // Resume the server's bodies after each batch. The response must not outlive the bulletin.
+  // Resume the server's bodies after each batch and each step. The response must not outlive the bulletin.
   HttpResponse answer(const Bulletin& bulletin) const;
 };
 
