@@ -1,4 +1,4 @@
-// Checking signatures of 2,048 keys, with and without lanes, in batches of a given size.
+// Checking signatures of 2,048 keys, with libsodium, AVX2 and AVX-512, in batches of a given size.
 #include <benchmark/benchmark.h>
 #include <sodium.h>
 
@@ -16,7 +16,7 @@ void signatures(benchmark::State& state) {
     crypto_sign_detached(one.signature.data(), nullptr, message.data(), message.size(), secret.data());
     one.message = message;
   }
-  ed25519::allow_lanes(state.range(0) != 0);
+  ed25519::allow_up_to(static_cast<ed25519::Method>(state.range(0)));
   const auto batch = static_cast<std::size_t>(state.range(1));
   std::size_t done = 0;
   for (; state.KeepRunningBatch(state.range(1)); done += batch) {
@@ -27,7 +27,7 @@ void signatures(benchmark::State& state) {
   }
   state.counters["lanes"] = static_cast<double>(ed25519::lanes());
 }
-BENCHMARK(signatures)->ArgNames({"allowed", "batch"})->Args({0, 1})->Args({1, 1})->Args({1, 8});
+BENCHMARK(signatures)->ArgNames({"method", "batch"})->Args({0, 1})->Args({1, 4})->Args({2, 8});
 
 }  // namespace
 }  // namespace larkspur

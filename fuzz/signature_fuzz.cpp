@@ -14,9 +14,12 @@ void run(Input input) {
     rest = rest.subspan(sizeof recipe);
     all.push_back(OddSignatures::make(recipe, rest));
   }
-  ed25519::verify(all, good);
-  for (std::size_t index = 0; index < all.size(); ++index)
-    require(good[index] == OddSignatures::libsodium_accepts(all[index]), "each verdict is libsodium's");
+  for (const ed25519::Method method : {ed25519::Method::kAvx2, ed25519::Method::kAvx512}) {
+    ed25519::allow_up_to(method);
+    ed25519::verify(all, good);
+    for (std::size_t index = 0; index < all.size(); ++index)
+      require(good[index] == OddSignatures::libsodium_accepts(all[index]), "each verdict is libsodium's");
+  }
 }
 
 }  // namespace larkspur::fuzz

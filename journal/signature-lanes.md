@@ -1,4 +1,4 @@
-# Eight signatures at once
+# Signatures in lanes
 
 ## The problem
 

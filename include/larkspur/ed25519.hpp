@@ -1,8 +1,8 @@
 // Checks Ed25519 signatures, for a chain's `verify` and `verify_many`.
 //
-// The verdict is always that of libsodium's `crypto_sign_verify_detached`. On a processor with AVX-512 IFMA,
-// eight signatures together take less time than libsodium needs for one. Elsewhere libsodium does the work.
-// All of this may be called from any thread.
+// The verdict is always that of libsodium's `crypto_sign_verify_detached`. In the time that libsodium needs
+// for one signature, AVX-512 IFMA checks about eight, and AVX2 three. Elsewhere, as on ARM, libsodium does
+// the work. All of this may be called from any thread.
 #pragma once
 
 #include "larkspur/tx_id.hpp"
@@ -20,10 +20,16 @@ struct Signed {
 // Sets one of `good` for each.
 void verify(std::span<const Signed> all, std::span<bool> good);
 
-// How many are checked at once: `kMostLanes`, or 1 if the processor has no lanes, they failed their
-// self-test, or they are not allowed.
+// The slowest first.
+enum class Method : std::uint8_t { kLibsodium, kAvx2, kAvx512 };
+
+// Whether this processor has the instructions.
+bool runs_here(Method method);
+// For the whole process: use the fastest method, up to this one, that runs here and passes its self-test. At
+// first all are allowed.
+void allow_up_to(Method method);
+inline void allow_lanes(bool allowed) { allow_up_to(allowed ? Method::kAvx512 : Method::kLibsodium); }
+// How many that method checks at once: 1, 4 or `kMostLanes`.
 std::size_t lanes();
-// For the whole process. They are allowed at first.
-void allow_lanes(bool allowed);
 
 }  // namespace larkspur::ed25519

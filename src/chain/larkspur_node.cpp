@@ -21,9 +21,26 @@ constexpr const char* kExamples = R"(Examples:
 
 Port 0 takes any free port; DIR/api.address and DIR/listen.address say which.)";
 
+constexpr std::array<std::pair<std::string_view, ed25519::Method>, 3> kSignatureChecks{
+    {{"libsodium", ed25519::Method::kLibsodium},
+     {"avx2", ed25519::Method::kAvx2},
+     {"avx512", ed25519::Method::kAvx512}}};
+
+// So one that this processor lacks is refused like a misspelt one.
+std::vector<std::string> signature_checks_here() {
+  std::vector<std::string> names{"auto"};
+  for (const auto& [name, method] : kSignatureChecks) {
+    if (ed25519::runs_here(method)) names.emplace_back(name);
+  }
+  return names;
+}
+
 NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::OptionValues& options) {
   const auto check = options.find("signature_check");
-  ed25519::allow_lanes(check == options.end() || check->second == "auto");
+  ed25519::allow_lanes(true);
+  for (const auto& [name, method] : kSignatureChecks) {
+    if (check != options.end() && check->second == name) ed25519::allow_up_to(method);
+  }
   const Network network = parse_network(network_name).value();
   const auto ledger = options.find("ledger");
   // Without the ledger, anyone can fill every pool for nothing.
@@ -113,9 +130,8 @@ const NodeProgram& larkspur_node() {
           {{"ledger",
             {"open", "chain"},
             "chain: payers must be funded by its blocks; open (the default on test networks): all are"},
-           {"signature_check",
-            {"auto", "libsodium"},
-            "auto (the default) uses AVX-512 if it can; libsodium never does"}},
+           {"signature_check", signature_checks_here(),
+            "auto (the default) is the fastest that this processor has; all give the same verdicts"}},
       .set_up = set_up,
       .account_fields = {{"balance", "next_nonce"}},
       .pending_fields = {{"available", "pending_nonce"}},

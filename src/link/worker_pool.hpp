@@ -33,8 +33,8 @@ class WorkerPool {
  public:
   // The most transactions that a check should have. With no lanes they take 2 ms.
   static constexpr std::size_t kJobSize = 32;
-  // The event loop can't keep more threads than this busy.
-  static constexpr std::size_t kMostUsefulThreads = 8;
+  // The event loop can't keep more threads than this busy, even with no lanes.
+  static constexpr std::size_t kMostUsefulThreads = 16;
 
   enum class Party : std::uint8_t { kWallets, kOutbound, kInbound };
   struct Client {

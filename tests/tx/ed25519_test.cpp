@@ -1,4 +1,4 @@
-// larkspur/ed25519.hpp against libsodium. Without AVX-512 IFMA this tests only the way to libsodium.
+// larkspur/ed25519.hpp against libsodium. Each method is tested if the processor has it.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -34,16 +34,30 @@ std::size_t compare_with_libsodium(std::size_t batches) {
   return accepted;
 }
 
-TEST(Ed25519, AcceptsExactlyWhatLibsodiumDoesInBatchesOfEverySize) {
-  EXPECT_GT(compare_with_libsodium(1000), 500U);
+using ed25519::Method;
+
+struct Ed25519 : ::testing::TestWithParam<Method> {
+  void SetUp() override {
+    if (!ed25519::runs_here(GetParam())) GTEST_SKIP() << "this processor lacks the instructions";
+    ed25519::allow_up_to(GetParam());
+  }
+  void TearDown() override { ed25519::allow_lanes(true); }
+};
+
+TEST_P(Ed25519, PassesItsSelfTestAndIsUsed) {
+  EXPECT_EQ(ed25519::lanes(), (std::array{1U, 4U, 8U}.at(static_cast<std::size_t>(GetParam()))));
 }
 
-TEST(Ed25519, GivesTheSameVerdictsWithoutLanes) {
-  ed25519::allow_lanes(false);
-  EXPECT_EQ(ed25519::lanes(), 1U);
-  EXPECT_GT(compare_with_libsodium(40), 10U);
-  ed25519::allow_lanes(true);
+TEST_P(Ed25519, AcceptsExactlyWhatLibsodiumDoesInBatchesOfEverySize) {
+  const bool has_lanes = GetParam() != Method::kLibsodium;
+  EXPECT_GT(compare_with_libsodium(has_lanes ? 1000 : 40), has_lanes ? 500U : 10U);
 }
+
+std::string name_of(const ::testing::TestParamInfo<Method>& each) {
+  return std::array{"Libsodium", "Avx2", "Avx512"}.at(each.index);
+}
+INSTANTIATE_TEST_SUITE_P(Each, Ed25519, ::testing::Values(Method::kLibsodium, Method::kAvx2, Method::kAvx512),
+                         name_of);
 
 }  // namespace
 }  // namespace larkspur::testing

@@ -1,4 +1,4 @@
-// SHA-512 of eight messages, as in FIPS 180-4. They may differ in length.
+// SHA-512 of a message in each lane, as in FIPS 180-4. They may differ in length.
 #pragma once
 
 #include <algorithm>
@@ -7,7 +7,7 @@
 #include "larkspur/tx_id.hpp"
 #include "tx/lanes/words.hpp"
 
-namespace larkspur::lanes {
+namespace larkspur::lanes::LANES_KIND {
 
 inline constexpr std::array<std::uint64_t, 8> kFirstHash{
     0x6A09E667F3BCC908, 0xBB67AE8584CAA73B, 0x3C6EF372FE94F82B, 0xA54FF53A5F1D36F1,
@@ -57,11 +57,13 @@ struct Hashed {
   }
 };
 
+using State = std::array<Words, 8>;
+
 LANES_INLINE Words rotate(Words a, unsigned bits) { return a >> bits | a << (64 - bits); }
 
 // The 80 rounds. `w` begins as a block, and always has the last 16 words of its schedule.
-LANES_INLINE Square rounds(const Square& hash, std::array<Words, 16> w) {
-  Square s = hash;
+LANES_INLINE State rounds(const State& hash, std::array<Words, 16> w) {
+  State s = hash;
   for (std::size_t first = 0; first < kRoundConstants.size(); first += w.size()) {
     LANES_UNROLL for (std::size_t i = 0; i < 16; ++i) {
       const auto [a, b, c, d, e, f, g, h] = s;
@@ -81,7 +83,7 @@ LANES_INLINE Square rounds(const Square& hash, std::array<Words, 16> w) {
 using Digest = std::array<std::uint8_t, 64>;
 
 LANES_FUNCTION std::array<Digest, kLanes> sha512(const std::array<Hashed, kLanes>& messages) {
-  Square hash{};
+  State hash{};
   Words blocks{};
   for (std::size_t i = 0; i < hash.size(); ++i) hash[i] = in_all(kFirstHash[i]);
   for (std::size_t lane = 0; lane < kLanes; ++lane) blocks[lane] = messages[lane].blocks();
@@ -92,7 +94,7 @@ LANES_FUNCTION std::array<Digest, kLanes> sha512(const std::array<Hashed, kLanes
       for (std::size_t i = 0; i < block.size(); ++i) schedule[i][lane] = block[i];
     }
     const Mask unfinished = less(in_all(index), blocks);
-    const Square mixed = rounds(hash, schedule);
+    const State mixed = rounds(hash, schedule);
     for (std::size_t i = 0; i < hash.size(); ++i) hash[i] = choose(unfinished, hash[i] + mixed[i], hash[i]);
   }
   std::array<std::array<std::uint64_t, 8>, kLanes> digests{};
@@ -102,4 +104,4 @@ LANES_FUNCTION std::array<Digest, kLanes> sha512(const std::array<Hashed, kLanes
   return std::bit_cast<std::array<Digest, kLanes>>(digests);
 }
 
-}  // namespace larkspur::lanes
+}  // namespace larkspur::lanes::LANES_KIND
