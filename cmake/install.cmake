@@ -14,7 +14,7 @@ target_compile_features(library INTERFACE cxx_std_20)
 target_link_libraries(library
   PUBLIC PkgConfig::sodium
   PRIVATE Boost::json fmt::fmt spdlog::spdlog tomlplusplus::tomlplusplus PkgConfig::rocksdb PkgConfig::xxhash
-          Threads::Threads)
+          PkgConfig::cares Threads::Threads)
 if(LARKSPUR_SANITIZE)
   target_link_options(library INTERFACE -fsanitize=${LARKSPUR_SANITIZE})
 endif()

@@ -16,6 +16,7 @@ find_package(OpenSSL 3 REQUIRED)
 pkg_check_modules(rocksdb REQUIRED IMPORTED_TARGET rocksdb)
 # Its pkg-config file leaves these out.
 target_link_libraries(PkgConfig::rocksdb INTERFACE snappy z bz2 lz4 zstd)
+pkg_check_modules(cares REQUIRED IMPORTED_TARGET libcares)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 

@@ -11,6 +11,7 @@
 #include "cli/help_examples.hpp"
 #include "cli/replace.hpp"
 #include "node/service/config.hpp"
+#include "program/fatal_signals.hpp"
 #include "program/standard_streams.hpp"
 #include "program/typed_path.hpp"
 #include "program/version.hpp"
@@ -221,6 +222,7 @@ int run_command_line(int count, char** arguments, NodeRunner run) {
   if (count > 1 && std::string_view(arguments[1]) == "node")
     return run(count - 1, arguments + 1, larkspur_node());
   hold_standard_streams();
+  keep_stop_signals_fatal();
   try {
     return CommandLine().run(count, arguments);
   } catch (const std::exception& error) {  // such as an answer that lacks a field

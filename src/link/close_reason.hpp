@@ -34,6 +34,7 @@ enum class CloseReason : std::uint8_t {
   kSelf,
   kDuplicate,
   kNoRoom,
+  kNoLastingAddress,
 };
 std::string_view describe(CloseReason reason);
 // Whether dialling the same address again at once would only end the same way.

@@ -24,7 +24,7 @@ tl::expected<std::unique_ptr<Listener>, std::string> Listener::open(boost::asio:
                                                                     Accepted accepted) {
   std::unique_ptr<Listener> listener(new Listener(io, std::move(accepted)));
   Tcp::acceptor& acceptor = *listener->acceptor_;
-  const auto found = address.literal() ? std::vector{*address.literal()} : NameLookups::ask_system(address);
+  const auto found = NameLookups::ask_system(address);
   if (found.empty())
     return tl::unexpected("cannot listen on " + address.text() + ": its name does not resolve");
   try {

@@ -1,15 +1,21 @@
 #include "link/name_lookups.hpp"
 
+#include <sys/auxv.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <thread>
 
 #include "link/clock.hpp"
+#include "link/own_resolver.hpp"
 
 namespace larkspur {
 
 NameLookups::Endpoints NameLookups::ask_system(const Address& address) {
   if (address.is_onion()) return {};
+  if (const auto literal = address.literal()) return {*literal};
+  const bool is_static = ::getauxval(AT_BASE) == 0;  // no dynamic loader has started it
+  if (is_static) return resolve_without_modules(address);
   boost::system::error_code ignored;
   try {
     boost::asio::io_context unused;

@@ -23,7 +23,8 @@ class NameLookups final : public boost::asio::execution_context::service {
   static constexpr Duration kSlow = std::chrono::seconds(1);
   static inline boost::asio::execution_context::id id;
 
-  // Blocks until the system's resolver answers. Every look-up is made here, and none for an onion name.
+  // Blocks until the system's resolver answers, or in a static program link/own_resolver.hpp. Every look-up
+  // is made here, and none for an onion name.
   static Endpoints ask_system(const Address& address);
   // The event loop's own. It lives as long as that loop.
   static NameLookups& of(const boost::asio::any_io_executor& loop);

@@ -29,8 +29,9 @@ namespace larkspur {
 struct LinkStatus {
   std::optional<PeerId> peer;  // none before the handshake ends
   Direction direction = Direction::kOutbound;
-  Address address;  // as it was dialled, or where it came from
-  Address local;    // our end
+  Address address;    // as it was dialled, or where it came from
+  Address local;      // our end
+  NetAddress remote;  // the far end, unless only a proxy knows it
   Time since{};
   Traffic traffic;
   DialPurpose purpose = DialPurpose::kNone;

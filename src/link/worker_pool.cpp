@@ -107,9 +107,10 @@ bool WorkerPool::begin(const JobPtr& job) {
 
 void WorkerPool::add_thread() {
   try {
-    if (threads_.size() < most_threads_) threads_.emplace_back([this] { work(); });
+    if (threads_.size() < most_threads_ && monotonic_time() >= next_thread_at_)
+      threads_.emplace_back([this] { work(); });
   } catch (const std::system_error&) {
-    most_threads_ = threads_.size();  // the system allows no more
+    next_thread_at_ = monotonic_time() + std::chrono::seconds(1);  // the system allows no more for now
   }
 }
 

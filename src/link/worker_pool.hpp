@@ -101,6 +101,7 @@ class WorkerPool {
   bool rouse_posted_ = false;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // for what is posted and has not run
   std::vector<std::thread> threads_;
+  Time next_thread_at_ = kLongAgo;
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable has_work_;

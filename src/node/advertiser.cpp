@@ -2,11 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/service/logging.hpp"
+
 namespace larkspur {
 namespace {
 
 constexpr Duration kLookUpEvery = std::chrono::minutes(5);
 constexpr Duration kLookUpAfterFailure = std::chrono::seconds(30);
+constexpr unsigned kLostCallersOfAProxy = 3;
 
 }  // namespace
 
@@ -23,6 +26,23 @@ Advertiser::Advertiser(boost::asio::io_context& io, Discovery& discovery, Addres
   }
   // The first links must carry the address, so this one look-up is waited for.
   take(NameLookups::ask_system(address_));
+}
+
+void Advertiser::dialled_from(const Address& local) {
+  const auto given = address_.literal();
+  const auto from = Address{local.host, address_.port}.literal();
+  if (!given || !from || !given->address().is_unspecified()) return;
+  discovery_.advertise(net_address(scope_of(net_address(*from)) == Scope::kGlobal ? *from : *given));
+}
+
+void Advertiser::look_for_port_proxy() {
+  if (discovery_.book().near_callers_lost() < kLostCallersOfAProxy || std::exchange(suspects_proxy_, true))
+    return;
+  log_event(
+      spdlog::level::warn, "listener-maybe-proxied", {},
+      "public nodes call from a private address, and do not answer there. If a proxy in front of --listen "
+      "hides their addresses, this node can't pass them on. Make it keep them, as Docker's --network host "
+      "and Kubernetes' externalTrafficPolicy: Local do");
 }
 
 void Advertiser::look_up_again() {

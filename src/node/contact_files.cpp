@@ -64,12 +64,25 @@ class LineHold {
     if (descriptor_ >= 0) ::close(descriptor_);
   }
 
-  // 0, or why the file is not open and locked.
-  int lock(int kind) const {
+  // These two give 0, or why the file is not open and locked.
+  int hold() const {
+    struct flock range = kFarByte;
+    return descriptor_ >= 0 && ::fcntl(descriptor_, F_OFD_SETLK, &range) == 0 ? 0 : errno;
+  }
+  int lock_whole(int kind) const {
     return descriptor_ >= 0 && ::flock(descriptor_, kind | LOCK_NB) == 0 ? 0 : errno;
+  }
+  bool is_held_by_another() const {
+    struct flock range = kFarByte;
+    return (::fcntl(descriptor_, F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK) ||
+           lock_whole(LOCK_SH) == EWOULDBLOCK;
   }
 
  private:
+  // On SMB, nobody else can read what is locked.
+  static constexpr struct flock kFarByte{
+      .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 1 << 20, .l_len = 1};
+
   int descriptor_;
 };
 
@@ -86,15 +99,18 @@ std::optional<std::string> read_line(const std::filesystem::path& file) {
 tl::expected<std::shared_ptr<LineHold>, std::string> write_held_line(const std::filesystem::path& file,
                                                                      std::string_view line) {
   auto hold = std::make_shared<LineHold>(draft_of(file), O_WRONLY | O_CREAT);
-  if (const int error = hold->lock(LOCK_EX); error != 0) {
+  if (const int error = hold->hold(); error != 0) {
     return tl::unexpected(
         fmt::format("cannot write {}: {}", file.string(), std::generic_category().message(error)));
   }
-  return write_line(file, line).map([&] { return hold; });
+  const auto written = write_draft(file, line);
+  // Older programs take and look for this lock instead.
+  if (hold->lock_whole(LOCK_EX) == 0 && !read_line(draft_of(file))) hold->lock_whole(LOCK_UN);
+  return written.and_then([&] { return name_draft(file); }).map([&] { return hold; });
 }
 
 std::optional<std::string> read_held_line(const std::filesystem::path& file) {
-  return LineHold(file, O_RDONLY).lock(LOCK_SH) == EWOULDBLOCK ? read_line(file) : std::nullopt;
+  return LineHold(file, O_RDONLY).is_held_by_another() ? read_line(file) : std::nullopt;
 }
 
 tl::expected<std::string, std::string> read_token(const std::filesystem::path& file) {

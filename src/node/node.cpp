@@ -169,6 +169,7 @@ class Node {
       spdlog::warn("the API is off loopback: it demands the token in {}, and needs TLS or a tunnel in front",
                    (config_.data / kApiTokenFile).string());
     }
+    api_.health.disk.watch(config_.data);
     api_thread_.emplace(api_sockets_, io_, "http");
     return announce(*api, listening);
   }
@@ -268,8 +269,17 @@ class Node {
                   watch_.update(now);
                   carry_out_actions();
                 },
-            .opened = std::bind_front(&LinkLog::opened, &link_log_),
-            .closed = std::bind_front(&LinkLog::closed, &link_log_),
+            .opened =
+                [this](const LinkStatus& link) {
+                  link_log_.opened(link);
+                  if (advertiser_ && link.direction == Direction::kOutbound)
+                    advertiser_->dialled_from(link.local);
+                },
+            .closed =
+                [this](const LinkStatus& link, CloseReason why) {
+                  link_log_.closed(link, why);
+                  if (advertiser_) advertiser_->look_for_port_proxy();
+                },
             .threw = [](const std::exception& error) { log_exception("a peer's link", error); }};
   }
 

@@ -6,6 +6,7 @@
 
 #include "node/node.hpp"
 #include "node/service/last_words.hpp"
+#include "program/fatal_signals.hpp"
 #include "program/standard_streams.hpp"
 #include "program/typed_path.hpp"
 
@@ -64,6 +65,7 @@ int run_node(int argc, const char* const* argv, const NodeProgram& program) {
 
 int run_node_with(int argc, const char* const* argv, const NodeProgram& program, SettingsMaker protocol) {
   hold_standard_streams();
+  keep_stop_signals_fatal();
   const std::string command =
       program.command.empty() ? std::filesystem::path(argv[0]).filename().string() : program.command;
   const auto fail = [&](int status, std::string_view message) {

@@ -197,11 +197,13 @@ void AddressBook::disprove(Time now, const NetAddress& address, std::optional<Ra
   erase_new(address);
   if (source != kCallers) return;
   const bool global = scope_of(address) == Scope::kGlobal;
+  if (!global) ++near_callers_lost_;
   false_callers_.ban(network_group(address), now + (global ? kFalseCallerIgnored : kFalseLocalCallerIgnored));
 }
 
 TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optional<Rank> source) {
   if (Bucket* bucket = source ? bucket_of(*source) : nullptr) bucket->credit.refund(2);
+  if (source == kCallers) near_callers_lost_ = 0;
   change_fallbacks(address, [](Fallback& fallback) { fallback.dials = 0; });
   erase_new(address);
   const Rank rank = place_of(address);
@@ -279,7 +281,7 @@ std::vector<NetAddress> AddressBook::sample(std::size_t count, const NetAddress&
   addresses.reserve(tried_.size());
   for (const TriedAddress& entry : tried_) {
     if (entry.state != TriedAddress::State::kDown && may_share(entry.address, asker)) {
-      addresses.push_back(entry.address);
+      addresses.push_back(untranslated(entry.address));
     }
   }
   // Shuffled even if all are taken, since their order would give our ranks, and so our peers, away.

@@ -91,6 +91,8 @@ class AddressBook {
   void hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses);
   // A node that dialled us from `caller` says where it listens.
   void hear_caller(Time now, const NetAddress& caller, NetAddress claimed);
+  // How many callers from off the internet in a row did not answer where they seemed to be.
+  unsigned near_callers_lost() const { return near_callers_lost_; }
   // Takes back the fallbacks of an earlier run. They give way to new sources, as old ones do.
   void restore_fallbacks(std::span<const Fallback> fallbacks);
   std::span<const Bucket> buckets() const { return buckets_; }
@@ -145,6 +147,7 @@ class AddressBook {
   std::vector<Bucket> buckets_;  // the callers', and then the sources' from the longest silent on
   BanList banned_;
   BanList false_callers_;  // by group
+  unsigned near_callers_lost_ = 0;
 };
 
 }  // namespace larkspur

@@ -290,7 +290,7 @@ void Discovery::spread_news(const NetAddress& address) {
     const auto id = static_cast<PeerId>(index);
     if (!slots_.holds(id) || at(id).news_left == 0 || !may_share(address, at(id).link.remote)) continue;
     --at(id).news_left;
-    send(id, wire::Addresses{wire::Addresses::Kind::kNews, {address}});
+    send(id, wire::Addresses{wire::Addresses::Kind::kNews, {untranslated(address)}});
   }
 }
 

@@ -7,12 +7,14 @@ namespace larkspur {
 
 // How far away an address still means the same machine, from nearest to farthest.
 enum class Scope : std::uint8_t {
-  kNowhere,  // unspecified, multicast, or without a port
+  kNowhere,  // unspecified, multicast, IPv6's link-local, or without a port
   kLoopback,
   kPrivate,  // and the other ranges that the internet does not route
   kGlobal,
 };
 Scope scope_of(const NetAddress& address);
+// The IPv4 address that a NAT64 one (64:ff9b::/96) stands for, which is how others know it. Or else the same.
+NetAddress untranslated(const NetAddress& address);
 
 // Whether `address` may be told to, or believed from, a peer at `peer`. So the internet learns nothing of a
 // private network, and can't make a node dial into one.

@@ -25,6 +25,13 @@ TEST(NetworkGroup, OfATunnelledAddressIsThatOfItsIpv4Address) {
   EXPECT_EQ(network_group(at("2001:0:1:2:3:4:f7f7:fafa")), network_group(at("8.8.1.1")));
 }
 
+TEST(NetworkGroup, OfANat64AddressIsThatOfTheAddressThatOthersKnow) {
+  EXPECT_EQ(untranslated(at("64:ff9b::808:101")), at("8.8.1.1"));
+  EXPECT_EQ(network_group(at("64:ff9b::808:505")), network_group(at("8.8.1.1")));
+  EXPECT_EQ(machine_of(at("64:ff9b::808:101")), machine_of(at("8.8.1.1")));
+  EXPECT_FALSE(may_share(at("64:ff9b::a00:1"), at("8.8.8.8")));
+}
+
 TEST(NetworkGroup, OffTheInternetIsOneAddressAndPort) {
   for (const char* ip :
        {"127.0.0.1", "::1", "10.1.2.3", "172.20.0.1", "192.168.1.1", "198.18.0.1", "fd00::1"}) {

@@ -1,4 +1,4 @@
-foreach(preloaded hasty_wallet jumping_clock key_log troubled_disk)
+foreach(preloaded hasty_wallet jumping_clock key_log strict_host troubled_disk)
   add_library(${preloaded} MODULE ${preloaded}.cpp)
   set_target_properties(${preloaded} PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 endforeach()

@@ -55,6 +55,9 @@ def test_the_image_runs_with_nothing_but_its_own_files_and_finds_a_peer_by_name(
     run("umoci", "unpack", *([] if IS_ROOT else ["--rootless"]), "--image", f"{layout}:larkspur:{version}", root.parent)
     process = json.loads((root.parent / "config.json").read_text())["process"]
     (root / "etc/hosts").write_text("127.0.0.1 hub.example\n")  # as an engine would
+    (root / "etc/nsswitch.conf").write_text("hosts: foreign files\n")
+    (root / "lib").mkdir(exist_ok=True)
+    os.mkfifo(root / "lib/libnss_foreign.so.2")  # a program that tries to load the host's code waits for ever
     enter = ["chroot", "--userspec={uid}:{gid}".format(**process["user"])] if IS_ROOT else ["unshare", "--user", "--map-root-user", "--root"]
     flags = ["--network", "test", "--api", "0.0.0.0:0", "--connect", lone.listen.replace("127.0.0.1", "hub.example")]
     data = root / "var/lib/larkspur"

@@ -4,8 +4,8 @@
 // than that cue. If $TROUBLED_FILES is set, or the cue holds a word, only files whose names start with it are
 // troubled, and those in a folder whose name does.
 //
-// Reads hang while $TROUBLED_DISK.stalls exists. With $TROUBLED_FREE_MB, the disk shows that many MiB as
-// free.
+// Reads hang while $TROUBLED_DISK.stalls exists, and asking for the free space while .vanishes does. With
+// $TROUBLED_FREE_MB, the disk shows that many MiB as free.
 //
 // A call that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
 #include <dlfcn.h>
@@ -93,6 +93,7 @@ extern "C" ssize_t write(int descriptor, const void* bytes, size_t count) {
 
 extern "C" int statvfs(const char* path, struct statvfs* disk) {
   static const auto real = reinterpret_cast<decltype(&statvfs)>(dlsym(RTLD_NEXT, "statvfs"));
+  if (asked_to(".vanishes", STDERR_FILENO)) hang(".vanishes", STDERR_FILENO);
   const int result = real(path, disk);
   if (const char* free_mb = std::getenv("TROUBLED_FREE_MB"); result == 0 && free_mb != nullptr)
     disk->f_bavail = (std::stoull(free_mb) << 20) / disk->f_frsize;

@@ -195,8 +195,8 @@ class BodyLists::Lookup final : public List {
 };
 
 void BodyLists::run_aside(std::function<void()> job) {
-  if (!threads_) threads_.emplace(std::clamp<std::size_t>(WorkerPool::usual_threads(), 1, kPartsAhead));
-  boost::asio::post(*threads_, [this, job = std::move(job)] {
+  static const auto kThreads = std::clamp<std::size_t>(WorkerPool::usual_threads(), 1, kPartsAhead);
+  threads_.run(kThreads, [this, job = std::move(job)] {
     job();
     boost::asio::post(io_, wake_readers_);
   });

@@ -6,9 +6,10 @@
 // long answer. They keep a few thousand ahead of the socket, so an answer holds 4 MiB, or 16 at most.
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/io_context.hpp>
 
 #include "node/api/feed.hpp"
+#include "program/lazy_threads.hpp"
 #include "store/store.hpp"
 
 namespace larkspur {
@@ -45,7 +46,7 @@ class BodyLists {
   Store& store_;
   std::function<void()> wake_readers_;
   std::shared_ptr<void> ticket_ = std::make_shared<bool>();  // each answer that is under way has a copy
-  std::optional<boost::asio::thread_pool> threads_;
+  LazyThreads threads_;
 };
 
 }  // namespace larkspur

@@ -23,12 +23,6 @@ std::uint64_t blurred(std::uint64_t bytes) {
   return bytes - bytes % kStep;
 }
 
-void add_disk(Exposition& out, const std::filesystem::path& folder) {
-  std::error_code error;
-  const std::uint64_t free = std::filesystem::space(folder, error).available;
-  out.add("disk_available_bytes", "Room left where the data folder is.", error ? 0 : free);
-}
-
 json::object to_json(const SendProxy& proxy) {
   const ProxiedPayments::Status status = proxy.status();
   json::object document{
@@ -196,7 +190,7 @@ HttpResponse Health::metrics() const {
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
   out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());
-  add_disk(out, config.data);
+  out.add("disk_available_bytes", "Room left where the data folder is.", disk.available());
   add_send_proxy(out, send_proxy != nullptr ? send_proxy->status() : ProxiedPayments::Status{});
   out.add_process();
   return {.content_type = "text/plain; version=0.0.4", .body = out.text()};

@@ -5,6 +5,7 @@
 #include "link/peer_links.hpp"
 #include "node/api/submissions.hpp"
 #include "node/service/config.hpp"
+#include "node/service/disk_gauge.hpp"
 #include "node/service/link_log.hpp"
 #include "watch/watch.hpp"
 
@@ -24,6 +25,7 @@ struct Health {
   const Discovery& discovery;
   const SendProxy* send_proxy = nullptr;
   bool disk_failed = false;
+  DiskGauge disk{};
 
   // An open ledger needs no blocks, but may have missed a fork of those that it has. Without any, nothing.
   std::optional<bool> is_ledger_current() const;

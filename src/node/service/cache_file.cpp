@@ -55,7 +55,7 @@ bool CacheFile::replace_or_remove(const std::filesystem::path& path, const Bytes
 
 CacheFile::~CacheFile() {
   if (writing_.valid()) writing_.wait();
-  retry();
+  flush({});
 }
 
 void CacheFile::replace(Bytes bytes) {
@@ -68,7 +68,11 @@ void CacheFile::flush(std::chrono::milliseconds most) {
   const auto deadline = std::chrono::steady_clock::now() + most;
   if (unwritten_ && writing_.valid()) writing_.wait_until(deadline);
   retry();
-  if (writing_.valid()) writing_.wait_until(deadline);
+  if (writing_.valid()) {
+    writing_.wait_until(deadline);
+  } else if (unwritten_) {  // there is no thread to be had
+    unwritten_ = replace_file(path_, latest_) != 0;
+  }
 }
 
 void CacheFile::retry() {
@@ -78,8 +82,13 @@ void CacheFile::retry() {
     if (error != std::exchange(last_error_, error) && error != 0) warn_unsaved(path_, error);
     unwritten_ |= error != 0;
   }
-  if (std::exchange(unwritten_, false))
-    writing_ = std::async(std::launch::async, replace_file, path_, latest_);
+  try {
+    if (unwritten_) writing_ = std::async(std::launch::async, replace_file, path_, latest_);
+    unwritten_ = false;
+  } catch (const std::system_error& no_thread) {
+    const int error = no_thread.code().value();
+    if (error != std::exchange(last_error_, error)) warn_unsaved(path_, error);
+  }
 }
 
 }  // namespace larkspur

@@ -27,7 +27,8 @@ class CacheFile {
   void replace(Bytes bytes);
   // Starts the write that had to wait for another, or repeats one that failed. Call it every second or so.
   void retry();
-  // Waits until the latest bytes are written or have failed to be, but no longer than this.
+  // Waits until the latest bytes are written or have failed to be, but no longer than this, unless the
+  // system allows no thread for it.
   void flush(std::chrono::milliseconds most);
 
  private:

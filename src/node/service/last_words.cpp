@@ -8,6 +8,7 @@
 #include <cstring>
 #include <vector>
 
+#include "program/fatal_signals.hpp"
 #include "program/signal_stack.hpp"
 
 namespace larkspur {
@@ -21,7 +22,7 @@ void say_and_die(int number) {
   const std::array line{piece("fatal: the node dies of SIG"), piece(name != nullptr ? name : "RT"),
                         piece("\n")};
   [[maybe_unused]] const ssize_t written = ::writev(STDERR_FILENO, line.data(), line.size());
-  std::raise(number);
+  die_of(number);
 }
 
 }  // namespace

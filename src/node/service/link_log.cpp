@@ -38,6 +38,7 @@ std::string_view kind_of(CloseReason why) {
     case CloseReason::kImpostor:
     case CloseReason::kOversizedOutput:
     case CloseReason::kException:
+    case CloseReason::kNoLastingAddress:
       return "incompatible";
     case CloseReason::kBadFrame:
     case CloseReason::kBadMessage:
@@ -56,7 +57,9 @@ std::string_view kind_of(CloseReason why) {
 void LinkLog::opened(const LinkStatus& link) {
   if (link.purpose == DialPurpose::kQuiet) return;
   if (link.direction == Direction::kOutbound) last_failure_.erase(link.address.key());
-  if (link.purpose != DialPurpose::kSeed) write(link, spdlog::level::info, "connected");
+  if (link.purpose != DialPurpose::kSeed) return write(link, spdlog::level::info, "connected");
+  if (link.remote.port != 0 && scope_of(link.remote) == Scope::kNowhere)
+    write(link, spdlog::level::warn, "unusable", CloseReason::kNoLastingAddress);
 }
 
 void LinkLog::closed(const LinkStatus& link, CloseReason why) {

@@ -10,6 +10,7 @@
 
 #include "node/service/logging.hpp"
 #include "node/service/systemd.hpp"
+#include "program/fatal_signals.hpp"
 
 namespace larkspur {
 namespace {
@@ -54,7 +55,7 @@ StopSignals::StopSignals(boost::asio::io_context& loop, std::function<void()> st
 StopSignals::~StopSignals() { begin_stop(); }
 
 void StopSignals::begin_stop() {
-  for (const int number : kNumbers) std::signal(number, SIG_DFL);
+  for (const int number : kNumbers) std::signal(number, die_of);
   sem_post(&stop_has_begun);
 }
 

@@ -106,10 +106,8 @@ void AccountCache::fetch(std::vector<Sender> keys, bool for_stranger, std::funct
     }
     if (--fetch->readers == 0) fetch->done();
   };
-  const std::lock_guard lock(mutex_);
-  std::optional<boost::asio::thread_pool>& pool = for_stranger ? strangers_readers_ : readers_;
-  if (!pool) pool.emplace(threads);
-  for (std::size_t each = 0; each < readers; ++each) boost::asio::post(*pool, work);
+  LazyThreads& pool = for_stranger ? strangers_readers_ : readers_;
+  for (std::size_t each = 0; each < readers; ++each) pool.run(threads, work);
 }
 
 void AccountCache::fetch_now(std::vector<Sender> keys) const {

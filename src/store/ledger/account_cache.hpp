@@ -10,9 +10,9 @@
 #pragma once
 
 #include <atomic>
-#include <boost/asio/thread_pool.hpp>
 #include <mutex>
 
+#include "program/lazy_threads.hpp"
 #include "store/disk/fresh_hasher.hpp"
 #include "store/ledger/ledger_state.hpp"
 #include "tx/flat_table.hpp"
@@ -71,8 +71,8 @@ class AccountCache {
   std::shared_ptr<const LedgerState> state_;
   mutable Accounts newer_;
   mutable Accounts older_;
-  mutable std::optional<boost::asio::thread_pool> readers_;
-  mutable std::optional<boost::asio::thread_pool> strangers_readers_;
+  mutable LazyThreads readers_;
+  mutable LazyThreads strangers_readers_;
 };
 
 }  // namespace larkspur::store
