@@ -99,4 +99,4 @@ No design can confirm those. So the judge knows that assumption of the promise, 
 **Forks.** We first narrowed that excuse to a dropped nonce that another spend had taken. Seeds 92550013 and 92550031 then failed, since the dropped spend had expired before a block could take it again. That is the same assumption, so it counts too.
 
 **Fresh seeds since.** Only 120 more were run, on a machine with four times as much work as cores: 92550000 to 92550079, and 92560000 to 92560039. They had 31,816 pledged payments, and four unpaid, all after such a fork. The first 80 showed that rule's gap, so they are not fresh for it.
-Seed 92550037 has a `silent_rival` at a node with a wrong clock, as it has at `b9bb2ddb`. It is not traced.
+Seed 92550037 has a `silent_rival` at a node with a wrong clock, as it has at `b9bb2ddb`. That was [W56](wrong-answers.md), and is cured.

@@ -63,7 +63,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W53 | **Loss.** An order is given up and paid with a lower nonce. A backup from before that pays it again. | A backup lacks what was made or given up after it. |  | a limit, as at `96436352`: [no rule makes a restore safe](order-ids.md#a-restored-file-could-not-finish-an-order), and the two that would end this story cost too much |
 | W54 | A node that is stopping refuses a step, and then has it. | A step that the store has gets its `200`, or no answer. | `test_a_stop_refuses_no_step…` | cured |
 | W55 | During a fork's step, a gateway's lists call a payment `seen` that both branches confirm. | Readers see one committed ledger. The lists still read the pool. | | open |
-| W56 | A node whose clock is minutes off calls a payment `covered` behind a spend that has expired. | Not traced. No pledge rests on it. | Seed 92550037 of the shops' swarm | open |
+| W56 | A node whose clock is slow calls a payment `covered` within two minutes of its rival's expiry. | A rival counts until both clocks have left it behind. The blocks alone had ended it. | `ExpiredRival.*`; seeds 92550037 and 91441017 of the shops' swarm | cured. The clock was 13 s slow, and not minutes, as we had guessed |
 | W54 | Rivals in two full pools both stay `covered`. | A full pool sifts what its peers hold, and has room for rivals. | `FullLine.*`, `test_rivals_in_two_full_pools…` | cured, unless only full pools that hold neither lie between them |
 | W55 | A busy maker forgets marks, and a snapshot then lowers `final`. | Only a final block's time ends a mark. | `Shelves.*` | cured |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |

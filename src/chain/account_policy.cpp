@@ -91,7 +91,7 @@ AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
 
 void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
   const Minute expiry = settings().chain_ledger ? pool().last_expired(key, nonce) : 0;
-  if (expiry == 0 || !counts_as_rival(expiry, expired_through_)) return;
+  if (expiry == 0 || !counts_as_rival(expiry, by_both_clocks())) return;
   payer.first_in_doubt = std::min(payer.first_in_doubt, nonce);
   payer.review_at = std::min(payer.review_at, expiry + kMinutesRivalsLinger);
 }
@@ -375,7 +375,7 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
   std::uint64_t end =
       std::min({payer.pending.covered_end(), payer.first_in_doubt, heard_.first_in_doubt(key, next_nonce)});
   if (const DroppedRange* dropped = pool().dropped(key);
-      dropped != nullptr && counts_as_rival(dropped->expiry, expired_through_)) {
+      dropped != nullptr && counts_as_rival(dropped->expiry, by_both_clocks())) {
     end = std::min(end, first_nonce_in(*dropped, next_nonce));
     payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
   }
@@ -686,15 +686,20 @@ void AccountPolicy::work() {
     market_.block_ended(std::exchange(confirmed_in_block_, 0));
 }
 
+void AccountPolicy::forget_old_rivals() {
+  for (const PublicKey& key : heard_.expire(by_both_clocks())) review_later(key);
+}
+
 void AccountPolicy::minute_changed() {
   const bool went_back = now().minute < std::exchange(latest_minute_, now().minute);
+  forget_old_rivals();
   review_due(went_back ? ~Minute{0} : now().minute);
 }
 
 void AccountPolicy::expired(Minute minute) {
   expired_through_ = minute;
   previews_.clear();
-  for (const PublicKey& key : heard_.expire(minute)) review_later(key);
+  forget_old_rivals();
   review_due(minute);
   if (coverage_changes_)
     coverage_changes_->erase(coverage_changes_->begin(), coverage_changes_->lower_bound(pool().begin()));

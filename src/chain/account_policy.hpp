@@ -142,6 +142,9 @@ class AccountPolicy final : public Policy {
   PendingSpends nothing_pending(const PublicKey& key) const;
   const Payer* find(const PublicKey& key) const { return payers_.find(key); }
   Payer& enrol(const PublicKey& key);
+  // A rival counts until the blocks and the node's own clock have both left it behind.
+  Minute by_both_clocks() const { return std::min(expired_through_, now().minute); }
+  void forget_old_rivals();
   void doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const;
   SpendVerdict affords(const Terms& terms) const;
   // Whether it is the lowest rival to a covered run. The pool takes that even if the payer can't afford it,

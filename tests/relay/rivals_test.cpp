@@ -103,6 +103,23 @@ TEST_F(NoSilentRival, WhenDecoysExpireAndTheLinksThatBroughtTheRivalsAreGone) {
   EXPECT_TRUE(rivals_are_found_out());
 }
 
+TEST(ExpiredRival, CountsForTwoMinutesByTheNodesOwnClockThoughTheBlocksAreAhead) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  const auto follow_blocks = [&](Duration span) {
+    for (Duration passed{}; passed < span; passed += 5s) {
+      network.run(5s);
+      network.settle(node, network.dated(funding(1, kRich), 20s));
+    }
+  };
+  follow_blocks(5s);
+  network.inject(node, {sized(1, 0, 300, 1000, 2, kToday + 1), spend(1, 0)});
+  follow_blocks(165s);
+  EXPECT_FALSE(covered(node, spend(1, 0))) << "only by the blocks did it expire two minutes ago";
+  follow_blocks(15s);
+  EXPECT_TRUE(covered(node, spend(1, 0)));
+}
+
 TEST_F(NoSilentRival, WhenForgeriesInThePayersNameAwaitTheSameBlock) {
   TestNode& middle = *line[2];
   for (TestNode* node : all) {
