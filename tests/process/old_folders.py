@@ -1,7 +1,7 @@
 """Data folders of earlier releases: how one is made, and what its own program answers from it.
 
-`old_folders.py COMMIT` builds that release and writes its folders to tests/data/old-folders. In each, a shop's
-node lives through forks, snapshots and a restart, and is killed under load.
+`old_folders.py COMMIT [PROGRAM]` builds that release, and writes its folders to tests/data/old-folders. In each, a
+shop's node lives through forks, snapshots and a restart, and is killed under load.
 
   direct    sends its own payments by stems
   proxied   sends them through a proxy
@@ -23,7 +23,7 @@ import threading
 import time
 from pathlib import Path
 
-from nodes import ROOT, Network, Node, preloading, wait_for
+from nodes import MAKER, ROOT, Network, Node, makers_of, preloading, wait_for
 from payments import Wallet, tx_id
 from socks_proxies import Microsocks
 
@@ -31,6 +31,8 @@ FOLDERS = ROOT / "tests/data/old-folders"
 SHOPS = [bytes([number]) * 32 for number in (1, 2, 3, 4)]  # the last is never paid
 CHAIN = ["--ledger", "chain", "--block-timeout", 600]
 BALANCE = 10**9
+FIRST_FORMAT_WITH_STEPS = 6
+WATCH = "/v1/watches/shops"
 
 
 def clock_at(file, seconds):
@@ -53,7 +55,9 @@ class OldNode(Node):
 
 
 def network_of(program, folder):
-    return Network(folder, type("Release", (OldNode,), {"program": (program, *Node.program[1:])}))
+    takes_steps = b"--make-blocks" in subprocess.check_output([program, "node", "--help"])
+    kind = Node if takes_steps else OldNode
+    return Network(folder, type("Release", (kind,), {"program": (program, *Node.program[1:])}))
 
 
 def start_on_copy(network, original, env, *peers, flags=()):
@@ -129,7 +133,7 @@ class Story:
     def repeat_block(self):
         for node in self.hub, self.shop:
             wait_for(
-                lambda node=node: node.post_block(self.tip).status == 204 and node.status()["watching"],
+                lambda node=node: self.bring(node) and node.status()["watching"],
                 "the block",
                 120,
             )
@@ -144,13 +148,24 @@ class Story:
     def contest(self):
         """A node that was cut off brings a rival."""
         rival = self.double_spend("contested")
-        assert self.stranger.post_block(self.tip).status == 204
+        assert self.bring(self.stranger)
         self.stranger.accept(rival)
         self.stranger.stop()
         self.stranger.flags += ["--connect", self.hub.listen]
         self.stranger.start()
         self.shop.wait_holds(rival)
         self.stranger.stop()
+
+    def bring(self, node):
+        return node.post_block(self.tip).status == 204
+
+    def let_time_show(self):
+        self.repeat_block()
+
+    def skip_blocks(self, listed, earlier, account):
+        self.block("snapshot", 110, listed + earlier, "branch again", [account], snapshot=True, since=110)
+        self.block("unheard of", 111, self.pay("never sent", node=False), "snapshot")
+        wait_for(lambda: events_of(self.shop, SHOPS[3].hex())[-1].get("height") == 111, "the gap", 120)
 
     def tell(self):
         self.block("first", 100, accounts=[payer.account(BALANCE) for payer in self.payers], snapshot=True, since=0)
@@ -174,15 +189,13 @@ class Story:
         self.now += 8 * 60
         clock_at(self.clock, self.now)
         self.hub.start(), self.shop.start()
-        self.repeat_block()
+        self.let_time_show()
         wait_for(
             lambda: "expired" in {event["type"] for event in events_of(self.shop, SHOPS[0].hex())}, "the expiry", 120
         )
-        listed = self.pay("confirmed by a snapshot", 3) + moved + paid + rivals
+        listed = self.pay("confirmed by a snapshot", 3)
         self.pay("left out of a snapshot", payer=(payer := next(self.unused)))
-        self.block("snapshot", 110, listed, "branch again", [payer.account(BALANCE // 2, 1)], snapshot=True, since=110)
-        self.block("unheard of", 111, self.pay("never sent", node=False), "snapshot")
-        wait_for(lambda: events_of(self.shop, SHOPS[3].hex())[-1].get("height") == 111, "the gap", 120)
+        self.skip_blocks(listed, moved + paid + rivals, payer.account(BALANCE // 2, 1))
         last = self.pay("confirmed last", 3) + self.pay("own confirmed last", 3) + self.double_spend("replaced last")
         self.block("last", 112, last, "unheard of")
         self.pay("open", 2 * self.scale), self.pay("own seen", self.scale), self.pay("own seen elsewhere", 3)
@@ -215,10 +228,14 @@ class Story:
         for wallet in wallets:
             wallet.join()
 
+    def copy(self, network, *flags):
+        """With no peer. Its clock is a second on, which dates any new event."""
+        flags += ("--send-proxy", self.proxy.address) if self.proxy else ()
+        return start_on_copy(network, self.shop.data, clock_at(self.clock, self.now + 1), flags=flags)
+
     def answers(self, network):
-        """What the old program says on a copy, with no peer. Its clock is a second on, which dates any new event."""
-        flags = ["--send-proxy", self.proxy.address] if self.proxy else []
-        node = start_on_copy(network, self.shop.data, clock_at(self.clock, self.now + 1), flags=flags)
+        """What the old program says on a copy."""
+        node = self.copy(network)
         events = {
             key: [each for each in events_of(node, key) if 0 < each.get("at_ms", 0) <= self.now * 1000]
             for key in self.told
@@ -242,24 +259,68 @@ class Story:
         }
 
 
+class StoryInSteps(Story):
+    """The same, as far as steps can say it. The shop's node also has a watch, and becomes a maker."""
+
+    def block(self, name, height, confirmed=(), parent=None, accounts=(), **more):
+        self.more = more | ({"makers": makers_of(self.shop)} if name == "last" else {})
+        self.confirmed = confirmed
+        super().block(name, height, confirmed, parent, accounts)
+
+    def bring(self, node):
+        height, name, parent, accounts = (self.tip[member] for member in ("height", "hash", "parent", "accounts"))
+        more = self.more if node.chain()["hash"] != name else {}
+        return node.offer_block(height, self.confirmed, accounts, hash=name, parent=parent, **more).status == 200
+
+    def let_time_show(self):
+        self.block("105", 105, [], "branch again")
+
+    def skip_blocks(self, listed, earlier, account):
+        self.block("snapshot", 110, listed, "105", [account], snapshot="whole")
+        self.block("unheard of", 111, [], "snapshot")
+
+    def tell(self):
+        self.shop.flags += MAKER
+        keys = json.dumps({"add": [shop.hex() for shop in SHOPS[1:]]})
+        assert self.shop.request("POST", f"{WATCH}/keys", keys).status == 204
+        super().tell()
+
+    def answers(self, network):
+        node = self.copy(network, *MAKER)
+        return super().answers(network) | {"watch": events_of_watch(node), "maker": what_a_maker_owes(node)}
+
+
+def events_of_watch(node):
+    return node.get(f"{WATCH}/events?limit=10000")["events"]
+
+
+def what_a_maker_owes(node):
+    """Its key, and the draft that holds what it has pledged."""
+    node.beat(makers=makers_of(node))
+    asked = {"parent": node.chain()["hash"], "time": node.wall_seconds(), "max_bytes": MAKER[1]}
+    answer = node.request("POST", "/v1/chain/draft", json.dumps(asked), node.chain_header())
+    assert answer.status == 200, answer.body
+    return {"key": node.status()["maker_key"], "draft": answer.body}
+
+
 def make(program, target, proxied=False, scale=12):
     with tempfile.TemporaryDirectory() as scratch:
         network, proxy = network_of(program, Path(scratch)), Microsocks(Path(scratch, "proxy.log"))
         try:
             if proxied:
                 proxy.start()
-            story = Story(network, proxy if proxied else None, scale)
+            kind = Story if issubclass(network.make_node, OldNode) else StoryInSteps
+            story = kind(network, proxy if proxied else None, scale)
             story.tell()
-            shutil.copytree(
-                story.shop.data, target / "data", ignore=shutil.ignore_patterns("*.token", "*.address", "lock")
-            )
+            needless = shutil.ignore_patterns("*.token", "*.address", "lock", "room-to-start")
+            shutil.copytree(story.shop.data, target / "data", ignore=needless)
             (target / "answers.json.xz").write_bytes(lzma.compress(json.dumps(story.answers(network)).encode()))
         finally:
             proxy.stop()
             network.close()
 
 
-def make_all(commit):
+def make_all(commit, program=None):
     with tempfile.TemporaryDirectory() as source:
 
         def build():
@@ -269,8 +330,9 @@ def make_all(commit):
         subprocess.run(
             ["tar", "-x", "-C", source], input=subprocess.check_output(["git", "archive", commit], cwd=ROOT), check=True
         )
-        make(build(), FOLDERS / f"{commit}-direct")
-        make(build(), FOLDERS / f"{commit}-proxied", proxied=True)
+        program = program or build()
+        make(program, FOLDERS / f"{commit}-direct")
+        make(program, FOLDERS / f"{commit}-proxied", proxied=True)
         if format_of(FOLDERS / f"{commit}-direct/data") >= 3:
             return
         header = Path(source, "src/store/events/event_log.hpp")
@@ -279,4 +341,4 @@ def make_all(commit):
 
 
 if __name__ == "__main__":
-    make_all(sys.argv[1])
+    make_all(*sys.argv[1:])

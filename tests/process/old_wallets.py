@@ -11,7 +11,7 @@ import tempfile
 from pathlib import Path
 
 from nodes import ROOT, preloading, wait_for
-from old_folders import network_of
+from old_folders import OldNode, network_of
 
 WALLETS = ROOT / "tests/data/old-wallets"
 PAYEE = "ab" * 32
@@ -21,9 +21,10 @@ import sys, larkspur
 node = larkspur.Node(sys.argv[1])
 wallet = larkspur.Wallet(larkspur.Key("07" * 32), node, network="test", file=sys.argv[2])
 named = {{"order": "Müller-17"}} if "order" in wallet.pay.__code__.co_varnames[:6] else {{}}
-wallet.pay("{PAYEE}", 1), wallet.pay("{PAYEE}", 2, **named)
+first, third = ({{"order": each}} if sys.argv[3:] else {{}} for each in ("first", "third"))
+wallet.pay("{PAYEE}", 1, **first), wallet.pay("{PAYEE}", 2, **named)
 node.submit = lambda payment, **_: sys.exit()
-wallet.pay("{PAYEE}", 3)
+wallet.pay("{PAYEE}", 3, **third)
 """
 
 
@@ -36,8 +37,10 @@ def make(commit, program, scratch):
     command_line, example = WALLETS / f"{commit}.wallet", scratch / "wallet.json"
     subprocess.run([program, "wallet", "new", "--wallet", command_line], check=True)
 
+    needs_ids = not issubclass(network.make_node, OldNode)
+
     def commands(amount):
-        order = PAYEE, str(amount), "--api", node.api
+        order = PAYEE, str(amount), "--api", node.api, *[f"--order=order-{amount}"] * needs_ids
         return (
             [program, "wallet", "pay", *order, "--wallet", command_line],
             [sys.executable, scratch / "examples/wallet.py", *order, "--file", example],
@@ -48,13 +51,21 @@ def make(commit, program, scratch):
     (scratch / "disk.hangs").touch()
     failing, waiting = map(subprocess.Popen, commands(3))
     assert failing.wait() == 1
-    wait_for(lambda: json.loads(example.read_text())["unsent"], "the example to save its payment")
+    its_book = Path(f"{example}.test.book")
+
+    def has_saved():
+        return "order-3" in its_book.read_text() if needs_ids else json.loads(example.read_text())["unsent"]
+
+    wait_for(has_saved, "the example to save its payment")
     waiting.kill()
+    if needs_ids:
+        (WALLETS / f"{commit}.json.test.book").write_bytes(its_book.read_bytes())
     (WALLETS / f"{commit}.json").write_bytes(example.read_bytes())
     os.unlink(scratch / "disk.hangs")
     if (scratch / "clients/python/larkspur/wallet.py").exists():
         book = scratch / "book.json"
-        subprocess.run([sys.executable, "-c", CLIENT, node.api, book], cwd=scratch / "clients/python", check=True)
+        command = [sys.executable, "-c", CLIENT, node.api, book, *["with ids"] * needs_ids]
+        subprocess.run(command, cwd=scratch / "clients/python", check=True)
         (WALLETS / f"{commit}.book.json").write_bytes(book.read_bytes())
     network.close()
 

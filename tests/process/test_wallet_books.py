@@ -70,7 +70,7 @@ def go_back_to(stage, payment):
 
 
 @CLIENTS
-@pytest.mark.parametrize("commit, member", [("a106f72f", "spends"), ("96436352", "signed")])
+@pytest.mark.parametrize("commit, member", [("a106f72f", "spends"), ("54622ff0", "signed"), ("96436352", "signed")])
 def test_an_old_book_keeps_its_unfinished_order_and_is_then_closed_to_old_clients(stage, commit, member):
     shutil.copy(WALLETS / f"{commit}.book.json", stage.wallet.file)
     _, second, left = (bytes.fromhex(each["payment"]) for each in json.loads(stage.wallet.file.read_text())[member])

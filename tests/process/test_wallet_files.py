@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -11,7 +12,7 @@ from pathlib import Path
 import pytest
 from nacl.signing import SigningKey
 
-from nodes import BUILD, ROOT
+from nodes import BUILD, ROOT, wait_for
 from old_folders import clock_at
 from old_wallets import PAYEE, WALLETS
 from test_paying_once import Payer, watching_node
@@ -108,7 +109,9 @@ def payments_in(node):
     return sorted(struct.unpack_from("<Q8xQ", bytes.fromhex(entry["hex"]), 69) for entry in node.pool())
 
 
-@pytest.mark.parametrize("commit, amount", [("3fb37f5", 4), ("185ce3b3", 3), ("a106f72f", 3), ("96436352", 3)])
+@pytest.mark.parametrize(
+    "commit, amount", [("3fb37f5", 4), ("185ce3b3", 3), ("a106f72f", 3), ("54622ff0", 3), ("96436352", 3)]
+)
 def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(network, tmp_path, commit, amount):
     """The first release kept no payments, only their nonces."""
     file = shutil.copy(WALLETS / f"{commit}.wallet", tmp_path)
@@ -125,7 +128,7 @@ def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(
     assert after[0] == "larkspur-secret-v2" and after[1:len(before)] == before[1:]  # which the oldest refuse
 
 
-@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3", "a106f72f", "96436352"])
+@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3", "a106f72f", "54622ff0", "96436352"])
 @pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
 def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(network, tmp_path, commit, encoding):
     old, file = json.loads((WALLETS / f"{commit}.json").read_text()), tmp_path / "wallet.json"
@@ -141,6 +144,39 @@ def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(n
         assert done.returncode == 0, done.stderr
     assert payments_in(node) == [(3, 2), (4, 3)]
     assert json.loads(file.read_text())["seed"] == old["seed"]
+
+
+@pytest.mark.parametrize("payer", ["command line", "example", "client"])
+def test_a_file_with_order_ids_pays_none_of_them_again_and_finishes_the_last(network, tmp_path, payer):
+    for old in WALLETS.glob("c800241b.*"):
+        shutil.copy(old, tmp_path)
+    kept = tmp_path / ("c800241b" + {"command line": ".wallet", "example": ".json.test.book"}.get(payer, ".book.json"))
+    signed = [bytes.fromhex(each) for each in re.findall(r"\b0174657374[0-9a-f]{316}\b", kept.read_text())]
+    seconds = (struct.unpack_from("<I", signed[2], 93)[0] - 19) * 60
+    env = clock_at(tmp_path / "clock", seconds)
+    node = network.home(network.public(env=env), env=env).wait_ready()
+    then = f"import runpy, sys, time; time.time = lambda: {seconds}; "
+
+    def pay(amount, order):
+        if payer == "example":
+            before = [sys.executable, "-c", then + "del sys.argv[:2]; runpy.run_path(sys.argv[0])"]
+            return run_example(tmp_path / "c800241b.json", node, amount, "--order", order, before=before)
+        command = [BUILD / "larkspur", "wallet", "pay", PAYEE, str(amount), "--order", order, "--wallet", kept]
+        command += ["--api", node.api]
+        if payer == "client":
+            wallet = f"Wallet(Key('07' * 32), Node('{node.api}'), network='test', file='{kept}')"
+            paying = f"from larkspur import *; {wallet}.pay('{PAYEE}', {amount}, order='{order}')"
+            command = [sys.executable, "-c", then + paying]
+        options = {"capture_output": True, "text": True, "timeout": 60, "cwd": ROOT / "clients/python"}
+        return subprocess.run(command, env=os.environ | (env if payer == "command line" else {}), **options)
+
+    orders = ["first", "Müller-17", "third"] if payer == "client" else ["order-1", "order-2", "order-3"]
+    for amount, order in [*reversed([*enumerate(orders, start=1)]), (4, "new")]:
+        done = pay(amount, order)
+        assert done.returncode == 0, done.stderr
+    wait_for(lambda: (4, 3) in payments_in(node), "the new order")
+    assert payments_in(node) == [(1, 0), (2, 1), (3, 2), (4, 3)]
+    assert {each.hex() for each in signed} < {entry["hex"] for entry in node.pool()}
 
 
 def test_the_example_pays_once_whether_it_is_given_its_file_or_a_link_to_it(pair, tmp_path):
