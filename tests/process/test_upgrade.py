@@ -3,13 +3,27 @@
 import json
 import lzma
 import os
+import shutil
 import subprocess
 from collections import Counter
 
 import pytest
 
-from nodes import wait_for
-from old_folders import BALANCE, CHAIN, FOLDERS, SHOPS, clock_at, events_of, name_of, start_on_copy
+from nodes import MAKER, wait_for
+from old_folders import (
+    BALANCE,
+    CHAIN,
+    FIRST_FORMAT_WITH_STEPS,
+    FOLDERS,
+    SHOPS,
+    clock_at,
+    events_of,
+    events_of_watch,
+    format_of,
+    name_of,
+    start_on_copy,
+    what_a_maker_owes,
+)
 
 WAITING = "own waiting", "own waiting elsewhere", "own at the kill"
 GUESSED = "left out of a snapshot"
@@ -50,9 +64,15 @@ class OldFolder:
         """The story's own are not in the folder. A node checks no signature in a block."""
         return [raw[:37] + bytes(32) + raw[69:] for raw in self.bodies(*roles)]
 
+    def last_block(self):
+        return self.bodies("confirmed last", "own confirmed last") + self.rivals("replaced last")
+
+    def accounts_before_the_last(self):
+        payers = {raw[5:37].hex() for raw in self.last_block()}
+        return [{"key": key, "balance": BALANCE, "next_nonce": 0} for key in payers]
+
     def snapshot(self, node, drops_the_last=False, since=0, **more):
         """The story's chain, as its software would give it after the upgrade."""
-        last = self.bodies("confirmed last", "own confirmed last") + self.rivals("replaced last")
         sales = self.bodies("confirmed", "own confirmed", "own confirmed elsewhere")
         held = {
             101: ("early", self.bodies("confirmed, then past its expiry")),
@@ -61,13 +81,12 @@ class OldFolder:
             104: ("branch again", self.bodies("confirmed on both branches")),
             110: ("snapshot", self.bodies("confirmed by a snapshot")),
             111: ("unheard of", []),
-            112: ("another", []) if drops_the_last else ("last", last),
+            112: ("another", []) if drops_the_last else ("last", self.last_block()),
         }
         if not held[101][1]:  # a rotated folder has lost those bytes, so this chain is not quite the story's
             self.unprovable += self.ids("confirmed, then past its expiry")
         accounts = {key: only(("key", "balance", "next_nonce"), each) for key, each in self.said["accounts"].items()}
-        for raw in last * drops_the_last:
-            accounts[raw[5:37].hex()] |= {"balance": BALANCE, "next_nonce": 0}
+        accounts |= {each["key"]: each for each in self.accounts_before_the_last() * drops_the_last}
         if not held[101][1]:  # the folder has lost those bodies, so the blocks begin with one that it knows
             since = max(since, 101)
         step = node.step(112, accounts=accounts.values(), snapshot=True, since=since, parent="0" * 64, **more)
@@ -87,9 +106,18 @@ class OldFolder:
         return hub
 
 
-@pytest.fixture(params=sorted(FOLDERS.glob("*-*")), ids=lambda path: path.name)
+@pytest.fixture(params=sorted(path.name for path in FOLDERS.glob("*-*")))
 def old(request, network, proxy):
-    return OldFolder(request.param, network, proxy)
+    return OldFolder(FOLDERS / request.param, network, proxy)
+
+
+def folders(wanted):
+    names = sorted(path.name for path in FOLDERS.glob("*-*") if wanted(format_of(path / "data")))
+    return pytest.mark.parametrize("old", names, indirect=True)
+
+
+FROM_BLOCKS = folders(lambda format: format < FIRST_FORMAT_WITH_STEPS)
+FROM_STEPS = folders(lambda format: format >= FIRST_FORMAT_WITH_STEPS)
 
 
 def states(node, ids):
@@ -106,7 +134,8 @@ def assert_same_answers(old, node):
             then = only(LOOKED_UP, old.said["lookups"][each])
             assert only(then or LOOKED_UP, node.request("GET", f"/v1/transactions/{each}").body) == then, role
     for key, then in old.said["accounts"].items():
-        assert only(then, node.get(f"/v1/accounts/{key}")) == then
+        lasting = then.keys() - {"run"}  # each start draws another
+        assert only(lasting, node.get(f"/v1/accounts/{key}")) == only(lasting, then)
     pool = node.pool()
     assert [only(then, now) for then, now in zip(old.said["pool"], pool)] == old.said["pool"]
     assert {entry["id"] for entry in pool} - {entry["id"] for entry in old.said["pool"]} <= set(old.ids(*WAITING))
@@ -153,6 +182,30 @@ def test_what_was_waiting_gets_out_and_only_by_the_way_that_was_promised(old, pr
     wait_for(lambda: states(node, old.ids(*WAITING)) == {"seen"}, "them to be seen")
 
 
+@FROM_STEPS
+def test_it_takes_a_plain_step_and_has_its_watch_and_what_it_pledged_as_a_maker(old):
+    old.flags += MAKER
+    node = old.start()
+    assert not node.chain()["needs_snapshot"] and node.chain()["hash"] == name_of("last")
+    assert events_of_watch(node)[: len(old.said["watch"])] == old.said["watch"]
+    assert what_a_maker_owes(node) == old.said["maker"]
+    node.take_block(112, hash=name_of("another"), parent=name_of("unheard of"), accounts=old.accounts_before_the_last())
+    undone = set(old.ids("confirmed last", "own confirmed last", "replaced last"))
+    wait_for(lambda: {each for kind, each in old.news(node) if kind == "unsettled"} == undone, "the shop to hear")
+
+
+@pytest.mark.parametrize("old", ["185ce3b3-direct", "96436352-direct"], indirect=True)
+def test_files_that_are_only_named_like_its_events_cost_nothing_and_stay(old, tmp_path):
+    old.path = shutil.copytree(old.path, tmp_path / "with-strays")
+    strays = "events-0000002024", "events-2024"
+    for name in strays:
+        (old.path / "data" / name).write_text("what happened in that year\n" * 9)
+    node = old.start()
+    assert_same_answers(old, node)
+    assert all((node.data / name).read_text().startswith("what happened") for name in strays)
+
+
+@FROM_BLOCKS
 def test_it_is_not_current_until_a_snapshot_has_come_and_shops_hear_nothing_of_what_that_bears_out(old):
     node = old.start()
     before, looked_up = old.news(node), {each: states(node, [each]) for each in old.ids("confirmed", "replaced")}
@@ -204,6 +257,7 @@ def test_a_day_later_the_shop_hears_only_that_its_open_sales_have_expired(old, n
     assert states(node, old.ids("confirmed", "own confirmed", "confirmed last")) <= {"confirmed", None}
 
 
+@FROM_BLOCKS
 def test_a_sale_that_was_replaced_only_by_a_guess_from_a_snapshots_accounts_is_open_again(old):
     node, (sale,), key = old.start(), old.ids(GUESSED), SHOPS[0].hex()
     assert states(node, [sale]) == {"seen"}

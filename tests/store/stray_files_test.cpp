@@ -31,14 +31,25 @@ TEST(StrayFiles, AStartLeavesAloneThoseWhoseNamesOnlyBeginLikeItsOwn) {
   EXPECT_THAT(folder.list(), testing::IsSupersetOf(names));
 }
 
-TEST(StrayFiles, NothingIsDeletedBecauseOfOneThatIsNamedExactlyLikeAFileOfEvents) {
+TEST(StrayFiles, OneThatIsNamedExactlyLikeAFileOfEventsIsPassedOver) {
   FragileFolder folder;
-  RecordFile::draft(folder, "events-0000000001").sync();
-  for (const char* name : {"events-0000002024", "events-0000002026"}) write_text(folder, name);
+  for (const char* name : {"events-0000000007", "events-0000000008"}) RecordFile::draft(folder, name).sync();
+  const std::vector<std::string> strays{"events-0000000002", "events-0000002024", "events-0000002025"};
+  for (const std::string& name : strays) write_text(folder, name);
   open_events(folder);
-  EXPECT_THAT(folder.list(),
-              testing::UnorderedElementsAre("damaged-events-0000000001", "damaged-events-0000002024",
-                                            "damaged-events-0000002026"));
+  EXPECT_THAT(folder.list(), testing::UnorderedElementsAreArray(strays));
+}
+
+TEST(StrayFiles, ARuinedFileOfEventsIsNotTakenForOne) {
+  for (const char* ruined : {"events-0000000006", "events-0000000008"}) {
+    FragileFolder folder;
+    RecordFile::draft(folder, "events-0000000007").sync();
+    for (const char* name : {ruined, "events-0000002024"}) write_text(folder, name);
+    open_events(folder);
+    EXPECT_THAT(folder.list(),
+                testing::UnorderedElementsAre("damaged-events-0000000007", std::string("damaged-") + ruined,
+                                              "events-0000002024"));
+  }
 }
 
 TEST(StrayFiles, WhatACrashLeftOfTheNodesOwnIsStillRemoved) {

@@ -127,6 +127,23 @@ bool is_record_file(Folder& folder, const std::string& name) {
   return file && RecordFile::synced_length(*file, name) != 0;
 }
 
+std::set<std::uint64_t> own_among(Folder& folder, const NumberedName& series,
+                                  const std::set<std::uint64_t>& numbers) {
+  constexpr std::uint64_t kBeyondAnySeries = 1'000'000;
+  std::set<std::uint64_t> own;
+  for (const std::uint64_t number : numbers) {
+    const std::string name = series.of(number);
+    if (is_record_file(folder, name) || !RecordFile::remains_of(folder, name).head.empty())
+      own.insert(number);
+  }
+  if (own.empty()) return {numbers.begin(), numbers.upper_bound(kBeyondAnySeries)};
+  for (const std::uint64_t sound : std::set(own)) {
+    for (auto next = sound + 1; numbers.contains(next) && own.insert(next).second;) ++next;
+    for (auto next = sound - 1; numbers.contains(next) && own.insert(next).second;) --next;
+  }
+  return own;
+}
+
 MigrationLoss migrate(const Chain& chain, Folder& folder, const EventsLost& events_lost) {
   const NetworkName name = chain.traits().network;
   const std::string_view network(name.data(), name.size());

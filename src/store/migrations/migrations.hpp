@@ -14,10 +14,12 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "larkspur/chain.hpp"
 #include "store/disk/disk.hpp"
+#include "store/disk/numbered_name.hpp"
 
 namespace larkspur::store {
 
@@ -45,6 +47,12 @@ struct MigrationStep {
 
 // Whether there is such a file, and it begins as one that was made under this name.
 bool is_record_file(Folder& folder, const std::string& name);
+
+// Of these files of a series that has no holes, those that are the node's. The operator may have others with
+// just such names, by a date for example. A checksum covers its file's name, so those have nothing intact.
+// One that has nothing intact still counts, as damaged, if it continues the series, or if none is better.
+std::set<std::uint64_t> own_among(Folder& folder, const NumberedName& series,
+                                  const std::set<std::uint64_t>& numbers);
 
 // Call before anything else reads the folder. It gives a new folder its `format`, and refuses one of another
 // network or of a later version. It removes dead drafts before it needs any room. Whatever names the folder

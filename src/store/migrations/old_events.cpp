@@ -83,11 +83,13 @@ Told told_after(EventType type) {
 
 // Only the newest run of consecutive files counts. A crash may have left others.
 OldEvents::OldEvents(const Migration& migration) : migration_(migration) {
+  std::set<std::uint64_t> numbers;
   for (const std::string& name : migration.folder.list()) {
     const auto number = kOldEventFiles.number_in(name);
-    if (number && *number <= UINT32_MAX && name == kOldEventFiles.of(*number))
-      files_.insert(static_cast<std::uint32_t>(*number));
+    if (number && *number <= UINT32_MAX && name == kOldEventFiles.of(*number)) numbers.insert(*number);
   }
+  for (const std::uint64_t number : own_among(migration.folder, kOldEventFiles, numbers))
+    files_.insert(static_cast<std::uint32_t>(number));
   while (!files_.empty() && *files_.rbegin() - *files_.begin() >= files_.size()) files_.erase(files_.begin());
   if (files_.empty()) return;
   // This is a backup that was unpacked over its own upgrade.

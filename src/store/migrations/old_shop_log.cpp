@@ -292,26 +292,19 @@ class OldShopLog {
 
 }  // namespace
 
-// The operator may have files that are named just like them, by a date for example. One is taken for that,
-// and not for damage, if it has no sound mark and its number is far beyond the one before.
 std::vector<std::string> old_shop_log_files(Folder& folder) {
-  constexpr std::uint64_t kFar = 1'000'000;
   std::set<std::uint64_t> numbers;
   for (const std::string& name : folder.list()) {
     const std::uint64_t number = kOldShopLogName.number_in(name).value_or(0);
+    // A backup may have been unpacked over its own upgrade.
+    if (name == KeyCopy::kBeside && folder.open(name)->size() == 0) continue;
     if (number != 0 && number < UINT32_MAX &&
         (name == kOldShopLogName.of(number) || RecordFile::adopt_draft(folder, kOldShopLogName.of(number))))
       numbers.insert(number);
   }
   std::vector<std::string> names;
-  for (std::uint64_t last = 0; const std::uint64_t number : numbers) {
-    const std::string name = kOldShopLogName.of(number);
-    // A backup may have been unpacked over its own upgrade.
-    if (name == KeyCopy::kBeside && folder.open(name)->size() == 0) continue;
-    if (number - last > kFar && !is_record_file(folder, name)) continue;
-    names.push_back(name);
-    last = number;
-  }
+  for (const std::uint64_t number : own_among(folder, kOldShopLogName, numbers))
+    names.push_back(kOldShopLogName.of(number));
   return names;
 }
 
