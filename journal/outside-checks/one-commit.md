@@ -50,7 +50,7 @@ Two rules of the checker were too strict at first, and now follow the documents.
 2. **A stopping node refused a step that it then had. Cured since.** Stall its disk, post a step, send `SIGTERM`, and let the disk go on. Ten of ten got `503 queue-full`, and had the block after the restart.
    The records have eight more. A feeder that reads again comes to no harm. The cure came after this check, and has a test of its own.
 
-After an upgrade, each addition of keys that were not `fresh` gave a watch `late-key`, though no payment had expired. That is a needless gap, and hides nothing.
+After an upgrade, each addition of keys that were not `fresh` gave a watch `late-key`, though no payment had expired. That hid nothing, and [is cured](../upgrades-and-resets.md#a-needless-late-key).
 
 ## The soak plans
 

@@ -1,6 +1,7 @@
 """`old_watches.py PROGRAM` has `96436352` write tests/data/old-watches: a folder with watches, and its answers.
 
 The watch `orders` gains and loses keys in two runs, and has gaps between its sales. The watch `ended` is deleted.
+In tests/data/old-early-blocks, the node never got the payment of block 2, and got that of block 3 only afterwards.
 """
 
 import json
@@ -14,10 +15,11 @@ from pathlib import Path
 from nodes import ROOT, wait_for
 from old_folders import CHAIN, clock_at, name_of, network_of
 from payments import Wallet
-from raw_peer import plant
+from raw_peer import RawPeer, plant
 from test_watches import ONE, THREE, TWO, WATCH, change, read
 
 FOLDER = ROOT / "tests/data/old-watches"
+EARLY_BLOCKS = ROOT / "tests/data/old-early-blocks"
 
 
 def tell(node):
@@ -51,11 +53,32 @@ def tell(node):
     return {"answers": {query: read(node, query)[0] for query in queries}}
 
 
-if __name__ == "__main__":
+def tell_of_early_blocks(node):
+    change(node, add=[ONE])
+    wallet = Wallet()
+    payments = wallet.pay_many(2, payee=TWO)
+    for height, confirmed in enumerate(([], payments[:1], payments[1:]), start=1):
+        parent = name_of(str(height - 1)) if height > 1 else "0" * 64
+        node.take_block(height, confirmed, [wallet.account(10**6, height - 1)], hash=name_of(str(height)), parent=parent)
+    with (peer := RawPeer(node)).socket:
+        peer.fluff(payments[1:])
+        wait_for(lambda: node.get("/v1/pool?settled=true")["entries"], "the payment")
+    node.take_block(4, hash=name_of("4"), parent=name_of("3"))
+    return {"payments": [each.hex() for each in payments], "account": wallet.account(10**6, 2)}
+
+
+def make(folder, story):
     with tempfile.TemporaryDirectory() as scratch, closing(network_of(sys.argv[1], Path(scratch))) as network:
         now = int(time.time())
         old = network.public(flags=CHAIN, env=clock_at(Path(scratch, "clock"), now))
-        said = tell(old) | {"clock": now}
+        said = story(old) | {"clock": now}
         old.kill()
-        shutil.copytree(old.data, FOLDER / "data", ignore=shutil.ignore_patterns("*.token", "*.address", "lock"))
-        (FOLDER / "answers.json").write_text(json.dumps(said, indent=1) + "\n")
+        needless = shutil.ignore_patterns("*.token", "*.address", "lock", "room-to-start")
+        shutil.copytree(old.data, folder / "data", ignore=needless)
+        (folder / "answers.json").write_text(json.dumps(said, indent=1) + "\n")
+
+
+if __name__ == "__main__":
+    for folder, story in (FOLDER, tell), (EARLY_BLOCKS, tell_of_early_blocks):
+        if not folder.exists():
+            make(folder, story)

@@ -47,7 +47,20 @@ void ShopEvents::start() {
   search_.note_confirmed(0, *oldest - 1);
   for (const KeptBlock& block : ledger_.committed().with_contents())
     search_.note_confirmed(block.soonest_expiry, block.height);
-  search_.note_confirmed(0, ledger_.strays().newest());
+  if (ledger_.committed().head.needs_snapshot) {
+    newest_imported_stray_ = ledger_.strays().newest();
+  } else {
+    search_.note_confirmed(0, ledger_.strays().newest());
+  }
+}
+
+// An imported block has only ids. The snapshot brings its payments, unless it begins above that block.
+std::uint64_t ShopEvents::blind_through() {
+  const LedgerHead& ledger = ledger_.committed().head;
+  const bool is_replaced = !ledger.needs_snapshot && !ledger_.has_step();
+  if (is_replaced)
+    search_.note_confirmed(0, std::min(std::exchange(newest_imported_stray_, 0), ledger.inherited_through));
+  return std::max(search_.blind_through(), newest_imported_stray_);
 }
 
 std::uint64_t ShopEvents::enqueue(Task task) {
@@ -111,7 +124,7 @@ std::vector<std::uint64_t> ShopEvents::last_events_of_open_sales(StreamNumber wa
 
 StreamView ShopEvents::view_of(StreamNumber stream) {
   StreamHead shown = head(stream);
-  if (shown.searching != 0) shown.keys_began_at = std::max(shown.keys_began_at, search_.blind_through());
+  if (shown.searching != 0) shown.keys_began_at = std::max(shown.keys_began_at, blind_through());
   return {chain_, view_, stream, shown, notes_};
 }
 
@@ -268,8 +281,8 @@ bool ShopEvents::search() {
   });
   std::erase_if(searching_, [&](const auto& each) {
     if (each.second.second > search_.done()) return false;
-    streams_[each.first].due = enqueue({[each, blind_through = search_.blind_through()](ShopTables& tables) {
-      tables.searched(each.first, each.second.first, blind_through);
+    streams_[each.first].due = enqueue({[each, height = blind_through()](ShopTables& tables) {
+      tables.searched(each.first, each.second.first, height);
     }});
     return true;
   });

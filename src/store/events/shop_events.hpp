@@ -152,6 +152,7 @@ class ShopEvents {
   void show(ShopNews& news);
   void show(ShopNews::OfSale& sale);
   void meet_ledger();
+  std::uint64_t blind_through();
   bool search();
   PoolProgress progress() const;
   // If it is not, it is looked at again when it next could be.
@@ -197,8 +198,9 @@ class ShopEvents {
   PoolSearch search_{chain_, pool_};
   // By watch: its `StreamHead::searching`, and the search that serves it.
   std::map<StreamNumber, std::pair<std::uint64_t, std::uint64_t>> searching_;
-  std::uint64_t found_through_ = 0;  // the task of its last find, for which it waits
-  bool has_met_ledger_ = false;      // between two blocks, while a key was followed
+  std::uint64_t found_through_ = 0;          // the task of its last find, for which it waits
+  bool has_met_ledger_ = false;              // between two blocks, while a key was followed
+  std::uint64_t newest_imported_stray_ = 0;  // a height
   Minute hidden_from_scans_ = 0;
 
   std::function<Duration(const TxId&)> covered_for_;

@@ -32,7 +32,10 @@ void import_blocks(Folder& old, const OldLedgerHead& head, LedgerTables::Snapsho
   KeptBlock block;
   BlockIds ids;
   const auto end_block = [&] {
-    for (const Confirmation& one : ids.confirmed) block.count(one.expiry);
+    // If the pool lacked a payment then, a later record has its expiry, or else it is still a stray.
+    for (const Confirmation& one : ids.confirmed) {
+      if (one.expiry != FateRecord::kUnknownExpiry) block.count(one.expiry);
+    }
     for (const FateRecord& one : ids.replaced) block.count(one.expiry);
     if (block.height != 0) into.add_imported(block, ids);
     ids = {};

@@ -1,0 +1,30 @@
+# What an upgrade or a reset cost shops
+
+Checks from outside found that [one commit](one-commit.md) had made shops pay for things that were no damage.
+
+## A stray file
+
+A file called `events-0000002024` made an upgrade give up a sound folder's events and keys: the series had a hole, so it counted as damaged.
+The rule until then was that a stray's number is over a million from the last, which holds for a date and not for a year.
+
+| option | verdict |
+| --- | --- |
+| Refuse to start, as `96436352` did | It loses nothing, but keeps acknowledged payments from the network until somebody comes. |
+| A smaller distance | Any distance is a guess. |
+| Ask the file | Chosen. Each checksum covers its file's name, so no other file has a sound mark or record. |
+
+A file with nothing intact still counts as the node's if it continues the series, so a ruined newest file is never passed over in silence. Formats 1 and 2 now go by the same rule.
+
+## A needless `late-key`
+
+The first guess, that the import dates its blocks wrongly, was wrong: a folder whose payments all came before their blocks gave no gap.
+It takes a block that came before one of its payments, which happens all the time under load. There were two causes.
+
+- The old ledger noted such an id with no expiry, as 0. The import took that for the block's soonest, so the payment seemed to have left the pool.
+- An id that the pool lacked made a start blind up to its block for the whole run, although the snapshot then brings the payment.
+
+The gap is still owed before the snapshot, and afterwards for the imported blocks below its first.
+
+## Folders that no test opened
+
+Formats 4 (`54622ff0`) and 6 (`c800241b`) now have folders and wallets in tests/data. The latter also has a watch and a maker's marks. All opened as they should.
