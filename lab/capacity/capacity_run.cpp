@@ -147,7 +147,8 @@ class CapacityRun {
   bool has_stand_ins() const { return options_.shape == Shape::kRelay || options_.shape == Shape::kAlone; }
 
   void send() {
-    if (has_stand_ins()) return push_from_peers(workload_, members_[0].node.listen_address());
+    if (has_stand_ins())
+      return push_from_peers(workload_, members_[0].node.listen_address(), options_.drain_seconds);
     const auto nodes = static_cast<std::uint32_t>(options_.shape == Shape::kNetwork ? members_.size() : 1);
     // One client has only so many connections.
     const std::uint32_t clients = options_.one_at_a_time ? 3 * nodes : nodes;

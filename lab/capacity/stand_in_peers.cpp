@@ -99,7 +99,8 @@ wire::Slices quarter_of_ids(std::size_t quarter) {
 }
 
 // Pushes the payments of one in `pushers` payers. So each payer's stay in order.
-void push_share(Workload& workload, const std::string& address, std::size_t pusher, std::size_t pushers) {
+void push_share(Workload& workload, const std::string& address, std::size_t pusher, std::size_t pushers,
+                double drain_seconds) {
   constexpr std::size_t kBodiesInMessage = 50;
   boost::asio::io_context loop(1);
   // An old link stays open, since a node throws away what it has yet to read from one that closes.
@@ -133,7 +134,13 @@ void push_share(Workload& workload, const std::string& address, std::size_t push
     links.back().discard_input();
     if (links.back().is_broken()) throw std::runtime_error("a node dropped a peer that pushes the load");
   }
-  std::this_thread::sleep_for(std::chrono::seconds(2));
+  // A socket that is closed with input unread throws away what it has yet to send.
+  const double give_up_at = wall_seconds() + drain_seconds;
+  for (Workload::Index index = 0; index < workload.size(); ++index) {
+    const Workload::Entry& entry = workload[index];
+    while (entry.payer % pushers == pusher && !entry.in_first_pool && wall_seconds() < give_up_at)
+      std::this_thread::sleep_for(kPeersRest);
+  }
 }
 
 // `count` peers that all subscribe to `slices`. Only the first reads what comes.
@@ -181,11 +188,12 @@ Listened listen_to_slices(Workload& workload, const std::string& address, wire::
 
 }  // namespace
 
-void push_from_peers(Workload& workload, const std::string& address) {
+void push_from_peers(Workload& workload, const std::string& address, double drain_seconds) {
   const auto count = static_cast<std::size_t>(std::ceil(workload.options().rate / kMostPushedBySecond));
   std::vector<std::future<void>> pushers(count);
   for (std::size_t pusher = 0; pusher < count; ++pusher)
-    pushers[pusher] = std::async(std::launch::async, push_share, std::ref(workload), address, pusher, count);
+    pushers[pusher] =
+        std::async(std::launch::async, push_share, std::ref(workload), address, pusher, count, drain_seconds);
   for (auto& pusher : pushers) pusher.get();
 }
 

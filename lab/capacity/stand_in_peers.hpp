@@ -12,7 +12,8 @@ namespace larkspur::lab {
 
 // Pushes each payment when it is due, and counts that as its acknowledgement. No node acknowledges a
 // payer's surplus over its cap, so that waits for a block, and the wait counts towards its time.
-void push_from_peers(Workload& workload, const std::string& address);
+// The links stay open until the first pool shows all, or for `drain_seconds` after the last push.
+void push_from_peers(Workload& workload, const std::string& address, double drain_seconds);
 
 struct Listened {
   std::size_t pushes_wanted = 0;
