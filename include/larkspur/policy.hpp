@@ -36,7 +36,8 @@ enum class Busy : std::uint8_t {
   kDiskFailed,
   kProxyDown,
   kLedgerBehind,
-  kFirstHopAway
+  kFirstHopAway,
+  kDraining  // only a node says it, and never a `Relay`
 };
 struct PolicyRefusal {
   std::string_view code;         // for programs, such as "unfunded"; both must be string literals

@@ -85,6 +85,11 @@ class Relay final : public Endpoint {
   bool is_synced(Position position) const;
   // From now on wallets are refused, and the shell refuses those that still wait.
   void disk_failed();
+  // The node will soon stop, so those who dialled it are told to get their transactions elsewhere. Nothing
+  // else changes: a payment that left sooner for it would give its sender away.
+  void drain();
+  // As `Settings::pool_bytes`. A pool that holds more keeps it.
+  void resize_pool(std::size_t bytes);
   std::optional<Action> poll_action();
   // The ledger has just taken this block.
   void settle(Now now, const Block& block);
@@ -116,6 +121,8 @@ class Relay final : public Endpoint {
   bool lapsed(const TxId& id) const;
   // Whether the ledger is below the height that most outbound peers had 10 s ago, and still have.
   bool ledger_trails_peers() const;
+  // The height that most outbound peers claim.
+  std::uint64_t peers_height() const;
   // As `Ledger::confirmed` says.
   bool confirmed(const TxId& id) const;
   // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has

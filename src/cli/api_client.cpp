@@ -320,6 +320,11 @@ ApiClient::Answer ApiClient::get(const std::string& target, std::chrono::seconds
   return when_free([&] { return Exchange(*this, http::verb::get, target, wait).answer(); });
 }
 
+ApiClient::Answer ApiClient::post(const std::string& target, std::chrono::seconds wait) const {
+  const Answer answer = Exchange(*this, http::verb::post, target, wait).answer();
+  return !answer && answer.error().status == 204 ? json::value(json::object()) : answer;
+}
+
 ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) const {
   const std::string target = replace ? "/v1/transactions?replace=true" : "/v1/transactions";
   Answer answer = when_free([&] {

@@ -59,6 +59,8 @@ class ApiClient {
 
   // `wait` is how much longer than usual the answer may take.
   Answer get(const std::string& target, std::chrono::seconds wait = {}) const;
+  // With no body. An answer with none is an empty object.
+  Answer post(const std::string& target, std::chrono::seconds wait) const;
   Answer submit(const RawTx& transaction, bool replace = false) const;
   // Hands over each server-sent event's data, until `take` returns false or the stream breaks.
   tl::expected<void, ApiError> follow(const std::string& target,

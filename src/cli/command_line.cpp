@@ -84,6 +84,9 @@ class CommandLine {
     add_node_flags(add_command(app_, "peers", "List a node's peers", [this] {
       return at_node([this](const ApiClient& node) { return show_peers(context_, node); });
     }));
+    add_node_flags(add_command(app_, "drain", "Get a node ready to stop, which takes 15 s", [this] {
+      return at_node([this](const ApiClient& node) { return drain_node(context_, node); });
+    }));
     add_examples(app_);
     read_paths_as_typed(app_);
   }

@@ -9,6 +9,7 @@
 
 #include "cli/funds.hpp"
 #include "cli/wallet_file.hpp"
+#include "node/api/drain.hpp"
 
 namespace larkspur {
 namespace {
@@ -195,6 +196,14 @@ Outcome watch(const CommandContext& context, const NodeBackend& backend, const W
     if (ended.error().status != 0 && ended.error().status < 500) return tl::unexpected(ended.error().message);
     fmt::print(stderr, "Lost the node; trying again.\n");
   }
+}
+
+Outcome drain_node(const CommandContext& context, const ApiClient& node) {
+  const auto answer = node.post("/v1/drain", Drain::kAnswersAfter);
+  if (!answer) return tl::unexpected(answer.error().message);
+  show(context, json::object{{"remaining", 0}},
+       "All that the node has acknowledged is out. It can be stopped.");
+  return {};
 }
 
 Outcome show_peers(const CommandContext& context, const ApiClient& node) {

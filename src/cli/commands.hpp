@@ -61,6 +61,7 @@ Outcome pay(const CommandContext& context, WalletBackend& backend, const PayRequ
 // Of one payment or, without an id, of the wallet and its node.
 Outcome show_status(const CommandContext& context, const NodeBackend& backend, const std::string& id);
 Outcome watch(const CommandContext& context, const NodeBackend& backend, const WatchRequest& request);
+Outcome drain_node(const CommandContext& context, const ApiClient& node);
 Outcome show_peers(const CommandContext& context, const ApiClient& node);
 
 }  // namespace larkspur

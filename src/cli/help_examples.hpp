@@ -42,6 +42,8 @@ Exit status: 0 done, 1 failed, 2 bad usage.)"},
   larkspur wallet watch --wallet shop.wallet
   larkspur wallet watch --payee KEY --after 1200 --json
   larkspur wallet watch --all --count 10)"},
+    {"drain", R"(
+  larkspur drain --data /var/lib/larkspur)"},
     {"peers", R"(
   larkspur peers
   larkspur peers --api 192.0.2.1:7401 --token-file api.token --json)"},

@@ -95,6 +95,8 @@ class Node {
                }),
         changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
         drafts_(io, relay_, *config.chain, store.ledger(), [this] { save_marks(); }),
+        drain_(
+            io, store, relay_, [this] { begin_drain(); }, [this] { refuse_wallets(); }),
         api_{program,
              keeper_,
              store,
@@ -136,6 +138,7 @@ class Node {
     });
     store.events().find_pledges_by([this](const TxId& id) { return relay_.pledged_since(id) != kNever; });
     api_.drafts = &drafts_;
+    api_.drain = &drain_;
     relay_.want_pledges(store.events().follows_any());
     save_marks();
     if (config.settings.block_bytes > 0) store.flush_marks();  // so that a new key is on disk before it shows
@@ -284,6 +287,15 @@ class Node {
             .threw = [](const std::exception& error) { log_exception("a peer's link", error); }};
   }
 
+  void begin_drain() {
+    api_.health.draining = true;
+    relay_.drain();
+  }
+  void refuse_wallets() {
+    keeper_.drain();
+    if (gateway_) gateway_->drain();
+  }
+
   void tell_submissions(auto news, auto... details) {
     (submissions_.*news)(details...);
     if (gateway_) (gateway_->submissions().*news)(details...);
@@ -374,7 +386,10 @@ class Node {
   void carry_out(const action::Save& save) {
     save.for_guest ? store_.save_for_guest(save.transaction) : store_.save(save.transaction);
   }
-  void carry_out(const action::Retire& retire) { store_.retire(retire); }
+  void carry_out(const action::Retire& retire) {
+    if (retire.for_guest) drain_.guest_retired();
+    store_.retire(retire);
+  }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
   void carry_out(const action::RememberRoutes& action) {
     store_.remember_routes(action.routes);
@@ -402,6 +417,7 @@ class Node {
   ChainIntake chain_;
   PoolChanges changes_;
   Drafts drafts_;
+  Drain drain_;
   Api api_;
   HttpServer server_;
   std::optional<LoopThread> api_thread_;

@@ -164,6 +164,7 @@ Recovered Store::recovered() {
           .maker = parts_->marks ? parts_->marks->take_memory() : MakerMemory{}};
 }
 std::vector<Transaction> Store::proxied_outbox() const { return parts_->outbox->payments(/*proxied=*/true); }
+std::size_t Store::unsent(bool for_guests) const { return parts_->outbox->unsent(for_guests); }
 std::vector<Minute> Store::needing_proxy() const { return parts_->outbox->needing_proxy(); }
 void Store::set_outbox_proxied(bool proxied) { parts_->outbox->set_proxied(proxied); }
 

@@ -110,6 +110,8 @@ class Store {
   // The payments that may leave only through a send proxy. `recovered` leaves them out, and the pool treats
   // them as anybody's.
   std::vector<Transaction> proxied_outbox() const;
+  // How many own payments, or guests', are on disk and still being sent.
+  std::size_t unsent(bool for_guests) const;
   // As `Outbox::needing_proxy`.
   std::vector<Minute> needing_proxy() const;
   // While this is set, all that are in the outbox or join it are meant for a send proxy.

@@ -5,8 +5,9 @@ namespace larkspur {
 std::string_view code(const Refusal& refusal) {
   if (const auto* invalid = std::get_if<Invalid>(&refusal)) return code(*invalid);
   if (const auto* by_policy = std::get_if<PolicyRefusal>(&refusal)) return by_policy->code;
-  constexpr std::array<std::string_view, 7> kCodes{
-      "conflict", "pool-full", "queue-full", "disk-failed", "proxy-down", "ledger-behind", "first-hop-away"};
+  constexpr std::array<std::string_view, 8> kCodes{"conflict",       "pool-full",  "queue-full",
+                                                   "disk-failed",    "proxy-down", "ledger-behind",
+                                                   "first-hop-away", "draining"};
   return kCodes.at(static_cast<std::size_t>(std::get<Busy>(refusal)));
 }
 

@@ -102,9 +102,9 @@ def test_it_serves_any_origin_with_no_token_and_nothing_but_its_five_requests(ne
         ("GET", "/v1/payments?payee_prefix=&after=1", 400),
         ("GET", "/v1/payments?payee=00", 400),
         ("GET", "/v1/accounts/00", 400),
-        *[("GET", path, 404) for path in ("/v1/status", "/v1/pool", "/v1/peers", "/metrics", "/readyz")],
+        *[("GET", path, 404) for path in ("/v1/status", "/v1/pool", "/v1/peers", "/metrics", "/livez")],
         *[("GET", path, 404) for path in (PAY, f"{PAY}/{'0' * 64}", "/v1/pool/best", "/v1/events", "/openapi.json")],
-        *[("POST", path, 404) for path in (f"{PAY}/batch", f"{PAY}/lookup", "/v1/chain", "/v1/fees")],
+        *[("POST", path, 404) for path in (f"{PAY}/batch", f"{PAY}/lookup", "/v1/chain", "/v1/fees", "/v1/drain")],
     ]:
         answer = ask(node, target, method=method, headers=page | node.chain_header())
         assert (target, answer.status, answer.headers["Access-Control-Allow-Origin"]) == (target, status, "*")

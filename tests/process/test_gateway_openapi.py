@@ -49,6 +49,9 @@ def test_what_a_gateway_answers_is_in_its_document_and_the_reverse(network, wall
         cursor = witness(node, path, f"{prefix}&bits=0&limit=5&after=&wait=20").body["next_after"]
         witness(node, path)
         witness(gateway(network), path, f"{prefix}&after={cursor}")
+    witness(node, "/readyz")
+    network.home(node)
+    wait_for(lambda: witness(node, "/readyz").status == 200, "the gateway to be ready")
     for path in PATHS:
         wait_for(lambda path=path: witness(stingy, path, body=b"" if path == PAY else None).status == 429, "a 429")
     described = {(path, status) for path, item in PATHS.items() for it in item.values() for status in it["responses"]}

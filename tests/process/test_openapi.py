@@ -2,6 +2,7 @@
 
 import json
 import re
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 import pytest
@@ -186,6 +187,15 @@ def lose_the_proxy(witness, network):
     assert witness.ask(node, "GET", "/readyz").body["code"] == "proxy-down"
 
 
+def drain(witness, network):
+    idle, stuck = network.home(), network.home()
+    stuck.accept([Wallet().pay()])
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(lambda node: witness.ask(node, "POST", "/v1/drain"), [idle, stuck]))
+    for request in ("POST", PAY, Wallet().pay()), ("GET", "/readyz"), ("GET", "/v1/status"):
+        witness.ask(idle, *request)
+
+
 def intrude(witness, network):
     node = network.home(api="0.0.0.0:0")
     for method, path in OPERATIONS:
@@ -197,7 +207,7 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, take_steps, draft, watch, exhaust, lose_the_proxy, intrude:
+    for provoke in pay_and_settle, take_steps, draft, watch, exhaust, lose_the_proxy, drain, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 

@@ -33,6 +33,28 @@ TEST(Leaks, RepeatingABodyAddsNoMoreWorkForAnOwnPaymentThanForAnother) {
               lookups(false, peer, 100) - lookups(false, peer, 1));
 }
 
+TEST(Leaks, ADrainChangesNothingThatAPeerHearsButForOneWordToThoseWhoDialled) {
+  const auto heard = [](bool drains) {
+    Watched world(listening());
+    world.pay(kSecret);
+    world.network.say(*world.peers[8], wire::Stem{{payment(2)}, 1});
+    if (drains) world.node.relay->drain();
+    world.network.run(15s);
+    std::vector<std::tuple<std::size_t, Time, wire::Type>> messages;
+    for (const TestLink* peer : world.peers) {
+      const std::size_t index = world.index_of(peer);
+      EXPECT_EQ(peer->out.all<wire::LedgerStatus>().size(), drains && index >= Watched::kOutbound ? 1 : 0);
+      for (const Pipe::Sent& sent : peer->out.log) {
+        const wire::Type type = wire::type_of(sent.message);
+        if (type != wire::LedgerStatus::kType && type != wire::KeepAlive::kType)
+          messages.emplace_back(index, sent.at, type);
+      }
+    }
+    return messages;
+  };
+  EXPECT_EQ(heard(true), heard(false));
+}
+
 TEST(Leaks, ARepeatedStemIsNotFluffed) {
   Watched world(listening());
   for (const int peer : {8, 8, 9, 0}) world.network.say(*world.peers[peer], wire::Stem{{kSecret}, 1});

@@ -107,6 +107,10 @@ HttpResponse all_metrics(Api& api, const HttpRequest& /*request*/) {
   return response;
 }
 
+PreparedRequest prepare_drain(Api& api, const HttpRequest& /*request*/) {
+  return [&api](const HttpRequest&, HttpReply reply) { api.drain->ask(std::move(reply)); };
+}
+
 template <auto kAnswer>
 HttpResponse from_health(Api& api, const HttpRequest& /*request*/) {
   return (api.health.*kAnswer)();
@@ -152,6 +156,7 @@ const std::vector<Route>& routes() {
       {.path = "/v1/watches/*/events",
        .parameters = {"after", "from_height", "limit"},
        .get = [](Api& api, Request request) { return watch_events(request, api.event_sources()); }},
+      {.path = "/v1/drain", .post = prepare_drain},
       {.path = "/v1/status", .get = from_health<&Health::status>},
       {.path = "/v1/peers", .get = from_health<&Health::peers>},
       {.path = "/readyz",

@@ -5,6 +5,7 @@
 #include "node/api/batches.hpp"
 #include "node/api/chain_intake.hpp"
 #include "node/api/drafts.hpp"
+#include "node/api/drain.hpp"
 #include "node/api/event_feed.hpp"
 #include "node/api/health.hpp"
 #include "node/api/policy_answers.hpp"
@@ -35,6 +36,7 @@ struct Api {
   Watches watches{store};
   std::function<std::string()> more_metrics = [] { return ""; };
   Drafts* drafts = nullptr;
+  Drain* drain = nullptr;
   bool suspects_proxy = false;  // and has said so
 
   void handle(const HttpRequest& request, HttpReply reply) {

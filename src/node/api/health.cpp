@@ -76,6 +76,7 @@ HttpResponse Health::status() const {
        {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
+  if (draining) document["draining"] = true;
   const ChainHead head = store.head();
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"},
                        {"height", head.height},
@@ -120,6 +121,7 @@ HttpResponse Health::readiness(const HttpRequest& request) const {
   const std::string_view must_watch = request.parameter("watching").value_or("false");
   if (must_watch != "true" && must_watch != "false")
     return HttpResponse::bad_field("watching", "must be true or false");
+  if (draining) return public_readiness();
   const Now clocks = read_clocks();
   const RelayStatus now = relay_status(clocks);
   if (send_proxy != nullptr && send_proxy->status().proxy_down && !disk_failed)
@@ -142,6 +144,14 @@ HttpResponse Health::readiness(const HttpRequest& request) const {
         "The node's clock is or was wrong, or its pool was damaged, so the pool can't take every payment "
         "yet.");
   return not_ready("The node has not caught up with its peers, or most of them are silent.");
+}
+
+HttpResponse Health::public_readiness() const {
+  if (draining)
+    return HttpResponse::problem(503, code(Refusal(Busy::kDraining)), "The node is about to stop.");
+  return !disk_failed && relay_status(read_clocks()).ready
+             ? liveness()
+             : HttpResponse::problem(503, "not-ready", "The node is not ready.");
 }
 
 HttpResponse Health::liveness() const {

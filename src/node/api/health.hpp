@@ -25,6 +25,7 @@ struct Health {
   const Discovery& discovery;
   const SendProxy* send_proxy = nullptr;
   bool disk_failed = false;
+  bool draining = false;
   DiskGauge disk{};
 
   // An open ledger needs no blocks, but may have missed a fork of those that it has. Without any, nothing.
@@ -34,6 +35,8 @@ struct Health {
   HttpResponse metrics() const;
   // Whether wallets should be sent here. With `watching=true`, also whether shops should.
   HttpResponse readiness(const HttpRequest& request) const;
+  // The same for a gateway's callers, who are told no reason, and nothing of the node's own payments.
+  HttpResponse public_readiness() const;
   // Whether the process should be left running. A node with no peers should, since a restart finds it none.
   HttpResponse liveness() const;
 

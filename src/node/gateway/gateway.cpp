@@ -148,10 +148,14 @@ PreparedRequest Gateway::route(const HttpRequest& request) {
   const auto list = list_at(path);
   const bool is_page = chain_page(api_.program, path) != nullptr;
   const bool is_account = path.substr(0, path.rfind('/')) == "/v1/accounts";
-  const bool known = pays || list || is_page || is_account;
+  const bool is_probe = path == "/readyz";
+  const bool known = pays || is_probe || list || is_page || is_account;
   if (known && request.method == "OPTIONS") return tl::unexpected(preflight_answer());
   if (!known || (pays ? request.method != "POST" : request.method != "GET" && request.method != "HEAD"))
     return tl::unexpected(HttpResponse::problem(404, "not-found", "A gateway has no such request."));
+  if (pays && draining_)
+    return tl::unexpected(HttpResponse::problem(503, code(Refusal(Busy::kDraining)),
+                                                "This gateway is about to stop. Use another."));
   static constexpr std::array<std::string_view, 2> kOfPayments{"replace", "min_height"};
   std::span<const std::string_view> parameters;
   if (pays) parameters = kOfPayments;
@@ -160,6 +164,8 @@ PreparedRequest Gateway::route(const HttpRequest& request) {
     return tl::unexpected(problem->response());
 
   if (pays) return submissions_.prepare(request);
+  if (is_probe)
+    return [this](const HttpRequest&, const HttpReply& reply) { reply(api_.health.public_readiness()); };
   if (list) return search(request, *list);
   if (is_page) return [this](const HttpRequest& same, const HttpReply& reply) { reply(page(same.path)); };
   return [this](const HttpRequest& same, HttpReply reply) {

@@ -27,6 +27,9 @@ class Gateway {
   // Wallets that wait for the disk get their answers first.
   void stop(std::function<void()> stopped);
 
+  // From now on every post is refused, even a repeat, so that the answer says nothing of what the node holds.
+  void drain() { draining_ = true; }
+
   Submissions& submissions() { return submissions_; }
   // Call once the relay has been told. If the chain may have confirmed a payment that the pool lacks, readers
   // of the payees' list are told of a gap.
@@ -63,6 +66,7 @@ class Gateway {
   CallerLimits limits_;
   std::atomic<std::uint64_t> served_ = 0;
   std::atomic<std::uint64_t> limited_ = 0;
+  std::atomic<bool> draining_ = false;
   bool suspects_proxy_ = false;  // and has said so
 
   boost::asio::io_context sockets_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};

@@ -22,8 +22,12 @@ class PaymentKeeper {
   bool is_synced(Position position) const { return relay_.is_synced(position); }
   const Policy& policy() const { return relay_.policy(); }
 
+  // From now on it takes no payment.
+  void drain() { draining_ = true; }
+
   // larkspur/relay.hpp says what these mean.
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw, Intent intent = Intent::kPay) {
+    if (draining_) return tl::unexpected(Busy::kDraining);
     if (serves_guests_) {
       if (const auto refusal = relay_.submit_for_guest(now, std::move(raw), intent))
         return tl::unexpected(*refusal);
@@ -36,7 +40,7 @@ class PaymentKeeper {
     return proxy_ ? std::nullopt : relay_.holds(now, arrived, ahead, serves_guests_);
   }
   bool sheds(Time now, const RawTx& raw, std::size_t ahead) {
-    return proxy_ == nullptr && relay_.sheds(now, raw, ahead, serves_guests_);
+    return proxy_ == nullptr && !draining_ && relay_.sheds(now, raw, ahead, serves_guests_);
   }
   const InFlight& in_flight(const Sender& sender) const {
     return proxy_ ? proxy_->payments().in_flight(sender) : relay_.in_flight(sender);
@@ -74,6 +78,7 @@ class PaymentKeeper {
   Relay& relay_;
   SendProxy* proxy_;
   bool serves_guests_ = false;
+  bool draining_ = false;
 };
 
 }  // namespace larkspur

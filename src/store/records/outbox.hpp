@@ -59,6 +59,7 @@ class Outbox final : private PoolOwner {
   std::vector<Minute> needing_proxy() const;
   // Whether the node has a send proxy. If so, all that the outbox holds or is given is meant for it.
   void set_proxied(bool proxied);
+  std::size_t unsent(bool for_guests) const { return for_guests ? guests_size_ : size_; }
   void remember_routes(RouteMemory routes);
 
   void save(const Transaction& transaction);
