@@ -137,6 +137,22 @@ TEST(AgreedClock, TwoWildBlocksInFiveMoveNoClockAndDeleteNothing) {
   }
 }
 
+TEST(AgreedClock, AFastClockThatBlocksOverruleDoesNotVouchForAWildBlock) {
+  Machine machine(40min);
+  machine.blocks(5);
+  machine.blocks(1, 7h);
+  EXPECT_LE(machine.clock->gone(), machine.true_minute());
+}
+
+TEST(AgreedClock, WhatALostBlockSaidRefusesNoDateForGood) {
+  Machine machine(40min);
+  machine.blocks(1, 7h);
+  machine.newest.reset();
+  machine.restart_after(1s);
+  EXPECT_LE(machine.clock->for_wallets(machine.wall()).possible.earliest, machine.true_minute() + 5);
+  EXPECT_FALSE(machine.acknowledges(50));
+}
+
 TEST(AgreedClock, AChainThatLeapsAheadHidesPaymentsButDeletesNone) {
   Machine machine;
   machine.blocks(5);

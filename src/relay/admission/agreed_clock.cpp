@@ -28,12 +28,14 @@ AgreedClock::AgreedClock(Now wall, const Settings& settings, ClockMemory memory,
       // Without its ledger, the node still knows what blocks had expired.
       newest_block_(newest ? minute_of_block(*newest)
                            : std::max<Minute>(1, memory.dated ? memory.minute : 0)),
+      has_block_(newest),
       awaits_new_block_(newest && !chain_.is_known()) {
   follow(wall);
 }
 
 void AgreedClock::hear(Now wall, BlockTime newest, Step step) {
   newest_block_ = newest ? minute_of_block(*newest) : std::max<Minute>(1, gone());
+  has_block_ = newest.has_value();
   has_untimed_block_ |= step.has_blocks;
   const bool fresh = step.newest && std::exchange(has_untimed_block_, false);
   const bool is_new = fresh && has_heard_newest_;
@@ -52,7 +54,8 @@ bool AgreedClock::follow(Now wall) {
     chain_.follow(wall);
     stands_ = chain_.stands(wall);
     expired_ = newest_block_;
-    memory_ = {.minute = std::min(newest_block_, wall.minute), .dated = true};
+    // A wall clock that the blocks overrule can't vouch for one wild block.
+    memory_ = {.minute = std::min({newest_block_, wall.minute, read(wall).minute}), .dated = true};
     if (!awaits_new_block_) chain_.remember(wall, memory_);
   } else {
     const auto [expired, gone] = without_chain_.follow(wall);
@@ -75,7 +78,8 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
     return {differ ? by_either : by_wall, by_wall};
   }
   // The last block may be old, so no date is too late to be possible.
-  const ExpiryRange from_either{by_either.earliest, UINT32_MAX};
+  // Nor is any too early, if only the memory of a lost ledger bears the wall clock out.
+  const ExpiryRange from_either{has_block_ || chain_.is_known() ? by_either.earliest : 0, UINT32_MAX};
   if (awaits_new_block_ || !chain_.is_known()) return {from_either, {.earliest = UINT32_MAX}};
   const ExpiryRange by_both{by_wall.earliest, by_chain.latest};
   if (!overruled) return {from_either, by_both};

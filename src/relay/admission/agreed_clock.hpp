@@ -60,6 +60,7 @@ class AgreedClock {
   ChainTime chain_;
   WallExpiry without_chain_;
   Minute newest_block_;
+  bool has_block_;
   bool has_untimed_block_ = false;  // which no step has called the newest yet
   bool has_heard_newest_ = false;
   bool awaits_new_block_;
