@@ -269,10 +269,10 @@ void Outbox::give_up_old(Minute now, News& news) {
 void Outbox::remove_old_files() {
   const auto is_over = [&](std::uint32_t file) { return records_.is_over(file); };
   const auto holds_payments = [&](std::uint32_t file) { return log_.files().at(file).expiry != 0; };
-  // The notes move to a new file when theirs has become useless.
+  // The notes move to a new file when theirs has become useless, or the open one has. That closes it.
   for (const std::uint32_t file : {records_.file_of_notes(), log_.open_file().value_or(0)}) {
-    if (log_.files().contains(file) && holds_payments(file) && is_over(file) &&
-        folder_.space().available > 8192)
+    if (log_.files().contains(file) && (holds_payments(file) || file != records_.file_of_notes()) &&
+        is_over(file) && folder_.space().available > 8192)
       records_.set_notes(records_.notes());
   }
   std::vector<std::uint32_t> closed;
