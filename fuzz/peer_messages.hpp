@@ -50,6 +50,8 @@ class PeerMessages {
     using namespace wire;
     // The later types take few of the values, so that the corpus keeps its meaning.
     const std::uint8_t kind = byte();
+    if (kind == 247) return Bodies{bodies(), {}, input_.number<Watermark>()};
+    if (kind == 248) return Offer{short_ids(), input_.number<Watermark>()};
     if (kind == 249) return pulse();
     if (kind > 249) return WantSheets{byte(), static_cast<WantSheets::Pace>(byte() % 3)};
     switch (kind % 12) {

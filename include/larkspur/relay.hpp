@@ -43,6 +43,8 @@ struct RelayStatus {
   bool behind = false;  // has peers, and is over 5 s behind most of them
   // It has shown that it holds all that half of its peers held this long ago. Or it started then.
   Duration behind_by{};
+  Duration
+      unheard_for{};  // how far it trails what most sources have told: relay/fluff/exchange/watermarks.hpp
   std::vector<PeerStatus> peers;
   std::size_t declined =
       0;  // peers' transactions that are known and were not taken: relay/admission/recent_rejects.hpp

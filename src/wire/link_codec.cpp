@@ -233,7 +233,10 @@ void LinkCodec::encode(const Message& message, Bytes& out) {
   if (bodies == nullptr || !std::atomic_ref(peer_understands_) ||
       !std::ranges::all_of(bodies->transactions, &RawTx::readable))
     return wire::encode(message, out);
-  out.insert(out.end(), {kCompactBodiesType, static_cast<std::uint8_t>(bodies->ends)});
+  // It begins as the plain form does.
+  const std::size_t start = out.size();
+  wire::encode(Bodies{{}, bodies->ends, bodies->watermark}, out);
+  out[start] = kCompactBodiesType;
   sent_.prefetch(bodies->transactions);
   for (const RawTx& raw : bodies->transactions) sent_.pack(raw.bytes(), out);
 }
@@ -246,10 +249,14 @@ std::optional<Message> LinkCodec::decode(ByteView bytes) {
     return message;
   }
   if (bytes.size() < 2 || bytes.size() > kMaxMessageSize) return std::nullopt;
-  const auto ends = static_cast<Bodies::Ends>(bytes[1]);
-  auto transactions = received_.unpack(bytes.subspan(2));
-  if (!transactions || ends > Bodies::Ends::kLastRelaunch) return std::nullopt;
-  return Bodies{std::move(*transactions), ends};
+  const std::size_t start = std::min<std::size_t>(bytes.size(), bytes[1] >= kWatermarkFollows ? 4 : 2);
+  std::array<std::uint8_t, 4> plain{Bodies::kType};
+  put_bytes(bytes.subspan(1, start - 1), &plain[1]);
+  auto message = wire::decode(chain_, ByteView(plain).first(start));
+  auto transactions = received_.unpack(bytes.subspan(start));
+  if (!message || !transactions) return std::nullopt;
+  std::get<Bodies>(*message).transactions = std::move(*transactions);
+  return message;
 }
 
 }  // namespace larkspur::wire

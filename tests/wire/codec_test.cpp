@@ -122,6 +122,19 @@ TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
   }
 }
 
+TEST(Codec, AWatermarkFollowsAnOffersIdsOrTheByteOfEndsAndIsNeverZero) {
+  const std::string one = to_hex(body(0).bytes());
+  for (const auto& [message, hex] :
+       {Example{Offer{{ShortId{1}}, 0x0302}, "0501010000000203"}, Example{Offer{{}, 1}, "05000100"},
+        Example{Bodies{{body(0)}, Bodies::Ends::kFreshRequest, 0x0302}, "07810203" + one}}) {
+    EXPECT_EQ(to_hex(encoded(message)), hex);
+    EXPECT_EQ(encoded_size(message), hex.size() / 2);
+    EXPECT_EQ(to_hex(encoded(decode(larkspur_chain(), encoded(message)).value())), hex);
+  }
+  for (const char* hex : {"05000000", "0500010000", "0780", "078001", "07800000", "07860100", "07400100"})
+    EXPECT_FALSE(decode(larkspur_chain(), from_hex(hex).value()).has_value()) << hex;
+}
+
 // Older nodes would take one for misbehaviour.
 TEST(Codec, AStatusHasNoThirdByte) { EXPECT_FALSE(decode(larkspur_chain(), Bytes{2, 0, 9, 1}).has_value()); }
 

@@ -68,6 +68,13 @@ TEST(CompactBodies, HaveTheBytesThatTheProtocolGives) {
                            "01 00 0000000000000200 01 00" + signature(second)));
 }
 
+TEST(CompactBodies, CarryAWatermarkAsPlainOnesDo) {
+  GreetedLink link;
+  EXPECT_THAT(to_hex(link.carry(Bodies{{make({})}, {}, 0x0302})), ::testing::StartsWith("0f800203"));
+  for (const char* hex : {"0f80", "0f8001", "0f800000", "0f860100"})
+    EXPECT_FALSE(link.far.decode(from_hex(hex).value())) << hex;
+}
+
 TEST(CompactBodies, Save25BytesOfATypicalPaymentAnd30MoreForEachKeyThatRepeats) {
   GreetedLink link;
   const auto size_of = [&](std::uint64_t payer, std::uint8_t payee) {

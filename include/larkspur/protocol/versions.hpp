@@ -29,7 +29,8 @@ inline constexpr Features kPulses = 16;        // `Pulse`
 inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
+inline constexpr Features kWatermarks = 4096;  // `Bodies` and `Offer` may have one
 inline constexpr Features kFeatures =
-    kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
+    kWatermarks | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

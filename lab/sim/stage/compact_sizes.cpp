@@ -73,7 +73,7 @@ std::size_t CompactSizes::encoded_size(const wire::Message& message, Link& link)
     if (tx == kUnknownTx || entries_[tx].size == 0) return wire::encoded_size(message);
     if (link.names_[0]) __builtin_prefetch(&(*link.names_[0])[entries_[tx].slots[0]], 1);
   }
-  std::size_t size = 2;  // its type, and what it ends
+  std::size_t size = bodies->watermark != 0 ? 4 : 2;  // with its type, and what it ends
   for (const TxIndex tx : numbers) size += send(tx, link);
   return size;
 }
