@@ -147,6 +147,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [reviewed-checks](reviewed-checks.md) | Each loosened check, read by somebody who did not write it |
 | [cluster](cluster.md) | The testnet across machines, and what it costs |
 | [heavy-cluster](heavy-cluster.md) | 10,000 payments a second across machines, on direct links |
+| [across-machines](across-machines.md) | A national load on twenty machines, with power cuts |
 | [building-on-the-node](building-on-the-node.md) | The dev chain, batches, the clients and the container image |
 | [demo](demo.md) | Judging a run that has no script and no end |
 | [judge](judge.md), [estimators](estimators.md) | How the promises are read, and the spies |

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "lab/blocks/idle_accounts.hpp"
+
 namespace larkspur::lab {
 
 void BlockHistory::add(MadeBlock block) {
@@ -12,14 +14,28 @@ void BlockHistory::add(MadeBlock block) {
   if (parent != standing_.back()) added.rollback = drop_blocks_after(parent, number);
   standing_.push_back(number);
   added.newest_final = standing_.at(added.block.final_height);
+  for (const AccountUpdate& update : added.block.accounts) {
+    std::vector<Version>& versions = accounts_[update.key];
+    while (versions.size() > 1 && versions[1].from <= first_kept_) versions.erase(versions.begin());
+    versions.push_back({number, Account::of(update.account)});
+  }
+  if (first_kept_ > 0) return;
   added.settled = {.height = added.block.height, .accounts = added.block.accounts};
   added.settled.transactions = added.block.transactions;
   for (const RawTx& payment : added.block.transactions) {
     added.settled.confirmed.push_back(payment.id());
     confirmations_[payment.id().bytes].push_back({number, 0, true});
   }
-  for (const AccountUpdate& update : added.block.accounts)
-    accounts_[update.key].push_back({number, Account::of(update.account)});
+}
+
+void BlockHistory::forget_before(BlockNumber block) {
+  for (; first_kept_ < std::min(block, size()); ++first_kept_) {
+    if (first_kept_ == 0) continue;
+    Entry& old = entries_[first_kept_ - 1];
+    old.block.transactions = std::vector<RawTx>();
+    old.block.accounts = std::vector<AccountUpdate>();
+    old.settled = {};
+  }
 }
 
 Rollback BlockHistory::drop_blocks_after(BlockNumber parent, BlockNumber by) {
@@ -80,7 +96,13 @@ ChainHead LedgerView::chain_head() const {
 const MadeBlock* LedgerView::block_at(std::uint64_t height) const {
   BlockNumber block = tip_;
   while (block != 0 && history_[block].block.height > height) block = history_[block].parent;
-  return block != 0 && history_[block].block.height == height ? &history_[block].block : nullptr;
+  return block != 0 && history_.keeps(block) && history_[block].block.height == height
+             ? &history_[block].block
+             : nullptr;
+}
+
+ChainView::AccountCursor LedgerView::accounts_by_key() const {
+  return with_idle_accounts(ChainView::accounts_by_key(), idle_accounts_);
 }
 
 const Rollback* LedgerView::go_back() {

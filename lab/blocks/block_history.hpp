@@ -25,6 +25,10 @@ class BlockHistory {
 
   // In the order in which they were made. A block drops those at its height and above.
   void add(MadeBlock block);
+  // For a long run on real nodes, which need only the blocks that they lack. This lets go of what the blocks
+  // before that one hold, and `confirmed` is no longer kept up. No later block may drop any.
+  void forget_before(BlockNumber block);
+  bool keeps(BlockNumber block) const { return block >= first_kept_; }
   const Entry& operator[](BlockNumber block) const { return entries_[block - 1]; }
   BlockNumber size() const { return static_cast<BlockNumber>(entries_.size()); }
 
@@ -44,6 +48,7 @@ class BlockHistory {
   Rollback drop_blocks_after(BlockNumber parent, BlockNumber by);
 
   std::deque<Entry> entries_;
+  BlockNumber first_kept_ = 0;
   std::vector<BlockNumber> standing_{0};  // by height
   boost::unordered_flat_map<PublicKey, std::vector<Version>, Hash> accounts_;
   // By an id's bytes.
@@ -52,7 +57,8 @@ class BlockHistory {
 
 class LedgerView final : public ChainView {
  public:
-  explicit LedgerView(const BlockHistory& history) : history_(history) {}
+  explicit LedgerView(const BlockHistory& history, std::uint64_t idle_accounts = 0)
+      : history_(history), idle_accounts_(idle_accounts) {}
 
   // The history must have the next block. A node's shell tells its relay in the same way.
   void take_next_block(Now now, Relay& relay, bool newest);
@@ -69,9 +75,11 @@ class LedgerView final : public ChainView {
   bool confirmed(const TxId& id) const override { return history_.confirmed(id, tip_); }
   const MadeBlock* block_at(std::uint64_t height) const override;
   std::vector<AccountUpdate> all_accounts() const override { return history_.all_accounts(tip_); }
+  AccountCursor accounts_by_key() const override;
 
  private:
   const BlockHistory& history_;
+  std::uint64_t idle_accounts_;  // only a snapshot has them
   BlockNumber taken_ = 0;
   BlockNumber tip_ = 0;  // the same, except between `go_back` and `advance`
 };

@@ -46,9 +46,9 @@ inline std::chrono::sys_seconds expiry_time(const RawTx& payment) {
 // The lab's chains hold payments back, pledged ones too, but must not let a pledge expire. So a payment goes
 // into any block of its last 90 s, if the chain knew of it before that stretch had a block. That is true of
 // every pledge, and the least that a maker's rules demand.
-inline bool is_last_call(const RawTx& payment, std::chrono::sys_seconds newest_when_seen,
+inline bool is_last_call(std::chrono::sys_seconds expiry, std::chrono::sys_seconds newest_when_seen,
                          std::chrono::sys_seconds now) {
-  const auto from = expiry_time(payment) - kLongestBetweenBlocks;
+  const auto from = expiry - kLongestBetweenBlocks;
   return newest_when_seen < from && from <= now;
 }
 

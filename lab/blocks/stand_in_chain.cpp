@@ -1,7 +1,9 @@
 #include "lab/blocks/stand_in_chain.hpp"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_map.hpp>
 
+#include "lab/scenario/plan/all_cores.hpp"
 #include "lab/scenario/plan/cheats.hpp"
 
 namespace larkspur::lab {
@@ -9,6 +11,7 @@ namespace {
 
 // More than the longest run can spend.
 constexpr std::uint64_t kFortune = 1'000'000'000'000;
+constexpr std::size_t kKeysForAThread = 5000;
 // A maker that is back may have a new one.
 constexpr Duration kTimeToTellItsKey = std::chrono::seconds(1);
 
@@ -18,34 +21,59 @@ BlockHash hash_of(BlockNumber block) {
 
 }  // namespace
 
-StandInChain::StandInChain(const Plan& plan, Bodies bodies)
+StandInChain::StandInChain(const Plan& plan, Bodies bodies, Expiries expiries)
     : plan_(plan),
       bodies_(std::move(bodies)),
+      expiries_(std::move(expiries)),
       timetable_(plan),
       dice_(plan.scenario.seed, "chain"),
       delay_dice_(plan.scenario.seed, "dropped payments"),
+      holder_of_(plan.transactions()),
+      seen_(plan.transactions()),
       roster_(plan.makers.size()),
       maker_keys_(plan.makers.size()) {
   settlements_.settled_in.resize(plan.transactions());
   settlements_.confirmed.resize(plan.transactions());
   settlements_.first_unrelayed = plan.unrelayed(0);
-  for (TxIndex tx = 0; tx < plan.transactions(); ++tx) {
-    if (plan.submission(tx).tx == tx && plan.submission(tx).valid()) enrol(tx);
-  }
-  for (auto& [payer, holder] : holders_) std::ranges::sort(holder.spends);
+  enrol_payers();
 }
 
-void StandInChain::enrol(TxIndex tx) {
+void StandInChain::enrol_payers() {
+  const auto each_spend = [&](const auto& take) {
+    for (TxIndex tx = 0; tx < plan_.transactions(); ++tx) {
+      if (plan_.submission(tx).tx != tx || !plan_.submission(tx).valid()) continue;
+      if (const Spend spend = spend_of(plan_, tx); spend.payer.kind != Payer::Kind::kPauper) take(tx, spend);
+    }
+  };
+  boost::unordered_flat_map<std::pair<Payer::Kind, std::uint32_t>, std::uint32_t> places;
+  each_spend([&](TxIndex tx, const Spend& spend) {
+    if (spend.payer.kind == Payer::Kind::kHandToMouth)
+      transfers_.emplace(timetable_.awaited_by(tx), Transfer{spend.payer, spend.cost()});
+    if (!places.try_emplace({spend.payer.kind, spend.payer.number}).second) return;
+    holders_.push_back({.payer = spend.payer});
+    fund(spend);
+  });
+  std::ranges::sort(holders_, {}, &Holder::payer);
+  for (std::uint32_t place = 0; const Holder& holder : holders_)
+    places.at({holder.payer.kind, holder.payer.number}) = place++;
+  each_spend([&](TxIndex tx, const Spend& spend) {
+    holder_of_[tx] = places.at({spend.payer.kind, spend.payer.number});
+    holders_[holder_of_[tx]].spends.emplace_back(spend.nonce, tx);
+  });
+  on_all_cores(
+      holders_.size(),
+      [&](std::size_t place) {
+        holders_[place].key = key_of(plan_, holders_[place].payer);
+        std::ranges::sort(holders_[place].spends);
+      },
+      kKeysForAThread);
+  may_wait_.resize(holders_.size());
+}
+
+// Takes a payer's first spend.
+void StandInChain::fund(const Spend& spend) {
   using enum Payer::Kind;
-  const Spend spend = spend_of(plan_, tx);
   const Payer payer = spend.payer;
-  if (payer.kind == kPauper) return;
-  const auto [place, is_new] = holders_.try_emplace(payer);
-  place->second.spends.emplace_back(spend.nonce, tx);
-  if (payer.kind == kHandToMouth)
-    transfers_.emplace(timetable_.awaited_by(tx), Transfer{payer, spend.cost()});
-  if (!is_new) return;
-  place->second.key = key_of(plan_, payer);
   if (payer.kind == kOverspender) {
     const Account account = plan_.overspenders[payer.number];
     transfers_.emplace(std::max<BlockNumber>(spend.funded_in, 1),
@@ -57,6 +85,18 @@ void StandInChain::enrol(TxIndex tx) {
   } else if (payer.kind != kHandToMouth) {
     transfers_.emplace(1, Transfer{payer, payer.kind == kDoubleSpender ? spend.cost() : kFortune});
   }
+}
+
+// Or that of the next.
+std::size_t StandInChain::place_of(Payer payer) const {
+  return static_cast<std::size_t>(std::ranges::lower_bound(holders_, payer, {}, &Holder::payer) -
+                                  holders_.begin());
+}
+
+void StandInChain::keep_waiting(Place place) {
+  const std::size_t holder = holder_of_[place.second];
+  holders_[holder].waiting.insert(place);
+  may_wait_.set(holder);
 }
 
 std::vector<StandInChain::Followed> StandInChain::followed(Duration now) const {
@@ -77,13 +117,13 @@ std::vector<StandInChain::Followed> StandInChain::followed(Duration now) const {
 }
 
 void StandInChain::saw(TxIndex tx, Duration now) {
-  if (tx >= plan_.transactions() || seen_.contains(tx)) return;
+  if (tx >= plan_.transactions() || has_seen(tx)) return;
   if (!plan_.submission(tx).valid() || !is_paid_for(plan_, tx)) return;
   const Spend spend = spend_of(plan_, tx);
   if (spend.payer.kind == Payer::Kind::kPoolFiller) return;
-  seen_.emplace(
-      tx, Seen{now, standing_.empty() ? std::chrono::sys_seconds{} : standing_.back().time, bodies_(tx)});
-  if (settlements_.settled_in[tx] == 0) holders_.at(spend.payer).waiting.emplace(spend.nonce, tx);
+  seen_[tx] = {now, standing_.empty() ? std::chrono::sys_seconds{} : standing_.back().time,
+               expiries_ ? expiries_(tx) : expiry_time(bodies_(tx))};
+  if (settlements_.settled_in[tx] == 0) keep_waiting({spend.nonce, tx});
 }
 
 void StandInChain::maker_has_key(NodeIndex node, const MakerKey& key, Duration now) {
@@ -95,9 +135,8 @@ void StandInChain::maker_has_key(NodeIndex node, const MakerKey& key, Duration n
 NodeIndex StandInChain::drafter(Duration now) const {
   if (draft_ || plan_.makers.empty()) return kNoNode;
   const auto has_waiting = [&](Payer::Kind kind) {
-    for (auto each = holders_.lower_bound({kind}); each != holders_.end() && each->first.kind == kind;
-         ++each) {
-      if (!each->second.waiting.empty()) return true;
+    for (auto each = place_of({kind}); each < holders_.size() && holders_[each].payer.kind == kind; ++each) {
+      if (!holders_[each].waiting.empty()) return true;
     }
     return false;
   };
@@ -125,14 +164,14 @@ void StandInChain::drafted(NodeIndex maker, std::span<const TxIndex> draft, bool
   for (const TxIndex tx : draft) {
     if (tx >= plan_.transactions() || !spend_of(plan_, tx).payer.cheats_shops()) continue;
     saw(tx, asked_at);
-    if (!seen_.contains(tx)) continue;
+    if (!has_seen(tx)) continue;
     draft_->payments.insert(tx);
-    if (roster_.awaits_handover()) handed_over_[bodies.emplace_back(seen_.at(tx).body).id()] = tx;
+    if (roster_.awaits_handover()) handed_over_[bodies.emplace_back(bodies_(tx)).id()] = tx;
   }
   if (complete) roster_.hand_over(std::move(bodies));
 }
 
-MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start) {
+MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start, bool with_bodies) {
   const Scenario::Chain& chain = plan_.scenario.chain;
   settlements_.made.push_back(now);
   update_roster(now);
@@ -151,16 +190,23 @@ MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start) {
        next = transfers_.erase(next))
     carry_out(next->second);
   const Duration watched = watched_since(now);
-  for (const auto& [payer, holder] : holders_) {
+  for (auto place = may_wait_.find_first(); place < holders_.size(); place = may_wait_.find_next(place)) {
+    const Holder& holder = holders_[place];
     while (const auto tx =
-               payer.honest() ? next_in_turn(holder, now, watched) : next_of_cheat(payer, holder, now))
-      confirm(*tx, block);
-    if (draft_ && payer.cheats_shops()) note_turned_down(holder, draft_->asked_at);
+               holder.payer.honest() ? next_in_turn(holder, now, watched) : next_of_cheat(holder, now)) {
+      if (with_bodies) block.transactions.push_back(bodies_(*tx));
+      confirm(*tx);
+    }
+    if (draft_ && holder.payer.cheats_shops()) note_turned_down(holder, draft_->asked_at);
+    may_wait_[place] = !holder.waiting.empty();
   }
   draft_.reset();
   if (dice_.chance(chain.unrelayed) && blocks() > 1) add_unrelayed(block);
-  for (const auto& [payer, before] : standing_.back().holders)
-    block.accounts.push_back({holders_.at(payer).key, holders_.at(payer).account});
+  std::ranges::sort(standing_.back().holders, {}, &Before::holder);
+  for (const Before& before : standing_.back().holders)
+    block.accounts.push_back({holders_[before.holder].key, holders_[before.holder].account});
+  Undo& for_good = standing_[final_height_ - 1];
+  for_good = {for_good.block, for_good.time};
   return block;
 }
 
@@ -188,17 +234,17 @@ void StandInChain::reorganise(Duration now) {
 
 void StandInChain::drop_block(Duration now) {
   const Undo& undo = standing_.back();
-  for (const auto& [payer, before] : undo.holders) {
-    Holder& holder = holders_.at(payer);
-    holder.account = before.first;
-    while (holder.settled > before.second) {
+  for (const Before& before : undo.holders) {
+    Holder& holder = holders_[before.holder];
+    holder.account = before.account;
+    while (holder.settled > before.settled) {
       const Place place = holder.spends[--holder.settled];
       const TxIndex tx = place.second;
       const bool confirmed = settlements_.confirmed[tx];
       settlements_.undone.emplace(tx, Settling{undo.block, blocks(), confirmed});
       settlements_.settled_in[tx] = 0;
       settlements_.confirmed[tx] = false;
-      if (seen_.contains(tx)) holder.waiting.insert(place);
+      if (has_seen(tx)) keep_waiting(place);
       if (confirmed && delay_dice_.chance(0.5))
         seen_.at(tx).at = now + from_seconds(plan_.scenario.chain.reorg_wait);
     }
@@ -209,15 +255,16 @@ void StandInChain::drop_block(Duration now) {
   standing_.pop_back();
 }
 
-StandInChain::Holder& StandInChain::change(Payer payer) {
-  Holder& holder = holders_.at(payer);
-  standing_.back().holders.try_emplace(payer, holder.account, holder.settled);
+StandInChain::Holder& StandInChain::change(std::size_t place) {
+  Holder& holder = holders_[place];
+  if (std::exchange(holder.changed_in, blocks()) != blocks())
+    standing_.back().holders.push_back({place, holder.account, holder.settled});
   return holder;
 }
 
 void StandInChain::carry_out(const Transfer& transfer) {
   standing_.back().transfers.push_back(transfer);
-  Holder& holder = change(transfer.payer);
+  Holder& holder = change(place_of(transfer.payer));
   holder.account.balance = transfer.sum ? holder.account.balance + *transfer.sum : 0;
   spend_nonces(holder, std::max(holder.account.next_nonce, transfer.next_nonce));
 }
@@ -226,7 +273,8 @@ bool StandInChain::ripe(TxIndex tx, Duration now) const {
   const Scenario::Chain& chain = plan_.scenario.chain;
   const double wait = std::max(chain.confirms_after, spend_of(plan_, tx).races ? chain.races_last : 0);
   const Seen& seen = seen_.at(tx);
-  if (!plan_.makers.empty() && is_last_call(seen.body, seen.newest_block, standing_.back().time)) return true;
+  if (!plan_.makers.empty() && is_last_call(seen.expiry, seen.newest_block, standing_.back().time))
+    return true;
   return !timetable_.is_filler(blocks()) && now - seen.at >= from_seconds(wait);
 }
 
@@ -251,14 +299,14 @@ bool StandInChain::may_take(const Holder& holder, TxIndex tx) const {
   const Spend spend = spend_of(plan_, tx);
   if (!plan_.makers.empty() && spend.payer.cheats_shops() && !(draft_ && draft_->payments.contains(tx)))
     return false;
-  return standing_.back().time < expiry_time(seen_.at(tx).body) && spend.cost() <= holder.account.balance;
+  return standing_.back().time < seen_.at(tx).expiry && spend.cost() <= holder.account.balance;
 }
 
-std::optional<TxIndex> StandInChain::next_of_cheat(Payer payer, const Holder& holder, Duration now) const {
+std::optional<TxIndex> StandInChain::next_of_cheat(const Holder& holder, Duration now) const {
   std::optional<Place> first;
   for (const auto& [nonce, tx] : holder.waiting) {
     if (first && nonce > first->first) break;
-    if (payer.kind == Payer::Kind::kOverspender && nonce > holder.account.next_nonce) break;
+    if (holder.payer.kind == Payer::Kind::kOverspender && nonce > holder.account.next_nonce) break;
     if (!ripe(tx, now) || !may_take(holder, tx)) continue;
     if (!first || seen_.at(tx).at < seen_.at(first->second).at) first = {nonce, tx};
   }
@@ -277,11 +325,9 @@ void StandInChain::note_turned_down(const Holder& holder, Duration asked_at) {
   }
 }
 
-void StandInChain::confirm(TxIndex tx, MadeBlock& block) {
-  const Spend spend = spend_of(plan_, tx);
-  block.transactions.push_back(seen_.at(tx).body);
+void StandInChain::confirm(TxIndex tx) {
   settlements_.confirmed[tx] = true;
-  spend_nonces(change(spend.payer), spend.nonce + 1);
+  spend_nonces(change(holder_of_[tx]), spend_of(plan_, tx).nonce + 1);
 }
 
 void StandInChain::add_unrelayed(MadeBlock& block) {

@@ -17,6 +17,7 @@
 // honest payer overspends.
 #pragma once
 
+#include <boost/dynamic_bitset.hpp>
 #include <map>
 #include <set>
 
@@ -40,14 +41,16 @@ class StandInChain {
   };
   // Gives the body of one of the plan's transactions, or of an unrelayed one.
   using Bodies = std::function<RawTx(TxIndex)>;
+  // Gives a transaction's expiry, where that is cheaper than its body.
+  using Expiries = std::function<std::chrono::sys_seconds(TxIndex)>;
 
-  StandInChain(const Plan& plan, Bodies bodies);
+  StandInChain(const Plan& plan, Bodies bodies, Expiries expiries = {});
 
   // The honest public nodes whose streams it reads now, the longest in touch first: three, and every maker.
   std::vector<Followed> followed(Duration now) const;
   // A stream showed this. Repeats and what the plan doesn't know are ignored.
   void saw(TxIndex tx, Duration now);
-  bool has_seen(TxIndex tx) const { return seen_.contains(tx); }
+  bool has_seen(TxIndex tx) const { return tx < seen_.size() && seen_[tx].at != kForever; }
 
   // A maker's node has started with this key.
   void maker_has_key(NodeIndex node, const MakerKey& key, Duration now);
@@ -58,7 +61,8 @@ class StandInChain {
   void drafted(NodeIndex maker, std::span<const TxIndex> draft, bool complete, Duration asked_at);
 
   Duration next_block_at() const { return timetable_.made_at(blocks() + 1); }
-  MadeBlock make_block(Duration now, Duration unix_time_at_start = {});
+  // A block that nobody will be sent is made more quickly without its transactions' bodies.
+  MadeBlock make_block(Duration now, Duration unix_time_at_start = {}, bool with_bodies = true);
 
   // How many it has made, dropped ones included.
   BlockNumber blocks() const { return static_cast<BlockNumber>(settlements_.made.size()); }
@@ -67,17 +71,19 @@ class StandInChain {
 
  private:
   struct Seen {
-    Duration at{};
+    Duration at = kForever;
     std::chrono::sys_seconds newest_block{};  // when it was first seen
-    RawTx body;
+    std::chrono::sys_seconds expiry{};
   };
   using Place = std::pair<std::uint64_t, TxIndex>;  // a transaction, after its nonce
   struct Holder {
+    Payer payer{};
+    BlockNumber changed_in = 0;
     PublicKey key{};
-    Account account;
-    std::vector<Place> spends;  // all that the plan has it sign, in order
-    std::size_t settled = 0;    // of those
-    std::set<Place> waiting;    // the rest, if they were seen
+    Account account{};
+    std::vector<Place> spends{};  // all that the plan has it sign, in order
+    std::size_t settled = 0;      // of those
+    std::set<Place> waiting{};    // the rest, if they were seen
   };
   // What the chain does to an account of its own accord.
   struct Transfer {
@@ -85,11 +91,16 @@ class StandInChain {
     std::optional<std::uint64_t> sum;  // paid in; with none, all that it owns is moved on
     std::uint64_t next_nonce = 0;      // at least
   };
+  struct Before {
+    std::size_t holder = 0;
+    Account account;
+    std::size_t settled = 0;
+  };
   // What it takes to drop a block.
   struct Undo {
     BlockNumber block = 0;
     std::chrono::sys_seconds time{};
-    std::map<Payer, std::pair<Account, std::size_t>> holders{};  // each one's `account` and `settled` before
+    std::vector<Before> holders{};
     std::vector<Transfer> transfers{};
   };
   struct Draft {
@@ -97,29 +108,35 @@ class StandInChain {
     std::set<TxIndex> payments{};
   };
 
-  void enrol(TxIndex tx);
+  void enrol_payers();
+  void fund(const Spend& spend);
+  std::size_t place_of(Payer payer) const;
+  void keep_waiting(Place place);
   void reorganise(Duration now);
   void drop_block(Duration now);
   void update_roster(Duration now);
-  Holder& change(Payer payer);
+  Holder& change(std::size_t place);
   void carry_out(const Transfer& transfer);
   bool ripe(TxIndex tx, Duration now) const;
   Duration watched_since(Duration now) const;
   std::optional<TxIndex> next_in_turn(const Holder& holder, Duration now, Duration watched_since) const;
   bool may_take(const Holder& holder, TxIndex tx) const;
-  std::optional<TxIndex> next_of_cheat(Payer payer, const Holder& holder, Duration now) const;
+  std::optional<TxIndex> next_of_cheat(const Holder& holder, Duration now) const;
   void note_turned_down(const Holder& holder, Duration asked_at);
-  void confirm(TxIndex tx, MadeBlock& block);
+  void confirm(TxIndex tx);
   void add_unrelayed(MadeBlock& block);
   void spend_nonces(Holder& holder, std::uint64_t next_nonce);
 
   const Plan& plan_;
   Bodies bodies_;
+  Expiries expiries_;
   Timetable timetable_;
   Dice dice_;  // for the shape of the chain, which does not depend on what its blocks hold
   Dice delay_dice_;
-  std::map<Payer, Holder> holders_;
-  std::map<TxIndex, Seen> seen_;
+  std::vector<Holder> holders_;                     // by payer
+  std::vector<std::uint32_t> holder_of_;            // by transaction
+  boost::dynamic_bitset<> may_wait_;                // by holder
+  std::vector<Seen> seen_;                          // by transaction
   std::multimap<BlockNumber, Transfer> transfers_;  // still to come
   std::vector<Undo> standing_;                      // the chain as it stands, by height less 1
   std::size_t final_height_ = 0;

@@ -1,8 +1,8 @@
 #include "lab/capacity/busy_chain.hpp"
 
 #include <algorithm>
-#include <boost/container_hash/hash.hpp>
-#include <boost/endian/conversion.hpp>
+
+#include "lab/blocks/idle_accounts.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -13,14 +13,6 @@ constexpr std::size_t kConfirmedInBlock = 250'000;
 
 BlockHash hash_at(std::uint64_t height) {
   return std::bit_cast<BlockHash>(std::array<std::uint64_t, 4>{height});
-}
-
-// They rise with `number`, and are spread as evenly as real keys.
-PublicKey idle_key(std::uint64_t number, std::uint64_t count) {
-  const auto noise = [&](std::uint64_t word) { return boost::hash_value(std::pair(number, word)); };
-  const std::uint64_t stride = UINT64_MAX / count;
-  const std::uint64_t first = boost::endian::native_to_big((number * stride) + (noise(0) % stride));
-  return std::bit_cast<PublicKey>(std::array<std::uint64_t, 4>{first, noise(1), noise(2), noise(3)});
 }
 
 }  // namespace
@@ -49,16 +41,7 @@ std::vector<AccountUpdate> BusyChain::all_accounts() const {
 }
 
 ChainView::AccountCursor BusyChain::accounts_by_key() const {
-  AccountCursor busy = ChainView::accounts_by_key();
-  std::optional<AccountUpdate> first = busy();
-  return [busy = std::move(busy), next = first, given = std::uint64_t{0},
-          idle = workload_.options().accounts - accounts_.size()]() mutable -> std::optional<AccountUpdate> {
-    if (given < idle) {
-      if (const PublicKey key = idle_key(given, idle); !next || key < next->key)
-        return ++given, AccountUpdate{key, Account{.balance = kFunds}};
-    }
-    return std::exchange(next, busy());
-  };
+  return with_idle_accounts(ChainView::accounts_by_key(), workload_.options().accounts - accounts_.size());
 }
 
 void BusyChain::make_block() {

@@ -38,6 +38,7 @@ void add_later_life(Conditions& sum, const Conditions& life) {
   add_shared(sum, life);
   sum.seconds += life.seconds;
   sum.watched_live = life.watched_live;
+  sum.footprint = life.footprint;
   for (const auto kind : {&Conditions::home_nodes, &Conditions::public_nodes}) {
     (sum.*kind).resize((life.*kind).size());
     for (std::size_t node = 0; const ChildProcess::Usage& more : life.*kind) {
@@ -92,6 +93,7 @@ json::object json_of(const MachineConditions& machine) {
                    {"clock_ahead", to_seconds(machine.clock_ahead)},
                    {"clock_uncertainty", to_seconds(machine.clock_uncertainty)},
                    {"overloaded", machine.overloaded()}};
+  if (!conditions.footprint.empty()) out["footprint"] = conditions.footprint.to_json();
   if (!machine.failures.empty()) out["failures"] = json::value_from(machine.failures);
   return out;
 }
@@ -118,12 +120,14 @@ MachineConditions MachineConditions::of(const MachineRecord& record, const std::
     }
   }
   machine.clock_uncertainty = first.round_trip / 2 + moved;
-  if (!round_trips.empty()) machine.round_trip = Percentiles::of(std::move(round_trips));
+  if (round_trips.empty()) return machine;
+  machine.least_round_trip = std::ranges::min(round_trips);
+  machine.round_trip = Percentiles::of(std::move(round_trips));
   return machine;
 }
 
 bool MachineConditions::overloaded() const {
-  return conditions.overloaded() || round_trip.p99 > kTolerableRoundTripSeconds;
+  return conditions.overloaded() || round_trip.p99 - least_round_trip > kTolerableRoundTripSeconds;
 }
 bool MachineConditions::clock_is_doubtful() const { return clock_uncertainty > kTolerableClockError; }
 

@@ -14,6 +14,7 @@ struct MachineConditions {
   // Half the round trip of that reading, plus the most that any later one proves the clock to have moved.
   Duration clock_uncertainty{};
   Percentiles round_trip;  // to machine 0, from time 0 on
+  double least_round_trip = 0;
 
   static MachineConditions of(const MachineRecord& record, const std::vector<Outage>& outages);
   // Short of cores, of disk or of network.

@@ -38,7 +38,7 @@ void serialize(auto& archive, Sighting& it) {
 }
 void serialize(auto& archive, Conditions& it) {
   archive(it.home_nodes, it.public_nodes, it.link_lateness, it.wallet_lateness, it.live_lag, it.disk_sync,
-          it.busy, it.watched_live, it.examined, it.lab_cpu_seconds, it.seconds);
+          it.busy, it.watched_live, it.examined, it.lab_cpu_seconds, it.seconds, it.footprint);
 }
 void serialize(auto& archive, Settling& it) { archive(it.in, it.dropped_by, it.confirmed); }
 void serialize(auto& archive, Settlements& it) {
@@ -46,18 +46,20 @@ void serialize(auto& archive, Settlements& it) {
           it.roster_changes);
 }
 void serialize(auto& archive, Hearing& it) { archive(it.node, it.disk, it.block, it.span); }
+void serialize(auto& archive, ShopEvent& it) { archive(it.at, it.tx, it.disk, it.what); }
+void serialize(auto& archive, Told& it) { archive(it.node, it.shop, it.cursor, it.event); }
 void serialize(auto& archive, OutboundLink& it) { archive(it.peer, it.span); }
 void serialize(auto& archive, Discovered& it) {
   archive(it.formed_after, it.peers, it.hops, it.peers_at_end);
 }
 void serialize(auto& archive, ShareReport& it) {
   archive(it.up_at, it.unsettled, it.conditions, it.traffic, it.fault_spans, it.finished, it.witnessed,
-          it.sightings, it.settlements, it.discovered);
+          it.sightings, it.settlements, it.discovered, it.shops_until);
 }
 
 namespace {
 
-constexpr char kPoolStep = 'p', kOther = 'o';
+constexpr char kPoolStep = 'p', kNews = 'n', kOther = 'o';
 
 struct Frame {
   std::uint32_t size = 0;
@@ -130,6 +132,8 @@ std::string encode(NodeIndex node, const PoolHistory::Step& step) {
   return framed(body);
 }
 
+std::string encode(PieceOfNews news) { return framed(kNews + std::string(news.bytes)); }
+
 PoolHistory::Step PackedStep::unpack(std::size_t submissions,
                                      std::vector<PoolHistory::Entry>& entries) const {
   std::string_view left = bytes;
@@ -146,13 +150,14 @@ PoolHistory::Step PackedStep::unpack(std::size_t submissions,
   return {kind, at, entries};
 }
 
-std::optional<std::variant<RecordEntry, PackedStep>> take_entry(std::string_view& bytes) {
+std::optional<std::variant<RecordEntry, PackedStep, PieceOfNews>> take_entry(std::string_view& bytes) {
   Frame frame;
   if (bytes.size() <= sizeof frame) return std::nullopt;
   std::memcpy(static_cast<void*>(&frame), bytes.data(), sizeof frame);
   std::string_view body = bytes.substr(sizeof frame, frame.size);
   if (body.empty() || body.size() != frame.size || checksum_of(body) != frame.checksum) return std::nullopt;
   bytes.remove_prefix(sizeof frame + frame.size);
+  if (body.front() == kNews) return PieceOfNews{body.substr(1)};
   if (body.front() != kPoolStep) return decode(body.substr(1));
   body.remove_prefix(1);
   const auto node = static_cast<NodeIndex>(take_number(body));

@@ -1,7 +1,8 @@
 // The entries of a machine's record, to and from bytes.
 //
 // A record is a log that only grows. Each entry has a length and a checksum, so whatever a power loss tears
-// off the end is found and left out. Nearly all the bytes are pool steps, at 3 to 4 for a delivery.
+// off the end is found and left out. Pool steps take 3 to 4 bytes for a delivery, and the chain's news 8 for
+// a payment.
 #pragma once
 
 #include <variant>
@@ -50,18 +51,24 @@ struct PackedStep {
   PoolHistory::Step unpack(std::size_t submissions, std::vector<PoolHistory::Entry>& entries) const;
 };
 
+// The next piece of machine 0's bulletin. It points into the bytes that it was read from.
+struct PieceOfNews {
+  std::string_view bytes;
+};
+
 // Why the lab gave up.
 struct Failure {
   std::string why;
 };
 
 using RecordEntry =
-    std::variant<Launch, Beat, ClockReading, Answered, ShareReport, Failure, Hearing, Witnessed>;
+    std::variant<Launch, Beat, ClockReading, Answered, ShareReport, Failure, Hearing, Witnessed, Told>;
 
 std::string encode(const RecordEntry& entry);
 std::string encode(NodeIndex node, const PoolHistory::Step& step);
+std::string encode(PieceOfNews news);
 // Takes an entry off the front. Nothing, and takes nothing, unless a whole one is there. Throws if
 // a whole one has other fields, as from another version of the lab.
-std::optional<std::variant<RecordEntry, PackedStep>> take_entry(std::string_view& bytes);
+std::optional<std::variant<RecordEntry, PackedStep, PieceOfNews>> take_entry(std::string_view& bytes);
 
 }  // namespace larkspur::lab

@@ -33,6 +33,7 @@ struct Filer {
     blocks.at(hearing.block - 1) = hearing.span;
   }
   void operator()(Witnessed& witnessed) const { record.witnessed.push_back(std::move(witnessed)); }
+  void operator()(Told& told) const { record.told.push_back(std::move(told)); }
 
   MachineRecord& record;
 };
@@ -53,6 +54,7 @@ tl::expected<MachineRecord, std::string> MachineRecord::read(const std::filesyst
     if (record.lives.empty() && (entry == nullptr || !std::holds_alternative<Launch>(*entry))) break;
     if (entry != nullptr) std::visit(Filer{record}, *entry);
     if (const auto* step = std::get_if<PackedStep>(&*taken)) record.steps[step->node].push_back(*step);
+    if (const auto* news = std::get_if<PieceOfNews>(&*taken)) record.news.push_back(news->bytes);
   }
   if (record.lives.empty()) return tl::unexpected(file.string() + " is not a record");
   record.whole_size = bytes->size() - left.size();

@@ -29,8 +29,10 @@ struct MachineRecord {
   std::map<TxIndex, Answer> answers;
   std::map<NodeIndex, std::vector<PackedStep>> steps;
   std::map<NodeIndex, Settlements::Hearings> heard;
-  std::vector<Witnessed> witnessed;          // by the chain
-  std::shared_ptr<const std::string> bytes;  // that the steps point into
+  std::vector<Witnessed> witnessed;  // by the chain
+  std::vector<Told> told;
+  std::vector<std::string_view> news;
+  std::shared_ptr<const std::string> bytes;  // that the steps and the news point into
   std::size_t whole_size = 0;                // up to the end of the last whole entry
 };
 

@@ -66,7 +66,16 @@ void tell(Recorder& recorder, Share& share) {
   };
   share.on_hearing = [&](const Hearing& hearing) { recorder.add(encode(hearing)); };
   share.on_witnessed = [&](const Witnessed& witnessed) { recorder.add(encode(witnessed)); };
+  share.on_told = [&](const Told& told) { recorder.add(encode(told)); };
+  share.on_news = [&](std::string_view bytes) { recorder.add(encode(PieceOfNews{bytes})); };
   share.on_report = [&](const ShareReport& report) { recorder.add(encode(report)); };
+}
+
+void recall(const MachineRecord& earlier, Share& share) {
+  share.recall = std::bind_front(&MachineRecord::recall, &earlier);
+  share.heard = earlier.heard;
+  share.told = earlier.told;
+  share.news = earlier.news;
 }
 
 }  // namespace
@@ -75,8 +84,8 @@ std::optional<std::string> objection_to_spanning(const Scenario& scenario, bool 
   if (direct && (scenario.discovery.seeds > 0 || !scenario.adversaries.empty() ||
                  std::ranges::count(scenario.faults, FaultKind::kPartition, &Scenario::Fault::kind) > 0))
     return "--direct: [discovery], adversaries and planned partitions need emulated links";
-  if (scenario.chain.sales > 0 || scenario.chain.unrelayed > 0 || !scenario.overspenders.empty())
-    return "shops (chain.sales, chain.unrelayed and [[overspender]]) work on one machine only";
+  if (scenario.chain.unrelayed > 0 || !scenario.overspenders.empty())
+    return "chain.unrelayed and [[overspender]] work on one machine only";
   if (scenario.spam.rate > 0) return "[spam] works on one machine only";
   for (const Scenario::Load& load : scenario.load) {
     if (load.double_spend > 0) return "load.double_spend works on one machine only";
@@ -121,9 +130,8 @@ tl::expected<fs::path, std::string> run_machine(const Scenario& scenario, const 
                   .share = {placement, -options.settle, earlier.has_value()}}};
   if (options.keep) testnet.network.keep = *options.keep / name;
   tell(recorder, testnet.network.share);
-  if (earlier) testnet.network.share.recall = std::bind_front(&MachineRecord::recall, &*earlier);
-  if (earlier) testnet.network.share.heard = earlier->heard;
-  if (options.keep) testnet.network.share.ids_file = *options.keep / name / "ids";
+  if (earlier) recall(*earlier, testnet.network.share);
+  if (options.keep) testnet.network.share.stock = *options.keep / (name + ".payments");
   const auto done = run_share(plan, testnet, stopwatch, stop);
   if (!done) recorder.add(encode(Failure{done.error()}));
   if (!recorder.close()) return tl::unexpected("could not write all of " + file.string());

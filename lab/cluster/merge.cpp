@@ -48,6 +48,10 @@ class Merger {
       record_.settlements = records_[0]->lives.back().report->settlements;
       record_.settlements.heard.assign(plan_.nodes.size(), Settlements::Hearings(1));
     }
+    record_.shops.sales_only = true;
+    for (NodeIndex node = 0; node < plan_.nodes.size() && plan_.scenario.chain.sales > 0; ++node) {
+      if (plan_.nodes[node].honest() && plan_.has_shop(node)) record_.shops.events[node] = {};
+    }
     for (const std::optional<MachineRecord>& machine : records_) {
       conditions.machines.emplace_back();
       if (!machine) continue;
@@ -103,7 +107,9 @@ class Merger {
       std::ranges::copy(life.report->witnessed, std::back_inserter(record_.witnessed));
       for (const auto& [tx, sighting] : life.report->sightings) spies_.note(tx, sighting);
       discovered_.add(life.report->discovered);
+      record_.shops.until = std::min(record_.shops.until, life.report->shops_until);
     }
+    for (const Told& told : machine.told) record_.shops.events[told.node].push_back(told.event);
     for (const auto& [node, heard] : machine.heard) record_.settlements.heard.at(node) = heard;
     std::ranges::copy(machine.witnessed, std::back_inserter(record_.witnessed));
   }

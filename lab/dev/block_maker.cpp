@@ -29,7 +29,8 @@ const MadeBlock& BlockMaker::make_block(Now now, std::span<const RawTx> proposal
   std::set<PublicKey> changed;
   for (const RawTx& payment : proposal) {
     const Waiting& waiting = waiting_.try_emplace(payment.id(), payment, now.time, parent_time).first->second;
-    const bool may_be_pledged = block.makers && is_last_call(payment, waiting.newest_block, block.time);
+    const bool may_be_pledged =
+        block.makers && is_last_call(expiry_time(payment), waiting.newest_block, block.time);
     if (now.time < waiting.since + confirm_after_ && !may_be_pledged) continue;
     const Header& header = payment.header();
     const Account payer = Account::of(account(header.sender));

@@ -165,7 +165,7 @@ class Run {
   void measure() {
     if (plan_.discovers()) discovered_.note_hops(stopwatch_.now(), network_.graph(true));
     busy_.push_back(cpu_.busy_since_last_call());
-    if (share_.on_report) return share_.on_report(report(false));
+    if (share_.on_report) share_.on_report(report(false));
     for (HonestNode* node : network_.honest()) node->measure();
     if (!footprint_.begin_sample(stopwatch_.now())) return;
     for (const HonestNode* node : network_.honest())
@@ -253,7 +253,11 @@ Conditions Run::conditions() {
 
 ShareReport Run::report(bool finished) {
   ShareReport report{up_at_, unsettled_, conditions(), traffic_.traffic(), faults_.spans(), finished};
-  if (!finished) return report;
+  if (!finished) {
+    report.conditions.footprint = {};
+    return report;
+  }
+  if (shops_) report.shops_until = shops_->until();
   for (const HostileNode* node : network_.gang().members) {
     std::ranges::copy(node->testimony().wrongs, std::back_inserter(report.witnessed));
   }

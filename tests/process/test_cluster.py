@@ -181,6 +181,23 @@ def test_nodes_discover_each_other_and_get_blocks_though_the_node_that_the_chain
     assert result["discovery"]["at_start"]["outbound"] >= 6
 
 
+def test_a_shop_goes_on_from_its_cursor_when_its_machine_rejoins(cluster, own_loopbacks):
+    cluster.flags = ["--direct", "--live", "0"]
+    chain = "interval = 1\nconfirms_after = 4\nkeys = 1000\nidle_accounts = 1000\nlifetime = 6\nmakers = 1\nsales = 0.5\n"
+    cluster.plan(scenario(6, 12, more="[chain]\n" + chain))
+    for index, enter in enumerate(own_loopbacks):
+        cluster.enter = enter
+        cluster.launch(index)
+    cluster.sleep_until(3)
+    cluster.cut_power(2)
+    cluster.sleep_until(5)
+    cluster.launch(2)
+    cluster.finish()
+    result, _ = cluster.merge(0, "--outages", "1")
+    assert kept_every_promise(result) and result["chain"]["confirmed"] > 100
+    assert result["shops"]["sales"] > 100 and result["shops"]["pledged_share"] > 0.5
+
+
 def test_nodes_link_directly_and_a_machine_that_is_killed_rejoins_the_chain(cluster, own_loopbacks):
     cluster.flags = ["--direct", "--live", "0"]
     cluster.plan(scenario(10, 11, "latency = 3000", "[chain]\ninterval = 1\nconfirms_after = 1\nkeys = 1000\n"))
@@ -189,8 +206,8 @@ def test_nodes_link_directly_and_a_machine_that_is_killed_rejoins_the_chain(clus
         cluster.launch(index)
     cluster.sleep_until(3)
     cluster.cut_power(2)
-    with (cluster.folder / "nodes" / "machine-2" / "ids").open("r+b") as ids:
-        ids.write(bytes(4096))  # as a power cut may leave it
+    with (cluster.folder / "nodes" / "machine-2.payments").open("r+b") as stock:
+        stock.write(bytes(4096))  # as a power cut may leave it
     cluster.sleep_until(5)
     cluster.launch(2)
     cluster.finish()
@@ -267,7 +284,7 @@ def test_a_machine_that_comes_back_without_what_its_pools_had_shown_fails_the_me
         (["--hosts", "a,a", "--index", "0"], "listed twice"),
         (["--hosts", "a,b", "--index", "2"], "numbered from 0 to 1"),
         (["--hosts", "a,b", "--index", "0", "--set", "load.double_spend=0.1"], "one machine only"),
-        (["--hosts", "a,b", "--index", "0", "--set", "chain.interval=5", "--set", "chain.sales=0.1"], "one machine only"),
+        (["--hosts", "a,b", "--index", "0", "--set", "chain.interval=5", "--set", "chain.unrelayed=0.1"], "one machine only"),
         (["--hosts", "a,b", "--index", "0", "--set", "fault.0.machines=3"], "more than network.machines"),
         (["--hosts", "a,b", "--index", "0", "--direct", "--set", "fault.0.kind=partition"], "need emulated links"),
     ],

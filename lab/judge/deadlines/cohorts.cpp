@@ -228,7 +228,7 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, const std:
     if (at == answer.answered && is_usual && refusable[tx]) continue;
     if (at == answer.answered) fresh.push_back({at, submission.size});
     // Once, and again after each wipe, for as long as it is owed.
-    const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);
+    const Duration expires = answer.answered + std::chrono::minutes(plan.scenario.chain.lifetime);
     const Duration settled = record.settlements.finally_settled_at(tx);
     while (at < std::min(expires, settled)) {
       unsettled.push_back({at, submission.size});

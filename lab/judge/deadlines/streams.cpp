@@ -20,8 +20,8 @@ TxFacts::TxFacts(const Plan& plan, const Record& record)
     const Submission& original = plan.submissions[submission.tx];
     const Duration wallets_clock = record.unix_time_at_start + (submission.tx == index ? sent : original.at) +
                                    plan.nodes[original.node].clock_skew;
-    const auto expiry =
-        std::chrono::floor<std::chrono::minutes>(wallets_clock) + std::chrono::minutes(kWalletExpiry);
+    const auto expiry = std::chrono::floor<std::chrono::minutes>(wallets_clock) +
+                        std::chrono::minutes(plan.scenario.chain.lifetime);
     entries_[submission.tx] = {to_tick(expiry - record.unix_time_at_start), submission.size};
   }
 }

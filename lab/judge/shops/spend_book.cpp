@@ -9,8 +9,8 @@ SpendBook::SpendBook(const Evidence& evidence) : evidence_(evidence), arrivals_(
   std::vector<bool> listed(plan.transactions());
   for (TxIndex tx = 0; tx < listed.size(); ++tx) {
     const Spend spend = spend_of(plan, tx);
-    listed[tx] =
-        plan.submission(tx).tx == tx && (spend.contest != kUnknownTx || spend.lives != kWalletExpiry);
+    listed[tx] = plan.submission(tx).tx == tx &&
+                 (spend.contest != kUnknownTx || spend.lives != plan.scenario.chain.lifetime);
     if (listed[tx]) spends_[spend.payer].push_back(tx);
   }
   if (spends_.empty()) return;

@@ -18,6 +18,10 @@ inline std::size_t machine_of(NodeIndex node, std::size_t machines) { return nod
 
 enum class NodeKind : std::uint8_t { kPublic, kHome };
 
+// Unless a scenario says otherwise, wallets sign with an expiry this many minutes ahead of their node's
+// clock.
+inline constexpr Minute kWalletExpiry = 20;
+
 // A transaction is named by the place in `Plan::submissions` of the submission that first made it.
 using TxIndex = std::uint32_t;
 inline constexpr TxIndex kUnknownTx = std::numeric_limits<TxIndex>::max();

@@ -24,10 +24,16 @@ Spend spend_of(const Plan& plan, TxIndex tx) {
   const Submission& submission = plan.submissions[tx];
   if (submission.rival != kUnknownTx) {
     const TxIndex first = std::min(tx, submission.rival);
-    return {{Payer::Kind::kDoubleSpender, first}, 0, submission.size, first};
+    return {.payer = {Payer::Kind::kDoubleSpender, first},
+            .fee = submission.size,
+            .contest = first,
+            .lives = plan.scenario.chain.lifetime};
   }
   const std::uint64_t nonce = submission.nonce.value_or(tx);
-  return {wallet_key(plan, tx), nonce, std::uint64_t{submission.size} + submission.tip};
+  return {.payer = wallet_key(plan, tx),
+          .nonce = nonce,
+          .fee = std::uint64_t{submission.size} + submission.tip,
+          .lives = plan.scenario.chain.lifetime};
 }
 
 std::optional<std::uint32_t> shop_paid_by(const Plan& plan, TxIndex tx) {

@@ -5,9 +5,6 @@
 
 namespace larkspur::lab {
 
-// Wallets sign with an expiry this many minutes ahead of their node's clock.
-inline constexpr Minute kWalletExpiry = 20;
-
 struct Payer {
   enum class Kind : std::uint8_t {
     kWallet,         // a key of a node's wallet, which the first block makes rich

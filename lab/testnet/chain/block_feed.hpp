@@ -52,7 +52,7 @@ class BlockFeed {
   const HonestNode& node_;
   ApiClient client_;
   ChainFeeder feeder_{client_};
-  LedgerView view_{shared_.blocks};
+  LedgerView view_{shared_.blocks, shared_.plan.scenario.chain.idle_accounts};
   std::uint16_t port_ = 0;
   bool is_checked_ = false;  // this life of the node has taken a step
   BlockNumber taken_ = 0;

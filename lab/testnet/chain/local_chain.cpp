@@ -20,14 +20,18 @@ constexpr std::size_t kKeyWords = sizeof(MakerKey) / sizeof(std::uint32_t);
 
 LocalChain::LocalChain(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network)
     : placement_(network.placement()),
-      chain_(plan, std::bind_front(&LocalChain::body_of, this)),
+      chain_(plan, std::bind_front(&LocalChain::body_of, this),
+             std::bind_front(&LocalChain::expiry_of, this)),
       shared_{plan, stopwatch, network, chain_, std::bind_front(&LocalChain::fail, this)},
       reported_(plan.transactions()) {
   for (const HonestNode* node : network.honest()) feeds_.emplace_back(shared_, *node, client_.loop());
   for (const BlockFeed& feed : feeds_) {
     if (plan.is_maker(feed.node())) makers_.push_back({&feed});
   }
-  asio::post(client_.loop(), [this] { take_turn(); });
+  asio::post(client_.loop(), [this] {
+    recall_news();
+    take_turn();
+  });
 }
 
 // On one machine, the first block comes before the stopwatch knows when time 0 is.
@@ -42,6 +46,27 @@ RawTx LocalChain::body_of(TxIndex tx) const {
   RawTx body = sign_unrelayed(plan, chain_.blocks(), static_cast<Minute>(unix_time() / 1min));
   shared_.network.sent().add(body.id(), tx);
   return body;
+}
+
+std::chrono::sys_seconds LocalChain::expiry_of(TxIndex tx) const {
+  if (shared_.plan.is_spam(tx)) return expiry_time(body_of(tx));
+  return std::chrono::sys_seconds(std::chrono::minutes(shared_.network.wallets().expiry_of(tx)));
+}
+
+// 0 if a wipe or a fork may call for any block again. Adversaries are told of each.
+BlockNumber LocalChain::oldest_needed() const {
+  const Plan& plan = shared_.plan;
+  if (plan.scenario.chain.reorg_chance > 0 || !plan.scenario.adversaries.empty() || feeds_.empty() ||
+      std::ranges::count(plan.faults.all(), FaultKind::kWipe, &Fault::kind) > 0)
+    return 0;
+  return std::ranges::min_element(feeds_, {}, &BlockFeed::taken)->taken();
+}
+
+void LocalChain::make_block(Duration at) {
+  const BlockNumber needed = oldest_needed();
+  shared_.blocks.add(chain_.make_block(at, unix_time_at_start(), chain_.blocks() + 1 >= needed));
+  shared_.blocks.forget_before(needed);
+  for (HostileNode* node : shared_.network.gang().members) node->hear(shared_.blocks[chain_.blocks()].block);
 }
 
 void LocalChain::take_turn() {
@@ -80,9 +105,7 @@ void LocalChain::take(const ChainNews& news) {
   if (what < reported_.size() && placement_.index == 0 && chain_.has_seen(what)) return;
   if (placement_.index == 0 && !placement_.alone()) shared_.network.links().publish(news.bytes());
   if (what == ChainNews::kBlock) {
-    shared_.blocks.add(chain_.make_block(at, unix_time_at_start()));
-    for (HostileNode* node : shared_.network.gang().members)
-      node->hear(shared_.blocks[chain_.blocks()].block);
+    make_block(at);
   } else if (what == ChainNews::kMakerKey && words.size() == 1 + kKeyWords) {
     MakerKey key{};
     std::memcpy(key.data(), &words[1], key.size());
@@ -96,7 +119,20 @@ void LocalChain::take(const ChainNews& news) {
 
 std::vector<ChainNews> LocalChain::news_from(std::size_t machine) {
   ChainNewsReader& reader = readers_[machine];
-  return reader.read(shared_.network.links().read_bulletin(machine, reader.bytes_read()));
+  const std::size_t before = reader.bytes_read();
+  const std::string bytes = shared_.network.links().read_bulletin(machine, before);
+  std::vector<ChainNews> news = reader.read(bytes);
+  if (const auto& keep = shared_.network.share().on_news;
+      keep && machine == 0 && reader.bytes_read() > before)
+    keep(std::string_view(bytes).substr(0, reader.bytes_read() - before));
+  return news;
+}
+
+// From machine 0 it would come again at 2 MB a second, over a far link.
+void LocalChain::recall_news() {
+  for (const std::string_view piece : shared_.network.share().news) {
+    for (const ChainNews& news : readers_[0].read(piece)) take(news);
+  }
 }
 
 void LocalChain::read_stream(StandInChain::Followed followed, Duration now) {
@@ -108,8 +144,8 @@ void LocalChain::read_stream(StandInChain::Followed followed, Duration now) {
   if (stream.reading || port == 0 || now < stream.read_at) return;
   stream.reading = true;
   stream.read_at = now + kReadPoolsEvery;
-  const std::string target = fmt::format("/v1/pool?after={}&epoch={}&limit={}&hex=false", stream.cursor,
-                                         stream.epoch, kPoolPageSize);
+  const std::string target = fmt::format("/v1/pool?after={}&epoch={}&limit={}&hex=false&terms=false",
+                                         stream.cursor, stream.epoch, kPoolPageSize);
   client_.get(port, target, [this, followed, &stream](const std::optional<ApiClient::Reply>& reply) {
     if (stream.since != followed.since) return;
     stream.reading = false;
@@ -122,7 +158,8 @@ void LocalChain::read_stream(StandInChain::Followed followed, Duration now) {
 
 void LocalChain::take_page(NodeIndex node, const ApiClient::Reply& reply) try {
   Stream& stream = streams_.at(node);
-  const boost::json::value page = boost::json::parse(reply.body);
+  boost::json::monotonic_resource memory;
+  const boost::json::value page = boost::json::parse(reply.body, &memory);
   const boost::json::array& entries = page.at("entries").as_array();
   stream.epoch = page.at("epoch").as_string();
   for (const boost::json::value& entry : entries) {

@@ -42,11 +42,15 @@ class LocalChain {
   ChainNews::Time news_time() const { return std::chrono::floor<ChainNews::Time>(shared_.stopwatch.now()); }
   Duration unix_time_at_start() const;
   RawTx body_of(TxIndex tx) const;
+  std::chrono::sys_seconds expiry_of(TxIndex tx) const;
+  BlockNumber oldest_needed() const;
   void take_turn();
+  void make_block(Duration at);
   // What this machine's nodes have said.
   void report(const ChainNews& news);
   void take(const ChainNews& news);
   std::vector<ChainNews> news_from(std::size_t machine);
+  void recall_news();
   void read_stream(StandInChain::Followed followed, Duration now);
   void take_page(NodeIndex node, const ApiClient::Reply& reply);
   void read_key(Maker& maker, Duration now);

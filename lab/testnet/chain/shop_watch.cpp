@@ -38,6 +38,11 @@ ShopWatch::ShopWatch(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork&
     shops_.events[node->index()] = {};
     alerts_[node->index()] = {};
   }
+  for (const Told& told : network.share().told) {
+    for (Watch& watch : watches_) {
+      if (watch.node->index() == told.node && watch.shop == told.shop) watch.cursor = told.cursor;
+    }
+  }
   asio::post(client_.loop(), [this] { take_turn(); });
 }
 
@@ -85,9 +90,10 @@ void ShopWatch::take_event(Watch& watch, std::string_view data) try {
   if (!what && type != "conflict") return;
   const TxIndex tx = network_.sent().find(TxId::parse(event.at("id").as_string()).value());
   if (tx == kUnknownTx) return;
-  if (what)
-    shops_.events[node].push_back({stopwatch_.now(), tx, static_cast<std::uint16_t>(watch.disk), *what});
-  if (!what) alerts_[node].try_emplace(tx, stopwatch_.now());
+  if (!what) return void(alerts_[node].try_emplace(tx, stopwatch_.now()));
+  const ShopEvent told{stopwatch_.now(), tx, static_cast<std::uint16_t>(watch.disk), *what};
+  const auto& record = network_.share().on_told;
+  record ? record({node, watch.shop, watch.cursor, told}) : shops_.events[node].push_back(told);
 } catch (const std::exception&) {
   return;
 }

@@ -16,6 +16,7 @@ class ShopWatch {
 
   // Once it has stopped.
   void add_to(Record& record) const;
+  Duration until() const { return shops_.until; }
 
  private:
   struct Watch {

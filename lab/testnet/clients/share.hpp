@@ -57,6 +57,14 @@ struct Hearing {
   Span span;
 };
 
+// A shop was sent an event.
+struct Told {
+  NodeIndex node = 0;
+  std::uint32_t shop = 0;
+  std::string cursor;
+  ShopEvent event;
+};
+
 // How the share has gone since this machine's lab started. Each takes the place of the last.
 struct ShareReport {
   Duration up_at{};           // when all its nodes had started
@@ -70,6 +78,7 @@ struct ShareReport {
   std::vector<std::pair<TxIndex, Sighting>> sightings;
   Settlements settlements;  // on machine 0, and without what the nodes heard
   Discovered discovered;
+  Duration shops_until = kForever;
 };
 
 // The default is a whole testnet, and tells nobody.
@@ -83,12 +92,15 @@ struct Share {
   std::function<void(NodeIndex, const PoolHistory::Step&)> on_pool_step;
   std::function<void(const Hearing&)> on_hearing;
   std::function<void(const Witnessed&)> on_witnessed;  // by the chain
+  std::function<void(const Told&)> on_told;
+  std::function<void(std::string_view)> on_news;  // the next piece of machine 0's bulletin
   std::function<void(const ShareReport&)> on_report;
   // Tells a new history what earlier labs on this machine had read.
   std::function<void(NodeIndex, PoolHistory&)> recall;
   std::map<NodeIndex, Settlements::Hearings> heard;  // under those labs
-  // If any, it keeps the plan's ids, so that a lab that rejoins need not sign everything again.
-  std::filesystem::path ids_file;
+  std::span<const Told> told;
+  std::span<const std::string_view> news;
+  std::filesystem::path stock;  // for the plan's payments; if none, they are kept beside the nodes
 };
 
 }  // namespace larkspur::lab

@@ -1,10 +1,7 @@
 #include "lab/testnet/clients/wallets.hpp"
 
-#include <xxhash.h>
-
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
-#include <fstream>
 
 #include "lab/scenario/plan/payers.hpp"
 
@@ -32,25 +29,11 @@ Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions&
   while (wallets_.size() < plan.nodes.size()) wallets_.emplace_back(workers.next());
 }
 
-void Wallets::foresee_ids() {
-  // The last is a hash of the others and of the run, since a power cut may tear the file.
-  std::vector<TxId> ids(plan_.submissions.size() + 1);
-  const std::span bytes(reinterpret_cast<char*>(ids.data()), ids.size() * sizeof(TxId));
-  const auto seal = [&] {
-    const auto hash = XXH3_64bits_withSeed(bytes.data(), bytes.size() - sizeof(TxId), share_.placement.run);
-    return TxId::of(std::bit_cast<std::array<std::uint8_t, sizeof hash>>(hash));
-  };
-  std::ifstream(share_.ids_file, std::ios::binary).read(bytes.data(), std::ssize(bytes));
-  if (ids.back() != seal()) {
-    on_all_cores(plan_.submissions.size(), [&](TxIndex tx) {
-      if (plan_.submissions[tx].tx == tx) ids[tx] = sign(tx).id();
-    });
-    ids.back() = seal();
-    std::ofstream(share_.ids_file, std::ios::binary).write(bytes.data(), std::ssize(bytes));
-  }
-  for (TxIndex tx = 0; tx < plan_.submissions.size(); ++tx) {
-    if (plan_.submissions[tx].tx == tx) sent_.add(ids[tx], tx);
-  }
+void Wallets::lay_in_stock(const std::filesystem::path& file) {
+  stock_.emplace(
+      plan_, file, share_.placement.run,
+      [&](TxIndex tx) { return sign_planned(plan_, tx, minute_of(tx, stopwatch_.unix_time_at_start())); },
+      std::bind_front(&SentTransactions::add, &sent_));
 }
 
 void Wallets::sign_ahead() {
@@ -69,6 +52,12 @@ void Wallets::start() {
   });
 }
 
+// A real node takes a while over each block. Only fresh funds have to wait for that.
+BlockNumber Wallets::awaited_block(TxIndex submission) const {
+  const BlockNumber due = Timetable(plan_).awaited_by(submission);
+  return due == 1 || plan_.submissions[plan_.submissions[submission].tx].fresh_funds ? due : due - 1;
+}
+
 void Wallets::deal() {
   const auto& submissions = plan_.submissions;
   for (; next_ < submissions.size() && submissions[next_].at <= stopwatch_.now(); ++next_) {
@@ -76,8 +65,7 @@ void Wallets::deal() {
     Wallet& wallet = wallets_[submission.node];
     const std::uint16_t port = wallet.port;
     if (port == 0 || submission.at < std::max(started_at_, stopwatch_.awake_since())) continue;
-    if (plan_.scenario.chain.exists() &&
-        wallet.blocks_taken < Timetable(plan_).awaited_by(static_cast<TxIndex>(next_)))
+    if (plan_.scenario.chain.exists() && wallet.blocks_taken < awaited_block(static_cast<TxIndex>(next_)))
       continue;
     const bool original_is_ours = share_.placement.here(submissions[submission.tx].node);
     if (submission.tx != next_ && original_is_ours && !dealt_[submission.tx]) continue;
@@ -100,7 +88,12 @@ Minute Wallets::minute_of(TxIndex tx, Duration unix_time_at_start) const {
   return static_cast<Minute>(wall / std::chrono::minutes(1));
 }
 
+Minute Wallets::expiry_of(TxIndex tx) const {
+  return minute_of(tx, stopwatch_.unix_time_at_start()) + spend_of(plan_, tx).lives;
+}
+
 RawTx Wallets::sign(TxIndex tx) const {
+  if (stock_) return stock_->body_of(tx);
   const Minute minute = minute_of(tx, stopwatch_.unix_time_at_start());
   const bool is_ready = tx < signed_ahead_.size() && signed_ahead_[tx].minute == minute;
   RawTx raw = is_ready ? signed_ahead_[tx].raw.value() : sign_planned(plan_, tx, minute);

@@ -8,6 +8,7 @@
 
 #include "lab/judge/record/record.hpp"
 #include "lab/testnet/clients/api_client.hpp"
+#include "lab/testnet/clients/payment_stock.hpp"
 #include "lab/testnet/clients/sent_transactions.hpp"
 #include "lab/testnet/clients/share.hpp"
 #include "lab/testnet/machine/stopwatch.hpp"
@@ -23,20 +24,22 @@ class Wallets {
   Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, const Share& share,
           Workers& workers);
 
-  // Makes the ids known of all that the plan sends, since other machines' wallets don't tell this one. The
-  // stopwatch must have its time 0.
-  void foresee_ids();
+  // Signs all that the plan sends and makes the ids known, since other machines' wallets don't tell this one.
+  // The stopwatch must have its time 0.
+  void lay_in_stock(const std::filesystem::path& file);
   // Signs the first payments, for a stopwatch that is about to start. At 10,000 a second, signing would take
   // half of the wallets' threads. The bytes are the same either way.
   void sign_ahead();
 
   // Of a payment that some wallet has sent. Any thread may call it.
   RawTx body_of(TxIndex tx) const;
+  Minute expiry_of(TxIndex tx) const;  // of a valid one
 
   // Where a node's API is. While that is 0, its wallet skips its turns.
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
   std::uint16_t port(NodeIndex node) const { return wallets_[node].port; }
-  // The last block that a node has taken. Its wallet also skips its turns while that is behind the timetable.
+  // The last block that a node has taken. Its wallet also skips its turns while that is two behind the
+  // timetable.
   void set_blocks_taken(NodeIndex node, BlockNumber blocks_taken) {
     wallets_[node].blocks_taken = blocks_taken;
   }
@@ -62,6 +65,7 @@ class Wallets {
   };
   static constexpr std::size_t kMostSignedAhead = 500'000;
 
+  BlockNumber awaited_block(TxIndex submission) const;
   void deal();
   Minute minute_of(TxIndex tx, Duration unix_time_at_start) const;
   RawTx sign(TxIndex tx) const;
@@ -77,6 +81,7 @@ class Wallets {
   Duration started_at_{};
   std::size_t next_ = 0;
   std::vector<Signed> signed_ahead_;
+  std::optional<PaymentStock> stock_;
   std::vector<bool> dealt_;
   std::vector<Answer> answers_;
   std::atomic<std::size_t> outstanding_ = 0;

@@ -31,28 +31,30 @@ void Bulletins::publish(std::string_view bytes) {
 
 std::string Bulletins::read(Switchboard& switchboard, std::size_t machine, std::size_t from) {
   const std::lock_guard lock(mutex_);
-  const auto [copy, is_new] = copies_.try_emplace(machine);
+  const auto [copy, is_new] = copies_.try_emplace(machine, Copy{from});
   if (is_new) follow(switchboard, machine);
-  return copy->second.substr(from);
+  return copy->second.bytes.erase(0, from - std::exchange(copy->second.from, from));
 }
 
 void Bulletins::follow(Switchboard& switchboard, std::size_t machine) {
-  keep_stepping(
-      switchboard.thread_of(machine), [this, &switchboard, machine, called_on = std::weak_ptr<Trunk>(),
-                                       channel = std::shared_ptr<Channel>()]() mutable {
-        const Clock::time_point now = Clock::now();
-        const std::lock_guard lock(mutex_);
-        boost::beast::flat_buffer news;
-        if (channel) read_all(*channel, news);
-        const std::uint64_t held = (copies_[machine] += boost::beast::buffers_to_string(news.data())).size();
-        Trunk* trunk = switchboard.trunk_to(machine, now);
-        if (trunk == nullptr || trunk == called_on.lock().get()) return true;
-        if (channel) channel->close();
-        called_on = trunk->weak_from_this();
-        channel = trunk->call({kNoNode, kNoNode, now}, kLatency);
-        channel->write(now, asio::buffer(&held, sizeof held));
-        return true;
-      });
+  keep_stepping(switchboard.thread_of(machine),
+                [this, &switchboard, machine, called_on = std::weak_ptr<Trunk>(),
+                 channel = std::shared_ptr<Channel>()]() mutable {
+                  const Clock::time_point now = Clock::now();
+                  const std::lock_guard lock(mutex_);
+                  boost::beast::flat_buffer news;
+                  if (channel) read_all(*channel, news);
+                  Copy& copy = copies_.at(machine);
+                  const std::uint64_t held =
+                      copy.from + (copy.bytes += boost::beast::buffers_to_string(news.data())).size();
+                  Trunk* trunk = switchboard.trunk_to(machine, now);
+                  if (trunk == nullptr || trunk == called_on.lock().get()) return true;
+                  if (channel) channel->close();
+                  called_on = trunk->weak_from_this();
+                  channel = trunk->call({kNoNode, kNoNode, now}, kLatency);
+                  channel->write(now, asio::buffer(&held, sizeof held));
+                  return true;
+                });
 }
 
 void Bulletins::serve(const asio::any_io_executor& thread, const std::shared_ptr<Channel>& channel) {

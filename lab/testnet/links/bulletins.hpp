@@ -19,7 +19,7 @@ class Bulletins {
   static bool is_for_one(const Trunk::Call& call) { return call.to == kNoNode; }
 
   void publish(std::string_view bytes);
-  // What has come of that machine's bulletin, after its first `from` bytes.
+  // What has come of that machine's bulletin, after its first `from` bytes. Those are not kept, or asked for.
   std::string read(Switchboard& switchboard, std::size_t machine, std::size_t from);
   // Takes another machine's call, on the channel's thread.
   void serve(const asio::any_io_executor& thread, const std::shared_ptr<Channel>& channel);
@@ -29,7 +29,11 @@ class Bulletins {
 
   std::mutex mutex_;
   std::string own_;
-  std::map<std::size_t, std::string> copies_;  // by machine
+  struct Copy {
+    std::size_t from = 0;
+    std::string bytes{};
+  };
+  std::map<std::size_t, Copy> copies_;  // by machine
 };
 
 }  // namespace larkspur::lab

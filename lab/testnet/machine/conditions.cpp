@@ -117,10 +117,4 @@ double CpuGauge::busy_since_last_call() {
   return busy;
 }
 
-std::size_t usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
-                                                           : std::thread::hardware_concurrency();
-}
-
 }  // namespace larkspur::lab

@@ -5,6 +5,7 @@
 #include <boost/json/object.hpp>
 
 #include "lab/judge/record/result.hpp"
+#include "lab/scenario/plan/all_cores.hpp"
 #include "lab/testnet/machine/child_process.hpp"
 #include "lab/testnet/machine/footprint.hpp"
 #include "lab/testnet/machine/lateness.hpp"
@@ -45,8 +46,5 @@ class CpuGauge {
  private:
   double idle_ = 0, total_ = 0;
 };
-
-// The cores that this process may use.
-std::size_t usable_cores();
 
 }  // namespace larkspur::lab

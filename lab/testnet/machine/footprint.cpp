@@ -27,7 +27,7 @@ double mib_under(const fs::path& folder) {
 
 bool Footprint::begin_sample(Duration now) {
   if (now < next_) return false;
-  next_ += step_;
+  next_ = std::max(next_ + step_, now);
   seconds_.push_back(rounded(to_seconds(now)));
   return true;
 }

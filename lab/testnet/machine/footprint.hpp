@@ -25,10 +25,12 @@ class Footprint {
   boost::json::object to_json() const;
   // The peaks in each sixth of a run that is long enough for transactions to expire.
   std::string summary() const;
+  void serialize(auto& archive) { archive(seconds_, nodes_); }
 
  private:
   struct Series {
     std::vector<double> private_mib, disk_mib;
+    void serialize(auto& archive) { archive(private_mib, disk_mib); }
   };
   std::string peaks(std::vector<double> Series::* figure) const;
 

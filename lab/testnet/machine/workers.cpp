@@ -2,19 +2,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
-#include "lab/testnet/machine/conditions.hpp"
-
 namespace larkspur::lab {
-
-void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& work) {
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> threads(usable_cores());
-  for (std::jthread& thread : threads) {
-    thread = std::jthread([&] {
-      for (std::size_t index = next++; index < count; index = next++) work(index);
-    });
-  }
-}
 
 Socket moved_to(const asio::any_io_executor& loop, Socket& socket) {
   return {loop, Tcp::v4(), socket.release()};

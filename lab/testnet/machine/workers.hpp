@@ -6,6 +6,7 @@
 #include <functional>
 #include <thread>
 
+#include "lab/scenario/plan/all_cores.hpp"
 #include "lab/testnet/machine/lateness.hpp"
 #include "link/address.hpp"
 
@@ -14,9 +15,6 @@ namespace larkspur::lab {
 namespace asio = boost::asio;
 using Socket = Tcp::socket;
 using ErrorCode = boost::system::error_code;
-
-// Calls `work` with each number below `count`, and returns when all is done. The static lab has no oneTBB.
-void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& work);
 
 // `socket`, which must be idle, on another loop.
 Socket moved_to(const asio::any_io_executor& loop, Socket& socket);

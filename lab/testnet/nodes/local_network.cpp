@@ -95,7 +95,8 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
   site_.folder = options.keep ? fs::absolute(*options.keep) : scratch_.emplace().path();
   write_node_configuration(site_);
   add_members(options.watched_live);
-  if (!share_.placement.alone()) wallets_.foresee_ids();
+  if (!share_.placement.alone())
+    wallets_.lay_in_stock(share_.stock.empty() ? site_.folder / "payments" : share_.stock);
 }
 
 void LocalNetwork::add_members(std::size_t watched_live) {
