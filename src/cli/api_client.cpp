@@ -119,7 +119,7 @@ class ApiClient::Exchange {
   // `start` is given the stream that carries HTTP.
   template <typename Start>
   void await_http(Start start) {
-    await(kAnswerTimeout,
+    await(kAnswerTimeout + wait_,
           [&](auto done) { connection_->tls ? start(*connection_->tls, done) : start(stream_, done); });
   }
 
