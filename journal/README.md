@@ -14,6 +14,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [The chain tells a node everything, in one step](steps.md) | The node no longer guesses what a post means, or asks strangers for what its chain has. |
 | [Only a block's time expires a payment](block-time.md) | Peers have no say in the clock, and a lookup no longer depends on it. |
 | [The clients feed a node for any chain](feeder.md) | A chain's software writes four functions that read it, where it had to follow 25 rules. |
+| [A fleet is drained, reloaded and kept from known spies](operating-a-fleet.md) | No wallet behind a load balancer notices a restart, and a ban list holds for every kind of link. |
 | [The relay is a pure state machine](state-machine.md) | The simulator runs the node's own protocol code, 14,000 times over. Its first figure for overhead was within a point of the real one. |
 | [Peers push slices, and tallies check them](tallies.md) | A home node's overhead fell from 33% to 2.6%. [Set reconciliation](reconciliation.md) was slower, at 4.3% or more. |
 | [One fluff, with all state kept for each peer](one-fluff.md) | The fluff's p99 fell from 0.86 to 0.62 s. One hostile peer could no longer hide a double spend for 11.7 s. |

@@ -52,6 +52,8 @@ std::string_view describe(CloseReason reason) {
       return "there is a link to it already";
     case CloseReason::kNoRoom:
       return "there is no free slot";
+    case CloseReason::kBanned:
+      return "it is on the ban list";
     case CloseReason::kNoLastingAddress:
       return "it answers at a link-local or unspecified address, which only --connect can use";
   }

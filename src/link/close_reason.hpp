@@ -34,6 +34,7 @@ enum class CloseReason : std::uint8_t {
   kSelf,
   kDuplicate,
   kNoRoom,
+  kBanned,
   kNoLastingAddress,
 };
 std::string_view describe(CloseReason reason);

@@ -86,6 +86,10 @@ class PeerLinks final : private PeerSocket::Owner {
   tl::expected<Address, std::string> listen(const Address& address);
   // Call after giving the endpoint any input of your own, so that it is polled again.
   void wake();
+  // Closes every link with these, and from now on neither dials nor answers them. It replaces the last
+  // call's.
+  void ban(const BannedRanges& ranges);
+  void set_max_inbound(std::size_t links) { options_.max_inbound = links; }
 
   std::optional<LinkStatus> status(PeerId peer) const;
   // The bytes that have come from peers, and that the endpoint has yet to get.

@@ -41,6 +41,13 @@ void ProxyVisits::start(ProxyVisit visit, Duration timeout) {
   if (std::ranges::none_of(link->plan.messages, asks_for_addresses)) link->unpin();
 }
 
+void ProxyVisits::ban(const BannedRanges& ranges) {
+  context_.banned = ranges;
+  for (const auto& [id, visit] : std::map(visits_)) {
+    if (visit->is_banned()) failed(*visit, CloseReason::kBanned);
+  }
+}
+
 void ProxyVisits::writable(PeerSocket& link) {
   auto& visit = static_cast<Visit&>(link);
   const auto next = [&]() -> std::optional<wire::Message> {

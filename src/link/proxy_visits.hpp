@@ -32,6 +32,8 @@ class ProxyVisits final : private PeerSocket::Owner {
 
   // Only for the visits that ask for addresses, since those carry no payment. Call it before any.
   void pin(const PinnedKeys& keys) { context_.pinned_keys = keys; }
+  // As `PeerLinks::ban`. It may call `ended`.
+  void ban(const BannedRanges& ranges);
   void start(ProxyVisit visit, Duration timeout = ProxyVisit::kTimeout);
   std::optional<CloseReason> last_failure() const { return last_failure_; }
 

@@ -124,6 +124,7 @@ class Node {
                                            [this] { relay_changed(); });
     api_.more_metrics = [this] { return Gateway::metrics(gateway_.get()); };
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
+    ban();
     if (!config.quiet_hops.empty()) relay_.expect_hops(config.quiet_hops.size());
     workers_.account_reads() = {
         [&store](const RawTx& raw) {
@@ -235,6 +236,18 @@ class Node {
     gateway_ ? gateway_->stop(stop_api) : stop_api();
   }
 
+  // Call when a reload has changed the configuration.
+  void follow_config() {
+    ban();
+    if (send_proxy_) send_proxy_->ban(config_.banned);
+    discovery_.set_max_inbound(read_clocks(), config_.max_inbound);
+    links_.set_max_inbound(Discovery::most_connections(config_.max_inbound));
+    relay_.resize_pool(config_.settings.pool_bytes);
+    if (gateway_) gateway_->set_rate(config_.public_api_rate);
+    relay_changed();
+  }
+  std::size_t most_inbound() const { return descriptors_.most_inbound; }
+
   const Outcome& outcome() const { return outcome_; }
 
   // The time that the relay goes by, for the store.
@@ -285,6 +298,11 @@ class Node {
                   if (advertiser_) advertiser_->look_for_port_proxy();
                 },
             .threw = [](const std::exception& error) { log_exception("a peer's link", error); }};
+  }
+
+  void ban() {
+    links_.ban(config_.banned);
+    discovery_.exclude(monotonic_time(), config_.banned);
   }
 
   void begin_drain() {
@@ -433,15 +451,6 @@ class Node {
   bool was_reviewing_ = false;
 };
 
-// Log rotators and closing terminals send it, and neither means that the node should stop.
-void shrug_off(asio::signal_set& hangups) {
-  hangups.async_wait([&](boost::system::error_code error, int) {
-    if (error) return;
-    spdlog::info("SIGHUP changes nothing; to apply a new configuration, restart the node");
-    shrug_off(hangups);
-  });
-}
-
 void set_up_process() {
   // A closed log pipe and a limit on file size should be errors that we see, not sudden death.
   std::signal(SIGPIPE, SIG_IGN);
@@ -478,15 +487,14 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
 }
 
 // Nothing if an exception has ended it, and it should start again.
-std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config,
+std::optional<Outcome> serve_once(const NodeProgram& program, NodeConfig& config, const ConfigSource& source,
                                   const NodeDriver& drive = {}) {
   set_up_process();
 
   // The store's threads and the workers post to it, but only this one waits on its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
-  std::optional<StopSignals> signals;  // it outlives the store, whose threads may hang
-  asio::signal_set hangups(io, SIGHUP);
-  shrug_off(hangups);
+  std::optional<StopSignals> signals;    // it outlives the store, whose threads may hang
+  asio::signal_set hangups(io, SIGHUP);  // one that comes during the start waits here
 
   Node* running = nullptr;  // by the time the loop runs
   // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
@@ -510,6 +518,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
   running = &node;
   const std::shared_ptr<void> until_it_goes(nullptr, [&](void*) { running = nullptr; });
   if (drive) return drive(node.doors()), node.outcome();
+  const Reloads reloads(hangups, source, config, node.most_inbound(), [&] { node.follow_config(); });
   signals.emplace(io, [&] { node.stop(); });
   const std::shared_ptr<void> until_the_loop_ends(nullptr, [](void*) { StopSignals::begin_stop(); });
   if (Outcome serving = node.listen(); !serving) return serving;
@@ -526,19 +535,20 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
 
 }  // namespace
 
-Outcome serve(const NodeProgram& program, const NodeConfig& config) {
+Outcome serve(const NodeProgram& program, NodeConfig config, const ConfigSource& source) {
   while (true) {
     const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
     // A start may take long, or hang with the disk. It can be given up at any point.
     for (const int number : StopSignals::kNumbers) std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
-    if (auto outcome = serve_once(program, config)) return std::move(*outcome);
+    if (auto outcome = serve_once(program, config, source)) return std::move(*outcome);
     std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);
   }
 }
 
 Outcome serve_without_sockets(const NodeProgram& program, const NodeConfig& config, const NodeDriver& drive) {
-  return serve_once(program, config, drive).value();
+  NodeConfig running = config;
+  return serve_once(program, running, {}, drive).value();
 }
 
 }  // namespace larkspur

@@ -6,14 +6,15 @@
 #pragma once
 
 #include "node/http/http.hpp"
-#include "node/service/config.hpp"
+#include "node/service/reloads.hpp"
 
 namespace larkspur {
 
 // Runs until SIGTERM or SIGINT. The error, a sentence for the operator, is why it could not start or go on.
 // An exception that belongs to no connection may leave anything half done. So the node then starts again from
 // its disk, in the same process.
-tl::expected<void, std::string> serve(const NodeProgram& program, const NodeConfig& config);
+tl::expected<void, std::string> serve(const NodeProgram& program, NodeConfig config,
+                                      const ConfigSource& source);
 
 // What a node's sockets would drive.
 struct NodeDoors {

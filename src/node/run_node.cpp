@@ -27,6 +27,7 @@ void add_flag(CLI::App& app, const NodeOption& option, NodeFlags& flags) {
 int report_valid(const NodeConfig& config) {
   fmt::print("The configuration is valid: a {} node on network {}, with its data in {}.\n",
              config.listen ? "public" : "home", config.network, config.data.string());
+  if (!config.ban_list.empty()) fmt::print("Its ban list has {} ranges.\n", config.banned.count());
   if (config.send_proxy)
     fmt::print("Its own payments leave only through {}, which was not tested.\n",
                Address::of(*config.send_proxy).text());
@@ -35,10 +36,10 @@ int report_valid(const NodeConfig& config) {
   return kDone;
 }
 
-int serve_and_log(const NodeProgram& program, const NodeConfig& config) {
+int serve_and_log(const NodeProgram& program, const NodeConfig& config, const ConfigSource& source) {
   start_logging(config.log);
   log_fatal_signals();
-  const auto outcome = serve(program, config);
+  const auto outcome = serve(program, config, source);
   if (outcome) {
     log_event(spdlog::level::info, "stopped", {}, "stopped");
   } else {
@@ -89,9 +90,12 @@ int run_node_with(int argc, const char* const* argv, const NodeProgram& program,
     for (const NodeOption& option : node_options(program)) add_flag(app, option, flags);
     read_paths_as_typed(app);
     app.parse(argc, argv);
-    const auto config = make_config(program, file, flags, protocol);
+    const auto read = [&] { return read_config(program, file, flags, protocol); };
+    const auto given = read();
+    const auto config =
+        given.and_then(with_ban_list).and_then(std::bind_front(with_chain, std::cref(program)));
     if (!config) return fail(kBadUsage, config.error());
-    return only_check ? report_valid(*config) : serve_and_log(program, *config);
+    return only_check ? report_valid(*config) : serve_and_log(program, *config, {*given, file, read});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kDone : kBadUsage;
   } catch (const std::exception& error) {

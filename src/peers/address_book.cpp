@@ -105,7 +105,7 @@ std::size_t AddressBook::groups_known(std::size_t most) const {
 
 bool AddressBook::is_news(Time now, const NewAddress& candidate) const {
   if (scope_of(candidate.address) == Scope::kNowhere || banned_.has(now, candidate.address)) return false;
-  if (is_spare(candidate.address)) return false;
+  if (excluded_.has(candidate.address) || is_spare(candidate.address)) return false;
   const auto holder = at_rank(tried_, candidate.rank);
   return holder == tried_.end() ||
          (holder->state == TriedAddress::State::kDown && holder->address != candidate.address);
@@ -125,7 +125,7 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   std::vector<NewAddress> heard;
   heard.reserve(addresses.size());
   for (const NetAddress& address : addresses) {
-    if (may_share(address, source)) heard.push_back({place_of(address), address});
+    if (may_share(address, source) && !excluded_.has(address)) heard.push_back({place_of(address), address});
   }
   if (heard.empty()) return;
   if (Bucket* known = bucket_of(rank_of(source))) {
@@ -272,6 +272,17 @@ void AddressBook::forget_dead_fallbacks(Time before) {
 void AddressBook::ban(const NetAddress& address, Time until) {
   banned_.ban(address, until);
   disprove(until, address, std::nullopt);
+}
+
+void AddressBook::exclude(const BannedRanges& ranges) {
+  excluded_ = ranges;
+  const auto is_excluded = [&](const auto& entry) { return ranges.has(entry.address); };
+  std::erase_if(tried_, is_excluded);
+  std::erase_if(seniors_, is_excluded);
+  for (Bucket& bucket : buckets_) {
+    std::erase_if(bucket.addresses, is_excluded);
+    std::erase_if(bucket.fallbacks, is_excluded);
+  }
 }
 
 std::vector<NetAddress> AddressBook::sample(std::size_t count, const NetAddress& asker,

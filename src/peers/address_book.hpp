@@ -26,6 +26,7 @@
 
 #include "larkspur/protocol/random.hpp"
 #include "peers/ban_list.hpp"
+#include "peers/banned_ranges.hpp"
 #include "peers/rate_limiter.hpp"
 
 namespace larkspur {
@@ -124,6 +125,9 @@ class AddressBook {
   // Those that have failed again and again since before that time.
   void forget_dead_fallbacks(Time before);
   void ban(const NetAddress& address, Time until);
+  // Forgets these, and from now on takes none of them. It replaces the last call's.
+  void exclude(const BannedRanges& ranges);
+  const BannedRanges& excluded() const { return excluded_; }
 
   // Up to `count` tried addresses that were up when last tried, drawn at random, that `asker` may be told of.
   std::vector<NetAddress> sample(std::size_t count, const NetAddress& asker, Random& random) const;
@@ -145,6 +149,7 @@ class AddressBook {
   std::vector<TriedAddress> tried_;
   std::vector<TriedAddress> seniors_;
   std::vector<Bucket> buckets_;  // the callers', and then the sources' from the longest silent on
+  BannedRanges excluded_;
   BanList banned_;
   BanList false_callers_;  // by group
   unsigned near_callers_lost_ = 0;

@@ -47,6 +47,17 @@ void Discovery::tell_of_known_nodes() {
   if (options_.hops > 0) relay_.expect_hops(hops_.expected());
 }
 
+void Discovery::exclude(Time now, const BannedRanges& ranges) {
+  selector_.exclude(now, ranges);
+  hops_.drop_excluded();
+  tell_of_known_nodes();
+}
+
+void Discovery::set_max_inbound(Now now, std::size_t slots) {
+  options_.max_inbound = slots;
+  for (const PeerId peer : slots_.resize(slots)) drop(now, peer, Drop::Why::kUnwanted);
+}
+
 Discovery::Stage Discovery::stage_of(PeerId peer) const {
   const auto index = static_cast<std::size_t>(peer);
   return index < peers_.size() ? peers_[index].stage : Stage::kClosed;

@@ -72,6 +72,11 @@ class Discovery final : public Endpoint {
   void advertise(const NetAddress& address) { own_ = address; }
   // Visitors who ask are told that it serves wallets there.
   void advertise_gateway(std::uint16_t port) { gateway_port_ = port; }
+  // It no longer dials these, keeps them or passes them on. The shell must first have closed their links, and
+  // must refuse their calls.
+  void exclude(Time now, const BannedRanges& ranges);
+  // The newest peers beyond that many are dropped.
+  void set_max_inbound(Now now, std::size_t slots);
   // The relay's lasting first hops. The first that is linked keeps its slot whatever its rank.
   void keep_first_hop(std::span<const AddressKey> first_hops);
 

@@ -69,6 +69,18 @@ InboundSlots::Admission InboundSlots::admit(Time now, PeerId peer, const NetAddr
   return {true, evicted};
 }
 
+std::vector<PeerId> InboundSlots::resize(std::size_t slots) {
+  slots_ = slots;
+  std::vector<PeerId> peers;
+  for (const auto& holder : holders_) {
+    if (holder) peers.push_back(holder->peer.peer);
+  }
+  std::ranges::sort(peers, std::greater(),
+                    [&](PeerId peer) { return holders_[static_cast<std::size_t>(peer)]->peer.since; });
+  peers.resize(taken_ - std::min(taken_, slots));
+  return peers;
+}
+
 Duration InboundSlots::standing_of(Time now, const NetAddress& remote) const {
   return places_.age_of(now, machine_of(remote)).value_or(KeptPlaces::Age{}).total();
 }

@@ -32,6 +32,8 @@ class InboundSlots {
 
   // `since` is when the link came up. An urgent newcomer has no good place to go instead.
   Admission admit(Time now, PeerId peer, const NetAddress& remote, Time since, bool urgent);
+  // Returns the newest peers, as far as they no longer fit. The caller must release them.
+  std::vector<PeerId> resize(std::size_t slots);
   // The age of the place that is kept for this address, or zero.
   Duration standing_of(Time now, const NetAddress& remote) const;
   // The rest take any peer, with a slot or without.

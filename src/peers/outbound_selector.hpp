@@ -67,6 +67,10 @@ class OutboundSelector {
 
   void hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses);
   void hear_caller(Time now, const NetAddress& caller, const NetAddress& claimed);
+  void exclude(Time now, const BannedRanges& ranges) {
+    book_.exclude(ranges);
+    due_ = now;
+  }
   void keep_as_first_hop(DialTicket link) { table_.set_first_hop(table_[link].rank); }
 
   const AddressBook& book() const { return book_; }

@@ -76,7 +76,8 @@ void QuietHops::hear(const NetAddress& source, std::span<const NetAddress> addre
   for (const NetAddress& address : addresses) {
     const Rank rank = AddressBook::rank_under(key_, address);
     if (best.size() == kFromAnAnswer && rank >= best.back().rank) continue;
-    if (!may_share(address, source) || peers_.is_peer(address)) continue;
+    if (!may_share(address, source) || peers_.is_peer(address) || peers_.book().excluded().has(address))
+      continue;
     const auto is_it = [&](const Entry& hop) {
       return hop.role == Entry::Role::kHop && hop.address == address;
     };
@@ -86,6 +87,22 @@ void QuietHops::hear(const NetAddress& source, std::span<const NetAddress> addre
     best.resize(std::min(best.size(), kFromAnAnswer));
   }
   for (const NewAddress& heard : best) add_candidate(heard);
+  due_ = kLongAgo;
+}
+
+void QuietHops::drop_excluded() {
+  const std::size_t hops = count(Entry::Role::kHop);
+  for (Entry& entry : entries_) {
+    if (peers_.book().excluded().has(entry.address))
+      entry = {.link = entry.link};  // its ticket may still be out
+  }
+  if (count(Entry::Role::kHop) == hops) return;
+  rank_anew();
+  first_draw_over_ = false;
+  // The next answer with addresses may be long in coming.
+  for (const TriedAddress& known : peers_.book().tried()) {
+    if (count(Entry::Role::kCandidate) < kFromAnAnswer * wanted_) hear(known.address, {&known.address, 1});
+  }
   due_ = kLongAgo;
 }
 

@@ -46,6 +46,8 @@ class QuietHops {
   static bool owns(DialTicket ticket) { return static_cast<std::size_t>(ticket) >= kFirstTicket; }
 
   void hear(const NetAddress& source, std::span<const NetAddress> addresses);
+  // Gives up those that the book now excludes, used or not. Their places are filled as at a first draw.
+  void drop_excluded();
 
   // Call after any change of peers too. A dial ends in `closed`, with or without `connected` before that.
   std::optional<Dial> poll_dial(Now now);

@@ -257,6 +257,8 @@ void ProxiedPayments::proxy_tested(Now now, bool answers) {
 
 void ProxiedPayments::advertise(const NetAddress& address) { parts_->visitor.recipients().exclude(address); }
 
+void ProxiedPayments::ban(const BannedRanges& ranges) { parts_->visitor.recipients().ban(ranges); }
+
 std::optional<Bytes> ProxiedPayments::poll_save() { return parts_->visitor.recipients().poll_save(); }
 
 void ProxiedPayments::tick(Now now) {

@@ -21,6 +21,7 @@
 #pragma once
 
 #include "larkspur/relay.hpp"
+#include "peers/banned_ranges.hpp"
 #include "proxied/visit.hpp"
 
 namespace larkspur {
@@ -72,6 +73,8 @@ class ProxiedPayments {
   void proxy_tested(Now now, bool answers);
   // Where this node listens, so that it does not pick itself as a recipient.
   void advertise(const NetAddress& address);
+  // It picks none of these either. The shell must fail any visit that still goes to one.
+  void ban(const BannedRanges& ranges);
   // The recipients, if they have changed since the last call. They are secret. No sync is needed.
   std::optional<Bytes> poll_save();
 

@@ -187,6 +187,11 @@ void Recipients::exclude(const NetAddress& address) {
   count_votes();
 }
 
+void Recipients::ban(const BannedRanges& ranges) {
+  banned_ = ranges;
+  count_votes();
+}
+
 void Recipients::count_votes() {
   std::vector<std::vector<NetAddress>> lists;
   std::ranges::transform(seeds_, std::back_inserter(lists), &Seed::named);
@@ -196,7 +201,7 @@ void Recipients::count_votes() {
   if (lists.size() < quorum) lists.clear();
   all_.clear();
   for (const NetAddress& address : seeds_.size() > 1 ? vouched_for(lists) : in_at_least(1, lists)) {
-    if (address != own_) all_.emplace_back(address);
+    if (address != own_ && !banned_.has(address)) all_.emplace_back(address);
   }
   if (all_.size() >= kEnough) return;
   for (std::size_t seed = 0; seed < seeds_.size(); ++seed) all_.emplace_back(static_cast<SeedIndex>(seed));

@@ -23,6 +23,7 @@
 #pragma once
 
 #include "larkspur/protocol/random.hpp"
+#include "peers/banned_ranges.hpp"
 #include "proxied/visit.hpp"
 
 namespace larkspur {
@@ -49,6 +50,8 @@ class Recipients {
   void failed(Time now, SeedIndex seed);
   // The node's own address is no recipient.
   void exclude(const NetAddress& address);
+  // Nor are these, until the next call.
+  void ban(const BannedRanges& ranges);
 
   // The recipient that follows rank `after` in this key's order, and is not `in_use`. The order is a circle.
   // It is drawn from a lasting secret, so spies that are not among a key's first recipients never will be.
@@ -85,6 +88,7 @@ class Recipients {
   std::vector<Seed> seeds_;
   std::vector<Destination> all_;
   std::optional<NetAddress> own_;
+  BannedRanges banned_;
   std::uint64_t probes_ = random_.below(UINT32_MAX);
   bool unsaved_ = false;
 };

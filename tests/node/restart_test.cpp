@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <iostream>
 
 #include "larkspur/node.hpp"
 
@@ -31,6 +32,7 @@ class ChainOfTwoLives final : public Chain {
   bool verify(const RawTx& /*raw*/) const override { return false; }
   std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override {
     if (++lives == 1) return std::make_unique<PolicyWithABadTimer>(context);
+    std::cerr << "its second life\n";
     std::raise(SIGTERM);
     return Chain::make_policy(context);
   }
@@ -39,12 +41,14 @@ class ChainOfTwoLives final : public Chain {
 };
 
 TEST(Restart, AfterAnExceptionInATimerTheNodeStartsAgainFromItsDisk) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   std::string folder = testing::TempDir() + "larkspur-restart-XXXXXX";
   ASSERT_NE(mkdtemp(folder.data()), nullptr);
   const ChainOfTwoLives chain;
   const std::array arguments{"node", "--data", folder.c_str(), "--api", "127.0.0.1:0"};
-  EXPECT_EQ(run_node(arguments.size(), arguments.data(), chain), 0);
-  EXPECT_EQ(chain.lives, 2);
+  // A signal during a start ends the process.
+  EXPECT_EXIT(run_node(arguments.size(), arguments.data(), chain), testing::ExitedWithCode(0),
+              "its second life");
   std::filesystem::remove_all(folder);
 }
 

@@ -359,6 +359,45 @@ AddressSet use_a_reserve(QuietNode& node) {
   return node.pay();
 }
 
+// As the shell does it.
+void ban_all(QuietNode& node, const AddressSet& addresses) {
+  std::vector<BannedRanges::Range> ranges;
+  for (const NetAddress& address : addresses) ranges.push_back({address, 112});
+  for (const auto& [peer, link] : std::map(node.relay.links)) {
+    if (addresses.contains(link.remote)) node.discovery->disconnected(node.now(), peer);
+  }
+  node.discovery->exclude(node.now().time, BannedRanges(ranges));
+  node.fails = [&node, addresses](const NetAddress& address) {
+    EXPECT_TRUE(!addresses.contains(address) || address == node.named.front()) << "only a seed is dialled";
+    return node.down.contains(address) || addresses.contains(address) ? std::optional(DialFailure::kAbsent)
+                                                                      : std::nullopt;
+  };
+}
+
+TEST(BanList, UsedHopsAndPeersAreReplacedAtOnceAndNeverDialledOrPassedOnAgain) {
+  for (std::uint8_t seed = 1; seed <= 20; ++seed) {
+    QuietNode node(200, seed);
+    AddressSet banned = node.pay();
+    banned.merge(node.peers());
+    if (seed % 2 == 0) node.restart();
+    for (unsigned group = 1; group < 200; group += 2) banned.insert(in_group(group));
+    banned.erase(node.named.front());
+    ban_all(node, banned);
+    node.run(10s);
+    EXPECT_THAT(node.hops(), SizeIs(2)) << +seed;
+    EXPECT_THAT(node.peers(), SizeIs(6)) << +seed;
+    node.run(1h);
+    for (const NetAddress& address : node.gives_out()) EXPECT_FALSE(banned.contains(address));
+  }
+}
+
+TEST(BanList, AReserveGetsASuccessor) {
+  QuietNode node(200);
+  const AddressSet reserve = use_a_reserve(node);
+  ban_all(node, reserve);
+  EXPECT_THAT(node.pay(), testing::AllOf(SizeIs(1), testing::Ne(reserve)));
+}
+
 TEST(QuietHops, EvictionsDoNotMoveTheNodeToAnotherReserve) {
   QuietNode node(200);
   const AddressSet reserve = use_a_reserve(node);

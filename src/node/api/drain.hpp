@@ -1,7 +1,7 @@
 // POST /v1/drain: a node gets ready to stop, so that no wallet notices. Only a restart undoes it.
 //
 // It is at once not ready, and its peers take their transactions from others. It still serves the wallets
-// that a load balancer sends before it has noticed, and then refuses new payments. Those that it has leave as
+// that are sent to it before that is noticed, and then refuses new payments. Those that it has leave as
 // they would have, and the answer comes at a fixed time. So nobody can tell whether it had any.
 #pragma once
 

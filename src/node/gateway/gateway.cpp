@@ -71,6 +71,14 @@ void Gateway::store_changed() {
   if (was_mid_step && !bulletin_.is_mid_step()) server_.resume_bodies();
 }
 
+void Gateway::set_rate(std::size_t per_second) {
+  if (std::exchange(rate_, per_second) == per_second) return;
+  boost::asio::post(sockets_, [this, per_second] {
+    limits_ = CallerLimits(per_second);
+    server_.limit_callers(per_second * CallerLimits::kBurst.count());
+  });
+}
+
 void Gateway::stop(std::function<void()> stopped) {
   submissions_.stop([this, stopped = std::move(stopped)] { server_.stop(stopped); });
 }

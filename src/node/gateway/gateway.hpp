@@ -30,6 +30,9 @@ class Gateway {
   // From now on every post is refused, even a repeat, so that the answer says nothing of what the node holds.
   void drain() { draining_ = true; }
 
+  // As `--public-api-rate`.
+  void set_rate(std::size_t per_second);
+
   Submissions& submissions() { return submissions_; }
   // Call once the relay has been told. If the chain may have confirmed a payment that the pool lacks, readers
   // of the payees' list are told of a gap.
@@ -62,6 +65,7 @@ class Gateway {
   std::map<std::string, boost::json::object> pages_;
   Time next_batch_at_ = kLongAgo;
   Alarm alarm_;
+  std::size_t rate_ = api_.health.config.public_api_rate;
 
   CallerLimits limits_;
   std::atomic<std::uint64_t> served_ = 0;

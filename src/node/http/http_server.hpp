@@ -85,6 +85,10 @@ class HttpServer {
   // Takes no more requests, and calls `stopped` once those that the handler has had are answered and the
   // answers are written, or after 2 s. Later calls do nothing.
   void stop(std::function<void()> stopped);
+  // As `OpenToAnybody::connections_of_a_caller`. This call alone comes from the sockets' thread.
+  void limit_callers(std::size_t connections) {
+    if (hooks_.open) hooks_.open->connections_of_a_caller = connections;
+  }
   // How many connections an exception has closed. Each is a bug of ours.
   std::uint64_t exceptions() const { return answerer_.exceptions(); }
 

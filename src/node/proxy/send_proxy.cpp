@@ -42,6 +42,7 @@ SendProxy::SendProxy(boost::asio::io_context& io, const NodeConfig& config, cons
              }),
       test_alarm_(io, [this] { test(); }) {
   visits_.pin(config.pinned_keys);
+  ban(config.banned);
   if (const auto own = config.advertise ? config.advertise : config.listen; own && own->literal())
     payments_.advertise(net_address(*own->literal()));
   boost::asio::io_context first_test;
@@ -53,6 +54,11 @@ void SendProxy::wake() {
   while (auto visit = payments_.poll_visit()) visits_.start(std::move(*visit));
   if (auto list = payments_.poll_save()) recipients_.replace(std::move(*list));
   alarm_.ring_by(payments_.deadline());
+}
+
+void SendProxy::ban(const BannedRanges& ranges) {
+  payments_.ban(ranges);
+  visits_.ban(ranges);
 }
 
 void SendProxy::changed() {

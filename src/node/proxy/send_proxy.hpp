@@ -23,6 +23,7 @@ class SendProxy {
   ProxiedPayments& payments() { return payments_; }
   // Call after giving `payments` any input.
   void wake();
+  void ban(const BannedRanges& ranges);
 
   ProxiedPayments::Status status() const { return payments_.status(); }
   // What is wrong with the proxy, as a sentence for the operator, if anything is.

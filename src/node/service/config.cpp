@@ -7,6 +7,7 @@
 
 #include "link/clock.hpp"
 #include "link/proxy_address.hpp"
+#include "node/service/ban_file.hpp"
 #include "program/text_file.hpp"
 #include "program/typed_path.hpp"
 #include "tx/decimal.hpp"
@@ -67,6 +68,10 @@ Outcome set_proxy(std::optional<Tcp::endpoint>& proxy, Text text) {
 
 Outcome set_data(NodeConfig& config, Text text) {
   return typed_path(text).map([&](std::filesystem::path path) { config.data = std::move(path); });
+}
+
+Outcome set_ban_list(NodeConfig& config, Text text) {
+  return typed_path(text).map([&](std::filesystem::path path) { config.ban_list = std::move(path); });
 }
 
 Outcome set_block_timeout(NodeConfig& config, Text text) {
@@ -212,6 +217,8 @@ std::vector<NodeOption> further_options() {
        [](NodeConfig& config, Text text) { return add_peer(config, config.quiet_hops, text); }},
       {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
        [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
+      {"ban_list", Kind::kText, "FILE",
+       "Neither dial nor admit these: an address or a CIDR range on each line", set_ban_list},
       {"signature_threads", Kind::kNumber, "N",
        "Threads that check signatures under load (default: one a core, up to 8)",
        [](NodeConfig& config, Text text) {
@@ -356,6 +363,13 @@ std::vector<NodeOption> node_options(const NodeProgram& program) {
 tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
                                                   const std::optional<std::filesystem::path>& file,
                                                   const NodeFlags& flags, SettingsMaker protocol) {
+  return read_config(program, file, flags, protocol)
+      .and_then(std::bind_front(with_chain, std::cref(program)));
+}
+
+tl::expected<NodeConfig, std::string> read_config(const NodeProgram& program,
+                                                  const std::optional<std::filesystem::path>& file,
+                                                  const NodeFlags& flags, SettingsMaker protocol) {
   const std::vector<NodeOption> options = node_options(program);
   NodeConfig config{.network = program.networks.at(0).name};
   const auto table = file ? parse(*file) : toml::table();
@@ -389,6 +403,17 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   config.settings.named_peers = std::min<std::size_t>(config.connect.size(), config.outbound);
   config.settings.dials_one_peer = config.connect.size() == 1 || config.outbound == 1;
   if (config.first_hop) config.settings.trusted_hop = config.first_hop->key();
+  return config;
+}
+
+tl::expected<NodeConfig, std::string> with_ban_list(NodeConfig config) {
+  return read_ban_list(config.ban_list).map([&](const BannedRanges& ranges) {
+    config.banned = ranges;
+    return std::move(config);
+  });
+}
+
+tl::expected<NodeConfig, std::string> with_chain(const NodeProgram& program, NodeConfig config) {
   const NodeProgram::Setup setup = program.set_up(config.network, std::exchange(config.chain_options, {}));
   if (setup.chain == nullptr) return tl::make_unexpected("the program has no chain for these options");
   config.chain = setup.chain;

@@ -7,6 +7,7 @@
 #include "link/address.hpp"
 #include "link/link_key.hpp"
 #include "node/service/logging.hpp"
+#include "peers/banned_ranges.hpp"
 #include "relay/boundary/protocol_keys.hpp"
 
 namespace larkspur {
@@ -68,6 +69,11 @@ struct NodeConfig {
   // Tor is down. Turn it on if somebody is after you in particular. journal/send-proxy.md,
   // journal/real-tor.md
   std::optional<Tcp::endpoint> send_proxy;
+  // Keeps known spies from every link. That gain was not measured. Off, since only the operator knows whose
+  // list to trust, and a false one could leave only spies. Give one that you trust.
+  // journal/operating-a-fleet.md
+  std::filesystem::path ban_list;
+  BannedRanges banned;  // what that file has, once `with_ban_list` has read it
   std::size_t outbound = 8;
   std::size_t max_inbound = 120;
   std::optional<std::size_t> signature_threads;  // if not given, it follows from the cores
@@ -105,6 +111,12 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
                                                   const std::optional<std::filesystem::path>& file,
                                                   const NodeFlags& flags,
                                                   SettingsMaker protocol = make_settings);
+// The two halves of that. Only the second calls `NodeProgram::set_up`.
+tl::expected<NodeConfig, std::string> read_config(const NodeProgram& program,
+                                                  const std::optional<std::filesystem::path>& file,
+                                                  const NodeFlags& flags, SettingsMaker protocol);
+tl::expected<NodeConfig, std::string> with_chain(const NodeProgram& program, NodeConfig config);
+tl::expected<NodeConfig, std::string> with_ban_list(NodeConfig config);
 // What is allowed, but is unlikely to be what the operator wants of a send proxy.
 std::vector<std::string> send_proxy_warnings(const NodeConfig& config);
 

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMostApiConnections = 8192;
 constexpr std::size_t kFewestApiConnections = 64;
 constexpr std::size_t kMostGatewayConnections = 32'768;
+constexpr std::size_t kAmpleDescriptors = 3000;
 constexpr std::size_t kFewestVisits = 256;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 static_assert(2 * store::kMostEngineFiles <= kDescriptorsForStoreAndDialling);
@@ -33,6 +34,9 @@ DescriptorShares DescriptorShares::take(const NodeConfig& config) {
   } else if (config.listen) {
     spare -= shares.quiet_places;
   }
+  const std::size_t for_reloads = config.listen && spare >= kAmpleDescriptors ? spare / 16 : 0;
+  shares.most_inbound = config.listen ? config.max_inbound + for_reloads : SIZE_MAX;
+  spare -= for_reloads;
   if (config.send_proxy) shares.visits = std::clamp(spare / 2, kFewestVisits, ProxyVisit::kMostOpen);
   spare -= std::min(spare, shares.visits);
   if (config.public_api)

@@ -18,6 +18,7 @@ struct DescriptorShares {
 
   std::size_t handshakes = 0;
   std::size_t quiet_places = 0;
+  std::size_t most_inbound = 0;  // to which a reload may raise `max_inbound`
   std::size_t visits = 0;
   std::size_t gateway_connections = 0;
   std::size_t api_connections = 0;

@@ -48,6 +48,8 @@ std::string_view kind_of(CloseReason why) {
     case CloseReason::kDuplicate:
     case CloseReason::kNoRoom:
       return "unneeded";
+    case CloseReason::kBanned:
+      return "banned";
   }
   return {};
 }

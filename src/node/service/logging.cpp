@@ -60,7 +60,11 @@ void start_logging(const LogOptions& options) {
   } else {
     spdlog::set_pattern("%Y-%m-%dT%T.%e%z %^%l%$ %v");
   }
-  spdlog::set_level(options.level);
+  set_log_level(options.level);
+}
+
+void set_log_level(spdlog::level::level_enum level) {
+  spdlog::set_level(level);
   spdlog::cfg::load_env_levels();
 }
 

@@ -23,6 +23,7 @@ struct LogOptions {
 
 // Sets up spdlog's default logger. $SPDLOG_LEVEL overrides the level.
 void start_logging(const LogOptions& options);
+void set_log_level(spdlog::level::level_enum level);
 
 // `event` is a name that programs may rely on, as they may on `fields`. The message says the same to people.
 void log_event(spdlog::level::level_enum level, std::string_view event, boost::json::object fields,

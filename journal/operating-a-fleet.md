@@ -1,0 +1,40 @@
+# A fleet is drained, reloaded and kept from known spies
+
+A restart refused the wallets that a load balancer still sent, a change of any setting took a restart, and an operator
+who knew where spies were could not keep away from them. Ordinary hosts also broke a node in seven ways.
+
+## Draining
+
+| option | verdict |
+| --- | --- |
+| Launch or send again what is on its way, and answer when it is out | Rejected unbuilt. A node that launches just before it leaves names itself, and the answer's time would show whether it had anything. |
+| Close the peers' links at once | Rejected unbuilt. The node needs them to see its payments return, and stems through it would be lost. |
+| A new message, under a feature bit | Rejected unbuilt. Released nodes would not move. |
+| Say `LedgerStatus` lacking, and otherwise go on as before | **Chosen.** Released nodes already take their slices from others on that word. |
+
+The relay's part is one flag. A test runs the same node with and without a drain, and every peer hears the same messages at the same times, but for that word and keep-alives.
+Quiet links are not told, so no sender changes its first hop sooner than a stop would make it.
+
+A wrong guess: that the outbox's size is what remains. It lets go of a guest's payment once the node's own pool has it, even with no peer. Those are now counted while the node is not ready.
+
+## The ban list
+
+The sockets enforce it, since every kind of link passes there, and only there is a name's address known. That alone would leave discovery spending its dials on banned addresses, and
+would keep a banned first hop's place for an hour, or a week. So the address book, the quiet hops and the proxy's recipients forget them too. The weekly limit on new hops guards against strangers, and a ban is the operator's own act.
+
+The ranges are merged and sorted once, so a look-up is a binary search. IPv4 is kept apart from IPv6, or `::/0` would ban everybody.
+
+A reload reads its files on another thread, and changes nothing unless both are sound. It refuses a pipe: `--ban-list <(curl ...)` would read as empty the second time, and lift every ban.
+`outbound` still needs a restart, since the quiet hops and the book's size follow from it.
+
+## Ordinary hosts
+
+| fault | cure | not chosen |
+| --- | --- | --- |
+| The static program died of the host's NSS modules | c-ares, when the program is static | c-ares always: the Debian package would lose mDNS and LDAP names. |
+| A scrape waited 5.8 s for a hung disk, and so did wallets | A thread measures the free space every second | The pool's own figure, which is stale on an idle node. |
+| At a limit on threads the node started again | Work is done in place, or later | Asio's `thread_pool` as it was: its constructor joins the threads that it did get, which never end. |
+| On SMB the node did not start | A lock on a byte past the end of `api.address`, and `flock` too where that leaves the file readable | Writing through the locked descriptor: nobody else could then read the address. |
+| As PID 1 it outlived its fatal signals | It exits with 128 and the signal's number | |
+| Four nodes behind a seed's port proxy knew only the seed | Each names the address that it dials from, if that is on the internet. They then had five peers each. Otherwise the seed warns. | |
+| A seed at a NAT64 or reserved address gave no peer | They count as their IPv4 address, and as private | Dialling other IPv4 nodes through the same translator was not built. |
