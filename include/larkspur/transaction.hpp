@@ -64,14 +64,19 @@ class RawTx {
   // With the header that `Chain::read` gave for them.
   RawTx(const Header& header, ByteView bytes);
 
-  RawTx(const RawTx& other) : body_(other.body_), size_(other.size_), counted_(other.counted_) {
+  RawTx(const RawTx& other)
+      : body_(other.body_), size_(other.size_), readable_(other.readable_), counted_(other.counted_) {
     if (counted_) body_->references.fetch_add(1, std::memory_order_relaxed);
   }
   RawTx(RawTx&& other) noexcept
-      : body_(other.body_), size_(other.size_), counted_(std::exchange(other.counted_, false)) {}
+      : body_(other.body_),
+        size_(other.size_),
+        readable_(other.readable_),
+        counted_(std::exchange(other.counted_, false)) {}
   RawTx& operator=(RawTx other) noexcept {
     std::swap(body_, other.body_);
     std::swap(size_, other.size_);
+    std::swap(readable_, other.readable_);
     std::swap(counted_, other.counted_);
     return *this;
   }
@@ -80,14 +85,16 @@ class RawTx {
   }
 
   // If not, the id is a hash of the bytes, and the rest of the header is zero.
-  bool readable() const { return body_->header.size != 0; }
+  bool readable() const { return readable_; }
   const Header& header() const { return body_->header; }
   const TxId& id() const { return body_->header.id; }
   ByteView bytes() const { return {reinterpret_cast<const std::uint8_t*>(body_ + 1), size_}; }
   std::size_t size() const { return size_; }
 
   // A copy that counts no references, so threads can pass it around for free. It must not outlive this one.
-  RawTx borrow() const { return {body_, size_}; }
+  RawTx borrow() const { return {body_, size_, readable_}; }
+  // A hint that it is about to be copied or destroyed.
+  void prefetch_count() const { __builtin_prefetch(&body_->references, 1); }
 
   // Lets a shell check signatures on other threads, before the relay is given the transaction. This calls
   // `Chain::verify`, unless a thread has done so already for this object or a copy of it. Returns false if
@@ -108,11 +115,13 @@ class RawTx {
     std::atomic<Signature> signature = Signature::kUnchecked;
     std::array<std::byte, 56> rest_of_line{};
   };
-  RawTx(Body* body, std::uint32_t size) : body_(body), size_(size), counted_(false) {}
+  RawTx(Body* body, std::uint32_t size, bool readable)
+      : body_(body), size_(size), readable_(readable), counted_(false) {}
   static void release(Body* body) noexcept;
 
   Body* body_;
   std::uint32_t size_;
+  bool readable_;  // here, since the header shares a line with the count
   bool counted_ = true;
 };
 

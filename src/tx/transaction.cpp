@@ -18,7 +18,8 @@ RawTx::RawTx(const Chain& chain, Bytes bytes) : RawTx(header_or_hash(chain, byte
 
 RawTx::RawTx(const Header& header, ByteView bytes)
     : body_(new(::operator new(sizeof(Body) + bytes.size())) Body{header}),
-      size_(static_cast<std::uint32_t>(bytes.size())) {
+      size_(static_cast<std::uint32_t>(bytes.size())),
+      readable_(header.size != 0) {
   std::copy_n(bytes.data(), bytes.size(), reinterpret_cast<std::uint8_t*>(body_ + 1));
 }
 

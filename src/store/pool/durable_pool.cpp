@@ -83,15 +83,14 @@ SegmentIndexes::Rows DurablePool::read_rows(Folder& folder, const Segment& segme
 }
 
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
-  for (PoolEntry& copy : out) {
-    const PoolIndex::Row& entry = index_.at(from++);
+  index_.each_at(from, out, [](const PoolIndex::Row& entry, PoolEntry& copy) {
     // One by one, since a temporary would stall the processor.
     copy.id = entry.id;
     copy.expiry = static_cast<Minute>(entry.expiry);
     copy.present = entry.present != 0;
     copy.backlog = entry.backlog != 0;
     copy.fate = entry.fate();
-  }
+  });
 }
 
 std::optional<Position> DurablePool::find(const TxId& id) const {

@@ -90,6 +90,21 @@ class PoolIndex {
     return row != nullptr ? *row : cold_row(position);
   }
 
+  // Calls `fill(at(from + n), out[n])` for each n. Tallies read every row for each peer, so the usual run of
+  // rows in memory is found only once.
+  void each_at(Position from, std::span<PoolEntry> out, const auto& fill) const {
+    const Chunk* chunk = chunk_of(from);
+    const std::size_t slot = from % kChunkSize;
+    std::size_t done = 0;
+    if (chunk != nullptr && chunk->rows.size() == kChunkSize) {
+      const std::span run = std::span(chunk->rows).subspan(slot, std::min(out.size(), kChunkSize - slot));
+      for (const Minute hidden = hidden_through_;
+           done < run.size() && run[done].present && run[done].expiry > hidden; ++done)
+        fill(run[done], out[done]);
+    }
+    for (; done < out.size(); ++done) fill(at(from + done), out[done]);
+  }
+
   // Visits the position of every present entry with this short id, in no order.
   void each_with(ShortId id, const auto& visit) const {
     const auto check = [&](std::uint32_t low) {

@@ -28,6 +28,21 @@ std::optional<Minute> TallyLayout::first_difference_after(Minute minute) const {
   return whole_ && row != rows_.end() ? std::optional(row->expiry) : std::nullopt;
 }
 
+// The first case is a public node's for each entry and each peer, so nothing in its loop depends on `this`.
+std::size_t TallyLayout::add_up(const Context& context, const OpenEntries& open, Position& cursor,
+                                Position end, std::uint64_t salt, std::span<std::uint64_t> buckets) const {
+  if (!whole_ && rows_.size() == 1) {
+    return step(context, open, cursor, end, [buckets, salt](Position, const PoolEntry& entry) {
+      if (was_shown(entry)) buckets[spread(entry, buckets.size())] ^= salted_hash(entry.id, salt);
+      return true;
+    });
+  }
+  return step(context, open, cursor, end, [&](Position, const PoolEntry& entry) {
+    if (const auto bucket = bucket_of(entry)) buckets[*bucket] ^= salted_hash(entry.id, salt);
+    return true;
+  });
+}
+
 // Compiled once for each width of vector. The choice is made as the program loads, too early for a sanitizer.
 #if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("avx512f", "avx2", "default")]]

@@ -37,14 +37,13 @@ class TallyLayout {
   std::size_t size() const { return rows_.empty() ? 0 : rows_.back().first + rows_.back().count; }
   // An own payment that was set aside from the start has never been shown to anybody.
   bool covers(const PoolEntry& entry) const {
-    return whole_ ? entry.fate == Fate::kOpen && !agreed(entry.expiry)
-                  : !(entry.backlog && entry.fate == Fate::kDeferred);
+    return whole_ ? entry.fate == Fate::kOpen && !agreed(entry.expiry) : was_shown(entry);
   }
   // Nothing if the tally does not cover the entry, or has no row for it. Inlined, since a call costs more.
   [[gnu::always_inline]] std::optional<std::size_t> bucket_of(const PoolEntry& entry) const {
     const Row* row = row_of(entry.expiry);
     if (row == nullptr || !covers(entry)) return std::nullopt;
-    return row->first + ((entry.id.high >> 32) * row->count >> 32);  // by bits that short ids don't use
+    return row->first + spread(entry, row->count);
   }
   // The first bucket of the rows that expire in this minute or later.
   std::size_t first_bucket_from(Minute minute) const;
@@ -62,7 +61,10 @@ class TallyLayout {
         std::exchange(cursor, scan(context.pool, cursor, std::min(end, cursor + most), visit));
     return cursor - from;
   }
-  // The same from the newest to the oldest. The entries before `cursor`, down to `begin`, are still to come.
+  // Such a step, which adds each entry to its bucket.
+  std::size_t add_up(const Context& context, const OpenEntries& open, Position& cursor, Position end,
+                     std::uint64_t salt, std::span<std::uint64_t> buckets) const;
+  // A step from the newest to the oldest. The entries before `cursor`, down to `begin`, are still to come.
   std::size_t step_back(const Context& context, const OpenEntries& open, Position begin, Position& cursor,
                         auto&& visit) const {
     const std::uint64_t most = context.settings.scanned_at_once;
@@ -83,6 +85,11 @@ class TallyLayout {
     std::size_t count;
   };
 
+  // By bits that short ids don't use.
+  static std::size_t spread(const PoolEntry& entry, std::size_t buckets) {
+    return (entry.id.high >> 32) * buckets >> 32;
+  }
+  static bool was_shown(const PoolEntry& entry) { return !(entry.backlog && entry.fate == Fate::kDeferred); }
   Minute row_minute(Minute expiry) const {
     return rows_.size() == wire::kMaxMinutes ? std::min(expiry, rows_.back().expiry) : expiry;
   }
