@@ -1,6 +1,7 @@
 #include "node/http/http_server.hpp"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 
 #include <boost/asio/write.hpp>
 
@@ -18,16 +19,30 @@ struct Throwing final : BodySource {
   Next produce(std::string& /*out*/) override { throw std::length_error("a bug"); }
 };
 
+struct Heartbeats final : BodySource {
+  explicit Heartbeats(std::shared_ptr<int> given) : place(std::move(given)) {}
+  Next produce(std::string& out) override {
+    out += "beat";
+    return Next::kLater;
+  }
+  std::shared_ptr<int> place;
+};
+
 // Three large bodies fit at once. What a request gets depends on its path.
 struct Server {
-  explicit Server(std::size_t connections = 64)
-      : http(io, connections, std::bind_front(&Server::handle, this),
-             [](const HttpRequest&) { return BodyLimits{kLargeBody, 4 * kLargeBody}; }) {}
+  explicit Server(std::size_t connections = 64, Duration untaken_for = HttpServer::Hooks().untaken_for)
+      : http(io, io, connections,
+             {.prepare =
+                  [this](const HttpRequest&) { return HttpHandler(std::bind_front(&Server::handle, this)); },
+              .gate = [](const HttpRequest&) { return BodyLimits{kLargeBody, 4 * kLargeBody}; },
+              .untaken_for = untaken_for}) {}
 
   void handle(const HttpRequest& request, HttpReply reply) {
     ++requests;
     if (request.path == "/throws") throw std::length_error("a bug");
     if (request.path == "/throws-later") return reply({.source = std::make_unique<Throwing>()});
+    if (request.path == "/events")
+      return reply({.content_type = "text/event-stream", .source = std::make_unique<Heartbeats>(places)});
     if (request.path == "/held") return held.push_back(std::move(reply));
     if (request.path == "/secret") return reply(HttpResponse::problem(401, "unauthorized", ""));
     reply({.body = std::string(request.path == "/long" ? kLongAnswer : 0, 'x') + "end"});
@@ -40,6 +55,7 @@ struct Server {
 
   boost::asio::io_context io;
   int requests = 0;
+  std::shared_ptr<int> places = std::make_shared<int>();  // each stream has a copy
   HttpServer http;
   std::vector<HttpReply> held;
   Tcp::endpoint address = http.listen({"127.0.0.1", 0}).value().literal().value();
@@ -119,6 +135,21 @@ TEST(HttpServer, AnExceptionClosesOneConnectionAndNoMore) {
     EXPECT_TRUE(client.closed);
   }
   EXPECT_THAT(bystander.get("/").read(), StartsWith("HTTP/1.1 200 "));
+}
+
+TEST(HttpServer, AStreamWhoseMachineHasVanishedGivesUpItsPlaceAndAQuietOneKeepsIt) {
+  Server server(64, 1s);
+  Client vanished(server);
+  Client quiet(server);
+  for (Client* client : {&vanished, &quiet}) client->get("/events").read("beat\r\n");
+  ASSERT_EQ(server.places.use_count(), 3);
+  sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog filter{1, &drop_all};
+  ASSERT_EQ(
+      ::setsockopt(vanished.socket.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+  EXPECT_TRUE(server.run_until([&] { return server.places.use_count() == 2; }));
+  quiet.read("beat\r\n");
+  EXPECT_THAT(quiet.read("beat\r\n"), EndsWith("beat\r\n"));
 }
 
 TEST(HttpServer, ClientsThatLeaveTheirAnswersUnreadKeepNobodyOut) {

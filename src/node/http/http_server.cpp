@@ -42,7 +42,6 @@ constexpr int kUnsentInKernel = 128 << 10;
 constexpr Duration kIdleTimeout = 120s;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kLargeRequestTimeout = 60s;
-constexpr Duration kWriteTimeout = 60s;
 // Closing a socket with unread input resets it, and the client may then lose our answer.
 constexpr Duration kLinger = 2s;
 constexpr Duration kSweepEvery = 1s;
@@ -92,6 +91,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     socket_.set_option(Tcp::no_delay(true), ignored);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
                  sizeof kUnsentInKernel);
+    // A small write succeeds though the reader's machine is gone, and TCP would try for a quarter of an hour.
+    const auto untaken_ms = static_cast<unsigned>(server_.hooks_.untaken_for / 1ms);
+    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &untaken_ms, sizeof untaken_ms);
     if (const auto& open = server_.hooks_.open) {
       far_end_ = net_address(socket_.remote_endpoint(ignored));
       may_send_proxy_line_ = may_forward_ = trusted_ =
@@ -244,7 +246,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void write(Step then) {
     written_at_ = monotonic_time();
-    const Time before = std::exchange(deadline_, std::min(deadline_, written_at_ + kWriteTimeout));
+    const Time before =
+        std::exchange(deadline_, std::min(deadline_, written_at_ + server_.hooks_.untaken_for));
     // Asio by itself would offer only 64 KiB in a turn.
     const auto all = [size = output_.size()](error_code error, std::size_t sent) {
       return error ? 0 : size - sent;

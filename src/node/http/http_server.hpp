@@ -6,7 +6,7 @@
 //
 // A request has at most 8 KiB of headers in 100 fields, 16 KiB of body, and 10 s from its first byte to its
 // last. The `Gate` may allow it a larger body, which may take a minute. A connection may idle for 2 minutes,
-// and a reader may leave a piece of an answer untaken for 1.
+// and a reader may leave a piece of an answer untaken, or unacknowledged by its machine, for 1.
 //
 // The gate may instead let a body stream. It may then pause for a minute at a time. If it is answered before
 // its end, the rest is read and dropped, since many clients read no answer until they have sent everything.
@@ -65,6 +65,8 @@ class HttpServer {
     std::function<std::function<void()>(const HttpRequest& head)> unhandled{};
     // Whether it is a submission. While the disk holds up the node's loop, the server refuses those itself.
     std::function<bool(const HttpRequest&)> submits{};
+    // Only tests want it shorter.
+    Duration untaken_for = std::chrono::minutes(1);
   };
 
   // Every call comes from the thread of `io`. `sockets` must not run before `listen` has returned.
