@@ -76,7 +76,6 @@ void BusyChain::make_block() {
       accounts_[entry.payee].balance += amount;
       changed.insert(changed.end(), {entry.payer, entry.payee});
       block_.transactions.emplace_back(Header{.id = entry.id}, workload_.bytes(index));
-      entry.confirmed = true;
       entry.confirmed_in = static_cast<std::uint32_t>(height());
       in_last_block_.push_back(index);
     }
@@ -89,6 +88,7 @@ void BusyChain::make_block() {
 }
 
 void BusyChain::block_taken() {
+  workload_.note_taken_everywhere(height());
   for (const Workload::Index index : std::exchange(in_last_block_, {})) workload_.give_room_back(index);
 }
 

@@ -15,6 +15,12 @@ constexpr auto kColdEvery = std::chrono::seconds(5);
 constexpr double kReadyWithinSeconds = 60;
 // Reading a pool costs its node time, so only the first is read during a run. But entries expire.
 constexpr double kReadAllPoolsFromSeconds = 1200;
+// Of one client of wallets, or the lab would be the limit. A gateway holds each answer for a quarter of a
+// second.
+constexpr std::size_t kWalletConnections = 2048;
+constexpr double kGatewayConnectionsByRate = 0.3;
+
+double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 auto in_background(auto work) { return std::async(std::launch::async, std::move(work)); }
 
@@ -25,6 +31,7 @@ class CapacityRun {
   CapacityRun& operator=(const CapacityRun&) = delete;
 
   CapacityResult run() {
+    raise_open_files_limit();
     start_nodes();
     feed_all();
     result_.snapshot_seconds = std::ranges::max(block_seconds_);
@@ -69,6 +76,9 @@ class CapacityRun {
   void add_node(const std::string& role, const std::vector<std::size_t>& peers, bool under_test) {
     std::vector<std::string> flags = options_.node_flags;
     if (role != "home") flags.emplace_back("--listen=127.0.0.1:0");
+    // All of its wallets have one address here.
+    if (role == "gateway")
+      flags.insert(flags.end(), {"--public-api=127.0.0.1:0", "--public-api-rate=1000000"});
     for (const std::size_t peer : peers) flags.push_back("--connect=" + members_[peer].node.listen_address());
     members_.emplace_back(*this, role, std::move(flags), under_test);
   }
@@ -84,15 +94,16 @@ class CapacityRun {
       add_node("public", {0}, true);
       add_node("home", {1}, false);
     } else {
-      add_node("public", {}, true);
-      if (options_.shape == Shape::kWallets) add_node("home", {0}, false);
+      add_node(has_gateway() ? "gateway" : "public", {}, true);
+      if (options_.shape != Shape::kAlone) add_node("home", {0}, false);
     }
   }
 
   void add_absent_node() {
     std::vector<std::string> flags = options_.node_flags;
     for (const Member& member : members_) {
-      if (member.figures.role == "public") flags.push_back("--connect=" + member.node.listen_address());
+      if (member.figures.role == "public" || member.figures.role == "gateway")
+        flags.push_back("--connect=" + member.node.listen_address());
     }
     const auto cores = options_.cores > 0 ? std::optional(take_cores(options_.cores)) : std::nullopt;
     absent_.emplace(workload_,
@@ -145,17 +156,23 @@ class CapacityRun {
   }
 
   bool has_stand_ins() const { return options_.shape == Shape::kRelay || options_.shape == Shape::kAlone; }
+  bool has_gateway() const { return options_.shape == Shape::kGateway; }
+  std::uint16_t wallets_port(std::size_t member) const {
+    return has_gateway() ? members_[member].node.gateway_port() : members_[member].node.api_port();
+  }
 
   void send() {
     if (has_stand_ins())
       return push_from_peers(workload_, members_[0].node.listen_address(), options_.drain_seconds);
     const auto nodes = static_cast<std::uint32_t>(options_.shape == Shape::kNetwork ? members_.size() : 1);
-    // One client has only so many connections.
-    const std::uint32_t clients = options_.one_at_a_time ? 3 * nodes : nodes;
+    const bool batches = !options_.one_at_a_time && !has_gateway();
+    // One thread posts only so many.
+    const std::uint32_t clients = batches ? nodes : 3 * nodes;
+    const double for_gateway = has_gateway() ? kGatewayConnectionsByRate * options_.load.rate / clients : 0;
+    const std::size_t connections = std::max(kWalletConnections, static_cast<std::size_t>(for_gateway));
     std::vector<std::future<std::map<std::string, std::size_t>>> wallets;
     for (std::uint32_t number = 0; number < clients; ++number) {
-      const WalletLoad load{members_[number % nodes].node.api_port(), number, clients,
-                            !options_.one_at_a_time};
+      const WalletLoad load{wallets_port(number % nodes), number, clients, connections, batches};
       wallets.push_back(in_background([this, load] { return send_from_wallets(workload_, load); }));
     }
     for (auto& wallet : wallets) {
@@ -172,19 +189,26 @@ class CapacityRun {
     const MeasuredNode& relay = members_[options_.shape == Shape::kRelay ? 1 : 0].node;
     auto listening = in_background(
         [&] { return listen_as_peers(workload_, relay.listen_address(), stand_ins, stop.get_token()); });
+    const double cpu_before = own_cpu_seconds();
+    auto asking = in_background(
+        [&] { return ask_from_wallets(workload_, {wallets_port(0), has_gateway(), options_.questions}); });
     auto sending = in_background([&] { send(); });
     // Waiting throws nothing, so the other threads are always told to stop.
     sending.wait();
+    asking.wait();
+    result_.lab_cores = (own_cpu_seconds() - cpu_before) / (wall_seconds() - workload_.start());
     std::this_thread::sleep_for(std::chrono::seconds(2));
     stop.request_stop();
     for (auto* work : {&sending, &blocks, &watching, &cooling}) work->get();
     if (const Listened listened = listening.get(); stand_ins > 0) result_.stand_ins = listened;
+    if (const QuestionFigures answered = asking.get(); options_.questions > 0) result_.questions = answered;
 
     for (Member& member : members_) {
       const ChildProcess::Usage usage = member.node.usage();
       member.figures.main_thread_us = 1e6 * (usage.main_thread_seconds - member.at_start.main_thread_seconds);
       member.figures.other_threads_us =
           1e6 * (usage.cpu_seconds - member.at_start.cpu_seconds) - member.figures.main_thread_us;
+      member.figures.written_bytes = usage.written_bytes - member.at_start.written_bytes;
     }
     const double give_up_at = wall_seconds() + options_.drain_seconds;
     for (Member& member : members_) {
@@ -220,7 +244,7 @@ class CapacityRun {
       result_.unexcused.add(std::isfinite(everywhere) ? from_seconds(everywhere - entry.answered_at)
                                                       : kForever);
       ++result_.acknowledged;
-      result_.confirmed += entry.confirmed ? 1 : 0;
+      result_.confirmed += entry.confirmed_in != 0 ? 1 : 0;
       const auto in_time = [&](const Member& member) { return member.audit.was_in_time(index); };
       result_.in_time_everywhere += std::ranges::all_of(members_, in_time) ? 1 : 0;
     }
@@ -235,7 +259,7 @@ class CapacityRun {
       result_.by_block_only.at_healthy_nodes += node.pool.by_block_only;
       result_.by_block_only.of += result_.acknowledged - node.pool.missing;
       node.disk_mib = static_cast<double>(member.node.disk_bytes()) / (1 << 20);
-      for (double* total : {&node.main_thread_us, &node.other_threads_us})
+      for (double* total : {&node.main_thread_us, &node.other_threads_us, &node.written_bytes})
         *total /= static_cast<double>(std::max<std::size_t>(result_.acknowledged, 1));
     }
   }
@@ -254,7 +278,8 @@ class CapacityRun {
 
 bool CapacityResult::kept_promises() const {
   return in_time_everywhere == acknowledged && !by_block_only.too_many() && !refused.contains(kWrongAnswer) &&
-         (!stand_ins || stand_ins->wrong == 0) && (!returned || returned->wrong == 0) &&
+         (!stand_ins || stand_ins->wrong == 0) && (!questions || questions->wrong == 0) &&
+         (!returned || returned->wrong == 0) &&
          std::ranges::all_of(nodes, [](const Node& node) { return node.pool.wrong == 0; });
 }
 

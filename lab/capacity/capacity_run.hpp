@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/capacity/absent_node.hpp"
+#include "lab/capacity/question_load.hpp"
 #include "lab/capacity/stand_in_peers.hpp"
 
 namespace larkspur::lab {
@@ -12,6 +13,7 @@ struct CapacityOptions {
     kRelay,    // a peer feeds a source, which feeds the public node under test; a home node and stand-ins
                // listen to that
     kWallets,  // one public node and its wallets; a home node listens
+    kGateway,  // the same, but they are light wallets, at its public port
     kAlone,    // one public node, to which stand-ins push and listen. So only one ledger takes up the disk
   };
 
@@ -21,6 +23,7 @@ struct CapacityOptions {
   std::vector<std::string> node_flags;
   std::size_t homes = 2;  // in `kNetwork`
   std::size_t peers = 8;  // of the node under test in `kRelay` and `kAlone`
+  double questions = 0;   // a second, to the first node
   double block_seconds = 2;
   double confirm_after_seconds = 2;
   double drain_seconds = 30;
@@ -43,6 +46,7 @@ struct CapacityResult {
     // For each payment that was acknowledged.
     double main_thread_us = 0;
     double other_threads_us = 0;
+    double written_bytes = 0;
     double most_private_mib = 0;
     double most_cached_mib = 0;  // of its files, in a cold run
     double disk_mib = 0;
@@ -60,6 +64,8 @@ struct CapacityResult {
   Unexcused unexcused;
   ByBlockOnly by_block_only;
   std::optional<Listened> stand_ins;
+  std::optional<QuestionFigures> questions;
+  double lab_cores = 0;                   // that this program kept busy during the load
   double snapshot_seconds = 0;            // until every node had all accounts
   std::optional<double> restart_seconds;  // of the first node, after a kill, until it answers
   std::optional<AbsentNode::Return> returned;

@@ -82,6 +82,10 @@ void MeasuredNode::restart() {
   get("/v1/status");
 }
 
+std::uint16_t MeasuredNode::gateway_port() const {
+  return Address::parse(read_line(folder_ / kPublicApiAddressFile).value_or("")).value().port;
+}
+
 std::string MeasuredNode::listen_address() const {
   return read_line(folder_ / kListenAddressFile).value_or("");
 }

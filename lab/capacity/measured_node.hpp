@@ -21,6 +21,7 @@ class MeasuredNode {
   void restart();
 
   std::uint16_t api_port() const { return api_port_; }
+  std::uint16_t gateway_port() const;
   std::string listen_address() const;
   ChildProcess::Usage usage() const { return process_->usage(); }
   std::uintmax_t disk_bytes() const;

@@ -49,7 +49,7 @@ bool PoolAudit::has_all_acknowledged() {
 }
 
 const PoolAudit::TakenBlock* PoolAudit::block_of(Workload::Index index) const {
-  return workload_[index].confirmed ? &blocks_.at(workload_[index].confirmed_in - 1) : nullptr;
+  return workload_[index].confirmed_in != 0 ? &blocks_.at(workload_[index].confirmed_in - 1) : nullptr;
 }
 
 double PoolAudit::had_at(Workload::Index index) const {
@@ -65,7 +65,7 @@ void PoolAudit::check_states() {
   read_from(0, 0, [&](Workload::Index index, const boost::json::object& entry) {
     // A refused payment may have got out all the same, and the chain has then stepped over its nonce.
     if (workload_[index].stage != Workload::Stage::kAcknowledged) return;
-    if (entry.at("state") != (workload_[index].confirmed ? "confirmed" : "seen")) ++wrong_;
+    if (entry.at("state") != (workload_[index].confirmed_in != 0 ? "confirmed" : "seen")) ++wrong_;
   });
 }
 

@@ -6,19 +6,18 @@
 #include <boost/json.hpp>
 
 #include "lab/testnet/clients/api_client.hpp"
+#include "tx/hex.hpp"
 
 namespace larkspur::lab {
 namespace {
 
 constexpr std::size_t kLargestBatch = 1000;
-// Or the lab would be the limit: at 30,000 a second, 256 connections allow only 8 ms for an answer.
-constexpr std::size_t kMostWaitingWallets = 2048;
 
 class BusyWallets {
  public:
   BusyWallets(Workload& workload, const WalletLoad& load) : workload_(workload), load_(load) {
     client_.allow_connections(
-        std::min<std::size_t>(kMostWaitingWallets, ::sysconf(_SC_OPEN_MAX) / 2 / load.nodes));
+        std::min<std::size_t>(load.connections, ::sysconf(_SC_OPEN_MAX) / 4 * 3 / load.nodes));
   }
 
   std::map<std::string, std::size_t> run() {
@@ -50,10 +49,10 @@ class BusyWallets {
   }
 
   void post_batch() {
-    boost::json::array transactions;
-    for (const Workload::Index index : batch_) transactions.emplace_back(to_hex(workload_.bytes(index)));
-    client_.post_json(load_.api_port, "/v1/transactions/batch", "",
-                      serialize(boost::json::object{{"transactions", std::move(transactions)}}),
+    std::string body = R"({"transactions":[)";
+    for (const Workload::Index index : batch_) append_hex(workload_.bytes(index), body += '"') += "\",";
+    body.back() = ']';
+    client_.post_json(load_.api_port, "/v1/transactions/batch", "", std::move(body += '}'),
                       [this, batch = std::exchange(batch_, {})](const auto& reply) {
                         take_answers(batch, body_of(reply));
                       });

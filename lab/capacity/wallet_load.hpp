@@ -12,7 +12,8 @@ struct WalletLoad {
   // A payer always uses the same node: the one whose `number` is its account's, modulo `nodes`.
   std::uint32_t number = 0;
   std::uint32_t nodes = 1;
-  bool batches = true;  // of what falls due in 20 ms
+  std::size_t connections = 0;  // at most
+  bool batches = true;          // of what falls due in 20 ms
 };
 
 // An answer that is neither the payment's id nor a problem with a code is counted under this.

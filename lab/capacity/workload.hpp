@@ -40,8 +40,7 @@ class Workload {
     double answered_at = 0;
     std::atomic<Stage> stage = Stage::kUnanswered;
     std::atomic<bool> in_first_pool = false;
-    bool confirmed = false;
-    std::uint32_t confirmed_in = 0;  // the block's height
+    std::atomic<std::uint32_t> confirmed_in = 0;  // the block's height, if one has
   };
 
   explicit Workload(const Options& options);
@@ -65,6 +64,10 @@ class Workload {
   bool take_room(Index index);
   // Every node has taken the block that confirms it.
   void give_room_back(Index index) { unsettled_[entries_[index].payer] -= entries_[index].size; }
+  void note_taken_everywhere(std::uint64_t height) { taken_through_ = height; }
+  bool is_confirmed_everywhere(Index index) const {
+    return entries_[index].confirmed_in != 0 && entries_[index].confirmed_in <= taken_through_;
+  }
 
  private:
   void draw_accounts();
@@ -76,6 +79,7 @@ class Workload {
   Bytes bytes_;
   boost::unordered_flat_map<std::uint64_t, Index> by_id_;
   double start_ = 0;
+  std::atomic<std::uint64_t> taken_through_ = 0;
 };
 
 }  // namespace larkspur::lab

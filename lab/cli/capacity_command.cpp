@@ -21,9 +21,14 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
   for (const auto& [code, count] : result.refused) fmt::print("  refused with {}: {}\n", code, count);
   if (!result.refused.empty()) fmt::print("  payers who were refused: {}\n", result.refused_payers.size());
   if (result.answer_seconds) fmt::print("  wallets answered in {}\n", describe_spread(result.answer_seconds));
+  if (const auto& asked = result.questions) {
+    fmt::print("  {} questions answered in {}: {} refused, {} not yet listed, {} wrong\n", asked->asked,
+               describe_spread(asked->seconds), asked->refused, asked->unlisted, asked->wrong);
+  }
   fmt::print("  from the first try to every node in {}\n", describe_spread(result.from_first_try));
   fmt::print("  {} accounts loaded in {:.1f}\n", options.load.accounts, result.snapshot_seconds);
   fmt::print("  blocks taken in {}\n", describe_spread(result.block_seconds));
+  fmt::print("  the lab itself kept {:.1f} cores busy\n", result.lab_cores);
   if (const auto& peers = result.stand_ins) {
     fmt::print("  stand-ins were pushed {} of {} and {} wrong ones, were offered {}, and lost {} links\n",
                peers->pushed, peers->pushes_wanted, peers->wrong, peers->offered, peers->links_lost);
@@ -41,14 +46,14 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
                back->wrong);
   }
 
-  constexpr const char* kRow = "{:8}{:>22}{:>9}{:>9}{:>7}{:>9}{:>10}{:>12}{:>10}\n";
-  fmt::print(kRow, "node", "to its pool", "late", "missing", "wrong", "main us", "other us", "memory MiB",
-             "disk MiB");
+  constexpr const char* kRow = "{:8}{:>22}{:>9}{:>9}{:>7}{:>9}{:>10}{:>11}{:>12}{:>10}\n";
+  fmt::print(kRow, "node", "to its pool", "late", "missing", "wrong", "main us", "other us", "written B",
+             "memory MiB", "disk MiB");
   for (const CapacityResult::Node& node : result.nodes) {
     fmt::print(kRow, node.role, describe_spread(node.pool.seconds), node.pool.late, node.pool.missing,
                node.pool.wrong, fmt::format("{:.1f}", node.main_thread_us),
-               fmt::format("{:.1f}", node.other_threads_us), std::lround(node.most_private_mib),
-               std::lround(node.disk_mib));
+               fmt::format("{:.1f}", node.other_threads_us), std::lround(node.written_bytes),
+               std::lround(node.most_private_mib), std::lround(node.disk_mib));
   }
   fmt::print("{}", plain_counts(result.unexcused, result.by_block_only));
   fmt::print("{}{:.0f} payments a second were in time at every node.\n",
@@ -73,6 +78,7 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
                      {"by_block_only", node.pool.by_block_only},
                      {"main_thread_us", node.main_thread_us},
                      {"other_threads_us", node.other_threads_us},
+                     {"written_bytes", node.written_bytes},
                      {"peak_mib", node.most_private_mib},
                      {"cached_mib", node.most_cached_mib},
                      {"disk_mib", node.disk_mib}});
@@ -91,6 +97,14 @@ boost::json::object capacity_to_json(const CapacityResult& result) {
   json["refused_payers"] = result.refused_payers.size();
   json["skipped_share"] = 0;  // these wallets wait for a turn, and never skip one
   add_plain_counts(result.unexcused, result.by_block_only, json);
+  json["lab_cores"] = result.lab_cores;
+  if (const auto& asked = result.questions) {
+    json["questions"] = {{"asked", asked->asked},
+                         {"seconds", spread_to_json(asked->seconds)},
+                         {"refused", asked->refused},
+                         {"unlisted", asked->unlisted},
+                         {"wrong", asked->wrong}};
+  }
   if (result.restart_seconds) json["restart_seconds"] = *result.restart_seconds;
   if (const auto& back = result.returned) {
     json["returned"] = {{"ledger_seconds", back->ledger_seconds},
@@ -118,10 +132,12 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   const std::map<std::string, Shape> shapes{{"network", Shape::kNetwork},
                                             {"relay", Shape::kRelay},
                                             {"wallets", Shape::kWallets},
+                                            {"gateway", Shape::kGateway},
                                             {"alone", Shape::kAlone}};
   command
-      .add_option("SHAPE", *shape,
-                  "Five nodes with wallets; one that relays to many peers; one with wallets; or one alone")
+      .add_option(
+          "SHAPE", *shape,
+          "Five nodes with wallets; one that relays to many peers; one with wallets; a gateway; or one alone")
       ->required()
       ->check(CLI::IsMember(shapes));
   const auto number = [&](const std::string& name, auto& value, double least, double most,
@@ -137,6 +153,8 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   number("--skew", options->load.skew, 0, 10, "Zipf exponent of the payers");
   number("--seed", options->load.seed, 0, 0x1p63, "Of the keys and the payments");
   number("--life", options->load.life, 6, 59, "Minutes until a payment expires, less the time to sign all");
+  number("--questions", options->questions, 0, 500'000,
+         "Times a second that wallets ask the first node for a state");
   number("--homes", options->homes, 0, 100, "Home nodes in the network, beside three public ones");
   number("--peers", options->peers, 2, 1000, "Of the node that relays");
   number("--block-every", options->block_seconds, 0.1, 50, "Seconds");

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
@@ -26,14 +27,15 @@ def wrapped_node(folder, script):
     return program
 
 
-@pytest.mark.parametrize("shape", ["network --restart", "relay --peers 10", "wallets --one-at-a-time",
-                                   "alone --cold --restart", "wallets --away 1"])
+@pytest.mark.parametrize("shape", ["network --restart", "relay --peers 10", "wallets --one-at-a-time --questions 200",
+                                   "gateway --questions 100", "alone --cold --restart", "wallets --away 1"])
 def test_each_shape_carries_a_light_load(shape):
     lab = capacity(*shape.split(), *SMALL)
     output = lab.communicate(timeout=120)[0]
     assert lab.returncode == 0, output
     assert "600 sent, 600 acknowledged, 600 confirmed" in output
     assert output.endswith("\n200 payments a second were in time at every node.\n")
+    assert bool(re.search(r"\d\d questions answered in .* 0 refused, .* 0 wrong", output)) == ("--questions" in shape)
     assert ("stand-ins were pushed" in output) == shape.startswith(("relay", "alone"))
     assert ("the node that was away had every block" in output) == ("--away" in shape) and " inf " not in output
 

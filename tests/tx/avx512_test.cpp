@@ -1,6 +1,5 @@
 #ifdef __x86_64__
 #define LANES_AVX512
 #define LANES_SUITE Avx512Lanes
-#define LANES_METHOD kAvx512
 #include "tests/tx/lanes_tests.hpp"
 #endif

@@ -1,5 +1,5 @@
 // The arithmetic of tx/lanes against plain big integers, with limbs that no signature is likely to bring.
-// It is compiled for each kind of lanes, with `LANES_SUITE` and `LANES_METHOD` to name that.
+// It is compiled for each kind of lanes, as a suite named `LANES_SUITE`.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -107,7 +107,7 @@ LANES_FUNCTION void check_sums(std::mt19937_64& random) {
 
 struct LANES_SUITE : ::testing::Test {
   void SetUp() override {
-    if (!ed25519::runs_here(ed25519::Method::LANES_METHOD))
+    if (!ed25519::runs_here(kLanes == 8 ? ed25519::Method::kAvx512 : ed25519::Method::kAvx2))
       GTEST_SKIP() << "this processor lacks the instructions";
   }
 };

@@ -109,7 +109,19 @@ ChildProcess::Usage ChildProcess::usage() const {
   for (std::string word; !ending_ && status >> word;) {
     if (word == "RssAnon:" && status >> usage.private_mib) usage.private_mib /= 1024;
   }
+  std::ifstream io(fmt::format("/proc/{}/io", id_));
+  for (std::string word; !ending_ && io >> word;) {
+    if (word == "write_bytes:") io >> usage.written_bytes;
+  }
   return usage;
+}
+
+std::size_t raise_open_files_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_max;
 }
 
 ScratchFolder::ScratchFolder() {

@@ -33,6 +33,7 @@ class ChildProcess {
     double main_thread_seconds = 0;
     double waited_seconds = 0;  // by its main thread, for a core
     double private_mib = 0;     // resident memory that no file backs
+    double written_bytes = 0;   // to a disk, in whole pages; none to a folder in memory
   };
 
   explicit ChildProcess(const Command& command);
@@ -49,6 +50,9 @@ class ChildProcess {
   pid_t id_ = 0;
   std::optional<std::string> ending_;
 };
+
+// As far as it may go. Returns the new limit.
+std::size_t raise_open_files_limit();
 
 // A temporary folder that goes when the lab does, even by SIGKILL: a small shell waits for that and removes
 // it.

@@ -1,7 +1,6 @@
 #include "lab/testnet/nodes/local_network.hpp"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
@@ -45,13 +44,9 @@ void make_room_for(const Plan& plan, const Placement& placement) {
     }
     if (placement.here(index)) needed += node.honest() ? 4 : 12 + 3 * node.links;
   }
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-  if (limit.rlim_max < needed) {
+  if (const std::size_t allowed = raise_open_files_limit(); allowed < needed) {
     throw std::runtime_error(
-        fmt::format("this network needs {} open files, and `ulimit -Hn` allows {}", needed, limit.rlim_max));
+        fmt::format("this network needs {} open files, and `ulimit -Hn` allows {}", needed, allowed));
   }
 }
 

@@ -4,6 +4,7 @@
 // or 2^60.1.
 #pragma once
 
+#define LANES_AVX512
 #include "tx/lanes/limbs.hpp"
 
 // NOLINTBEGIN(portability-simd-intrinsics)
