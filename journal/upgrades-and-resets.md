@@ -25,6 +25,22 @@ It takes a block that came before one of its payments, which happens all the tim
 
 The gap is still owed before the snapshot, and afterwards for the imported blocks below its first.
 
+## A reset
+
+The guide told an operator to remove `ledger-tables/`, which now has the events too. Cursors became unknown, and no `unsettled` came. `96436352` kept the events, and took back each verdict of the last hour.
+
+| option | verdict |
+| --- | --- |
+| Call it damage | The rule on damage excuses a disk, and not what the guide tells people to do. |
+| Drop the reset, since a snapshot from zeros replaces any ledger | That covers deep forks, and keeps the events. But if the accounts are wrong and the hashes right, nothing makes a feeder send one. |
+| The events in a database of their own | It undoes the one commit. |
+| A file, `reset-ledger`, that has the start commit a snapshot of nothing | Chosen. The judge of forks does the rest, in the same commit. |
+
+A sale whose block the ledger had forgotten would get `unsettled` and then `unknown`, since no snapshot reaches back so far. The first cure deleted such sales.
+The store's model, whose resets now keep the events, failed 10 seeds of 2,000 for that: a longer snapshot made them `seen` twice. They now stay, with no height, and a lookup does not vouch for them.
+None of 6,860 seeds fails for a reset. Seed 500000363 has none, and gives a needless `late-key` for a failed payment that has expired.
+Three tests that had been ported to expect the loss have their old assertions back.
+
 ## Folders that no test opened
 
 Formats 4 (`54622ff0`) and 6 (`c800241b`) now have folders and wallets in tests/data. The latter also has a watch and a maker's marks. All opened as they should.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "store/disk/patient_folder.hpp"
+#include "store/events/shop_tables.hpp"
 #include "store/ledger/ledger_tables.hpp"
 #include "store/pool/durable_pool.hpp"
 #include "store/pool/pool_repair.hpp"
@@ -35,6 +36,18 @@ void rescue_own(const Chain& chain, Folder& folder, const StoreOptions& options,
     records.update(record, *payment);
   }
   records.own_log().flush();
+}
+
+// The file goes only after the commit, and before any new block.
+void reset_ledger_if_asked(const Chain& chain, Folder& folder, const StoreOptions& options) {
+  if (!folder.open(kResetLedgerFile)) return;
+  LedgerTables tables(folder);
+  ShopTables shops(chain, folder, tables,
+                   {options.wall_ms, options.kept_event_bytes, options.needs_ledger, [](const ShopNews&) {}});
+  shops.start(/*pool_end=*/UINT64_MAX);
+  if (tables.state()->height() > 0) tables.reset();
+  folder.remove(kResetLedgerFile);
+  folder.sync();
 }
 
 struct Repairs {
@@ -87,6 +100,7 @@ std::unique_ptr<Store> start_with_repairs(const Chain& chain, std::unique_ptr<Fo
   std::string last_error;
   for (int attempt = 1;; ++attempt) {
     try {
+      reset_ledger_if_asked(chain, *folder, options);
       auto store = std::make_unique<Store>(chain, std::exchange(folder, nullptr), options);
       *patience = 0;
       return store;

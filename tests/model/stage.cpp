@@ -1,5 +1,6 @@
 #include "tests/model/stage.hpp"
 
+#include "store/repairs.hpp"
 #include "tests/model/checks/crowd.hpp"
 
 namespace larkspur::model {
@@ -128,9 +129,9 @@ void Stage::stopped(const Stop& stop) {
   }
   if (stop.resets_ledger) {
     model_.transcript.note("its ledger is {}", ruins_all_ ? "ruined" : "reset");
-    ruins_all_ ? disk_.ruin_the_tables() : disk_.remove_files("ledger-tables");
-    for (Shop& shop : shops_) shop.ledger_reset();
-    if (processor_) processor_->ledger_reset();
+    ruins_all_ ? disk_.ruin_the_tables() : disk_.touch(store::kResetLedgerFile);
+    for (Shop& shop : shops_) ruins_all_ ? shop.tables_lost() : shop.ledger_reset();
+    if (processor_ && ruins_all_) processor_->tables_lost();
     model_.reset_ledger();
     model_.ledger.is_lost = true;
   }

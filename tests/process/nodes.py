@@ -128,7 +128,11 @@ class Node:
         self.process.send_signal(signal.SIGCONT)
 
     def reset_ledger(self):
-        """It must be stopped."""
+        """As its operator would. It must be stopped."""
+        (self.data / "reset-ledger").touch()
+
+    def lose_tables(self):
+        """The shops' events go with the ledger. It must be stopped."""
         shutil.rmtree(self.data / "ledger-tables")
 
     def private_mib(self):

@@ -40,9 +40,13 @@ class Shop:
             process.kill()
             process.wait()
 
-    def wait_has_read(self, node):
-        wait_for(lambda: self.books.exists() and f'"{last_event(node)["cursor"]}"' in self.books.read_text(),
-                 "the shop to read its events")
+    def wait_has_read(self, node, *or_up_to):
+        """A shop need not save its cursor after an event that concerns none of its orders."""
+
+        def has_read():
+            return any(f'"{event["cursor"]}"' in self.books.read_text() for event in (last_event(node), *or_up_to))
+
+        wait_for(lambda: self.books.exists() and has_read(), "the shop to read its events")
         time.sleep(1)  # it looks for what to ship five times a second
 
     def shipped(self):
@@ -106,9 +110,10 @@ def test_such_an_order_does_not_ship_on_a_word_from_before_a_reset(shop, network
     node.reset_ledger()
     clock.set(clocks.minute + 90)
     node.start().take_block(500, since=100)
+    gaps = [event for event in node.get(f"/v1/events?payee={SHOP.hex()}")["events"] if event["type"] == "gap"]
     for order in "tea=1", "cake=1":
         with shop.running(node, order):
-            shop.wait_has_read(node)
+            shop.wait_has_read(node, gaps[-1])
             time.sleep(1)
     assert shop.shipped() == []
 

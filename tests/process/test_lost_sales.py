@@ -100,7 +100,6 @@ def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet,
     clock.set(clocks.minute + 5)
     shop.take_block(3, **branch("3a", "2a"))
     wait_for(lambda: not shop.get("/v1/pool?settled=true")["entries"], "the sale to expire")
-    cursor = shop.get(f"/v1/events?payee={SHOP.hex()}")["next_after"]
     shop.stop()
     if cause == "a reset of the ledger":
         shop.reset_ledger()
@@ -108,9 +107,7 @@ def test_a_shop_hears_that_an_expired_sale_is_confirmed_no_more(network, wallet,
         shop.start().take_block(2, **branch("2b", "1a"))
         shop.kill()
     shop.start()
-    if cause == "a reset of the ledger":  # the lost block may still stand
-        events = shop.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"]
-        assert [event.get("reason") for event in events] == ["unknown-cursor", None, "ledger-reset"]
-    else:
-        assert story(shop, sale) == ["seen", "confirmed", "unsettled", "expired"]
-        assert "gap" not in [event["type"] for event in Shop(shop).page()]
+    last = "unknown" if cause == "a reset of the ledger" else "expired"  # the lost block may still stand
+    assert story(shop, sale) == ["seen", "confirmed", "unsettled", last]
+    reasons = [event["reason"] for event in Shop(shop).page() if event["type"] == "gap"]
+    assert reasons == (["ledger-reset"] if cause == "a reset of the ledger" else [])

@@ -89,7 +89,7 @@ def test_nor_does_an_outbox_whose_confirmations_are_all_from_before_an_upgrade(n
 def test_a_copy_whose_tables_were_taken_before_a_fork_and_the_rest_after_gives_no_gap(paid, tmp_path):
     backup = shutil.copytree(paid.data / "ledger-tables", tmp_path / "backup")
     fork(paid)
-    paid.reset_ledger()
+    paid.lose_tables()
     shutil.copytree(backup, paid.data / "ledger-tables")
     fork(paid)
     assert "gap" not in [event["type"] for event in events(paid.start())]

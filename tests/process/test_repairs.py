@@ -57,7 +57,7 @@ def test_a_damaged_copy_of_the_followed_keys_costs_nothing_and_is_made_again(sho
     damage(shop.data / KEYS)
     assert read(shop.start())[0] == shop.events
     shop.stop()
-    shop.reset_ledger()
+    shop.lose_tables()
     sale = wallet.pay(SHOP)
     block(shop.start(), "a7", "0", sale, accounts=[wallet.account(10**6, 8)], snapshot=True, since=0)
     wait_for(lambda: tx_id(sale) in [event.get("id") for event in read(shop)[0]], "the sale")
@@ -70,7 +70,7 @@ def test_a_watch_keeps_its_newest_keys_though_the_tables_are_put_back_to_an_olde
     backup = shutil.copytree(lone.data / "ledger-tables", tmp_path / "backup")
     change(lone.start(), add=[SHOP])
     lone.stop()
-    lone.reset_ledger()
+    lone.lose_tables()
     shutil.copytree(backup, lone.data / "ledger-tables")
     lone.start().take_block(1, sales := plant(lone, [wallet.pay(SHOP)]))
     assert tx_id(sales[0]) in [event.get("id") for event in read(lone, f"after={cursor}")[0]]
@@ -105,7 +105,7 @@ def test_the_guides_way_to_make_a_node_forget_its_watches_works(lone):
 
 
 def test_an_operators_reset_asks_the_chain_for_a_snapshot(shop):
-    shop.reset_ledger()
+    shop.lose_tables()
     assert (shop.start().chain()["height"], shop.chain()["needs_snapshot"]) == (0, True)
 
 

@@ -102,7 +102,7 @@ def test_a_kill_during_a_snapshot_of_another_branch_still_unsettles_an_expired_s
     assert last_word(node, sale) != "confirmed" and "unsettled" in story(node, sale)
 
 
-def test_after_a_reset_only_the_sales_that_the_snapshot_brings_are_told_again(network, wallet, clock):
+def test_after_a_reset_nothing_more_is_said_of_a_sale_that_no_snapshot_would_bring(network, wallet, clock):
     month = 30 * 24 * 60
     config = network.folder / "brief.toml"
     config.write_text("[protocol]\nclock_probation = 0.01\n")
@@ -126,8 +126,8 @@ def test_after_a_reset_only_the_sales_that_the_snapshot_brings_are_told_again(ne
     recent = sell(200, month + 23, 2)
     cursor = events(node)[-1]["cursor"]
     reset_ledger(node).take_block(200, [recent], [wallet.account(9_398, 2)], snapshot=True, since=2)
-    assert (last_word(node, recent), story(node, old)) == ("confirmed", [])
-    assert node.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"][0]["reason"] == "unknown-cursor"
+    assert (last_word(node, recent), last_word(node, old)) == ("confirmed", "confirmed")
+    assert node.get(f"/v1/events?payee={SHOP.hex()}&after={cursor}")["events"][0]["reason"] == "ledger-reset"
 
 
 @pytest.mark.parametrize("first_payee", [SHOP, bytes(32)], ids=["had-a-sale", "had-none"])

@@ -35,7 +35,7 @@ def test_every_saved_cursor_and_height_gives_the_events_that_it_gave(network, da
 def test_it_follows_the_keys_that_it_had_and_no_other(network, data, is_reset):
     node = start(network)
     if is_reset:
-        node.stop(), node.reset_ledger(), node.start()
+        node.stop(), node.lose_tables(), node.start()
     payers = [Wallet() for _ in range(3)]
     sales = [payer.pay(key) for payer, key in zip(payers, (ONE, TWO, THREE), strict=True)]
     node.take_block(41, sales, [payer.account(1, 1) for payer in payers], snapshot=True, since=40, parent="0" * 64)

@@ -50,6 +50,9 @@ SaleVerdict SaleJudge::of(const Sale& sale, const PolicyData& account) const {
   const bool could_be_spent = sale.lacks_sender || may_be_spent(header, account);
   SaleVerdict so_far = sale.verdict;
   if (is_dropped(so_far) && could_be_spent && outlasts_its_block(so_far)) return so_far;
+  // The next snapshot need not reach back so far. So nothing more is said of it, unless that does.
+  if (ledger_.is_reset() && so_far.kind == kConfirmed && so_far.height < change_.oldest_kept)
+    return {kConfirmed, 0, so_far.step, so_far.hash};
   if (is_dropped(so_far)) so_far = {};
   if (so_far.kind == kConfirmed) return so_far;
   // No spend can be matched to a sale with no sender.

@@ -5,6 +5,11 @@ namespace {
 
 using SaleKind = SaleVerdict::Kind;
 
+// As after a reset, or an import.
+bool rests_on_no_block(const SaleVerdict& verdict) {
+  return verdict.kind == SaleKind::kConfirmed && verdict.height == 0;
+}
+
 // Takes one step from what the shop knows towards the truth, unless they agree. At most three are needed.
 std::optional<EventType> next_event(Telling& sale, Told truth, std::span<const TxId> rivals) {
   const auto tell = [&](EventType type, Told told) {
@@ -90,7 +95,8 @@ void Sales::bring(std::uint64_t height, std::span<const RawTx> transactions, std
     for (const RawTx& raw : bodies) {
       Held* sale = note(raw, /*may_be_closed=*/true);
       if (sale == nullptr) continue;
-      if (kind > sale->verdict.kind || judge.is_dropped(sale->verdict)) settle(*sale, judge.at(kind, height));
+      if (kind > sale->verdict.kind || judge.is_dropped(sale->verdict) || rests_on_no_block(sale->verdict))
+        settle(*sale, judge.at(kind, height));
       sales.push_back(sale);
     }
   }
@@ -119,8 +125,9 @@ void Sales::settle(Held& sale, const SaleVerdict& verdict) {
   const SaleVerdict before = std::exchange(sale.verdict, verdict);
   if (before == verdict) return;
   table_.change(sale);
-  const bool has_moved =
-      before.height != verdict.height || (before.hash != BlockHash{} && before.hash != verdict.hash);
+  const bool has_other_height =
+      before.height != verdict.height && !rests_on_no_block(before) && !rests_on_no_block(verdict);
+  const bool has_moved = has_other_height || (before.hash != BlockHash{} && before.hash != verdict.hash);
   for (Telling& telling : sale.tellings) telling.has_moved |= has_moved && telling.told == Told::kConfirmed;
 }
 

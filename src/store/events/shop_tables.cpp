@@ -175,13 +175,16 @@ BranchChange ShopTables::note_step(const LedgerState& before, const LedgerState&
   ++notes.steps;
   notes.reached = std::max(notes.reached, after.height());
   notes.skipped_below = std::min(notes.skipped_below, keep);
+  // After a reset, the dropped blocks' time counts no more.
+  if (after.is_reset())
+    notes.lapsed_through = std::min(notes.lapsed_through, static_cast<Minute>(now_ms_ / 60'000));
   if (after.height() > 0) notes.lapsed_through = after.blocks.back().minute();
-  if (after.height() > 0 && notes.reset_through == UINT64_MAX) notes.reset_through = after.height();
   if (after.head.gap != 0 && after.head.gap != before.head.gap) {
     const std::uint64_t height = after.head.gap_height;
     add({.type = EventType::kGap, .stream = kEveryStream, .height = height});
-    height == 0 ? notes.reset_through = after.height() : notes.skipped_below = height;
+    height == 0 ? notes.reset_through = UINT64_MAX : notes.skipped_below = height;
   }
+  if (after.height() > 0 && notes.reset_through == UINT64_MAX) notes.reset_through = after.height();
   news_.is_of_step = true;
   news_.drops_blocks = keep < before.height();
 

@@ -17,6 +17,7 @@ struct BlockMark {
 
 struct LedgerState {
   std::uint64_t height() const { return blocks.empty() ? 0 : blocks.back().height; }
+  bool is_reset() const { return blocks.empty() && head.needs_snapshot; }
   const KeptBlock* at(std::uint64_t height) const;
   std::span<const KeptBlock> above(std::uint64_t height) const;
   // The blocks whose ids and spends it still has.

@@ -64,6 +64,11 @@ class LedgerTables::Change {
     put(state.blocks.back());
   }
 
+  void owe_gap(std::uint64_t height) {
+    state.head.gap = drawn_number();
+    state.head.gap_height = height;
+  }
+
   void forbid_dropping_newest() {
     state.blocks.back().can_be_dropped = false;
     put(state.blocks.back());
@@ -126,10 +131,6 @@ class LedgerTables::Change {
  private:
   void put(const KeptBlock& block) {
     batch.put(Table::kBranch, bytes_of(NumberKey(block.height)), encode_fields(block));
-  }
-  void owe_gap(std::uint64_t height) {
-    state.head.gap = drawn_number();
-    state.head.gap_height = height;
   }
   void give_up_contents(KeptBlock& block) {
     if (block.spends > 0 || block.key_lists > 0) {
@@ -268,6 +269,16 @@ void LedgerTables::import(Snapshot& old) {
   had_blocks_ = true;  // the migration notes that
   commit(change, std::move(old.accounts_));
   old.blocks_.clear();
+}
+
+void LedgerTables::reset() {
+  Change change(*state_);
+  change.keep_through(0);
+  change.owe_gap(0);
+  change.set_head({}, /*least_final=*/0);
+  change.state.head.needs_snapshot = true;
+  change.state.head.snapshot_accounts = 0;
+  commit_step(change, {}, engine().draft_accounts());
 }
 
 void LedgerTables::note_blocks(Folder& folder) {

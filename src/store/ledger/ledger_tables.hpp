@@ -81,6 +81,8 @@ class LedgerTables {
   StepOutcome take(Snapshot& snapshot, const LedgerHorizon& horizon);
   // The ledger must be new. It takes what is in the snapshot, and then needs a real one.
   void import(Snapshot& old);
+  // Drops every block and account, as a snapshot of nothing would, and then needs a real one.
+  void reset();
   // A folder with this note and no tables has lost its ledger, and needs a snapshot. The first block leaves
   // it.
   static void note_blocks(Folder& folder);

@@ -16,7 +16,7 @@ class Processor {
   void act(TestedNode& node, std::mt19937_64& dice);
   // Reads it all, and again from some height. An earlier walk from a height goes on by one page.
   void check(TestedNode& node, std::mt19937_64& dice);
-  void ledger_reset() { all_ = {}, quick_ = slow_ = std::nullopt; }
+  void tables_lost() { all_ = {}, quick_ = slow_ = std::nullopt; }
   // As in `Shop`, for the readers that began from a height.
   void check_no_sale_is_missed(TestedNode& node);
 

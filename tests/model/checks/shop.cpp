@@ -172,6 +172,13 @@ void Shop::step_may_count_twice() {
 
 void Shop::ledger_reset() {
   if (!has_asked_) return;
+  Gaps& gaps = gaps_["ledger-reset"];
+  ++gaps.allowed;
+  gaps.due |= followed_at_ && model_.ledger.tip().height > 0;
+}
+
+void Shop::tables_lost() {
+  if (!has_asked_) return;
   keep_cursor_of(*this);
   events_.clear();
   sales_ = {};

@@ -26,6 +26,7 @@ class Shop {
   void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
   // Its events go with the ledger. Its key must stay followed, and its cursor must be unknown.
   void ledger_reset();
+  void tables_lost();
   void ledger_may_be_reset();
   // The node's folder has gone back in time. The next `check` also tries the cursor that the shop had later.
   void keep_cursor_of(const Shop& later) {

@@ -52,6 +52,11 @@ void Disk::revive(bool power_failed) {
   operations_left_ = SIZE_MAX;
 }
 
+void Disk::touch(const std::string& name) {
+  folder_.create(name);
+  folder_.sync();
+}
+
 void Disk::remove_files(std::string_view prefix) {
   for (const std::string& name : folder_.list()) {
     if (name.starts_with(prefix)) folder_.remove(name);

@@ -19,6 +19,7 @@ class Disk {
   // Once the dead node's threads have ended. Unless the power failed, its unsynced writes are still cached.
   void revive(bool power_failed);
   // As an operator would, while the node is stopped.
+  void touch(const std::string& name);
   void remove_files(std::string_view prefix);
   // These two return the file's name. Of the outbox's two copies, it is always the same.
   std::string ruin_a_file(std::string_view prefix);
