@@ -35,8 +35,10 @@ void leave_out(Treatment treatment, std::vector<RawTx>& bodies) {
 std::vector<Saboteur::Output> Saboteur::hear(Now now, const wire::Message& message, const Stock& stock,
                                              Random& random) {
   if (const auto* request = std::get_if<wire::Request>(&message)) return answer(*request, stock);
-  if (const auto* hello = std::get_if<wire::Hello>(&message)) their_salt_ = hello->salt;
-  if (const auto* subscription = std::get_if<wire::Subscribe>(&message)) {
+  if (const auto* hello = std::get_if<wire::Hello>(&message)) {
+    their_salt_ = hello->salt;
+    takes_dates_ = (hello->features & wire::kWatermarks) != 0;
+  } else if (const auto* subscription = std::get_if<wire::Subscribe>(&message)) {
     if (!std::exchange(pushing_, subscription->push != 0)) push_delay_ = {};
   } else if (const auto* question = std::get_if<wire::GetTally>(&message)) {
     whole_ = question->whole;
@@ -90,15 +92,27 @@ std::optional<Saboteur::Output> Saboteur::edit(Now now, wire::Message&& message,
   return Output{std::move(message)};
 }
 
+void Saboteur::date(Time now, wire::Message& message) {
+  if (std::holds_alternative<wire::Hello>(message)) greeted_at_ = now;
+  if (!takes_dates_ || sabotage_.dates == Sabotage::Dates::kTrue) return;
+  const Duration age = now - greeted_at_;
+  // A slow one stops short of wrapping around, where it would seem prompt.
+  const Duration claimed =
+      sabotage_.dates == Sabotage::Dates::kFast ? 2 * age : std::max(age / 2, age - 1min);
+  const auto watermark = static_cast<wire::Watermark>(claimed / wire::kWatermarkUnit);
+  if (auto* bodies = std::get_if<wire::Bodies>(&message)) bodies->watermark = watermark;
+  if (auto* offer = std::get_if<wire::Offer>(&message)) offer->watermark = watermark;
+}
+
 std::optional<Saboteur::Output> Saboteur::edit_push(Time now, wire::Bodies&& bodies) {
   const Treatment treatment = sabotage_.pushes;
   if (treatment.delay == Treatment::kNeverSent) return std::nullopt;
   const Duration added = std::min((now - std::exchange(pushed_at_, now)) / 4, kMostDelayAdded);
   push_delay_ = std::min(push_delay_ + added, treatment.delay);
   leave_out(treatment, bodies.transactions);
-  if (bodies.transactions.empty()) return std::nullopt;
+  if (bodies.transactions.empty()) return edit_offer({{}, bodies.watermark});
   if (treatment.edit != kFalsify) return Output{std::move(bodies), push_delay_};
-  wire::Offer offer;
+  wire::Offer offer{{}, bodies.watermark};
   for (const RawTx& raw : bodies.transactions) offer.ids.push_back(raw.id().short_id());
   return Output{std::move(offer), push_delay_};
 }
@@ -106,7 +120,8 @@ std::optional<Saboteur::Output> Saboteur::edit_push(Time now, wire::Bodies&& bod
 std::optional<Saboteur::Output> Saboteur::edit_offer(wire::Offer&& offer) {
   const Treatment treatment = sabotage_.offers;
   std::erase_if(offer.ids, [&](ShortId id) { return left_out(treatment, id); });
-  if (offer.ids.empty()) return std::nullopt;
+  // It keeps talking, or its silence would cost it its slices.
+  if (offer.ids.empty()) return offer.watermark != 0 ? std::optional(Output{std::move(offer)}) : std::nullopt;
   if (treatment.edit != kFalsify) return Output{std::move(offer), treatment.delay};
   for (ShortId& id : offer.ids) {
     unoffered_.push(id);

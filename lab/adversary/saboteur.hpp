@@ -31,6 +31,8 @@ class Saboteur {
   std::vector<Output> hear(Now now, const wire::Message& message, const Stock& stock, Random& random);
   // What the peer gets of a message from the relay.
   std::optional<Output> edit(Now now, wire::Message&& message, Random& random);
+  // Call with each message as it leaves.
+  void date(Time now, wire::Message& message);
   // Without `pushed`, the body is handed over only as far as the sabotage of answers allows.
   std::vector<wire::Message> echo(const RawTx& raw, bool pushed);
 
@@ -43,6 +45,8 @@ class Saboteur {
 
   Sabotage sabotage_;
   std::uint64_t their_salt_ = 0;
+  bool takes_dates_ = false;
+  Time greeted_at_{};
   bool pushing_ = false;
   Duration push_delay_{};  // so far
   Time pushed_at_ = kLongAgo;

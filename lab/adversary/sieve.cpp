@@ -13,7 +13,7 @@ void Sieve::sending(const wire::Message& message) {
 bool Sieve::sift(wire::Offer& offer) const {
   const wire::Slices invited = subscription_.push | subscription_.offer;
   std::erase_if(offer.ids, [&](ShortId id) { return (wire::slice_of(id) & invited) == 0; });
-  return !offer.ids.empty();
+  return !offer.ids.empty() || offer.watermark != 0;
 }
 
 wire::Offer Sieve::sift(wire::Bodies& bodies, const Pool& pool, bool takes_launches) {

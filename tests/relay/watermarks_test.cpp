@@ -85,6 +85,43 @@ TEST_P(Watermarked, TwoSourcesCanNeitherFeignAQueueNorHideOneNorHideACut) {
   }
 }
 
+TEST_P(Watermarked, ASourceThatFallsSilentLosesItsSlicesLongBeforeItIsDropped) {
+  Star star(kind());
+  star.load(3s);
+  TestLink& dead = *sources_of(star).front();
+  dead.back.frozen = true;
+  star.load(tuning::kSilentSource + tuning::kReviewInterval + 20ms);
+  EXPECT_EQ(subscription_on(dead), wire::Subscribe{});
+  EXPECT_EQ(sources_of(star).size(), tuning::kUsualSources);
+}
+
+TEST_P(Watermarked, NoSliceMovesForAPauseOfTheNetworkOrOfTheLineOrForUnevenDelays) {
+  Star star(kind());
+  const auto moves = [&] {
+    std::size_t count = 0;
+    for (const TestLink* feed : star.feeds) count += feed->out.all<wire::Subscribe>().size();
+    return count;
+  };
+  star.load(3s);
+  const std::size_t before = moves();
+  star.network.run(6s);
+  star.load(3s);
+  for (const bool frozen : {true, false}) {
+    for (TestLink* feed : star.feeds) feed->back.frozen = frozen;
+    star.load(500ms);
+  }
+  EXPECT_EQ(moves(), before);
+
+  TestLink& uneven = *sources_of(star).front();
+  for (const Duration delay : {150ms, 300ms, 450ms, 450ms, 450ms}) {
+    for (const Duration latency : {delay, Duration{10ms}}) {
+      uneven.back.latency = latency;
+      star.load(460ms);
+      EXPECT_NE(subscription_on(uneven), wire::Subscribe{});
+    }
+  }
+}
+
 TEST(Watermarks, ASourceWhoseFeedLagsSaysByHowMuch) {
   Star star;
   star.load(3s);

@@ -31,6 +31,7 @@ Sabotage Sabotage::decode(std::span<const std::uint8_t, kBytes> bytes) {
           .tallies = decode_treatment(bytes[3]),
           .pages = decode_treatment(bytes[4]),
           .stems = static_cast<Stems>(bytes[5] % 3),
+          .dates = static_cast<Dates>(bytes[5] / 12 % 3),
           .claims_to_be_near = bytes[5] / 3 % 4 != 0,
           .claims_to_be_full = bytes[5] >= 224};
 }
@@ -43,6 +44,7 @@ Sabotage Sabotage::withholding(const Settings& settings, Random& random) {
                                        Treatment::kNeverSent};
   return {.pushes = {Edit::kFalsify},
           .answers = {Edit::kEmpty, delays[random.below(delays.size())]},
+          .dates = Dates::kFast,
           .claims_to_be_near = true};
 }
 
@@ -54,15 +56,18 @@ Sabotage Sabotage::delaying(const Settings& settings, Random& random) {
           .answers = {Edit::kEmpty, settings.request_timeout},
           .tallies = {Edit::kEmpty},
           .stems = Stems::kSwallowed,
+          .dates = Dates::kFast,
           .claims_to_be_near = true};
 }
 
 std::string Sabotage::describe() const {
   constexpr std::array kStems{"relayed", "swallowed", "echoed"};
-  return fmt::format("pushes {}; offers {}; answers {}; tallies {}; pages {}; stems {}{}{}",
+  constexpr std::array kDates{"", "; watermarks fast", "; watermarks slow"};
+  return fmt::format("pushes {}; offers {}; answers {}; tallies {}; pages {}; stems {}{}{}{}",
                      describe_treatment(pushes), describe_treatment(offers), describe_treatment(answers),
                      describe_treatment(tallies), describe_treatment(pages),
-                     kStems[static_cast<std::size_t>(stems)], claims_to_be_near ? "; claims to be near" : "",
+                     kStems[static_cast<std::size_t>(stems)], kDates[static_cast<std::size_t>(dates)],
+                     claims_to_be_near ? "; claims to be near" : "",
                      claims_to_be_full ? "; claims to be full" : "");
 }
 

@@ -26,6 +26,8 @@ struct Treatment {
 
 struct Sabotage {
   enum class Stems : std::uint8_t { kRelayed, kSwallowed, kEchoed };
+  // Watermarks that run fast hide every queue and delay. Those that run slow feign one that keeps growing.
+  enum class Dates : std::uint8_t { kTrue, kFast, kSlow };
   static constexpr std::size_t kBytes = 6;
 
   // Any bytes will do. Zeros spoil nothing.
@@ -40,6 +42,7 @@ struct Sabotage {
   Treatment tallies;  // false ones are noise, in as many buckets as the wire allows
   Treatment pages;    // false ones name invented transactions, and never come to an end
   Stems stems = Stems::kRelayed;
+  Dates dates = Dates::kTrue;
   bool claims_to_be_near = false;  // which wins it a share to push
   bool claims_to_be_full = false;
 };

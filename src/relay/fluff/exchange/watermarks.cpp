@@ -36,12 +36,28 @@ void Watermarks::review(Time now) {
 void Watermarks::take(Time now, PeerId peer, wire::Watermark watermark) {
   if (watermark == 0 || !carries_dates(peer)) return;
   Peer& state = peers_[peer];
-  state.origin += (now - std::exchange(state.came_at, now)) / tuning::kWatermarkDrift;
+  const Duration gap = now - std::exchange(state.came_at, now);
+  state.origin += gap / tuning::kWatermarkDrift;
   const auto units = static_cast<std::int16_t>((now - state.origin) / wire::kWatermarkUnit - watermark);
   const Duration delay = units * wire::kWatermarkUnit;
   state.origin += std::min(delay, Duration{});
   state.lateness = std::max(delay, Duration{});
+  state.jitter = std::clamp(state.jitter - gap / tuning::kDelayFades, state.lateness,
+                            std::max(state.lateness, tuning::kSlowLink));
   state.dates = true;
+}
+
+void Watermarks::find_silent(Time now) {
+  Links& links = context_.links;
+  if (context_.arrivals.in(tuning::kRateWindow) < tuning::kBusyRate || links.too_thin()) return;
+  for (const PeerId peer : links.outbound()) {
+    Link& link = links[peer];
+    if (!carries_dates(peer) || subscriptions_.to(peer) == wire::Subscribe{}) continue;
+    const Time since = std::max(link.heard_at, subscriptions_.since(peer) + links.round_trip_to(peer));
+    const Time due = since + tuning::kSilentSource + peers_[peer].jitter + links.queueing();
+    if (due < now && links.sources_heard_since(due - tuning::kBetweenWatermarks) >= 2)
+      link.silent_since = now;
+  }
 }
 
 Time Watermarks::answered_at(PeerId peer) const {

@@ -9,6 +9,9 @@
 // A date is only a claim, so the node goes by most of its sources, and by three at least. Even a true one
 // shows no more than that nothing queues: the two sources of a payment's slice may both withhold it.
 //
+// So an honest source is never silent for long while the network is busy. One that is, while two others
+// speak, has most likely lost power, and loses its slices. A link whose delays vary is given longer.
+//
 // A date depends only on the clock and on the feed, which knows no stems. Mostly it is the time of sending.
 #pragma once
 
@@ -31,6 +34,8 @@ class Watermarks {
   void review(Time now);
 
   void take(Time now, PeerId peer, wire::Watermark watermark);
+  // Sets `Link::silent_since`. Call at each review, unless a backlog is what keeps the node busy.
+  void find_silent(Time now);
   // When its last word would have come, but for queues.
   Time heard_promptly(PeerId peer) const { return context_.links[peer].heard_at - peers_[peer].lateness; }
   // All that most sources would have brought by this time, but for queues, has come.
@@ -41,6 +46,7 @@ class Watermarks {
     Time origin{};  // when a watermark of 0 would have come, but for queues
     Time came_at = kLongAgo;
     Duration lateness{};  // of the last that came
+    Duration jitter{};    // the most of that lately
     bool dates = false;   // any has
     Time sent_at = kLongAgo;
   };
