@@ -118,6 +118,22 @@ TEST_F(Published, CursorsGiveEachMatchOnceWhateverThePagesAndBatches) {
   }
 }
 
+TEST_F(Published, IdsAreListedAlikeOnceOnlyTheirBodiesHaveThem) {
+  for (const Minute minutes : {30, 5, 30}) {
+    arrive(40, kToday + minutes);
+    pass_periods();
+  }
+  const std::string cursor = after(ask(List::kIds, "&after=&limit=1"));
+  pool.expire(kToday + 5);
+  const auto pages = [&] { return std::array{ask(List::kIds, ""), ask(List::kIds, "8&bits=1" + cursor)}; };
+  const auto from_memory = pages();
+  ASSERT_EQ(bulletin->at(bulletin->end() - 1).whole_ids.size(), 40);
+  bulletin->work(Time{} + Bulletin::kWholeIdsFor);
+  ASSERT_EQ(bulletin->at(bulletin->end() - 1).whole_ids.capacity(), 0);
+  EXPECT_EQ(pages(), from_memory);
+  EXPECT_EQ(ids_in(from_memory[0]).size(), 80);
+}
+
 TEST_F(Published, AnAnswerIsBoundedAndWithoutACursorHasTheNewestIds) {
   arrive(1200);
   pass_periods();

@@ -67,9 +67,10 @@ struct Batches::Batch {
   std::size_t begun = 0;
   std::size_t answered = 0;
 
+  // The last answer ends the batch's life.
   void answer(std::size_t index, HttpResponse response) {
     results[index] = std::move(response.body);
-    if (++answered == results.size()) reply(batch_results(results));
+    if (++answered == results.size()) std::exchange(reply, {})(batch_results(results));
   }
 };
 
@@ -96,8 +97,10 @@ PreparedRequest Batches::prepare(const HttpRequest& request) {
 }
 
 void Batches::enqueue(std::shared_ptr<Batch> batch, HttpReply reply) {
-  batch->reply = [this, count = batch->results.size(), reply = std::move(reply)](HttpResponse response) {
-    unanswered_ -= count;
+  batch->reply = [this, place = open_.insert(open_.end(), batch),
+                  reply = std::move(reply)](HttpResponse response) {
+    unanswered_ -= (*place)->results.size();
+    open_.erase(place);
     reply(std::move(response));
   };
   batch->arrived = submissions_.arrive() - kDelayPerTransaction * static_cast<std::int64_t>(batch->ahead);
@@ -132,10 +135,14 @@ void Batches::check_next_part() {
   const std::size_t end = std::min(batch->begun + WorkerPool::kJobSize, batch->transactions.size());
   if (end == batch->transactions.size()) queue_.pop_front();
   Part part;
+  part.reserve(end - batch->begun);
   for (std::size_t& index = batch->begun; index < end; ++index) {
     Listed& listed = batch->transactions[index];
-    listed ? part.push_back({std::move(*listed), batch->arrived,
-                             std::bind_front(&Batch::answer, batch, index), batch->query})
+    // So small that it needs no memory of its own.
+    const auto reply = [open = batch.get(), index](HttpResponse answer) {
+      open->answer(index, std::move(answer));
+    };
+    listed ? part.push_back({std::move(*listed), batch->arrived, reply, batch->query})
            : batch->answer(index, unreadable(index, listed.error()));
   }
   const std::size_t size = part.size();

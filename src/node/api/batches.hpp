@@ -41,7 +41,8 @@ class Batches {
   boost::asio::io_context& io_;
   const Chain& chain_;
   Submissions& submissions_;
-  std::deque<std::shared_ptr<Batch>> queue_;  // at most one for each connection
+  std::list<std::shared_ptr<Batch>> open_;    // unanswered; at most one for each connection
+  std::deque<std::shared_ptr<Batch>> queue_;  // those with parts that have yet to begin
   Alarm queue_alarm_;
   CheckQueue<Part> parts_;
   std::atomic<std::size_t> unanswered_ = 0;  // transactions in batches that have yet to be answered

@@ -28,28 +28,36 @@ Bulletin::Batch Bulletin::read(Position begin, Position end, std::vector<Positio
     const bool is_confirmed = entry_at(pool_, position).fate == Fate::kConfirmed;
     batch.confirmed_by.push_back(is_confirmed ? std::max(ledger_.height(), settled_height_) : UINT64_MAX);
   }
-  std::vector<std::pair<Row, std::optional<std::uint32_t>>> rows;  // with their payees
+  struct Read {
+    Row row;
+    TxId id;
+    std::optional<std::uint32_t> payee;
+  };
+  std::vector<Read> rows;
   rows.reserve(positions.size());
   for (const Position position : positions) {
     const auto raw = pool_.body(position);
     if (!raw) continue;
     const auto payee = chain_.recipient(*raw);
-    rows.emplace_back(Row{key_of(raw->id().bytes), static_cast<std::int32_t>(position - begin)},
-                      payee ? std::optional(key_of(*payee)) : std::nullopt);
+    rows.push_back({{key_of(raw->id().bytes), static_cast<std::int32_t>(position - begin)},
+                    raw->id(),
+                    payee ? std::optional(key_of(*payee)) : std::nullopt});
   }
-  std::ranges::sort(rows, {}, [](const auto& each) { return each.first.key; });
+  std::ranges::sort(rows, {}, [](const Read& each) { return each.row.key; });
   batch.ids.reserve(rows.size());
+  batch.whole_ids.reserve(rows.size());
   batch.payees.reserve(rows.size());
-  for (const auto& [row, payee] : rows) {
+  for (const auto& [row, id, payee] : rows) {
     batch.ids.push_back(row);
+    batch.whole_ids.push_back(id);
     if (payee) batch.payees.push_back({*payee, row.offset});
   }
   std::ranges::stable_sort(batch.payees, {}, &Row::key);
   return batch;
 }
 
-bool Bulletin::leaves_out(Position position) const {
-  if (entry_at(pool_, position).fate != Fate::kDeferred) return false;
+bool Bulletin::leaves_out(Position position, Fate fate) const {
+  if (fate != Fate::kDeferred) return false;
   const auto raw = pool_.body(position);
   return !raw || !chain_.is_spent(raw->header(), ledger_.account(raw->header().sender));
 }
@@ -70,8 +78,9 @@ void Bulletin::take(const Block& block) {
   }
 }
 
-bool Bulletin::is_final(Position position) const {
-  const std::size_t index = index_of(position);
+bool Bulletin::is_final(Position position, BatchNumber listed_in) const {
+  const bool is_there = listed_in >= begin() && listed_in < end() && position >= at(listed_in).begin;
+  const std::size_t index = is_there ? listed_in - first_ : index_of(position);
   return index < batches_.size() &&
          batches_[index].confirmed_by[position - batches_[index].begin] <= final_height_;
 }
@@ -81,7 +90,7 @@ std::vector<Position> Bulletin::take_returned() {
   auto each = passed_over_.lower_bound(looked_through_);
   for (Position steps = 0; each != passed_over_.end() && steps < kRereadAtOnce; ++steps) {
     const PoolEntry entry = entry_at(pool_, *each);
-    const bool waits = entry.present && leaves_out(*each);
+    const bool waits = entry.present && leaves_out(*each, entry.fate);
     if (entry.present && !waits) returned.push_back(*each);
     each = waits ? std::next(each) : passed_over_.erase(each);
   }
@@ -114,6 +123,14 @@ void Bulletin::start_again() {
   rereading_ = true;
 }
 
+void Bulletin::forget_whole_ids(Time now) {
+  for (whole_from_ = std::max(whole_from_, first_); whole_from_ < end(); ++whole_from_) {
+    Batch& batch = batches_[whole_from_ - first_];
+    if (batch.published_at > now - kWholeIdsFor && published_end_ - batch.begin <= kMostWholeIds) return;
+    batch.whole_ids = std::vector<TxId>();
+  }
+}
+
 bool Bulletin::work(Time now) {
   if (pool_.expired_through() < std::exchange(expired_through_, pool_.expired_through())) start_again();
   if (published_end_ < due_end_ || !due_again_.empty()) {
@@ -125,6 +142,7 @@ bool Bulletin::work(Time now) {
   const Position wanted = std::max(pool_.begin(), published_end_ - std::min(published_end_, most_entries_));
   if (rereading_ && oldest_ > wanted) {
     batches_.push_front(read(oldest_ - std::min(oldest_ - wanted, kRereadAtOnce), oldest_));
+    batches_.front().whole_ids = std::vector<TxId>();
     oldest_ = batches_.front().begin;
     --first_;
   }
@@ -133,6 +151,7 @@ bool Bulletin::work(Time now) {
     oldest_ = batches_.front().end;
     ++first_;
   }
+  forget_whole_ids(now);
   return rereading_ || published_end_ < due_end_;
 }
 

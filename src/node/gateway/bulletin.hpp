@@ -13,8 +13,10 @@
 // An entry is *final* once the chain's `final` has reached its block. That takes no look at the disk.
 //
 // An entry costs 24 bytes here, until it expires or `kMostEntries` newer ones have come. Nothing is on disk.
-// After a start the older entries are read again, newest first, while new ones are already being published.
-// So they are when a clock that was fast is put right, and brings entries back. All cursors are then stale.
+// Nearly all searches are for recent ids, so those are kept whole, for 32 bytes more. Reading a body to hash
+// it again would take ten times as long as all else. After a start the older entries are read again, newest
+// first, while new ones are already being published. So they are when a clock that was fast is put right, and
+// brings entries back. All cursors are then stale.
 #pragma once
 
 #include <deque>
@@ -28,6 +30,8 @@ namespace larkspur {
 class Bulletin {
  public:
   static constexpr std::size_t kMostEntries = std::size_t{1} << 22;
+  static constexpr std::size_t kMostWholeIds = std::size_t{1} << 20;
+  static constexpr Duration kWholeIdsFor = std::chrono::minutes(2);
 
   enum class List : std::uint8_t { kIds, kPayees };
   struct Row {
@@ -39,6 +43,7 @@ class Bulletin {
     Position end = 0;
     Time published_at = kLongAgo;
     std::vector<Row> ids{};
+    std::vector<TxId> whole_ids{};  // beside those, or none
     std::vector<Row> payees{};
     std::vector<std::uint64_t> confirmed_by{};  // for each position: no lower than its block's height
 
@@ -59,7 +64,7 @@ class Bulletin {
 
   // What is set aside may never have left this node. But if its conflict key is spent, an incomplete
   // snapshot may have confirmed it. A complete one would have had it listed too, as confirmed or replaced.
-  bool leaves_out(Position position) const;
+  bool leaves_out(Position position, Fate fate) const;
   void note_passed_over(Position position) const { passed_over_.insert(position); }
 
   // Call once the pool has settled it.
@@ -67,8 +72,8 @@ class Bulletin {
   // Meanwhile the pool's fates are those of no branch.
   bool is_mid_step() const { return is_mid_step_; }
   void set_mid_step(bool is) { is_mid_step_ = is; }
-  // Of a published entry that is confirmed.
-  bool is_final(Position position) const;
+  // Of a confirmed entry, which was listed in that batch.
+  bool is_final(Position position, BatchNumber listed_in) const;
 
   void note_gap() { has_new_gap_ = true; }
   // Call once in each period.
@@ -98,6 +103,7 @@ class Bulletin {
   std::size_t index_of(Position position) const;
   std::vector<Position> take_returned();
   void start_again();
+  void forget_whole_ids(Time now);
 
   const Pool& pool_;
   const Ledger& ledger_;
@@ -105,7 +111,8 @@ class Bulletin {
   std::size_t most_entries_;
   std::deque<Batch> batches_;
   BatchNumber first_;
-  Position oldest_ = pool_.end();  // each of these four is no later than the next
+  BatchNumber whole_from_ = first_;  // no batch before it has whole ids
+  Position oldest_ = pool_.end();    // each of these four is no later than the next
   Position published_end_ = oldest_;
   Position due_end_ = oldest_;
   Position noted_end_ = oldest_;

@@ -4,9 +4,12 @@
 
 #include "node/api/pool_feed.hpp"
 #include "tx/decimal.hpp"
+#include "tx/hex.hpp"
 
 namespace larkspur {
 namespace {
+
+using namespace std::string_view_literals;
 
 constexpr std::size_t kMostIdsListed = 1000;
 constexpr std::size_t kMostPaymentsListed = 256;
@@ -14,6 +17,7 @@ constexpr std::size_t kMostRowsSearched = 2 * kMostIdsListed;
 constexpr std::size_t kMostBytesListed = 96 << 10;
 constexpr std::size_t kBytesOfAnItem = 96;  // without its hex
 constexpr std::size_t kSearchStepsAtOnce = 64;
+constexpr std::size_t kRowsAhead = 3;
 constexpr std::size_t kLongestWaitSeconds = 55;  // nginx gives up after 60
 
 using CursorBytes = std::array<std::uint8_t, sizeof(PrefixQuery::Cursor)>;
@@ -57,6 +61,7 @@ class PrefixSearch final : public BodySource {
  private:
   struct Found {
     Position position;
+    Bulletin::BatchNumber batch;
     TxId id;
     std::string hex;  // of a payee's
   };
@@ -88,37 +93,49 @@ class PrefixSearch final : public BodySource {
     }
     if (found_.size() == query_.limit || bytes_ > kMostBytesListed || ++searched_ > kMostRowsSearched)
       return false;
-    add(batch.begin + static_cast<Position>(rows[at_.row++].offset));
+    const auto position_of = [&](std::size_t row) {
+      return batch.begin + static_cast<Position>(rows[row].offset);
+    };
+    bulletin_.pool().prefetch(position_of(std::min(at_.row + kRowsAhead, rows.size() - 1)));
+    add(position_of(at_.row), of_ids() && !batch.whole_ids.empty() ? &batch.whole_ids[at_.row] : nullptr);
+    ++at_.row;
     return true;
   }
 
-  void add(Position position) {
-    const auto raw = bulletin_.pool().body(position);
-    gap_ |= !raw && query_.from == PrefixQuery::From::kCursor;
-    if (!raw ||
-        !matches(of_ids() ? raw->id().bytes : bulletin_.chain().recipient(*raw).value_or(Recipient{})))
+  // With the id, it needs no body.
+  void add(Position position, const TxId* id) {
+    const auto raw = id != nullptr ? std::nullopt : bulletin_.pool().body(position);
+    if (id == nullptr && !raw) return note_lost();
+    if (raw) id = &raw->id();
+    if (!matches(of_ids() ? id->bytes : bulletin_.chain().recipient(*raw).value_or(Recipient{})) ||
+        !fate_to_show(position))
       return;
-    if (bulletin_.leaves_out(position)) return bulletin_.note_passed_over(position);
-    found_.push_back({position, raw->id(), of_ids() ? "" : to_hex(raw->bytes())});
+    found_.push_back({position, at_.batch, *id, of_ids() ? "" : to_hex(raw->bytes())});
     bytes_ += kBytesOfAnItem + found_.back().hex.size();
+  }
+
+  void note_lost() { gap_ |= query_.from == PrefixQuery::From::kCursor; }
+
+  // Nothing if the entry is not to be listed.
+  std::optional<Fate> fate_to_show(Position position) {
+    const PoolEntry entry = entry_at(bulletin_.pool(), position);
+    if (entry.present && !bulletin_.leaves_out(position, entry.fate)) return entry.fate;
+    entry.present ? bulletin_.note_passed_over(position) : note_lost();
+    return std::nullopt;
   }
 
   // A step may have come since they were found, so all states are read here, at one moment.
   void write_items(std::string& out) {
     const std::size_t empty = out.size();
-    for (const auto& [position, id, hex] : found_) {
-      const PoolEntry entry = entry_at(bulletin_.pool(), position);
-      gap_ |= !entry.present && query_.from == PrefixQuery::From::kCursor;
-      if (!entry.present) continue;
-      if (bulletin_.leaves_out(position)) {
-        bulletin_.note_passed_over(position);
-        continue;
-      }
-      out.append(out.size() > empty ? "," : "").append(R"({"id":")").append(id.hex());
-      out.append(R"(","state":")").append(state_name(entry.fate));
+    out.reserve(empty + bytes_ + (kBytesOfAnItem * (2 + (found_.size() / 8))));
+    for (const auto& [position, batch, id, hex] : found_) {
+      const auto fate = fate_to_show(position);
+      if (!fate) continue;
+      append_hex(id.bytes, out += out.size() > empty ? R"(,{"id":")"sv : R"({"id":")"sv);
+      out.append(R"(","state":")").append(state_name(*fate));
       if (!of_ids()) out.append(R"(","hex":")").append(hex);
-      const bool is_final = of_ids() && entry.fate == Fate::kConfirmed && bulletin_.is_final(position);
-      out += is_final ? R"(","final":true})" : R"("})";
+      const bool is_final = of_ids() && fate == Fate::kConfirmed && bulletin_.is_final(position, batch);
+      out += is_final ? R"(","final":true})"sv : R"("})"sv;
     }
   }
 

@@ -147,6 +147,7 @@ void Outbox::witness(const TxId& id) {
 }
 
 void Outbox::retire(const TxId& id, bool witnessed, bool for_guest) {
+  records_.prefetch(id.fingerprint());
   const PaymentRecord* record = records_.active(id.fingerprint());
   if (record == nullptr || !is_in_outbox(*record) || record->own.for_guest != for_guest) return;
   PaymentRecord::Own own = record->own;

@@ -120,16 +120,26 @@ std::vector<Fingerprint> PaymentRecords::select(
 void PaymentRecords::prefetch(const Block& piece) const {
   for (const TxId& id : piece.confirmed) active_.prefetch(id.fingerprint());
   for (const AccountUpdate& update : piece.accounts) by_sender_.prefetch(hasher_(update.key));
+  std::vector<const Active*> own;
   for (const TxId& id : piece.confirmed) {
-    if (const PaymentRecord* record = active(id.fingerprint())) prefetch(record->header());
+    const auto* found = active_.find(id.fingerprint());
+    if (found == nullptr) continue;
+    const Active* active = own.emplace_back(found->get());
+    for (const void* part : std::array<const void*, 3>{active, &active->record.sender, &active->record.own})
+      __builtin_prefetch(part);
   }
+  for (const Active* active : own) prefetch(active->record.header());
 }
 
 void PaymentRecords::prefetch(const Header& own) const {
-  active_.prefetch(own.id.fingerprint());
+  prefetch(own.id.fingerprint());
   by_sender_.prefetch(hasher_(own.sender));
   by_spend_.prefetch(spend_of(own));
-  own_log_.prefetch(ItemKind::kOwn, own.id.fingerprint());
+}
+
+void PaymentRecords::prefetch(Fingerprint id) const {
+  active_.prefetch(id);
+  own_log_.prefetch(ItemKind::kOwn, id);
 }
 
 std::optional<Transaction> PaymentRecords::body(const PaymentRecord& record) const {
@@ -196,6 +206,9 @@ Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteV
   const std::uint32_t now = running_.seconds();
   if (!own_log_.open_file() || now >= own_log_.end().file + kFileSeconds) own_log_.begin_file(now);
   const Place place = own_log_.put(head, value, more);
+  if (!last_put_at_.empty() && last_put_at_.rbegin()->first == place.file &&
+      last_put_at_.rbegin()->second == now)
+    return place;
   last_put_at_.erase(last_put_at_.begin(), last_put_at_.lower_bound(own_log_.files().begin()->first));
   last_put_at_[place.file] = now;
   return place;

@@ -73,6 +73,7 @@ class PaymentRecords {
   // Their records are about to be looked up, and changed.
   void prefetch(const Block& piece) const;
   void prefetch(const Header& own) const;
+  void prefetch(Fingerprint id) const;
   // Nothing if it is damaged.
   std::optional<Transaction> body(const PaymentRecord& record) const;
   // The record that an item of the log is a version of.
