@@ -168,7 +168,8 @@ json::object ClusterConditions::to_json() const {
           {"doubtful_clocks", json::value_from(machines_where(*this, &MachineConditions::clock_is_doubtful))},
           {"outages", listed},
           {"presumed_submitted", presumed_submitted},
-          {"machines", each}};
+          {"machines", each},
+          {"timeline", timeline}};
 }
 
 std::string ClusterConditions::summary() const {

@@ -27,6 +27,7 @@ struct ClusterConditions {
   std::vector<Outage> outages;
   Duration end{};                      // of the run
   std::size_t presumed_submitted = 0;  // turns in outages, which no record says were taken
+  boost::json::array timeline{};
 
   // As if all the nodes had been on one machine, which ran as late as the latest did.
   Conditions overall() const;

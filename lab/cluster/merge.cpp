@@ -4,6 +4,7 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include "lab/adversary/spy_ring.hpp"
+#include "lab/cluster/timeline.hpp"
 #include "lab/estimators/assessment.hpp"
 #include "lab/judge/judge.hpp"
 #include "lab/judge/record/details.hpp"
@@ -67,6 +68,7 @@ class Merger {
       record_.privacy =
           assess_privacy(with_graph(plan_, discovered_.peers), spies_.log(record_), rehearse(plan_));
 
+    conditions.timeline = timeline_of(plan_, record_);
     Result result = judge(plan_, record_);
     if (details) result.details = find_details(plan_, record_);
     // Nothing counts the bytes on direct links.

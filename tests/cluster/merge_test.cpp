@@ -64,6 +64,16 @@ TEST_F(Merge, APerfectRunHasNoOutageAndBreaksNothing) {
   EXPECT_TRUE(cluster.whole());
 }
 
+TEST_F(Merge, TheTimelineNamesASlowNodeUnlessItsMachineWasPaused) {
+  deliver(6, [](Duration sent) { return std::max<Duration>(sent + 1s, 15s); });
+  const boost::json::value slow = merged().conditions.timeline.at(3);
+  EXPECT_EQ(slow.at("most_often_last"), 6);
+  EXPECT_NEAR(slow.at("to_last_pool").at(0).as_double(), 11.5, 0.5);
+  EXPECT_NEAR(slow.at("to_first_pool").at(2).as_double(), 1, 0.001);
+  life(2).pauses = {{0s, 14s}};
+  EXPECT_NEAR(merged().conditions.timeline.at(3).at("to_last_pool").at(2).as_double(), 1, 0.001);
+}
+
 TEST_F(Merge, ASlowNodeIsLateUnlessItsOwnMachineWasPausedMeanwhile) {
   deliver(6, [](Duration sent) { return std::max<Duration>(sent + 1s, 15s); });
   EXPECT_GT(merged().result.violations.count(Broken::kLate), 0);
