@@ -15,6 +15,15 @@ who knew where spies were could not keep away from them. Ordinary hosts also bro
 The relay's part is one flag. A test runs the same node with and without a drain, and every peer hears the same messages at the same times, but for that word and keep-alives.
 Quiet links are not told, so no sender changes its first hop sooner than a stop would make it.
 
+`tests/process/rolling_drain.py 20 100` restarts twenty public nodes in turn, beside three home nodes, at 100 payments a second. That is on loopback, with no added delay, on three busy cores.
+
+| | payments | refused or failed | p50 / p99 / max, in seconds |
+| --- | --- | --- | --- |
+| A stop alone (`--no-drain`) | 6,085 | 10, as connections | 0.05 / 0.09 / 0.40 |
+| A drain first | 37,208 | none, and all twenty drains gave `204` | 0.05 / 0.07 / 0.57 |
+
+So the gain is the wallets'. With no delay on the links, the run shows no gain in time from moving the peers.
+
 A wrong guess: that the outbox's size is what remains. It lets go of a guest's payment once the node's own pool has it, even with no peer. Those are now counted while the node is not ready.
 
 ## The ban list
@@ -26,6 +35,13 @@ The ranges are merged and sorted once, so a look-up is a binary search. IPv4 is 
 
 A reload reads its files on another thread, and changes nothing unless both are sound. It refuses a pipe: `--ban-list <(curl ...)` would read as empty the second time, and lift every ban.
 `outbound` still needs a restart, since the quiet hops and the book's size follow from it.
+
+## Why a payment was slow
+
+The relay notes when it acknowledged an own payment and how often it gave it to a first hop. It had the time at which a peer first showed it already. The node keeps that in memory once the payment is retired.
+In the record on disk it would outlast a restart, but would change the format, and keep more of what gives a sender away.
+
+The newest block's hash is a number in the metrics, its first 48 bits. As a label it would make a new series for each block. No alert watches the makers' sheets, since a node that follows no key may get none.
 
 ## Ordinary hosts
 

@@ -119,6 +119,8 @@ class Relay final : public Endpoint {
   // Whether the pool has this own payment, and peers have shown that they hold it too. For one that has been
   // retired, that is by their tallies since it was last settled or set aside.
   bool witnessed(const TxId& id) const;
+  // Of an own payment, until a `Retire` brings that.
+  std::optional<OwnTrace> trace(const TxId& id) const;
   // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
   bool lapsed(const TxId& id) const;
   // Whether the ledger is below the height that most outbound peers had 10 s ago, and still have.

@@ -55,13 +55,42 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has had no block for 15 minutes."}
 
+      - alert: LarkspurLedgerBehind
+        expr: larkspur_chain_blocks_behind_peers > 1 and on (job, instance) larkspur_info{ledger="chain"}
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} is {{ $value }} blocks behind its peers."}
+
       - alert: LarkspurRefusingWallets
         expr: >-
-          increase(larkspur_submissions_total{answer=~"queue-full|pool-full|disk-failed"}[2m]) > 0
-          or increase(larkspur_gateway_submissions_total{answer=~"queue-full|pool-full|disk-failed"}[2m]) > 0
+          increase(larkspur_submissions_total{answer=~"queue-full|pool-full|disk-failed|ledger-behind|first-hop-away"}[2m]) > 0
+          or increase(larkspur_gateway_submissions_total{answer=~"queue-full|pool-full|disk-failed|ledger-behind"}[2m]) > 0
         for: 3m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} keeps refusing wallets with {{ $labels.answer }}."}
+
+      - alert: LarkspurRejectingPayments
+        # Any wallet may make a mistake. Not at a gateway, where any stranger could set this off.
+        expr: >-
+          rate(larkspur_submissions_total{answer!~"accepted|queue-full|pool-full|disk-failed|ledger-behind|first-hop-away|proxy-down|draining"}[10m])
+          > ignoring (answer) group_left rate(larkspur_submissions_total{answer="accepted"}[10m])
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} answers {{ $labels.answer }} more often than it accepts a payment."}
+
+      - alert: LarkspurGatewayLimiting
+        expr: >-
+          rate(larkspur_gateway_requests_total{result="limited"}[10m])
+          > ignoring (result) rate(larkspur_gateway_requests_total{result="served"}[10m])
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} turns away most requests to its gateway."}
+
+      - alert: LarkspurLeftDraining
+        expr: larkspur_draining == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} was drained and not restarted, so it refuses payments."}
 
       - alert: LarkspurProxyDown
         expr: larkspur_send_proxy_down == 1

@@ -109,7 +109,7 @@ class Node {
                  {io, program, config.settings, relay_, keeper_, store, chain_, watch_, submissions_.run()}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store, links_, submissions_,
-                    config, link_log_, discovery_, send_proxy_.get()},
+                    config, link_log_, discovery_, traces_, send_proxy_.get()},
              std::move(chain_token),
              {},
              FeedReaders(descriptors_.readers)},
@@ -405,7 +405,7 @@ class Node {
     save.for_guest ? store_.save_for_guest(save.transaction) : store_.save(save.transaction);
   }
   void carry_out(const action::Retire& retire) {
-    if (retire.for_guest) drain_.guest_retired();
+    retire.for_guest ? drain_.guest_retired() : traces_.retired(retire);
     store_.retire(retire);
   }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
@@ -422,6 +422,7 @@ class Node {
   Relay relay_;
   std::unique_ptr<SendProxy> send_proxy_;  // if there is one
   PaymentKeeper keeper_;
+  OwnTraces traces_{keeper_};
   Discovery discovery_;
   Watch watch_;
   std::optional<BookFile> book_file_;

@@ -28,6 +28,7 @@ struct ProxiedPayments::Parts {
     Time widen_at = kNever;
     Time send_at = kLongAgo;
     Duration wait{};  // since its last attempt; zero if the next counts as its first
+    OwnTrace trace{};
   };
 
   Parts(Now now, Options options, const Relay& given_relay, const Pool& given_pool, const Chain& given_chain,
@@ -117,6 +118,7 @@ void ProxiedPayments::Parts::send(Time now, Payment& payment) {
     if (payment.fits) routes.widen(now, payment.transaction.sender());
   }
   if (std::exchange(payment.held_up, false) && payment.fits) routes.hurry(now, payment.transaction.sender());
+  ++payment.trace.hops_tried;
   const bool may_widen = routes.send(now, payment.transaction.raw());
   if (first && !may_widen) visitor.handovers().sent(now, payment.transaction.id());
   payment.wait = first ? tuning::kPromisedSpread
@@ -146,6 +148,7 @@ std::optional<Time> ProxiedPayments::Parts::look_at(Now now, Payment& payment) {
   const bool expired = payment.transaction.expiry() <= relay.agreed(now).minute;
   if (expired != (payment.stage == OwnStage::kLapsed)) expired ? ++lapsed : --lapsed;
   payment.stage = expired ? OwnStage::kLapsed : OwnStage::kDurable;
+  if (position) payment.trace.seen_at = std::min(payment.trace.seen_at, now.time);
   if (!position && !expired) retry_if_due(now.time, payment);
   set_in_flight(payment, !position && !expired && payment.fits);
   // A pool may drop what it has set aside.
@@ -204,6 +207,7 @@ void ProxiedPayments::outbox_synced(Now now, const TxId& id) {
   const auto found = parts.payments.find(id);
   if (found == parts.payments.end() || found->second.stage != OwnStage::kSaving) return;
   found->second.stage = OwnStage::kDurable;
+  found->second.trace.acknowledged_at = now.time;
   parts.actions.push(action::Acknowledge{id});
   parts.timers.set(now.time + tuning::kLookAgain, id);
   if (!parts.visitor.proxy_down()) parts.send(now.time, found->second);
@@ -227,6 +231,11 @@ bool ProxiedPayments::relaying(const TxId& id) const {
 }
 
 bool ProxiedPayments::witnessed(const TxId& id) const { return parts_->pool.find(id).has_value(); }
+
+std::optional<OwnTrace> ProxiedPayments::trace(const TxId& id) const {
+  const auto found = parts_->payments.find(id);
+  return found != parts_->payments.end() ? std::optional(found->second.trace) : std::nullopt;
+}
 
 bool ProxiedPayments::lapsed(const TxId& id) const {
   const auto found = parts_->payments.find(id);
@@ -268,8 +277,8 @@ void ProxiedPayments::tick(Now now) {
     if (const auto again = parts.look_at(now, payment)) {
       parts.timers.set(*again, *id);
     } else {
+      parts.actions.push(action::Retire{.id = *id, .witnessed = witnessed(*id), .trace = payment.trace});
       parts.forget(*id);
-      parts.actions.push(action::Retire{*id, witnessed(*id)});
     }
   }
   parts.visitor.tick(now.time);

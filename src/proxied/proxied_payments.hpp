@@ -64,6 +64,7 @@ class ProxiedPayments {
   bool relaying(const TxId& id) const;
   bool witnessed(const TxId& id) const;  // only a peer can have brought it to the pool
   bool lapsed(const TxId& id) const;
+  std::optional<OwnTrace> trace(const TxId& id) const;
 
   // Each visit must end in exactly one `visit_ended`.
   std::optional<ProxyVisit> poll_visit();

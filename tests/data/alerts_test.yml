@@ -133,6 +133,54 @@ tests:
           - exp_labels: {instance: c, answer: queue-full, severity: critical}
             exp_annotations: {summary: c keeps refusing wallets with queue-full.}
 
+  - name: each other kind of refusal has an alert, and so has a ledger that lags
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_submissions_total{instance="a", answer="first-hop-away"}', values: 0+1x20}
+      - {series: 'larkspur_submissions_total{instance="a", answer="accepted"}', values: 0x20}
+      - {series: 'larkspur_gateway_submissions_total{instance="a", answer="ledger-behind"}', values: 0+1x20}
+      - {series: 'larkspur_submissions_total{instance="b", answer="accepted"}', values: 0+5x20}
+      - {series: 'larkspur_submissions_total{instance="b", answer="unfunded"}', values: 0+1x20}
+      - {series: 'larkspur_submissions_total{instance="b", answer="bad-expiry"}', values: 0+9x20}
+      - {series: 'larkspur_gateway_requests_total{instance="a", result="served"}', values: 0+5x20}
+      - {series: 'larkspur_gateway_requests_total{instance="a", result="limited"}', values: 0+9x20}
+      - {series: 'larkspur_gateway_requests_total{instance="b", result="served"}', values: 0+5x20}
+      - {series: 'larkspur_gateway_requests_total{instance="b", result="limited"}', values: 0+1x20}
+      - {series: 'larkspur_draining{instance="a"}', values: 1x20}
+      - {series: 'larkspur_draining{instance="b"}', values: 0x19 1}
+      - {series: 'larkspur_chain_blocks_behind_peers{instance="a"}', values: 3x20}
+      - {series: 'larkspur_chain_blocks_behind_peers{instance="b"}', values: 3x20}
+      - {series: 'larkspur_info{instance="a", ledger="chain"}', values: 1x20}
+      - {series: 'larkspur_info{instance="b", ledger="open"}', values: 1x20}
+    alert_rule_test:
+      - alertname: LarkspurRefusingWallets
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, answer: first-hop-away, severity: critical}
+            exp_annotations: {summary: a keeps refusing wallets with first-hop-away.}
+          - exp_labels: {instance: a, answer: ledger-behind, severity: critical}
+            exp_annotations: {summary: a keeps refusing wallets with ledger-behind.}
+      - alertname: LarkspurRejectingPayments
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: b, answer: bad-expiry, severity: warning}
+            exp_annotations: {summary: b answers bad-expiry more often than it accepts a payment.}
+      - alertname: LarkspurGatewayLimiting
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a turns away most requests to its gateway.}
+      - alertname: LarkspurLeftDraining
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a was drained and not restarted, so it refuses payments."}
+      - alertname: LarkspurLedgerBehind
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: a is 3 blocks behind its peers.}
+
   - name: the pool alerts before wallets are refused, and the disk by what the pool may still need
     interval: 1m
     input_series:

@@ -13,9 +13,10 @@ using Udp = boost::asio::ip::udp;
 
 // The only name server that is asked. It knows seed.test, which has an address of each family.
 class OwnResolver : public testing::Test {
- protected:
+ public:
   ~OwnResolver() override { io_.stop(); }
 
+ protected:
   std::vector<std::string> resolve(const std::string& name) {
     std::vector<std::string> found;
     for (const Tcp::endpoint& each : resolve_without_modules({name, 7400}, server_.c_str()))

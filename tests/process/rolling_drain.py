@@ -115,7 +115,7 @@ def main():
         run = Run(network, count)
         run.roll(rate, drains="--no-drain" not in sys.argv)
         seconds = run.seconds()
-    shares = {name: round(seconds[int(share * (len(seconds) - 1))], 2) for name, share in [("p50", 0.5), ("p99", 0.99), ("max", 1)]}
+    shares = {f"p{share}": round(seconds[share * (len(seconds) - 1) // 100], 2) for share in (50, 99, 100)}
     print(json.dumps({"answers": run.answers, "drains": run.drains, "seconds": shares}))
     return int(set(run.answers) != {"ok"} or set(run.drains) - {204} != set() or seconds[-1] > SLOWEST)
 

@@ -11,10 +11,11 @@ from threading import Event, Thread
 
 import pytest
 
-from nodes import OCTETS, GuardedNode, Network, exchange, preloading
+from nodes import OCTETS, GuardedNode, Network, exchange, preloading, wait_for
 from payments import Wallet
 from ports import claim_port
 from test_clock_jumps import WallClock
+from test_gateway import ask as ask_gateway
 from test_monitoring import ALERTS, MONITORING, prometheus  # noqa: F401
 from test_thin_line import Throttle
 
@@ -89,6 +90,11 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
         (filling := network.home(network.public(), flags=[*ONE_PEER, "--pool-mb", 0.25])): ["PoolFilling"],
         (ahead := network.home(hub, flags=dated, env=clock.env)): ["ClockWrong"],
         network.home(hub, flags=[*ONE_PEER, "--pool-mb", 2048], env=small_disk): ["DiskLow"],
+        (lagging := network.home(leader := network.public(), flags=dated)): ["LedgerBehind"],
+        (misled := network.home(hub, flags=SMALL)): ["RejectingPayments"],
+        (stingy := network.public(hub, flags=[*SMALL, "--public-api", "127.0.0.1:0", "--public-api-rate", 1])):
+            ["GatewayLimiting", "Unreachable"],
+        (drained := network.home(hub, flags=SMALL)): ["LeftDraining"],
     }
     expected = {(node.api, f"Larkspur{name}") for node, names in due.items() for name in names}
     assert {name for _, name in expected} == {rule["alert"] for rule in ALERTS}
@@ -97,13 +103,17 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
         node.take_block(1, time=int(time.time()))
     ask = prometheus(list(due), hastened((MONITORING / "alerts.yml").read_text()))
     down.stop()
+    with drained.connection() as connection:
+        connection.request("POST", "/v1/drain")
+        wait_for(lambda: drained.status().get("draining"), "the drain to begin")
     hangs.touch()
     payer, heights, flood = Wallet(), count(1), Wallet()
 
     def pay_and_make_a_block():
         block = {"height": next(heights), "accounts": [payer.account(10**9)], "time": int(time.time())}
-        for node in well, ahead:
+        for node in well, ahead, lagging:
             node.take_block(**block)
+        leader.take_block(block["height"] + 9)
         hub.accept([payer.pay()])
 
     def pay_as_a_guest():
@@ -117,6 +127,7 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
     with repeating(
         pay_and_make_a_block,
         pay_as_a_guest,
+        lambda: [misled.submit(b"junk"), *(ask_gateway(stingy, "/readyz") for _ in range(3))],
         lambda: slow.submit(Wallet().pay()),
         lambda: [busy_hub.submit(payment) for payment in flood.pay_many(40)],
         lambda: (restarting.kill(), restarting.restart(), time.sleep(2)),

@@ -87,4 +87,5 @@ def test_no_wallet_behind_a_balancer_notices_a_restart(network):
 
 
 def test_the_unit_drains_before_it_stops():
-    assert "\nExecStop=-/usr/bin/larkspur drain --data /var/lib/larkspur\n" in (ROOT / "packaging/larkspur.service").read_text()
+    unit = (ROOT / "packaging/larkspur.service").read_text().splitlines()
+    assert "ExecStop=-/usr/bin/larkspur drain --data /var/lib/larkspur" in unit

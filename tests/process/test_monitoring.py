@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import subprocess
+import time
 from contextlib import suppress
 from urllib.parse import urlencode
 from urllib.request import ProxyHandler, build_opener
@@ -12,8 +13,11 @@ import pytest
 import yaml
 
 from nodes import ROOT, preloading, tool, wait_for
+from payments import tx_id
 from ports import claim_port
 from raw_peer import RawPeer, stem
+from test_gateway import PAY, gateway
+from test_gateway import ask as ask_gateway
 
 MONITORING = ROOT / "packaging/monitoring"
 ALERTS = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["rules"]
@@ -113,6 +117,42 @@ def test_the_metrics_count_what_happened(pair, wallet):
     assert found["process_resident_memory_bytes"] > home.private_mib() * 2**20
 
 
+def test_an_own_payments_lookup_tells_its_way_and_nothing_else_does(network, wallet):
+    hub = gateway(network)
+    home = network.home(hub, flags=["--log-level", "debug"]).wait_ready()
+    began, own, guests = time.time() * 1000, wallet.pay(), wallet.pay()
+    hub.pause()
+    home.accept([own])
+    waiting = home.get(f"{PAY}/{tx_id(own)}")
+    hub.resume()
+    assert ask_gateway(hub, PAY, guests).status == 202 and "seen_at_ms" not in waiting
+    seen = wait_for(lambda: (it := home.get(f"{PAY}/{tx_id(own)}"))["state"] == "seen" and it, "its return")
+    assert seen["hops_tried"] >= 1 and seen["acknowledged_at_ms"] == waiting["acknowledged_at_ms"]
+    assert began - 250 <= seen["acknowledged_at_ms"] <= seen["seen_at_ms"] <= time.time() * 1000 + 250
+    wait_for(lambda: samples(home)["larkspur_own_return_seconds_count"] == 1, "it to be retired")
+    assert home.get(f"{PAY}/{tx_id(own)}")["seen_at_ms"] == seen["seen_at_ms"]
+    took = (seen["seen_at_ms"] - seen["acknowledged_at_ms"]) / 1000
+    assert samples(home)["larkspur_own_return_seconds_sum"] == pytest.approx(took, abs=0.01)
+
+    hub.wait_holds([own, guests])
+    others = [hub.get(f"{PAY}/{tx_id(each)}") for each in (own, guests)]
+    others.append(ask_gateway(hub, "/v1/payments?payee_prefix=").body)
+    assert not re.search("hops_tried|acknowledged_at", json.dumps(others) + home.log.read_text())
+    assert samples(hub)["larkspur_own_return_seconds_count"] == 0
+
+
+def test_the_metrics_show_the_newest_block_its_lag_and_the_makers(network):
+    hub, home = network.watching_pair(maker=True)
+    maker = hub.status()["maker_key"]
+    wait_for(lambda: f'larkspur_maker_sheet_age_seconds{{maker="{maker}"}}' in samples(hub), "a sheet")
+    assert samples(home)["larkspur_watching"] == 1
+    hub.take_block(4, hash="0123456789ab" + "f" * 52, time=(made := int(time.time())), final=2)
+    wait_for(lambda: samples(home)["larkspur_chain_blocks_behind_peers"] == 3, "the home node to hear of it")
+    found = [samples(hub)[f"larkspur_chain_{name}"] for name in ("hash_prefix", "block_time_seconds", "final_height")]
+    assert found == [0x0123456789AB, made, 2]
+    promtool("check", "metrics", text=hub.get("/metrics"))
+
+
 def test_a_wait_for_the_disk_that_ends_in_a_refusal_is_counted_as_slow(network, wallet, tmp_path):
     node = network.home(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk")))
     (tmp_path / "disk.hangs").touch()
@@ -157,6 +197,7 @@ def test_the_guide_says_what_to_do_about_each_alert():
 
 
 def test_the_dashboard_shows_every_metric_and_the_alerts_select_only_series_that_a_node_has(lone, scrape):
+    lone.submit(b"junk")
     assert metrics_in(" ".join(QUERIES)) == metrics_in(" ".join(re.findall("# TYPE .*", lone.get("/metrics"))))
     ask = scrape(lone)
     for rule in ALERTS:

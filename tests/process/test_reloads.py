@@ -56,7 +56,8 @@ def test_a_list_as_people_keep_it_turns_away_just_its_callers(network, banned):
     assert "100004 banned ranges" in reload(node)
 
 
-@pytest.mark.parametrize("line", ["192.0.2.1:7400", "spy.example", "192.0.2.0/33", "192.0.2/24", "010.0.0.1", "::1 ::2", "1.2.3.4/", "::ffff:1.2.3.0/24"])
+@pytest.mark.parametrize("line", ["192.0.2.1:7400", "spy.example", "192.0.2.0/33", "192.0.2/24",
+                                  "010.0.0.1", "::1 ::2", "1.2.3.4/", "::ffff:1.2.3.0/24"])
 def test_a_bad_line_is_named(banned, tmp_path, line):
     banned.write_text(f"192.0.2.1\n\n{line}\n")
     result = larkspur("node", "--data", tmp_path / "data", "--ban-list", banned, "--check")
@@ -65,7 +66,8 @@ def test_a_bad_line_is_named(banned, tmp_path, line):
 
 def test_a_reload_ends_every_kind_of_named_or_inbound_link_and_another_brings_them_back(network, banned):
     peer, first, quiet, other = (at(network, number) for number in range(1, 5))
-    named = ["--connect", peer.listen, "--connect", other.listen, "--first-hop", first.listen, "--quiet-hop", quiet.listen]
+    named = ["--connect", peer.listen, "--connect", other.listen]
+    named += ["--first-hop", first.listen, "--quiet-hop", quiet.listen]
     node = at(network, 0, "--ban-list", banned, *named)
     everybody = {peer.listen, other.listen, first.listen, quiet.listen}
     wait_for(lambda: outbound(node) | hops(node) == everybody, "its links")
@@ -128,8 +130,8 @@ def test_a_reload_takes_the_level_and_the_limits_or_else_nothing(network, banned
         file.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items()))
 
     def limits():
-        lines = node.get("/metrics").splitlines()
-        return [line.split()[1] for line in lines if line.startswith(("larkspur_pool_limit", 'larkspur_peer_slots{direction="in'))]
+        names = "larkspur_pool_limit", 'larkspur_peer_slots{direction="in'
+        return [line.split()[1] for line in node.get("/metrics").splitlines() if line.startswith(names)]
 
     file = tmp_path / "node.toml"
     configure(pool_mb=0.05, max_inbound=3)
@@ -142,8 +144,8 @@ def test_a_reload_takes_the_level_and_the_limits_or_else_nothing(network, banned
     wanted = {"pool_mb": 1, "max_inbound": 1, "log_level": "debug", "public_api_rate": 1, "ban_list": str(banned)}
     banned.write_text("127.0.0.1\nspy\n")
     os.mkfifo(tmp_path / "pipe")
-    for keys, fault in [({}, f"{banned}:2: 'spy'"), ({"outbound": "x"}, f"{file}:6: outbound"), ({"ban_list": "/no/such"}, "/no/such"),
-                        ({"ban_list": str(tmp_path / "pipe")}, "is a pipe")]:
+    for keys, fault in [({}, f"{banned}:2: 'spy'"), ({"outbound": "x"}, f"{file}:6: outbound"),
+                        ({"ban_list": "/no/such"}, "/no/such"), ({"ban_list": str(tmp_path / "pipe")}, "is a pipe")]:
         configure(**wanted | keys)
         assert "changes nothing" in (line := reload(node)) and fault in line
         assert limits() == ["3", "52428"] and len(node.peers()) == 3 and " debug " not in node.log.read_text()

@@ -64,7 +64,8 @@ async def test_a_payment_is_relaying_then_seen_then_expired(bench, wallet):
     hub, home = await bench.pair()
     early, late = await bench.pay(home, wallet.pay(minutes=10), wallet.pay(minutes=40))
     answer = (await home.api.transaction(early)).json
-    assert set(answer) == {"id", "state", "conflicts", "hex", "pledged", "waiting_for", "signed_by", *TERMS}
+    own = "acknowledged_at_ms", "hops_tried"
+    assert set(answer) == {"id", "state", "conflicts", "hex", "pledged", "waiting_for", "signed_by", *TERMS, *own}
     assert (answer["id"], answer["state"], answer["conflicts"]) == (early, "relaying", [])
     await home.holds([early, late])
     assert (await home.api.transaction(early)).json["state"] == "seen"

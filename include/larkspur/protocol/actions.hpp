@@ -15,6 +15,14 @@ struct RouteMemory {
   bool operator==(const RouteMemory&) const = default;
 };
 
+// How an own payment has fared since the node started. It would give the sender away, so only its wallet and
+// the operator may learn it.
+struct OwnTrace {
+  Time acknowledged_at = kNever;  // never, if that was before the start
+  Time seen_at = kNever;          // when a peer first showed it
+  unsigned hops_tried = 0;        // how often it was given to a first hop
+};
+
 namespace action {
 
 // Add to the outbox, sync, and then call `outbox_synced`.
@@ -28,6 +36,7 @@ struct Retire {
   TxId id;
   bool witnessed = false;  // as `Relay::witnessed` says; if not, it has expired, or is settled or set aside
   bool for_guest = false;  // if it is an own payment too, it stays
+  OwnTrace trace{};
 };
 
 // Answer every wallet that waits for this id.

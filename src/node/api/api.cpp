@@ -73,7 +73,7 @@ void page_of_the_chain(Api& api, const HttpRequest& request, HttpReply reply) {
 
 HttpResponse state_now(Api& api, std::string_view id) {
   api.answers.follow_clock();
-  return transaction_state(id, api.keeper, api.store, api.health.relay,
+  return transaction_state(id, api.keeper, api.store, api.health.relay, api.health.traces,
                            api.health.settings.chain_ledger ? &api.health.watch : nullptr,
                            api.health.is_ledger_current().value_or(true));
 }

@@ -27,7 +27,7 @@ std::uint64_t resident_bytes() {
 
 void WaitHistogram::observe(Duration wait) {
   const double seconds = std::chrono::duration<double>(wait).count();
-  ++counts[std::ranges::lower_bound(kBoundSeconds, seconds) - kBoundSeconds.begin()];
+  ++counts[std::ranges::lower_bound(kBoundSeconds, seconds / scale) - kBoundSeconds.begin()];
   sum_seconds += seconds;
 }
 
@@ -49,10 +49,19 @@ void Exposition::add(std::string_view name, std::string_view help, const WaitHis
   std::uint64_t count = 0;
   for (std::size_t bucket = 0; bucket < histogram.counts.size(); ++bucket) {
     count += histogram.counts[bucket];
-    const std::string bound = bucket < bounds.size() ? fmt::to_string(bounds[bucket]) : "+Inf";
+    const std::string bound =
+        bucket < bounds.size() ? fmt::format("{:g}", bounds[bucket] * histogram.scale) : "+Inf";
     text_ += fmt::format("{}_bucket{{le=\"{}\"}} {}\n", metric, bound, count);
   }
   text_ += fmt::format("{0}_sum {1:.6f}\n{0}_count {2}\n", metric, histogram.sum_seconds, count);
+}
+
+void Exposition::add_seconds(std::string_view name, std::string_view help, std::string_view label,
+                             const std::map<std::string, Duration>& series) {
+  const std::string metric = describe(kOurs, name, help);
+  for (const auto& [which, value] : series)
+    text_ += fmt::format("{}{{{}=\"{}\"}} {:.3f}\n", metric, label, which,
+                         std::chrono::duration<double>(value).count());
 }
 
 void Exposition::add_info(std::string_view name, std::string_view help, const Labels& labels) {

@@ -15,6 +15,7 @@ struct WaitHistogram {
 
   void observe(Duration wait);
 
+  double scale = 1;                                              // of the bounds, for longer waits
   std::array<std::uint64_t, kBoundSeconds.size() + 1> counts{};  // the last is of those beyond every bound
   double sum_seconds = 0;
 };
@@ -27,6 +28,8 @@ class Exposition {
 
   void add(std::string_view name, std::string_view help, std::uint64_t value);
   void add(std::string_view name, std::string_view help, std::string_view label, const Series& series);
+  void add_seconds(std::string_view name, std::string_view help, std::string_view label,
+                   const std::map<std::string, Duration>& series);
   void add(std::string_view name, std::string_view help, const WaitHistogram& histogram);
   // Facts in words: the labels of a metric that is always 1.
   void add_info(std::string_view name, std::string_view help, const Labels& labels);

@@ -23,6 +23,29 @@ std::uint64_t blurred(std::uint64_t bytes) {
   return bytes - bytes % kStep;
 }
 
+void add_chain(Exposition& out, const ChainHead& head, const Relay& relay) {
+  out.add("chain_height", "The last block that the chain has posted.", head.height);
+  out.add("chain_final_height", "The last block that no fork can drop.", head.final_height);
+  out.add("chain_block_time_seconds", "The last block's time, in Unix time, or 0.",
+          head.time ? head.time->time_since_epoch() / 1s : 0);
+  // As a label, each block would make a new series.
+  out.add("chain_hash_prefix",
+          "The first 48 bits of the last block's hash, by which nodes on different forks differ.",
+          std::stoull(to_hex(head.hash).substr(0, 12), nullptr, 16));
+  out.add("chain_blocks_behind_peers", "How far the ledger is below that of most outbound peers.",
+          std::max(relay.peers_height(), head.height) - head.height);
+  std::map<std::string, Duration> ages;
+  std::uint64_t unheard = 0;
+  for (const auto& [key, age] : relay.pledge_status(read_clocks()).makers) {
+    if (age) ages.emplace(to_hex(key), *age);
+    unheard += age ? 0 : 1;
+  }
+  out.add_seconds("maker_sheet_age_seconds",
+                  "Since each maker's last sheet came. Nodes that need no pledges may get none.", "maker",
+                  ages);
+  out.add("makers_unheard", "Makers of whom no sheet has come.", unheard);
+}
+
 json::object to_json(const SendProxy& proxy) {
   const ProxiedPayments::Status status = proxy.status();
   json::object document{
@@ -171,6 +194,8 @@ HttpResponse Health::metrics() const {
                 {"ledger", settings.chain_ledger ? "chain" : "open"},
                 {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
+  out.add("watching", "1 if shops can rely on what the node says.", watch.watching(read_clocks()));
+  out.add("draining", "1 if the node is about to stop.", draining);
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
   out.add("behind_seconds", "The node holds all that half of its peers held this long ago.",
           static_cast<std::uint64_t>(now.behind_by / 1s));
@@ -195,7 +220,10 @@ HttpResponse Health::metrics() const {
   out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
   for (const NodeProgram::Gauge& gauge : program.gauges)
     out.add(gauge.name, gauge.help, gauge.read(relay.policy()));
-  out.add("chain_height", "The last block that the chain has posted.", store.head().height);
+  add_chain(out, store.head(), relay);
+  out.add("banned_ranges", "Ranges on the ban list.", config.banned.count());
+  out.add("own_return_seconds", "From an own payment's acknowledgement until a peer showed it.",
+          traces.returns());
   out.add("declined_transactions", "Peers' transactions that are known and were not taken.", now.declined);
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "link/peer_links.hpp"
+#include "node/api/own_traces.hpp"
 #include "node/api/submissions.hpp"
 #include "node/service/config.hpp"
 #include "node/service/disk_gauge.hpp"
@@ -23,6 +24,7 @@ struct Health {
   const NodeConfig& config;
   const LinkLog& link_log;
   const Discovery& discovery;
+  OwnTraces& traces;
   const SendProxy* send_proxy = nullptr;
   bool disk_failed = false;
   bool draining = false;

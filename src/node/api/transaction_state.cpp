@@ -12,7 +12,7 @@ using State = TxHistory::State;
 
 // `watch` is null on an open ledger.
 HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const TxHistory& history,
-                      Watch* watch, bool is_current) {
+                      OwnTraces& traces, Watch* watch, bool is_current) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
@@ -32,6 +32,7 @@ HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const Tx
     for (const MakerKey& key : relay.signed_by(id)) signers.push_back({key});
     append_ids("signed_by", signers, body);
   }
+  traces.describe(id, state != "relaying" && state != "expired", body);
   if (watch != nullptr) {
     body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", watch->covered_since(id).has_value(),
                         watch->covered_for(read_clocks(), id, pledged) / 1ms);
@@ -69,14 +70,15 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
 // A stalled disk ends the wait, since the payment is in the pool all the same.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, Store& store, const Relay& relay, Watch* watch, bool is_current)
-      : id_(id), store_(store), relay_(relay), watch_(watch), is_current_(is_current) {}
+  OnceSynced(const TxId& id, Store& store, const Relay& relay, OwnTraces& traces, Watch* watch,
+             bool is_current)
+      : id_(id), store_(store), relay_(relay), traces_(traces), watch_(watch), is_current_(is_current) {}
 
   Next produce(std::string& out) override {
     history_ = store_.history(id_);
     if (why_no_state(history_)) return Next::kRefused;
     if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_, relay_, id_, history_, watch_, is_current_).body;
+    out += describe(store_, relay_, id_, history_, traces_, watch_, is_current_).body;
     return Next::kDone;
   }
   HttpResponse refusal() const override { return why_no_state(history_).value_or(BodySource::refusal()); }
@@ -85,6 +87,7 @@ class OnceSynced final : public BodySource {
   TxId id_;
   Store& store_;
   const Relay& relay_;
+  OwnTraces& traces_;
   Watch* watch_;
   bool is_current_;
   TxHistory history_;
@@ -94,7 +97,7 @@ class OnceSynced final : public BodySource {
 }  // namespace
 
 HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store,
-                               const Relay& relay, Watch* watch, bool is_current) {
+                               const Relay& relay, OwnTraces& traces, Watch* watch, bool is_current) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
@@ -106,9 +109,9 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   if (history.awaits_sync()) {
     store.hurry_pool();
     return {.content_type = "application/json",
-            .source = std::make_unique<OnceSynced>(*id, store, relay, watch, is_current)};
+            .source = std::make_unique<OnceSynced>(*id, store, relay, traces, watch, is_current)};
   }
-  return describe(store, relay, *id, history, watch, is_current);
+  return describe(store, relay, *id, history, traces, watch, is_current);
 }
 
 }  // namespace larkspur

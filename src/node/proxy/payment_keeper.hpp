@@ -55,6 +55,9 @@ class PaymentKeeper {
   bool witnessed(const TxId& id, bool hosted) const {
     return proxy_ && !hosted ? proxy_->payments().witnessed(id) : relay_.witnessed(id);
   }
+  std::optional<OwnTrace> trace(const TxId& id) const {
+    return proxy_ ? proxy_->payments().trace(id) : relay_.trace(id);
+  }
 
   // These concern both.
   void pool_synced(Position end) {
