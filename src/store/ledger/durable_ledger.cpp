@@ -233,12 +233,10 @@ void DurableLedger::restore_replaced() {
 
 LedgerVerdict DurableLedger::verdict(const Header& header) const {
   try {
-    const bool is_shown = !busy() || taking_->is_shown;
     const LedgerState& state = committed();
     if (state.height() == 0 && (options_.is_needed || tables_.has_had_blocks())) return {};
     const LedgerVerdict found =
-        verdict_of(state, chain_, header, is_shown ? account(header.sender) : state.account(header.sender),
-                   trusts_accounts());
+        verdict_of(state, chain_, header, committed_account(header.sender), trusts_accounts());
     if (found.is_settled() || (found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts()))
       return found;
     const LedgerVerdict pooled = verdict(header.id);
@@ -256,6 +254,14 @@ LedgerVerdict DurableLedger::verdict(const TxId& id) const {
   const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
   if (!is_settled(fate) || is_dropping(pool_.height_at(*position))) return {};
   return {fate == Fate::kConfirmed ? kConfirmed : kReplaced, pool_.height_at(*position)};
+}
+
+PolicyData DurableLedger::committed_account(const Sender& key) const {
+  if (!busy() || taking_->is_shown) return account(key);
+  if (taking_->sink) return committed().account(key);
+  const std::span changes = playback_->accounts();
+  const auto change = std::ranges::lower_bound(changes, key, {}, &AccountUpdate::key);
+  return change != changes.end() && change->key == key ? change->account : account(key);
 }
 
 std::optional<SpendRow> DurableLedger::spend_of(const Header& header) const {

@@ -127,6 +127,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   struct Taking;
   using Job = std::function<void()>;
 
+  // During a plain step it reads no disk that `account` would not. Each own payment asks.
+  PolicyData committed_account(const Sender& key) const;
   StepOutcome check(const Step& step, bool is_snapshot) const;
   void begin(std::unique_ptr<Taking> taking);
   // Each returns whether it is done.
