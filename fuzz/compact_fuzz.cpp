@@ -32,13 +32,14 @@ Layout any_layout(Input& input) {
 }
 
 // False once the link has ended.
-bool deliver_any_bytes(const Chain& chain, ByteView bytes, wire::History& sender, wire::History& receiver) {
-  const auto transactions = receiver.unpack(bytes);
+bool deliver_any_bytes(const Chain& chain, ByteView bytes, wire::Keys keys, wire::History& sender,
+                       wire::History& receiver) {
+  const auto transactions = receiver.unpack(bytes, keys);
   if (!transactions) return false;
   Bytes again;
   std::size_t size = 0;
   for (const RawTx& raw : *transactions) {
-    sender.pack(raw.bytes(), again);
+    sender.pack(raw.bytes(), keys, again);
     size += raw.size();
   }
   require(std::ranges::equal(again, bytes), "transactions pack to the bytes that they came from");
@@ -46,14 +47,15 @@ bool deliver_any_bytes(const Chain& chain, ByteView bytes, wire::History& sender
   return true;
 }
 
-void deliver_honestly(const Chain& chain, ByteView bytes, wire::History& sender, wire::History& receiver) {
+void deliver_honestly(const Chain& chain, ByteView bytes, wire::Keys keys, wire::History& sender,
+                      wire::History& receiver) {
   const auto header = chain.read_within_limits(bytes);
   if (!header) return;
   bytes = bytes.first(header->size);
   Bytes packed;
-  sender.pack(bytes, packed);
+  sender.pack(bytes, keys, packed);
   require(packed.size() <= bytes.size() + 2, "a transaction grows by its mask at most");
-  const auto arrived = receiver.unpack(packed);
+  const auto arrived = receiver.unpack(packed, keys);
   require(arrived && arrived->size() == 1 && std::ranges::equal(arrived->front().bytes(), bytes),
           "a transaction comes back as it was");
 }
@@ -67,9 +69,11 @@ void run(Input input) {
   wire::History sender(chain);
   wire::History receiver(chain);
   while (!input.empty()) {
-    if (input.flag()) {
-      deliver_honestly(chain, input.take(input.below(256)), sender, receiver);
-    } else if (!deliver_any_bytes(chain, input.piece(), sender, receiver)) {
+    const std::size_t step = input.below(4);
+    const wire::Keys keys = step < 2 ? wire::Keys::kRemembered : wire::Keys::kInFull;
+    if (step % 2 == 1) {
+      deliver_honestly(chain, input.take(input.below(256)), keys, sender, receiver);
+    } else if (!deliver_any_bytes(chain, input.piece(), keys, sender, receiver)) {
       return;
     }
   }

@@ -77,6 +77,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A key's stream is a watch of one key](watches.md) | A million keys take 73 MiB, and a failover reads only what it shows. |
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
+| [A public node reads its pool once for all peers](batches.md) | With 120 peers, feeds and tallies take 1.3 µs of the deciding thread for a payment, where they took 5.3. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |
 | [HTTP has a thread of its own](http-thread.md) | A single post costs the deciding thread two fifths less. |
 | [Records are found without trees](busy-records.md) | An own payment's record fell from 10 to 3 µs. A start reads the ledger five times as fast. |

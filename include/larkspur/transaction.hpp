@@ -93,8 +93,6 @@ class RawTx {
 
   // A copy that counts no references, so threads can pass it around for free. It must not outlive this one.
   RawTx borrow() const { return {body_, size_, readable_}; }
-  // A hint that it is about to be copied or destroyed.
-  void prefetch_count() const { __builtin_prefetch(&body_->references, 1); }
 
   // Lets a shell check signatures on other threads, before the relay is given the transaction. This calls
   // `Chain::verify`, unless a thread has done so already for this object or a copy of it. Returns false if

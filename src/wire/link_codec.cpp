@@ -22,9 +22,10 @@ std::uint64_t integer_in(ByteView field, bool big_endian) {
   return value;
 }
 
-void append_integer(std::uint64_t value, std::size_t size, bool big_endian, Bytes& out) {
+std::uint8_t* put_integer(std::uint64_t value, std::size_t size, bool big_endian, std::uint8_t* out) {
   for (std::size_t at = 0; at < size; ++at)
-    out.push_back(static_cast<std::uint8_t>(value >> 8 * (big_endian ? size - 1 - at : at)));
+    *out++ = static_cast<std::uint8_t>(value >> 8 * (big_endian ? size - 1 - at : at));
+  return out;
 }
 
 // Differences of 0, -1, 1, -2 and so on become 0, 1, 2, 3.
@@ -75,7 +76,7 @@ class PackedHead {
         shortened = std::ranges::equal(field, before);
       } else if (kind == Field::Kind::kKey) {
         const std::optional<std::uint16_t> slot = known_slot(index, field);
-        if (slot) end = put_low_bytes(*slot, kSlotSize, end);
+        if (slot) end = put_integer(*slot, kSlotSize, false, end);
         shortened = slot.has_value();
       } else {
         std::uint64_t value = integer_in(field, layout.big_endian);
@@ -87,17 +88,13 @@ class PackedHead {
       mask |= (shortened ? 1U : 0U) << index++;
       at += size;
     }
-    put_low_bytes(mask, mask_size(layout), bytes_.data());
+    put_integer(mask, mask_size(layout), false, bytes_.data());
     size_ = static_cast<std::size_t>(end - bytes_.data());
   }
 
   ByteView bytes() const { return {bytes_.data(), size_}; }
 
  private:
-  static std::uint8_t* put_low_bytes(unsigned value, std::size_t count, std::uint8_t* out) {
-    for (; count > 0; --count, value >>= 8) *out++ = static_cast<std::uint8_t>(value);
-    return out;
-  }
   // Seven bits a byte, the lowest first.
   static std::uint8_t* put_varint(std::uint64_t value, std::uint8_t* out) {
     for (; value >= 0x80; value >>= 7) *out++ = static_cast<std::uint8_t>(value | 0x80);
@@ -152,67 +149,71 @@ void History::start() {
   tables_.resize(chain_.traits().layout.fields.size());
 }
 
-void History::advance(ByteView transaction, Bytes& out) {
-  const auto known_slot = [this](std::size_t index, ByteView key) { return tables_[index].put(key); };
-  append_bytes(PackedHead(chain_.traits().layout, transaction, previous_, known_slot).bytes(), out);
+auto History::advance(ByteView transaction, Keys keys) {
+  const auto known_slot = [&](std::size_t index, ByteView key) {
+    const auto slot = keys == Keys::kRemembered ? tables_[index].put(key) : std::nullopt;
+    if (slot) saved_ += key.size() - kSlotSize;
+    return slot;
+  };
+  PackedHead packed(chain_.traits().layout, transaction, previous_, known_slot);
   put_bytes(transaction.first(previous_.size()), previous_.data());
+  return packed;
 }
 
-void History::prefetch(std::span<const RawTx> transactions) const {
+void History::prefetch(std::span<const RawTx> transactions, Keys keys) const {
   for (const RawTx& raw : transactions) bring_near(raw.bytes());
   for (std::size_t index = 0, at = 0; index < tables_.size(); ++index) {
     const auto [kind, size] = chain_.traits().layout.fields[index];
-    if (kind == Field::Kind::kKey) {
+    if (kind == Field::Kind::kKey && keys == Keys::kRemembered) {
       for (const RawTx& raw : transactions) tables_[index].prefetch(raw.bytes().subspan(at, size));
     }
     at += size;
   }
 }
 
-void History::pack(ByteView transaction, Bytes& out) {
+void History::pack(ByteView transaction, Keys keys, Bytes& out) {
   start();
-  advance(transaction, out);
+  append_bytes(advance(transaction, keys).bytes(), out);
   append_bytes(transaction.subspan(previous_.size()), out);
 }
 
-bool History::unpack_head(ByteView& bytes, Bytes& head) const {
+bool History::unpack_head(ByteView& bytes, std::uint8_t* head) const {
   const Layout& layout = chain_.traits().layout;
   const std::uint64_t shortened = integer_in(take_bytes(bytes, mask_size(layout)), false);
   ByteView previous = previous_;
-  head.clear();
+  std::uint8_t* end = head;
   for (std::size_t index = 0; index < layout.fields.size(); ++index) {
     const auto [kind, size] = layout.fields[index];
     const ByteView before = take_bytes(previous, size);
     if ((shortened >> index & 1) == 0) {
-      append_bytes(take_bytes(bytes, size), head);
+      end = put_bytes(take_bytes(bytes, size), end);
     } else if (kind == Field::Kind::kSteady) {
-      append_bytes(before, head);
+      end = put_bytes(before, end);
     } else if (kind == Field::Kind::kKey) {
-      append_bytes(tables_[index].at(integer_in(take_bytes(bytes, kSlotSize), false), size), head);
+      end = put_bytes(tables_[index].at(integer_in(take_bytes(bytes, kSlotSize), false), size), end);
     } else if (auto value = take_varint(bytes)) {
       if (kind == Field::Kind::kClose) value = integer_in(before, layout.big_endian) + unzigzag(*value);
-      append_integer(*value, size, layout.big_endian, head);
+      end = put_integer(*value, size, layout.big_endian, end);
     }
   }
-  return head.size() == previous_.size();
+  return end == head + previous_.size();
 }
 
 // The chain finds a transaction's end, and needs it in one piece for that. So each head is written over the
 // bytes just before its tail, which have been dealt with. The first has room made for it.
-std::optional<std::vector<RawTx>> History::unpack(ByteView bytes) {
+std::optional<std::vector<RawTx>> History::unpack(ByteView bytes, Keys keys) {
   start();
   Bytes buffer(previous_.size());
   append_bytes(bytes, buffer);
-  Bytes head;
-  Bytes repacked;
+  std::array<std::uint8_t, Layout::kMostBytes> room{};
+  const ByteView head(room.data(), previous_.size());
   std::vector<RawTx> transactions;
   for (ByteView rest = ByteView(buffer).last(bytes.size()); !rest.empty();) {
     const ByteView packed = rest;
-    if (transactions.size() == kMaxBodies || !unpack_head(rest, head)) return std::nullopt;
+    if (transactions.size() == kMaxBodies || !unpack_head(rest, room.data())) return std::nullopt;
     // This one comparison turns away padded numbers, stray bits, and whatever else `pack` would not make.
-    repacked.clear();
-    advance(head, repacked);
-    if (!std::ranges::equal(repacked, packed.first(packed.size() - rest.size()))) return std::nullopt;
+    if (!std::ranges::equal(advance(head, keys).bytes(), packed.first(packed.size() - rest.size())))
+      return std::nullopt;
 
     const std::span<std::uint8_t> whole = std::span(buffer).last(head.size() + rest.size());
     put_bytes(head, whole.data());
@@ -227,25 +228,40 @@ std::optional<std::vector<RawTx>> History::unpack(ByteView bytes) {
 void LinkCodec::encode(const Message& message, Bytes& out) {
   const auto* hello = std::get_if<Hello>(&message);
   if (hello != nullptr && has_layout())
-    return wire::encode(Hello{hello->listens, hello->salt, hello->features | kCompactBodies}, out);
+    return wire::encode(Hello{hello->listens, hello->salt, hello->features | kCompactBodies | kKeysInFull},
+                        out);
 
   const auto* bodies = std::get_if<Bodies>(&message);
-  if (bodies == nullptr || !std::atomic_ref(peer_understands_) ||
+  if (bodies == nullptr || (std::atomic_ref(peers_features_) & kCompactBodies) == 0 ||
       !std::ranges::all_of(bodies->transactions, &RawTx::readable))
     return wire::encode(message, out);
+  bodies->lent ? pack(*bodies, bodies->lent->borrow(), out) : pack(*bodies, bodies->transactions, out);
+}
+
+void LinkCodec::pack(const Bodies& bodies, std::span<const RawTx> transactions, Bytes& out) {
+  const Keys keys = rests_for_ > 0 && transactions.size() >= kManyBodies ? Keys::kInFull : Keys::kRemembered;
   // It begins as the plain form does.
   const std::size_t start = out.size();
-  wire::encode(Bodies{{}, bodies->ends, bodies->watermark}, out);
-  out[start] = kCompactBodiesType;
-  sent_.prefetch(bodies->transactions);
-  for (const RawTx& raw : bodies->transactions) sent_.pack(raw.bytes(), out);
+  wire::encode(Bodies{{}, bodies.ends, bodies.watermark}, out);
+  out[start] = keys == Keys::kInFull ? kKeysInFullType : kCompactBodiesType;
+  sent_.prefetch(transactions, keys);
+  for (const RawTx& raw : transactions) sent_.pack(raw.bytes(), keys, out);
+
+  const std::size_t size = out.size() - start;
+  if (rests_for_ > 0) {
+    rests_for_ -= std::min(rests_for_, size);
+    sent_.take_saved();
+  } else if ((tried_ += size) >= kTrialBytes) {
+    const bool in_vain = 50 * sent_.take_saved() < std::exchange(tried_, 0);
+    if (in_vain && (std::atomic_ref(peers_features_) & kKeysInFull) != 0) rests_for_ = kRestBytes;
+  }
 }
 
 std::optional<Message> LinkCodec::decode(ByteView bytes) {
-  if (bytes.empty() || bytes[0] != kCompactBodiesType || !has_layout()) {
+  if (bytes.empty() || (bytes[0] != kCompactBodiesType && bytes[0] != kKeysInFullType) || !has_layout()) {
     auto message = wire::decode(chain_, bytes);
     if (const auto* hello = message ? std::get_if<Hello>(&*message) : nullptr)
-      std::atomic_ref(peer_understands_).store(has_layout() && (hello->features & kCompactBodies) != 0);
+      std::atomic_ref(peers_features_).store(has_layout() ? hello->features : 0);
     return message;
   }
   if (bytes.size() < 2 || bytes.size() > kMaxMessageSize) return std::nullopt;
@@ -253,7 +269,8 @@ std::optional<Message> LinkCodec::decode(ByteView bytes) {
   std::array<std::uint8_t, 4> plain{Bodies::kType};
   put_bytes(bytes.subspan(1, start - 1), &plain[1]);
   auto message = wire::decode(chain_, ByteView(plain).first(start));
-  auto transactions = received_.unpack(bytes.subspan(start));
+  auto transactions =
+      received_.unpack(bytes.subspan(start), bytes[0] == kKeysInFullType ? Keys::kInFull : Keys::kRemembered);
   if (!message || !transactions) return std::nullopt;
   std::get<Bodies>(*message).transactions = std::move(*transactions);
   return message;

@@ -160,7 +160,7 @@ def test_no_two_headers_define_a_class_of_one_name():
 NOT_TUNING = {
     "kNever", "kLongAgo",  # names for special values
     "kMostMakers",  # a limit of the chain's interface
-    "kCacheLine", "kChunk", "kLanes", "kUsualSize",  # how memory is laid out
+    "kCacheLine", "kChunk", "kLanes", "kUsualSize", "kPageSize",  # how memory is laid out
     "kAhead", "kShards", "kEmpty", "kLeastHomes", "kMostPercent", "kRebuiltPercent",  # and how hash tables are
     "kLargestSize", "kMostLanes", "kMaxHeight", "kMostRivals", "kMinutesRivalsLinger",  # what the library promises a chain
 }

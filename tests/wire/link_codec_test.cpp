@@ -143,6 +143,38 @@ TEST(CompactBodies, KeysThatTakeEachOthersSlotsStillComeBack) {
     link.carry(Bodies{{make({.payer = random() % (2 * kKeySlots)})}});
 }
 
+// How many of 400 messages went with their keys in full.
+std::size_t rested(GreetedLink& link, std::uint64_t keys, std::size_t bodies_in_each) {
+  std::mt19937_64 random(1);
+  std::size_t count = 0;
+  for (int sent = 0; sent < 400; ++sent) {
+    Bodies bodies;
+    while (bodies.transactions.size() < bodies_in_each) {
+      const RawTx model = make({.payer = random() % keys});
+      Bytes bytes(model.bytes().begin(), model.bytes().end());
+      std::ranges::copy(std::bit_cast<std::array<std::uint8_t, 8>>(random()), &bytes[layout::kPayee]);
+      bodies.transactions.push_back(larkspur_tx(bytes));
+    }
+    count += link.carry(bodies).front() == kKeysInFullType ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(CompactBodies, ABusyLinkRestsItsTablesOnlyWhileTheySaveLittle) {
+  GreetedLink link;
+  EXPECT_EQ(rested(link, 1000, 50), 0);
+  EXPECT_EQ(rested(link, 1'000'000, LinkCodec::kManyBodies - 1), 0);
+  EXPECT_EQ(rested(link, 1'000'000, 50), 400);
+  for (int twice = 0; twice < 2; ++twice) rested(link, 1000, 200);
+  EXPECT_EQ(rested(link, 1000, 50), 0);
+}
+
+TEST(CompactBodies, AnOlderPeerIsAlwaysSentTheFormThatItKnows) {
+  GreetedLink link;
+  link.near.decode(plain(Hello{.features = kCompactBodies}));
+  EXPECT_EQ(rested(link, 1'000'000, 50), 0);
+}
+
 TEST(CompactBodies, WhateverAnHonestSenderWouldNotMakeIsRefused) {
   const FixedChain chain({{{kKey, 4}, {kSmall, 4}}}, 9);
   const auto accepted = [&](const std::string& hex) {
@@ -159,6 +191,8 @@ TEST(CompactBodies, WhateverAnHonestSenderWouldNotMakeIsRefused) {
   EXPECT_FALSE(accepted("0f 00  00 aaaaaaaa 05000000 ee"));    // a small one in full
   EXPECT_FALSE(accepted("0f 00  06 aaaaaaaa 05 ee"));          // a bit for no field
   EXPECT_FALSE(accepted("0f 06  02 aaaaaaaa 05 ee"));          // no such ending
+  EXPECT_TRUE(accepted("42 00  02 aaaaaaaa 05 ee  02 aaaaaaaa 05 ee"));
+  EXPECT_FALSE(accepted("42 00  02 aaaaaaaa 05 ee  03" + slot + "05 ee"));  // a slot, where keys are in full
   for (const char* cut :
        {"0f", "0f 00 02", "0f 00 02 aaaaaaaa", "0f 00 02 aaaaaaaa 85", "0f 00 02 aaaaaaaa 05"})
     EXPECT_FALSE(accepted(cut)) << cut;

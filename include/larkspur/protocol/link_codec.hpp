@@ -7,6 +7,9 @@
 // Each direction remembers only the `Bodies` that it has carried. So a size tells the peer nothing that it
 // has not been sent already. In particular a `Stem` is never compacted, and leaves no trace here.
 //
+// The tables of keys are most of the work. So where a trial shows that they save under 2%, a busy link rests
+// them for a while.
+//
 // A link is an ordered stream, so both ends always remember the same, and no reference can be lost. A peer
 // can make a direction hold 2,048 keys for each key field, which for Larkspur is 136 KiB. A message decodes
 // to at most `kMaxBodies` times the layout's size more than its own, with work in proportion.
@@ -17,6 +20,8 @@
 namespace larkspur::wire {
 
 inline constexpr Type kCompactBodiesType = 15;
+inline constexpr Type kKeysInFullType = 66;  // the same, but it neither reads nor changes the tables of keys
+enum class Keys : bool { kInFull, kRemembered };
 
 // A transaction's *head* is the part that the layout describes. A set of its fields is a bit mask.
 using FieldSet = std::uint16_t;
@@ -35,12 +40,14 @@ class History {
   explicit History(const Chain& chain) : chain_(chain) {}
 
   // A hundred links' tables fit no cache. This overlaps the misses of the `pack`s that follow.
-  void prefetch(std::span<const RawTx> transactions) const;
+  void prefetch(std::span<const RawTx> transactions, Keys keys) const;
   // Appends the compact form of a readable transaction.
-  void pack(ByteView transaction, Bytes& out);
+  void pack(ByteView transaction, Keys keys, Bytes& out);
   // Nothing, unless `bytes` are exactly what `pack` makes of at most `kMaxBodies`. After that it is of no
   // use.
-  std::optional<std::vector<RawTx>> unpack(ByteView bytes);
+  std::optional<std::vector<RawTx>> unpack(ByteView bytes, Keys keys);
+  // The bytes that the tables have saved since the last call.
+  std::size_t take_saved() { return std::exchange(saved_, 0); }
 
  private:
   // It grows with use, so a link that carries few bodies holds few keys.
@@ -56,18 +63,25 @@ class History {
   };
 
   void start();
-  // Appends the head's compact form, and remembers the head.
-  void advance(ByteView transaction, Bytes& out);
-  // Takes one compact head from the front of `bytes`.
-  bool unpack_head(ByteView& bytes, Bytes& head) const;
+  // Gives the head's compact form, and remembers the head.
+  auto advance(ByteView transaction, Keys keys);
+  // Takes one compact head from the front of `bytes`. `head` has room for any.
+  bool unpack_head(ByteView& bytes, std::uint8_t* head) const;
 
   const Chain& chain_;
   Bytes previous_;
   std::vector<KeyTable> tables_;  // by field
+  std::size_t saved_ = 0;
 };
 
 class LinkCodec {
  public:
+  // A trial is long enough to fill the tables. A rest spares only messages with many bodies, so a quiet link
+  // has none.
+  static constexpr std::size_t kTrialBytes = 1 << 20;
+  static constexpr std::size_t kRestBytes = 31 * kTrialBytes;
+  static constexpr std::size_t kManyBodies = 24;
+
   explicit LinkCodec(const Chain& chain) : chain_(chain), sent_(chain), received_(chain) {}
 
   // Every message that is encoded must be sent, and in that order. Another thread may decode meanwhile.
@@ -77,9 +91,12 @@ class LinkCodec {
 
  private:
   bool has_layout() const { return !chain_.traits().layout.fields.empty(); }
+  void pack(const Bodies& bodies, std::span<const RawTx> transactions, Bytes& out);
 
   const Chain& chain_;
-  bool peer_understands_ = false;
+  Features peers_features_ = 0;
+  std::size_t tried_ = 0;  // bytes, in this trial
+  std::size_t rests_for_ = 0;
   History sent_;
   History received_;
 };

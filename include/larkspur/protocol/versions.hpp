@@ -23,13 +23,14 @@ inline std::optional<Version> highest_common(VersionRange ours, VersionRange the
 
 // A feature is an optional part of the protocol, with one bit. A link has the features that both ends state.
 using Features = std::uint32_t;
-inline constexpr Features kCompactBodies = 1;  // a `LinkCodec` adds this one
-inline constexpr Features kQuiet = 8;          // from the dialler: this link is `LinkInfo::quiet`
-inline constexpr Features kPulses = 16;        // `Pulse`
-inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
-inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
-inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
-inline constexpr Features kWatermarks = 4096;  // `Bodies` and `Offer` may have one
+inline constexpr Features kCompactBodies = 1;   // a `LinkCodec` adds this one
+inline constexpr Features kQuiet = 8;           // from the dialler: this link is `LinkInfo::quiet`
+inline constexpr Features kPulses = 16;         // `Pulse`
+inline constexpr Features kDeclines = 32;       // `Declined` and `Height`
+inline constexpr Features kRelaunching = 256;   // `Bodies` may say that they are a launch
+inline constexpr Features kSheets = 1024;       // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
+inline constexpr Features kWatermarks = 4096;   // `Bodies` and `Offer` may have one
+inline constexpr Features kKeysInFull = 16384;  // compact `Bodies` may skip the tables; a `LinkCodec` adds it
 inline constexpr Features kFeatures =
     kWatermarks | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
 

@@ -386,6 +386,7 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
     return tl::make_unexpected("--first-hop and --send-proxy each say how own payments leave; give only one");
   config.settings.listens = config.listen.has_value();
   config.settings.takes_guests = config.public_api.has_value();
+  config.settings.lends_bodies = true;
   config.settings.named_peers = std::min<std::size_t>(config.connect.size(), config.outbound);
   config.settings.dials_one_peer = config.connect.size() == 1 || config.outbound == 1;
   if (config.first_hop) config.settings.trusted_hop = config.first_hop->key();

@@ -3,51 +3,64 @@
 // A *page* has 64 entries. Whichever peer comes to it first pays for reading the pool, and each later one
 // only for picking its slices. So it does not matter whether peers want the same slices, or are equally far.
 //
-// It holds `kMostPages` at most, and none for longer than until the next `clear`. What has expired leaves at
+// It holds 512 pages at most, and none beyond the next `clear`. What has expired leaves at
 // once. An entry that the pool has dropped may stay until then, as it would in a message on its way.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "larkspur/pool.hpp"
 #include "larkspur/protocol/messages.hpp"
-#include "relay/containers/prefetch.hpp"
+#include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur {
 
 class LogPages {
  public:
   static constexpr unsigned kPageSize = 64;  // as a word of a `PositionSet`
-  static constexpr std::size_t kMostPages = 1024;
 
   class Page {
    public:
+    Page(const Pool& pool, Position first) : pool_(pool), first_(first) { slices_.fill(wire::kSliceCount); }
+
     // A bit for each of these places whose entry is present, is no backlog, and lies in one of the slices.
     std::uint64_t in(wire::Slices slices, unsigned from, unsigned to) const {
-      slices &= wire::kAllSlices;
+      if ((slices &= wire::kAllSlices) == 0 || from >= to) return 0;
       std::uint64_t places = 0;
       for (unsigned place = to; place-- > from;) places = places << 1 | (slices >> slices_[place] & 1);
       return places << from;
     }
     // The first half of its fingerprint.
     std::uint64_t low_id(unsigned place) const { return low_ids_[place]; }
-    // Call it for all the places whose bodies are wanted, so that their cache misses overlap.
-    void fetch(const Pool& pool, std::uint64_t places) {
-      for (; places != 0; places &= places - 1) {
-        const int place = std::countr_zero(places);
-        bodies_[place] ? bodies_[place]->prefetch_count() : pool.prefetch_body(first_ + place);
+    // Returns those of these places that now have a body. Once a place has, any thread may read it.
+    std::uint64_t load(std::uint64_t places) {
+      const std::uint64_t lacking = places & ~loaded_;
+      for (std::uint64_t left = lacking; left != 0; left &= left - 1)
+        pool_.prefetch_body(first_ + std::countr_zero(left));
+      for (std::uint64_t left = lacking; left != 0; left &= left - 1) {
+        const int place = std::countr_zero(left);
+        if ((bodies_[place] = pool_.body(first_ + place))) loaded_ |= std::uint64_t{1} << place;
       }
+      return places & loaded_;
     }
-    const std::optional<RawTx>& body(const Pool& pool, unsigned place) {
-      if (!bodies_[place]) bodies_[place] = pool.body(first_ + place);
-      return bodies_[place];
-    }
+    const RawTx& body(unsigned place) const { return bodies_[place].value(); }
 
    private:
     friend LogPages;
 
-    Position first_ = 0;
+    void fill(unsigned count) {
+      const Position from = first_ + std::exchange(filled_, count);
+      scan(pool_, from, first_ + count, [&](Position position, const PoolEntry& entry) {
+        low_ids_[position % kPageSize] = entry.id.low;
+        if (!entry.backlog) slices_[position % kPageSize] = wire::slice_index(entry.id.short_id());
+        return true;
+      });
+    }
+
+    const Pool& pool_;
+    Position first_;
     unsigned filled_ = 0;
+    std::uint64_t loaded_ = 0;
     std::array<std::uint8_t, kPageSize> slices_{};  // `kSliceCount` is in none
     std::array<std::uint64_t, kPageSize> low_ids_{};
     std::array<std::optional<RawTx>, kPageSize> bodies_;
@@ -55,21 +68,16 @@ class LogPages {
 
   explicit LogPages(const Pool& pool) : pool_(pool) {}
 
-  // The page with this number, with its first `count` entries at least. It lasts until the next call.
-  Page& at(Position number, unsigned count) {
+  // The page with this number, with its first `count` entries at least. The reference lasts until the next
+  // call.
+  const std::shared_ptr<Page>& at(Position number, unsigned count) {
     const Minute expired = pool_.expired_through();
-    if (std::exchange(expired_through_, expired) != expired || pages_.size() > kMostPages) clear();
-    Page& page = pages_[number];
-    page.first_ = number * kPageSize;
-    if (page.filled_ >= count) return page;
-    std::fill(page.slices_.begin() + page.filled_, page.slices_.end(), wire::kSliceCount);
-    scan(pool_, page.first_ + page.filled_, page.first_ + count,
-         [&](Position position, const PoolEntry& entry) {
-           page.low_ids_[position % kPageSize] = entry.id.low;
-           if (!entry.backlog) page.slices_[position % kPageSize] = wire::slice_index(entry.id.short_id());
-           return true;
-         });
-    page.filled_ = count;
+    if (std::exchange(expired_through_, expired) != expired ||
+        pages_.size() * kPageSize > tuning::at_peak(tuning::kPromisedSpread))
+      clear();
+    std::shared_ptr<Page>& page = pages_[number];
+    if (!page) page = std::make_shared<Page>(pool_, number * kPageSize);
+    if (page->filled_ < count) page->fill(count);
     return page;
   }
   void clear() { pages_.clear(); }
@@ -77,7 +85,7 @@ class LogPages {
  private:
   const Pool& pool_;
   Minute expired_through_ = 0;
-  std::map<Position, Page> pages_;  // by number
+  boost::unordered_flat_map<Position, std::shared_ptr<Page>> pages_;  // by number
 };
 
 }  // namespace larkspur
