@@ -81,12 +81,13 @@ std::size_t AccountPolicy::load_next() {
 }
 
 PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
-  return {account(key), settings().sender_cap};
+  const Account settled = account(key);
+  return {settled, cap_of(settled, settings().sender_cap)};
 }
 
 AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
   Payer* payer = payers_.find(key);
-  return payer != nullptr ? *payer : payers_.insert(key, account(key), settings().sender_cap);
+  return payer != nullptr ? *payer : payers_.insert(key, nothing_pending(key));
 }
 
 void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
@@ -318,8 +319,9 @@ std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) c
 
 std::size_t AccountPolicy::most_in_stems(const PublicKey& key) const {
   if (!settings().chain_ledger) return SIZE_MAX;
+  const PendingSpends limits = nothing_pending(key);
   return PendingSpends::kMostSpends *
-         std::min<std::uint64_t>(settings().sender_cap, account(key).balance / kChainFeePerByte);
+         std::min<std::uint64_t>(limits.cap(), limits.balance() / kChainFeePerByte);
 }
 
 std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
@@ -540,12 +542,16 @@ void AccountPolicy::block_added(const Block& block) {
   previews_.clear();
   Policy::block_added(block);
   for (const AccountUpdate& update : block.accounts) {
-    const AccountUpdate& next = some_way_after(update, block.accounts);
+    const AccountUpdate& soon = some_way_after(update, block.accounts);
+    const AccountUpdate& next = some_way_after(soon, block.accounts);
     payers_.prefetch_place(some_way_after(next, block.accounts).key);
     payers_.prefetch(next.key);
+    if (const Payer* coming = find(soon.key);
+        coming != nullptr && !coming->pending.spends().entries().empty())
+      pool().prefetch(coming->pending.spends().entries().begin()->second.handle);
     Payer* payer = payers_.find(update.key);
     if (payer == nullptr) continue;
-    if (!is_done(*payer, account(update.key))) {
+    if (!is_done(*payer, Account::of(update.account))) {
       review_later(update.key);
       continue;
     }

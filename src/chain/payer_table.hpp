@@ -6,6 +6,7 @@
 #pragma once
 
 #include "chain/payer_spends.hpp"
+#include "program/huge_pages.hpp"
 #include "relay/containers/position_table.hpp"
 #include "relay/containers/salted_hash.hpp"
 
@@ -16,8 +17,8 @@ class PayerTable {
   // From 0 up to `places`. A payer keeps its own until it is erased.
   using Place = std::uint32_t;
   struct Payer : PayerSpends {
-    Payer(const PublicKey& its_key, Place its_place, const Account& account, std::size_t cap)
-        : PayerSpends{{account, cap}}, key(its_key), place(its_place) {}
+    Payer(const PublicKey& its_key, Place its_place, PendingSpends nothing)
+        : PayerSpends{std::move(nothing)}, key(its_key), place(its_place) {}
 
     PublicKey key;
     Place place;
@@ -26,9 +27,9 @@ class PayerTable {
   explicit PayerTable(std::uint64_t salt) : hasher_{salt} {}
 
   bool empty() const { return by_key_.size() == 0; }
-  Place places() const { return static_cast<Place>(payers_.size()); }
+  Place places() const { return places_; }
   // These give null if there is none.
-  Payer* at(Place place) const { return *payers_[place] ? &**payers_[place] : nullptr; }
+  Payer* at(Place place) const { return slot(place) ? &*slot(place) : nullptr; }
   Payer* find(const PublicKey& key) const {
     Payer* found = nullptr;
     by_key_.candidates(hash(key), [&](Place place) { found = at(place)->key == key ? at(place) : found; });
@@ -36,21 +37,22 @@ class PayerTable {
   }
 
   // It has no such payer.
-  Payer& insert(const PublicKey& key, const Account& account, std::size_t cap) {
+  Payer& insert(const PublicKey& key, PendingSpends nothing) {
     if (vacant_.empty()) {
-      vacant_.push_back(places());
-      payers_.push_back(std::make_unique<std::optional<Payer>>());
+      if (std::has_single_bit(places_ + 1)) reserve_large(slabs_.emplace_back(), places_ + 1);
+      slabs_.back().emplace_back();
+      vacant_.push_back(places_++);
     }
     const Place place = vacant_.back();
     vacant_.pop_back();
     if (vacant_.size() > 1) prefetch(vacant_[vacant_.size() - 2]);
     by_key_.insert(hash(key), place, [](Place) { return true; });
-    return payers_[place]->emplace(key, place, account, cap);
+    return slot(place).emplace(key, place, std::move(nothing));
   }
   void erase(const Payer& payer) {
     by_key_.erase(hash(payer.key), payer.place);
     vacant_.push_back(payer.place);
-    payers_[payer.place]->reset();
+    slot(payer.place).reset();
   }
   void clear() { *this = PayerTable(hasher_.salt); }
 
@@ -59,14 +61,19 @@ class PayerTable {
   void prefetch(const PublicKey& key) const {
     by_key_.candidates(hash(key), [this](Place place) { prefetch(place); });
   }
-  void prefetch(Place place) const { prefetch_one(*payers_[place]); }
+  void prefetch(Place place) const { prefetch_one(slot(place)); }
 
  private:
   std::uint64_t hash(const PublicKey& key) const { return hasher_(key); }
 
+  std::optional<Payer>& slot(Place place) const {
+    return slabs_[std::bit_width(place + 1) - 1][place + 1 - std::bit_floor(place + 1)];
+  }
+
   SaltedHasher hasher_;
   PositionTable<4> by_key_;
-  std::vector<std::unique_ptr<std::optional<Payer>>> payers_;
+  mutable std::vector<std::vector<std::optional<Payer>>> slabs_;  // each twice the last, so no payer moves
+  Place places_ = 0;
   std::vector<Place> vacant_;
 };
 

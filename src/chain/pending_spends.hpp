@@ -20,9 +20,9 @@
 // Order of arrival does not matter to a spend that is covered elsewhere, so nothing waits for a gap to close.
 // Adding a spend never turns a refusal into an acceptance.
 //
-// Reach spans one nonce for each 163 coins, and 3,216 at most. A payer can therefore make a pool hold under
-// 15 bytes for each coin that it owns, and under 7.2 MB with the default cap. Each arrival costs a few
-// lookups, on average.
+// Reach spans one nonce for each 163 coins, and 3,216 for each 512 KiB at most. A payer can therefore make a
+// pool hold under 15 bytes for each coin that it owns, and under 7.2 MB for each 512 KiB of its cap. Each
+// arrival costs a few lookups, on average.
 //
 // That argument needs the different spend to count at the first node. It may have expired there, if our clock
 // is slow. So a peer's spend is also taken if it would be without the *decoys*: the spends that expire within
@@ -35,6 +35,16 @@
 #include "chain/spends_by_nonce.hpp"
 
 namespace larkspur {
+
+// A payer's cap on unsettled bytes. A new one has `Settings::sender_cap`, and earns as much again with each
+// 512 payments that the chain has taken fees for. So a busy payer has room for its traffic, fresh keys get no
+// more than before, and all nodes agree, since it follows from the account. journal/earned-cap.md
+inline std::size_t cap_of(const Account& account, std::size_t sender_cap) {
+  constexpr std::uint64_t kPaymentsForEach = 512;
+  constexpr std::uint64_t kMost = 8;  // a spend that comes out of order moves all the higher ones
+  const std::uint64_t times = std::min(1 + (account.next_nonce / kPaymentsForEach), kMost);
+  return sender_cap > SIZE_MAX / times ? SIZE_MAX : sender_cap * times;
+}
 
 enum class SpendVerdict : std::uint8_t {
   kTake,

@@ -57,6 +57,21 @@ TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
   EXPECT_EQ(answer(network, node, spend(1, 30)), "after-sync");
 }
 
+TEST(Settlement, APayerEarnsItsCapAgainWithEach512ConfirmedPaymentsUpToEightTimes) {
+  for (const auto& [next_nonce, open] : std::map<std::uint64_t, std::uint64_t>{
+           {511, 10}, {512, 20}, {1535, 30}, {3584, 80}, {1'000'000, 80}}) {
+    TestNetwork network;
+    Settings settings = chained();
+    settings.sender_cap = 3000;
+    TestNode& node = network.add(settings);
+    network.settle(node, funding(1, kRich, next_nonce));
+    network.inject(node, spends(1, next_nonce, open - 1));
+    EXPECT_EQ(node.pool.count(), open - 1);
+    EXPECT_EQ(answer(network, node, spend(1, next_nonce + open - 1)), "after-sync") << next_nonce;
+    EXPECT_EQ(answer(network, node, spend(1, next_nonce + open)), "queue-full") << next_nonce;
+  }
+}
+
 TEST(Settlement, WhatIsUnfundedOrUnderpaidIsNeitherTakenNorPassedOnAsAStem) {
   TestNetwork network;
   TestNode& node = network.add(chained(listening()));
