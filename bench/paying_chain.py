@@ -35,22 +35,22 @@ def zipf_rank(accounts: int) -> int:
     return int((1 + random.random() * (accounts ** (1 - ZIPF) - 1)) ** (1 / (1 - ZIPF)))
 
 
-def signed(order: tuple[int, int, bytes]) -> bytes:
-    rank, nonce, payee = order
+def signed(order: tuple[int, int, bytes, int]) -> bytes:
+    rank, nonce, payee, memo = order
     wallet = Wallet.__new__(Wallet)
     wallet.key = SigningKey(hashlib.blake2b(b"%d" % rank, digest_size=32).digest())
-    payment: bytes = wallet.pay(payee, nonce=nonce, minutes=55)
+    payment: bytes = wallet.pay(payee, nonce=nonce, minutes=55, memo=os.urandom(memo))
     return payment
 
 
 class Chain:
-    def __init__(self, accounts: int, count: int) -> None:
+    def __init__(self, accounts: int, count: int, memo: int = 0) -> None:
         self.tails = sorted(os.urandom(30).hex() for _ in range(-(-accounts // PREFIXES)))
         used: Counter[int] = Counter()
         orders = []
         for _ in range(count):
             rank = zipf_rank(accounts)
-            orders.append((rank, used[rank], os.urandom(2) + bytes.fromhex(random.choice(self.tails))))
+            orders.append((rank, used[rank], os.urandom(2) + bytes.fromhex(random.choice(self.tails)), memo))
             used[rank] += 1
         with multiprocessing.Pool(len(os.sched_getaffinity(0))) as signers:
             self.payments = signers.map(signed, orders, 1000)

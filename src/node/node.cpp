@@ -110,7 +110,7 @@ class Node {
                     config, link_log_, discovery_, send_proxy_.get()},
              std::move(chain_token),
              {},
-             FeedReaders(descriptors_.readers)},
+             FeedReaders(descriptors_.readers, [this] { return chain_.is_between_branches(); })},
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_),
         line_log_(io, relay_),
@@ -206,11 +206,12 @@ class Node {
     if (news.marks_synced) relay_.marks_synced(now, *news.marks_synced);
     if (news.recalled) take_recalled(*news.recalled);
     if (news.marks_synced) drafts_.advance();
+    const bool was_forking = chain_.is_forking();
     if (!relay_.reviewing()) chain_.store_changed();
     if (gateway_) gateway_->store_changed();
     if (!watch_.half_applied()) tell_submissions(&Submissions::reorganisation_ended);
     relay_changed();
-    if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
+    if (news.pool_synced || was_forking || store_.events().follows_any()) server_.resume_bodies();
     api_.watches.store_changed();
     if (news.withheld > 0) log_withheld(news.withheld);
     if (news.loss) log_event(spdlog::level::err, "outbox-damaged", {}, *news.loss);

@@ -36,7 +36,24 @@ void settle(TxHistory& history, LedgerVerdict verdict, const Settlement& note, c
 
 }  // namespace
 
-TxHistory Lookup::history(const TxId& id) const {
+std::shared_ptr<const SaleRows> Lookup::read_ahead(const TxId& id) const {
+  const auto state = ledger.settled_state();
+  if (!state || !events.follows_any() || pool.find(id.fingerprint()) ||
+      records.active(id.fingerprint()) != nullptr)
+    return nullptr;
+  const auto rows = std::make_shared<SaleRows>(state);
+  events.read_sale(id, [rows, state, &chain = pool.chain(), trusts = ledger.trusts_accounts()](auto sale) {
+    if (sale)
+      rows->verdict = verdict_of(*state, chain, sale->header, state->account(sale->header.sender), trusts);
+    rows->sale = std::move(sale);
+    rows->is_read = true;
+  });
+  return rows;
+}
+
+TxHistory Lookup::history(const TxId& id, const SaleRows* rows) const {
+  if (rows != nullptr && (!rows->is_read || ledger.busy() || rows->ledger.lock() != ledger.settled_state()))
+    rows = nullptr;
   TxHistory history = pool.history(id);
   auto record = records.find(id.fingerprint());
   if (record && record->id != id) record.reset();
@@ -48,11 +65,14 @@ TxHistory Lookup::history(const TxId& id) const {
       history.conflicts, [&](const TxId& rival) { return pool.find(rival) >= pool.synced(); });
   history.hosted = record && record->own.hosted;
 
-  const auto sale = record || history.raw ? std::nullopt : events.find_sale(id);
+  const auto sale = record || history.raw ? std::nullopt
+                    : rows != nullptr     ? rows->sale
+                                          : events.find_sale(id);
   auto header = history.raw ? history.raw->header() : record ? record->header() : pool.expired_header(id);
   if (!header && sale) header = sale->header;
+  const bool is_read = rows != nullptr && sale && sale->header.sender == header->sender;
   LedgerVerdict verdict = record   ? settlements.verdict(*record)
-                          : header ? ledger.verdict(*header)
+                          : header ? ledger.verdict(*header, is_read ? rows->verdict : std::nullopt)
                                    : ledger.verdict(id);
   if (sale) verdict = with_sale(verdict, *sale);
   // Only its account shows that, so nothing says whether it is final. A stranger's expired one may be

@@ -10,14 +10,24 @@
 
 namespace larkspur::store {
 
+// What the tables have on an id that the pool lacks. It counts only while the ledger has this state.
+struct SaleRows {
+  std::weak_ptr<const LedgerState> ledger;
+  std::optional<ShopEvents::KnownSale> sale{};
+  std::optional<LedgerVerdict> verdict{};  // by the sale's spend and account
+  std::atomic<bool> is_read = false;
+};
+
 struct Lookup {
-  TxHistory history(const TxId& id) const;
+  // Has another thread read them, and wake the shell. Null if the tables would not be asked for a sale.
+  std::shared_ptr<const SaleRows> read_ahead(const TxId& id) const;
+  TxHistory history(const TxId& id, const SaleRows* rows = nullptr) const;
 
   const DurablePool& pool;
   const DurableLedger& ledger;
   PaymentRecords& records;
   const Settlements& settlements;
-  const ShopEvents& events;
+  ShopEvents& events;
 };
 
 }  // namespace larkspur::store

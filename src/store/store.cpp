@@ -69,6 +69,7 @@ struct Store::Parts final : store::PoolListener {
     std::ranges::transform(read, senders.begin(), [](const Mark& mark) { return mark.payment.sender(); });
     ledger.accounts().fetch_now(std::move(senders));
   }
+  store::Lookup lookup() { return {pool, ledger, records, settlements, events}; }
   void look_again(Fingerprint id) {
     if (outbox) outbox->look_again(id);
   }
@@ -249,9 +250,11 @@ bool Store::has_forgotten_drops() const { return parts_->pool.has_forgotten_drop
 std::uint64_t Store::seq_base() const { return parts_->pool.seq_base(); }
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
-TxHistory Store::history(const TxId& id) const {
-  Parts& parts = *parts_;
-  return store::Lookup{parts.pool, parts.ledger, parts.records, parts.settlements, parts.events}.history(id);
+TxHistory Store::history(const TxId& id, const store::SaleRows* rows) const {
+  return parts_->lookup().history(id, rows);
+}
+std::shared_ptr<const store::SaleRows> Store::read_ahead(const TxId& id) const {
+  return parts_->lookup().read_ahead(id);
 }
 
 }  // namespace larkspur

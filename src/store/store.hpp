@@ -23,6 +23,7 @@ namespace larkspur {
 namespace store {
 class Folder;
 class ShopEvents;
+struct SaleRows;
 }  // namespace store
 
 std::int64_t system_wall_ms();
@@ -170,7 +171,9 @@ class Store {
   store::DetachedBodies detach(std::span<const Position> positions) const;
   // Its state follows from the newest commit of the ledger, and the time. The conflicts are the pool's
   // entries, so none is ever a stem.
-  TxHistory history(const TxId& id) const;
+  TxHistory history(const TxId& id, const store::SaleRows* rows = nullptr) const;
+  // As `Lookup::read_ahead`. With what this gives, `history` need not read the tables.
+  std::shared_ptr<const store::SaleRows> read_ahead(const TxId& id) const;
 
  private:
   struct Parts;

@@ -14,9 +14,12 @@
 #include <utility>
 #include <vector>
 
+#include "program/huge_pages.hpp"
+
 namespace larkspur {
 
-template <typename Key, typename Value, typename Hasher>
+// With few shards, those of a large table are large enough for huge pages.
+template <typename Key, typename Value, typename Hasher, std::size_t kShards = 256>
 class FlatTable {
   static_assert(std::has_unique_object_representations_v<Key>, "keys are compared as bytes");
 
@@ -28,9 +31,10 @@ class FlatTable {
     const std::uint64_t hash = hasher_(key);
     const Shard& shard = shards_[hash % kShards];
     if (shard.used == 0) return;
-    const std::size_t home = shard.home_of(hash);
-    for (const std::size_t index : {home, std::min(home + kSlotsInLine, shard.slots.size() - 1)})
-      __builtin_prefetch(&shard.slots[index]);
+    // Most runs end within three slots.
+    const auto home = std::bit_cast<std::uintptr_t>(&shard.slots[shard.home_of(hash)]);
+    for (std::uintptr_t line = home; line < home + 2 * sizeof(Slot) + kLine; line += kLine)
+      __builtin_prefetch(std::bit_cast<const void*>(line));
     asm volatile("");  // or g++ sees no effect, and drops the call
   }
 
@@ -115,13 +119,15 @@ class FlatTable {
     }
   };
 
-  static constexpr std::size_t kShards = 256;
   static constexpr std::size_t kSlotsKept = 64;  // by a shard, however empty
-  static constexpr std::size_t kSlotsInLine = (64 + sizeof(Slot) - 1) / sizeof(Slot);
+  static constexpr std::size_t kLine = 64;
 
   // To five eighths full.
   void resize(Shard& shard) {
-    for (Slot& slot : std::exchange(shard.slots, std::vector<Slot>(8 * shard.used / 5 + 2))) {
+    std::vector<Slot> slots;
+    reserve_large(slots, 8 * shard.used / 5 + 2);
+    slots.resize(slots.capacity());
+    for (Slot& slot : std::exchange(shard.slots, std::move(slots))) {
       if (!slot.is_vacant()) shard.slots[shard.place_of(slot.key, hasher_(slot.key))] = std::move(slot);
     }
   }

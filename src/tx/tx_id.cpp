@@ -38,6 +38,11 @@ void convert_in_runs(std::span<const From> from, To* to, const auto& convert) {
   if (!from.empty()) run(from);
 }
 
+// Selects libsodium's fastest implementations before anything is hashed or verified.
+[[maybe_unused]] const int kSodiumReady = sodium_init();
+
+}  // namespace
+
 [[gnu::flatten]] bool read_hex(std::string_view hex, std::span<std::uint8_t> bytes) {
   if (hex.size() != 2 * bytes.size()) return false;
   std::uint8_t all = 0;
@@ -52,14 +57,6 @@ void convert_in_runs(std::span<const From> from, To* to, const auto& convert) {
                                         });
   return all < 16;
 }
-
-}  // namespace
-namespace {
-
-// Selects libsodium's fastest implementations before anything is hashed or verified.
-[[maybe_unused]] const int kSodiumReady = sodium_init();
-
-}  // namespace
 
 [[gnu::flatten]] std::string& append_hex(ByteView bytes, std::string& out) {
   const std::size_t before = out.size();

@@ -201,3 +201,28 @@ def test_a_node_that_can_neither_replace_nor_remove_its_old_epochs_serves_no_rea
     (lone.data / "epochs").mkdir()
     result = larkspur("node", "--network", "test", "--data", lone.data, "--api", "127.0.0.1:0")
     assert result.returncode == 1 and "neither replace nor remove" in result.stderr
+
+
+def test_a_payment_that_both_branches_confirm_is_never_shown_as_reopened(network):
+    wallets = [Wallet() for _ in range(10)]
+    node = network.public(flags=CHAIN)
+    take(node, block("a1", "a0", accounts=[wallet.account(PLENTY) for wallet in wallets]))
+    payments = plant(node, [payment for wallet in wallets for payment in wallet.pay_many(1000)])
+    copy, done = Copy(node), Event()
+    assert len(copy.catch_up()) == len(payments)
+    spent = [wallet.account(PLENTY // 2, 1000) for wallet in wallets]
+    take(node, block("a2", "a1", payments, spent))
+    assert copy.catch_up() == {}
+
+    def keep_reading():
+        while not done.is_set():
+            copy.read_page()
+
+    reader = Thread(target=keep_reading)
+    reader.start()
+    try:
+        take(node, *(block(f"{branch}2", "a1", payments, spent) for branch in "bcd"))
+    finally:
+        done.set()
+        reader.join()
+    assert (copy.catch_up(), copy.heard["reopened"], copy.heard["added"]) == ({}, 0, len(payments))

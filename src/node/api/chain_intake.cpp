@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 
 #include "node/service/logging.hpp"
+#include "program/spare_text.hpp"
 
 namespace larkspur {
 namespace {
@@ -118,9 +119,9 @@ void ChainIntake::begin_turn() {
     return store_.steps().take(std::move(request->sink), std::bind_front(&ChainIntake::taken, this));
   }
   off_the_loop(request, [this, request] {
-    return [this, request, posted = boxed(json_.step(std::exchange(request->body, {})))] {
-      take_step(request, std::move(*posted));
-    };
+    const auto posted = boxed(json_.step(request->body));
+    SpareText::give(std::move(request->body));
+    return [this, request, posted] { take_step(request, std::move(*posted)); };
   });
 }
 

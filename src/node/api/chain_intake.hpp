@@ -58,6 +58,8 @@ class ChainIntake {
   bool is_forking() const {
     return !turns_.empty() && turns_.front()->drops.first < turns_.front()->drops.second;
   }
+  // Whether the relay has been told some of such a step, and not all.
+  bool is_between_branches() const { return is_forking() && watch_.half_applied() && !has_failed_; }
 
  private:
   struct Request {

@@ -23,7 +23,7 @@ void append_details(const Chain& chain, const Event& event, bool names_payee, st
                              : fmt::format(R"(,"reason":"skipped-blocks","height":{})", event.height);
     return;
   }
-  if (event.type == EventType::kGap) {
+  if (event.type == EventType::kGap) {  // only an older release wrote these, and a stored event never changes
     out += fmt::format(R"(,"reason":"missed-payments","height":{},"count":{})", event.height, event.count);
     if (event.awaited) out += R"(,"awaited":true)";
     return append_ids("ids", event.others, out);
@@ -34,16 +34,15 @@ void append_details(const Chain& chain, const Event& event, bool names_payee, st
   }
   if (event.type == EventType::kStart) return;
   const std::size_t begin = out.size();
-  out += fmt::format(R"(,"id":"{}")", event.id.hex());
+  JsonFields fields(out);
+  fields.hex("id", event.id.bytes);
   if (event.type == EventType::kConflict) append_ids("conflicts", event.others, out);
   if (event.type == EventType::kConfirmed) out += fmt::format(R"(,"height":{})", event.height);
-  if (event.hash) out += fmt::format(R"(,"hash":"{}")", to_hex(*event.hash));
+  if (event.hash) fields.hex("hash", *event.hash);
   if (event.payment) append_terms(chain, *event.payment, out);
   // A chain may have that among its terms.
-  if (constexpr std::string_view kPayee = R"(,"payee":)";
-      names_payee && out.find(kPayee, begin) == std::string::npos)
-    out += fmt::format(R"({}"{}")", kPayee, to_hex(event.payee));
-  if (event.payment) out += fmt::format(R"(,"hex":"{}")", to_hex(event.payment->bytes()));
+  if (names_payee && out.find(R"(,"payee":)", begin) == std::string::npos) fields.hex("payee", event.payee);
+  if (event.payment) fields.hex("hex", event.payment->bytes());
 }
 
 constexpr Duration kLongestWaitForEvents = std::chrono::seconds(2);
@@ -116,6 +115,8 @@ class EventReader final : public FeedReader {
     if (live()) send_change_of_keys(out);
     return wait_or_give_up();
   }
+
+  bool reads_fates() const override { return false; }
 
   Next read_on() {
     Reading& reading = *reading_;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "program/spare_text.hpp"
 #include "tx/decimal.hpp"
 
 namespace larkspur {
@@ -79,7 +80,9 @@ BodySource::Next FeedReader::produce(std::string& out) {
   Next next = Next::kMore;
   const std::size_t full = kFullPiece * (readers_.count_ <= kFewReaders ? kLargerForFew : 1);
   for (std::size_t steps = 0; next == Next::kMore && steps < kStepsPerPiece && out.size() < full; ++steps) {
-    next = step(std::min(left_, kItemsPerStep), out);
+    // A piece that goes on beyond two steps is most likely a full one.
+    if (steps == 2 && full > kFullPiece) out = std::move(SpareText::take(full).append(out));
+    next = waits_for_fork() ? Next::kLater : step(std::min(left_, kItemsPerStep), out);
     if (left_ == 0) next = Next::kDone;
   }
   if (!live_) return finish_page(next, out);
@@ -94,7 +97,7 @@ BodySource::Next FeedReader::produce(std::string& out) {
 BodySource::Next FeedReader::finish_page(Next next, std::string& out) {
   if (next == Next::kMore) return next;
   if (next == Next::kRefused) return next;
-  if (next == Next::kLater && (monotonic_time() < give_up_at_ || !may_end_early())) {
+  if (next == Next::kLater && (monotonic_time() < give_up_at_ || !may_end_early() || waits_for_fork())) {
     held_.swap(out);  // half a page is of no use to its reader, and would cost both ends a wake-up
     return next;
   }

@@ -36,13 +36,17 @@ void append_ids(std::string_view name, std::span<const TxId> ids, std::string& o
 // Pages in progress and streams together. Each holds at most about 140 KiB, and the first eight about 1 MiB.
 class FeedReaders {
  public:
-  explicit FeedReaders(std::size_t most) : most_(most) {}
+  // While the pool `is_between_branches`, it may show a payment as open that both have confirmed.
+  explicit FeedReaders(
+      std::size_t most, std::function<bool()> is_between_branches = [] { return false; })
+      : most_(most), is_between_branches_(std::move(is_between_branches)) {}
 
   std::optional<HttpResponse> refusal() const;
 
  private:
   friend class FeedReader;
   std::size_t most_;
+  std::function<bool()> is_between_branches_;
   std::size_t count_ = 0;
 };
 
@@ -64,6 +68,8 @@ class FeedReader : public BodySource {
   virtual bool may_end_early() const { return true; }
   // Until this is true, not even a stream's head is sent, so `step` may still refuse a stream.
   virtual bool may_begin() const { return true; }
+  // Whether its items come from the pool's fates.
+  virtual bool reads_fates() const { return true; }
   // If so, a stream ends.
   virtual bool has_ended() const { return false; }
   // As JSON.
@@ -77,6 +83,7 @@ class FeedReader : public BodySource {
   void end_item(std::string& out) const;
 
  private:
+  bool waits_for_fork() const { return reads_fates() && readers_.is_between_branches_(); }
   Next finish_page(Next next, std::string& out);
 
   FeedReaders& readers_;

@@ -69,8 +69,8 @@ class PoolChanges::Reader final : public FeedReader {
       if (change.position >= cursor_.position) continue;
       if (change.fate != Fate::kOpen) {
         add_item("removed", out, [&] {
-          out += fmt::format(FMT_COMPILE(R"(,"id":"{}","reason":"{}")"), change.id.hex(),
-                             reason_for(change.fate));
+          JsonFields(out).hex("id", change.id.bytes);
+          out.append(R"(,"reason":")").append(reason_for(change.fate)) += '"';
         });
       } else if (const auto raw = feed_.pool_.body(change.position)) {  // or else its removal follows
         add_entry("reopened", *raw, out);
@@ -97,9 +97,9 @@ class PoolChanges::Reader final : public FeedReader {
 
   void add_entry(std::string_view type, const RawTx& raw, std::string& out) {
     add_item(type, out, [&] {
-      out += fmt::format(FMT_COMPILE(R"(,"id":"{}")"), raw.id().hex());
+      JsonFields(out).hex("id", raw.id().bytes);
       if (query_.terms) append_terms(feed_.chain_, raw, out);
-      if (query_.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(raw.bytes()));
+      if (query_.hex) JsonFields(out).hex("hex", raw.bytes());
     });
   }
 
@@ -107,7 +107,7 @@ class PoolChanges::Reader final : public FeedReader {
     const std::string cursor = cursor_.text();
     --room_;
     begin_item(cursor, out);
-    out += fmt::format(FMT_COMPILE(R"({{"type":"{}","cursor":"{}")"), type, cursor);
+    out.append(R"({"type":")").append(type).append(R"(","cursor":")").append(cursor) += '"';
     add_members();
     out += '}';
     end_item(out);

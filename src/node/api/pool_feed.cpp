@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 
 #include "tx/decimal.hpp"
+#include "tx/hex.hpp"
 
 namespace larkspur {
 namespace {
@@ -83,9 +84,11 @@ class PoolFeed::Reader final : public FeedReader {
   }
 
   void add_entry(const PageEntry& entry, std::string& out) {
-    begin_item(id_prefix_ + std::to_string(base_ + entry.seq), out);
-    out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), base_ + entry.seq,
-                       entry.raw.id().hex(), entry.at_ms);
+    const std::uint64_t seq = base_ + entry.seq;
+    begin_item(live() ? fmt::format(FMT_COMPILE("{}-{}"), epoch_, seq) : "", out);
+    append_hex(entry.raw.id().bytes,
+               out.append(R"({"seq":)").append(fmt::format_int(seq).c_str()).append(R"(,"id":")"));
+    out.append(R"(","at_ms":)").append(fmt::format_int(entry.at_ms).c_str());
     if (query_.feed.settled || entry.hidden) {
       const bool expired = entry.hidden && !is_settled(entry.fate);
       out.append(R"(,"state":")").append(expired ? "expired" : state_name(entry.fate)) += '"';
@@ -102,7 +105,6 @@ class PoolFeed::Reader final : public FeedReader {
   PoolQuery query_;  // its `after` is without the base, and moves on
   std::uint64_t base_ = feed_.store_.seq_base();
   std::string epoch_ = feed_.epochs_.current();
-  std::string id_prefix_ = live() ? epoch_ + "-" : "";
   std::optional<std::uint64_t> read_again_after_;
   std::size_t left_out_ = 0;
   Position end_when_asked_ = feed_.store_.pool().end();

@@ -64,8 +64,11 @@ SnapshotReader::Read<bool> SnapshotReader::read_rest(SnapshotSink& sink) {
       return tl::unexpected(HttpResponse::bad_field("accounts", "must give their count, in the last line"));
     if (has_ended) return tl::unexpected(wrong_line({"body", "goes on after the count of accounts"}));
 
-    std::array<unsigned char, 1024> room;  // for an account
-    boost::json::monotonic_resource memory(room.data(), room.size());
+    if (const auto update = account_count_ > 0 ? json_.plain_account(**line) : std::nullopt) {
+      if (auto taken = take_account(*update, sink); !taken) return tl::unexpected(std::move(taken.error()));
+      continue;
+    }
+    boost::json::monotonic_resource memory;
     StepJson::Lists lists(json_);
     const auto members = parse_object(**line, account_count_ > 0 ? "key" : "height", &memory, &lists);
     if (!members) return tl::unexpected(wrong_line(members.error()));
@@ -76,7 +79,7 @@ SnapshotReader::Read<bool> SnapshotReader::read_rest(SnapshotSink& sink) {
       return tl::unexpected(refusal_answer(sorted.error()));
     Read<void> taken = has_ended  ? take_count(*members, sink)
                        : is_block ? take_block(*members, lists, sink)
-                                  : take_account(*members, sink);
+                                  : take_account(json_.account(*members), sink);
     if (!taken) return tl::unexpected(std::move(taken.error()));
   }
 }
@@ -102,9 +105,8 @@ HttpResponse SnapshotReader::first_unspent() const {
   return unspent_nonce("transactions", spends_.front()->sender, spends_.front()->conflict_key).response();
 }
 
-SnapshotReader::Read<void> SnapshotReader::take_account(const boost::json::object& members,
+SnapshotReader::Read<void> SnapshotReader::take_account(const StepJson::Read<AccountUpdate>& update,
                                                         SnapshotSink& sink) {
-  const auto update = json_.account(members);
   if (!update) return tl::unexpected(wrong_line(update.error()));
   if (account_count_++ > 0 && update->key <= last_key_)
     return tl::unexpected(wrong_line({"key", "must be above the key before it"}));

@@ -29,7 +29,7 @@ class SnapshotReader {
   Read<std::optional<std::string_view>> next_line();
   HttpResponse wrong_line(const BadField& wrong) const;
   Read<void> take_block(const boost::json::object& members, StepJson::Lists& lists, SnapshotSink& sink);
-  Read<void> take_account(const boost::json::object& members, SnapshotSink& sink);
+  Read<void> take_account(const StepJson::Read<AccountUpdate>& update, SnapshotSink& sink);
   Read<void> take_count(const boost::json::object& members, SnapshotSink& sink);
   Read<void> flush_accounts(SnapshotSink& sink);
   HttpResponse first_unspent() const;

@@ -5,6 +5,9 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <charconv>
 
+#include "program/in_parallel.hpp"
+#include "tx/byte_order.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -181,7 +184,9 @@ StepJson::Read<RawTx> StepJson::transaction(const json::value& value) const {
 template <typename T>
 LongLists::ItemReader StepJson::Lists::add(std::string_view member, auto read) {
   using Items = Read<std::vector<T>>;
-  lists_.emplace_back(Items());
+  const bool is_lifted = lists_.size() < lifted_.size();
+  lists_.emplace_back(is_lifted ? Items(std::get<std::vector<T>>(std::move(lifted_[lists_.size()])))
+                                : Items());
   return
       [&items = std::get<Items>(lists_.back()), name = std::string(member), read](const json::value& value) {
         if (!items) return;
@@ -228,19 +233,30 @@ StepJson::Read<Step> StepJson::snapshot_head(const json::object& object) {
 }
 
 std::optional<BadField> StepJson::check_spends(Posted& posted) const {
+  enum class Shown : std::uint8_t { kSpent, kUnspent, kUnlisted };
+  constexpr std::size_t kShare = 4096;
   Step& step = posted.step;
+  const auto shown_of = [&](const Header& header) {
+    const auto account =
+        std::ranges::lower_bound(step.accounts, header.sender, kByBytes, &AccountUpdate::key);
+    if (account == step.accounts.end() || account->key != header.sender) return Shown::kUnlisted;
+    return chain_.is_spent(header, account->account) ? Shown::kSpent : Shown::kUnspent;
+  };
   for (std::size_t place = 0; place < step.blocks.size(); ++place) {
     const StepBlock& block = step.blocks[place];
-    for (const auto& [name, list] :
-         {std::pair("transactions", &block.transactions), {"failed", &block.failed}}) {
-      for (std::size_t index = 0; index < list->size(); ++index) {
-        const Header& header = (*list)[index].header();
-        const auto account = std::ranges::lower_bound(step.accounts, header.sender, {}, &AccountUpdate::key);
-        const bool is_listed = account != step.accounts.end() && account->key == header.sender;
-        if (is_listed ? chain_.is_spent(header, account->account) : !step.lists_senders) continue;
-        BadField complaint = unspent_nonce(fmt::format("blocks[{}].{}[{}]", place, name, index),
+    for (const auto& named : {std::pair("transactions", &block.transactions), {"failed", &block.failed}}) {
+      const std::vector<RawTx>& list = *named.second;
+      std::vector<Shown> shown(list.size());
+      in_parallel(list.size(), kShare, [&](std::size_t index, std::size_t end) {
+        for (; index < end; ++index) shown[index] = shown_of(list[index].header());
+      });
+      for (std::size_t index = 0; index < list.size(); ++index) {
+        if (shown[index] == Shown::kSpent || (shown[index] == Shown::kUnlisted && !step.lists_senders))
+          continue;
+        const Header& header = list[index].header();
+        BadField complaint = unspent_nonce(fmt::format("blocks[{}].{}[{}]", place, named.first, index),
                                            header.sender, header.conflict_key);
-        if (is_listed) return complaint;
+        if (shown[index] == Shown::kUnspent) return complaint;
         step.lists_senders = false;
         posted.unlisted_sender = std::move(complaint);
       }
@@ -249,9 +265,16 @@ std::optional<BadField> StepJson::check_spends(Posted& posted) const {
   return std::nullopt;
 }
 
+// A complaint may count bytes, so it comes from the whole text.
 StepJson::Read<StepJson::Posted> StepJson::step(std::string_view text) const {
+  if (auto plain = PlainLists::lift(text, chain_, account_members_)) {
+    if (auto posted = step(plain->rest, Lists(*this, std::move(plain->lists)))) return posted;
+  }
+  return step(text, Lists(*this));
+}
+
+StepJson::Read<StepJson::Posted> StepJson::step(std::string_view text, Lists lists) const {
   json::monotonic_resource memory;
-  Lists lists(*this);
   const auto document = parse_object(text, "version", &memory, &lists);
   if (!document) return tl::unexpected(document.error());
   Members members(*document, {"version", "keep", "blocks", "accounts", "final", "newest", "makers"});
@@ -265,8 +288,8 @@ StepJson::Read<StepJson::Posted> StepJson::step(std::string_view text) const {
                                           return read;
                                         }));
   step.accounts = members.long_list<AccountUpdate>("accounts", lists);
-  if (!std::ranges::is_sorted(step.accounts, {}, &AccountUpdate::key))
-    std::ranges::sort(step.accounts, {}, &AccountUpdate::key);
+  if (!std::ranges::is_sorted(step.accounts, kByBytes, &AccountUpdate::key))
+    std::ranges::sort(step.accounts, kByBytes, &AccountUpdate::key);
   if (const auto twice = std::ranges::adjacent_find(step.accounts, {}, &AccountUpdate::key);
       twice != step.accounts.end())
     members.complain({"accounts", fmt::format("must have {} only once", to_hex(twice->key))});

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "larkspur/node.hpp"
+#include "node/api/plain_lists.hpp"
 #include "node/http/request_json.hpp"
 #include "store/ledger/step.hpp"
 
@@ -23,7 +24,8 @@ class StepJson {
   // The transactions and the accounts of one document, which would take twice its size as JSON values.
   class Lists final : public LongLists {
    public:
-    explicit Lists(const StepJson& json) : json_(json) {}
+    explicit Lists(const StepJson& json, std::vector<PlainLists::List> lifted = {})
+        : json_(json), lifted_(std::move(lifted)) {}
 
     ItemReader begin(std::string_view member) override;
     // Given what the document has in a list's place.
@@ -37,6 +39,7 @@ class StepJson {
     ItemReader add(std::string_view member, auto read);
 
     const StepJson& json_;
+    std::vector<PlainLists::List> lifted_;  // which the document has as empty
     std::vector<std::variant<Read<std::vector<RawTx>>, Read<std::vector<AccountUpdate>>>> lists_;
   };
 
@@ -45,6 +48,8 @@ class StepJson {
     std::optional<BadField> unlisted_sender{};  // what to say, unless `Step::lists_senders`
   };
   Read<Posted> step(std::string_view text) const;
+  // The same, with no search for plain lists.
+  Read<Posted> step(std::string_view text, Lists lists) const;
 
   // The lines of a snapshot. What is wrong with a block or an account is named from its members on.
   static Read<Step> snapshot_head(const boost::json::object& members);
@@ -52,6 +57,11 @@ class StepJson {
   static Read<StepBlock> block(const boost::json::object& members, Lists& lists, const BlockId& keep,
                                std::uint64_t before);
   Read<AccountUpdate> account(const boost::json::object& members) const;
+
+  // Nothing if the line may be anything else.
+  std::optional<AccountUpdate> plain_account(std::string_view line) const {
+    return read_plain_account(line, account_members_);
+  }
 
   bool demands_spends() const { return demands_spends_; }
   const Chain& chain() const { return chain_; }

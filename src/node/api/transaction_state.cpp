@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/api/pool_feed.hpp"
-#include "store/events/shop_events.hpp"
+#include "store/lookup.hpp"
 
 namespace larkspur {
 namespace {
@@ -65,16 +65,27 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
   return std::nullopt;
 }
 
-// Holds the answer back until the entry and its rivals are synced, so that its reader finds them on a page.
-// A stalled disk ends the wait, since the payment is in the pool all the same.
-class OnceSynced final : public BodySource {
+// Holds the answer back until any sale's rows have been read. It also waits until the entry and its rivals
+// are synced, so that its reader finds them on a page. A stalled disk ends that wait, since the payment is in
+// the pool all the same.
+class LaterState final : public BodySource {
  public:
-  OnceSynced(const TxId& id, Store& store, const Relay& relay, Watch* watch, bool is_current)
-      : id_(id), store_(store), relay_(relay), watch_(watch), is_current_(is_current) {}
+  LaterState(const TxId& id, Store& store, const Relay& relay, Watch* watch, bool is_current,
+             std::shared_ptr<const store::SaleRows> rows = nullptr)
+      : id_(id),
+        store_(store),
+        relay_(relay),
+        watch_(watch),
+        is_current_(is_current),
+        rows_(std::move(rows)) {}
 
   Next produce(std::string& out) override {
-    history_ = store_.history(id_);
-    if (why_no_state(history_)) return Next::kRefused;
+    if (rows_ && !rows_->is_read && !store_.events().has_failed()) return Next::kLater;
+    history_ = store_.history(id_, rows_.get());
+    // A fork may have begun meanwhile, whose blocks have yet to bring it.
+    if (why_no_state(history_))
+      return rows_ && store_.ledger_busy() && !store_.events().has_failed() ? Next::kLater : Next::kRefused;
+    if (rows_ && history_.awaits_sync()) store_.hurry_pool();
     if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
     out += describe(store_, relay_, id_, history_, watch_, is_current_).body;
     return Next::kDone;
@@ -87,6 +98,7 @@ class OnceSynced final : public BodySource {
   const Relay& relay_;
   Watch* watch_;
   bool is_current_;
+  std::shared_ptr<const store::SaleRows> rows_;
   TxHistory history_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
@@ -97,6 +109,10 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
                                const Relay& relay, Watch* watch, bool is_current) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
+  if (auto rows = store.read_ahead(*id)) {
+    return {.content_type = "application/json",
+            .source = std::make_unique<LaterState>(*id, store, relay, watch, is_current, std::move(rows))};
+  }
   TxHistory history = store.history(*id);
   if (history.state == State::kOwn && keeper.witnessed(*id, history.hosted)) {
     store.witness(*id);
@@ -106,7 +122,7 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   if (history.awaits_sync()) {
     store.hurry_pool();
     return {.content_type = "application/json",
-            .source = std::make_unique<OnceSynced>(*id, store, relay, watch, is_current)};
+            .source = std::make_unique<LaterState>(*id, store, relay, watch, is_current)};
   }
   return describe(store, relay, *id, history, watch, is_current);
 }

@@ -14,6 +14,7 @@
 #include "node/http/callers.hpp"
 #include "node/http/message_heads.hpp"
 #include "peers/network_group.hpp"
+#include "program/spare_text.hpp"
 
 namespace larkspur {
 namespace {
@@ -57,10 +58,12 @@ constexpr std::size_t kBusyFrom = 16;
 // Beast would reserve memory for all of a body that streams.
 struct RequestText : http::string_body {
   struct reader : http::string_body::reader {  // NOLINT(readability-identifier-naming): Beast's name
-    using http::string_body::reader::reader;
+    reader(auto& head, std::string& its_body) : http::string_body::reader(head, its_body), body(its_body) {}
     void init(const boost::optional<std::uint64_t>& length, error_code& error) {
+      if (length >= SpareText::kSmallest && length <= SpareText::kLargest) body = SpareText::take(*length);
       http::string_body::reader::init(length <= kMostReserved ? length : boost::none, error);
     }
+    std::string& body;
   };
 };
 
@@ -256,7 +259,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
                       [self = shared_from_this(), then, before](error_code error, std::size_t) {
                         if (error || !self->list_) return self->close();
                         self->output_.clear();
-                        if (self->output_.capacity() > kKeptOutput) self->output_.shrink_to_fit();
+                        if (self->output_.capacity() > kKeptOutput) SpareText::give(std::move(self->output_));
                         self->deadline_ = before;
                         self->guarded(then);
                       });
@@ -673,7 +676,8 @@ void HttpServer::sweep() {
       if (in_the_way || connection->overdue(now) || connection->is_deserted_stream()) connection->close();
     }
   }
-  if (count() > 0) {
+  const bool has_spares = SpareText::forget_old();
+  if (count() > 0 || (has_spares && !stopped_)) {
     sweep_alarm_.ring_by(now + (stopped_ ? kSweepWhileStopping : kSweepEvery));
   } else if (stopped_) {
     to_answerer_.send([stopped = stopped_](const auto&) { stopped(); });

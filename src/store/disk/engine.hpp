@@ -8,6 +8,7 @@
 #include <functional>
 #include <optional>
 
+#include "program/spare_text.hpp"
 #include "store/disk/disk.hpp"
 
 namespace larkspur::store {
@@ -36,12 +37,20 @@ class DamagedTables : public Damage {
 // Changes, in order.
 class Batch {
  public:
-  using Visitor = std::function<void(Table, ByteView key, std::optional<ByteView> value)>;
+  Batch() = default;
+  // With room for about this much.
+  Batch(std::size_t rows, std::size_t bytes) : bytes_(SpareText::take(bytes)) { changes_.reserve(rows); }
+  Batch(const Batch&) = default;
+  Batch(Batch&&) = default;
+  Batch& operator=(const Batch&) = default;
+  Batch& operator=(Batch&&) = default;
+  ~Batch() { SpareText::give(std::move(bytes_)); }
 
   void put(Table table, ByteView key, ByteView value) { add(table, key, value, /*erases=*/false); }
   void erase(Table table, ByteView key) { add(table, key, {}, /*erases=*/true); }
-  void visit(const Visitor& visitor) const {
-    ByteView rest = bytes_;
+  // With each one's table, key, and value if it has one.
+  void visit(const auto& visitor) const {
+    ByteView rest(reinterpret_cast<const std::uint8_t*>(bytes_.data()), bytes_.size());
     for (const Change& each : changes_) {
       const ByteView value = rest.subspan(each.key_size, each.value_size);
       visitor(each.table, rest.first(each.key_size), each.erases ? std::nullopt : std::optional(value));
@@ -62,12 +71,12 @@ class Batch {
 
   void add(Table table, ByteView key, ByteView value, bool erases) {
     changes_.push_back({value.size(), static_cast<std::uint32_t>(key.size()), table, erases});
-    bytes_.insert(bytes_.end(), key.begin(), key.end());
-    bytes_.insert(bytes_.end(), value.begin(), value.end());
+    for (const ByteView part : {key, value})
+      bytes_.append(reinterpret_cast<const char*>(part.data()), part.size());
   }
 
   std::vector<Change> changes_;
-  Bytes bytes_;
+  std::string bytes_;
 };
 
 // The tables as of one commit, whatever follows it. Any thread may read it. It must not outlive its engine.

@@ -349,7 +349,8 @@ class RocksEngine final : public Engine {
 
   void write(const Batch& batch, const RocksFamilies& families, std::uint64_t accounts) {
     const RocksStamp stamp{stamp_.commits + 1, accounts};
-    rocksdb::WriteBatch rows(batch.size() + kDiskPage);
+    std::string text = SpareText::take(batch.size() + (batch.size() / 16) + kDiskPage);
+    rocksdb::WriteBatch rows(std::move(text.append(rocksdb::WriteBatch().Data())));
     Bytes buffer;
     bool is_of_shops = true;
     batch.visit([&](Table table, ByteView key, std::optional<ByteView> value) {
@@ -371,6 +372,8 @@ class RocksEngine final : public Engine {
     const bool is_first_of_run = !std::exchange(has_committed_, true);
     if (is_first_of_run) count_.leave_in_a_name(stamp.commits);
     unflushed_bytes_ += rows.GetDataSize();
+    SpareText::give(
+        std::move(const_cast<std::string&>(rows.Data())));  // NOLINT(*const-cast): it has no other way
     note_room();
     if (!is_of_shops || stamp.commits % kShopsCommitsAsOne == 0) ++unflushed_commits_;
     const bool is_due = unflushed_commits_ >= kCommitsPerFlush && unflushed_bytes_ >= kLeastFlushedBytes;

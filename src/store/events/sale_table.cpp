@@ -3,6 +3,8 @@
 #include <map>
 #include <ranges>
 
+#include "tx/byte_order.hpp"
+
 namespace larkspur::store {
 namespace {
 
@@ -140,23 +142,35 @@ void SaleTable::seal(const LedgerState& ledger, Minute latest,
     list.ids.push_back(sale.id.fingerprint());
     if (list.ids.size() == kMostSalesInList) put_list(sale.verdict.height);
   };
+  struct Rows {
+    std::array<std::uint8_t, sizeof(Fingerprint)> key;
+    bool closes;
+    bool leaves_other_table;
+    Bytes value;
+  };
+  std::vector<Rows> rows;
   for (Held* sale : std::exchange(reported_, {})) {
     const Fingerprint id = sale->id.fingerprint();
     if (std::exchange(sale->is_changed, false)) {
       const bool closes = sale->rests || is_told_confirmed(*sale);
-      if (const ListKey was = std::exchange(sale->list, {}); was.serial.value() != 0) {
-        leaving.try_emplace(was.serial.value(), was, 0).first->second.second.push_back(id);
-        if (!closes) batch_.erase(Table::kClosedSales, bytes_of(id));
-      }
+      const ListKey was = std::exchange(sale->list, {});
+      const bool was_closed = was.serial.value() != 0;
+      if (was_closed) leaving.try_emplace(was.serial.value(), was, 0).first->second.second.push_back(id);
       if (closes) join_list(*sale);
-      if (std::exchange(sale->has_open_row, !closes) && closes) batch_.erase(Table::kOpenSales, bytes_of(id));
-      batch_.put(closes ? Table::kClosedSales : Table::kOpenSales, bytes_of(id),
-                 encode_fields(static_cast<const Sale&>(*sale)));
+      const bool was_open = std::exchange(sale->has_open_row, !closes);
+      rows.push_back({std::bit_cast<decltype(Rows::key)>(id), closes, closes ? was_open : was_closed,
+                      encode_fields(static_cast<const Sale&>(*sale))});
     }
     sale->is_reported = false;
     visit(*sale);
     sale->is_tracked = true;
     if (!sale->has_open_row) held_.erase(id);
+  }
+  // The engine takes rows by rising key several times as fast.
+  std::ranges::sort(rows, kByBytes, &Rows::key);
+  for (const auto& [key, closes, leaves_other_table, value] : rows) {
+    if (leaves_other_table) batch_.erase(closes ? Table::kOpenSales : Table::kClosedSales, key);
+    batch_.put(closes ? Table::kClosedSales : Table::kOpenSales, key, value);
   }
   while (!lists.empty()) put_list(lists.begin()->first);
   for (auto& [serial, left] : leaving) unlist(left.first, std::move(left.second));

@@ -7,6 +7,20 @@ KeyCopy::Follower watch_named(std::string_view name) {
   return {TxId::of(Bytes(name.begin(), name.end())).bytes, /*is_watch=*/true};
 }
 
+std::optional<ShopEvents::KnownSale> known_sale(const TableView* view, const ShopNotes& notes,
+                                                bool lacks_ledger, const TxId& id) {
+  if (view == nullptr) return std::nullopt;
+  auto sale = SaleTable::read(*view, Table::kOpenSales, id.fingerprint());
+  if (!sale) sale = SaleTable::read(*view, Table::kClosedSales, id.fingerprint());
+  if (!sale || sale->id != id || (sale->list.serial.value() != 0 && !sale->is_confirmed()))
+    return std::nullopt;
+  const SaleVerdict& verdict = sale->verdict;
+  const auto& [above, through, before_step] = notes.unvouched;
+  const bool is_lost = verdict.height > above && verdict.height <= through && verdict.step < before_step;
+  return ShopEvents::KnownSale{sale->header(), state_of(*sale, notes.lapsed_through, lacks_ledger),
+                               verdict.height, sale->is_confirmed() && (is_lost || verdict.height == 0)};
+}
+
 }  // namespace
 
 ShopEvents::ShopEvents(const Chain& chain, Folder& folder, const Alarm& alarm, LedgerTables& tables,
@@ -129,26 +143,27 @@ StreamView ShopEvents::view_of(StreamNumber stream) {
 }
 
 void ShopEvents::read(StreamNumber stream, std::function<void(const StreamView&)> job) {
+  read([view = view_of(stream), job = std::move(job)] { job(view); });
+}
+
+void ShopEvents::read(ReadJob job) {
   const auto perform = [this](std::vector<ReadJob> jobs) {
     for (ReadJob& each : jobs) std::exchange(each, {})();
     options_.wake();
   };
   if (!reader_)
     reader_.emplace(read_error_, DiskThread<ReadJob>::Habits{perform, [](auto) { return Duration(); }});
-  reader_->add([view = view_of(stream), job = std::move(job)] { job(view); }, /*urgent=*/true);
+  reader_->add(std::move(job), /*urgent=*/true);
+}
+
+void ShopEvents::read_sale(const TxId& id, std::function<void(std::optional<KnownSale>)> found) {
+  read([id, view = view_, notes = notes_, lacks_ledger = ledger_.is_lacking(), found = std::move(found)] {
+    found(known_sale(view.get(), notes, lacks_ledger, id));
+  });
 }
 
 std::optional<ShopEvents::KnownSale> ShopEvents::find_sale(const TxId& id) const try {
-  if (!view_) return std::nullopt;
-  auto sale = SaleTable::read(*view_, Table::kOpenSales, id.fingerprint());
-  if (!sale) sale = SaleTable::read(*view_, Table::kClosedSales, id.fingerprint());
-  if (!sale || sale->id != id || (sale->list.serial.value() != 0 && !sale->is_confirmed()))
-    return std::nullopt;
-  const SaleVerdict& verdict = sale->verdict;
-  const auto& [above, through, before_step] = notes_.unvouched;
-  const bool is_lost = verdict.height > above && verdict.height <= through && verdict.step < before_step;
-  return KnownSale{sale->header(), state_of(*sale, notes_.lapsed_through, ledger_.is_lacking()),
-                   verdict.height, sale->is_confirmed() && (is_lost || verdict.height == 0)};
+  return known_sale(view_.get(), notes_, ledger_.is_lacking(), id);
 } catch (const DiskError&) {
   ledger_.fail();
   throw;

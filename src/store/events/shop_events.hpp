@@ -83,6 +83,8 @@ class ShopEvents {
   std::uint32_t run_of(StreamNumber stream) const { return tables_.run() + stream; }
   // It may read the disk. Nothing if it is no sale, or is no longer followed.
   std::optional<KnownSale> find_sale(const TxId& id) const;
+  // The same on the thread of `read`, as things are now.
+  void read_sale(const TxId& id, std::function<void(std::optional<KnownSale>)> found);
   // Whether a stream has been told so of this open sale, in any run.
   bool was_pledged(const TxId& id) const;
 
@@ -144,6 +146,7 @@ class ShopEvents {
     Position awaited = 0;  // of the pool
   };
   using ReadJob = std::function<void()>;
+  void read(ReadJob job);
 
   std::uint64_t enqueue(Task task);
   StreamNumber stream_for(const KeyCopy::Follower& follower);

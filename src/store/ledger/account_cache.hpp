@@ -30,9 +30,12 @@ class AccountCache {
     PolicyData account{};
     bool is_known = false;
 
-    bool operator==(const Known&) const = default;
+    // By words, since comparing the arrays is a call.
+    bool operator==(const Known& other) const {
+      return is_known == other.is_known && account[0] == other.account[0] && account[1] == other.account[1];
+    }
   };
-  using Accounts = FlatTable<Sender, Known, FreshHasher>;
+  using Accounts = FlatTable<Sender, Known, FreshHasher, /*kShards=*/8>;
   // It is called on any thread, while a `DiskError` of a read is being handled.
   using Failed = std::function<void()>;
 

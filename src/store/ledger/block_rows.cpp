@@ -3,10 +3,19 @@
 #include <sodium.h>
 #include <xxhash.h>
 
+#include "program/in_parallel.hpp"
+#include "tx/byte_order.hpp"
+
 namespace larkspur::store {
 namespace {
 
 constexpr std::size_t kBytesAsOneRow = 512;
+constexpr std::size_t kSpendsInAShare = 4096;
+
+struct HashedSpend {
+  SpendHash hash;
+  std::uint32_t index;  // in its block
+};
 
 PartKey part_key(std::uint64_t serial, BlockPart part, std::uint32_t index = 0) {
   return {NumberKey(serial), part, boost::endian::big_uint32_buf_t(index)};
@@ -32,24 +41,41 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
                  .hash = block.hash,
                  .time = block.time.time_since_epoch().count(),
                  .serial = serial};
-  BlockIds ids;
-  std::vector<std::pair<SpendHash, SpendRow>> spends;
-  codec::Writer bodies;
-  const auto add = [&](const RawTx& raw, bool failed) {
-    const Header& header = raw.header();
-    failed ? ids.replaced.push_back({header.id.fingerprint(), header.expiry, Fate::kReplaced})
-           : ids.confirmed.push_back({header.id, header.expiry});
-    kept.count(header.expiry);
-    if (keeps_body.empty() || keeps_body[spends.size()]) {
-      bodies.copy(static_cast<std::uint32_t>(raw.size()));
-      const std::optional<bool> verdict = raw.verdict();
-      bodies.copy(BodyFlags{failed, verdict.has_value(), verdict.value_or(false)});
-      bodies.append(raw.bytes());
-    }
-    spends.emplace_back(spend_hash_of(header), SpendRow{header.id.fingerprint(), block.height, failed});
+  const std::size_t count = block.transactions.size() + block.failed.size();
+  const auto has_failed = [&](std::size_t index) { return index >= block.transactions.size(); };
+  const auto raw_at = [&](std::size_t index) -> const RawTx& {
+    return has_failed(index) ? block.failed[index - block.transactions.size()] : block.transactions[index];
   };
-  for (const RawTx& raw : block.transactions) add(raw, false);
-  for (const RawTx& raw : block.failed) add(raw, true);
+  // Only this pass reads the transactions, which are all over memory.
+  BlockIds ids{std::vector<Confirmation>(block.transactions.size()),
+               std::vector<FateRecord>(block.failed.size())};
+  std::vector<HashedSpend> spends(count);
+  in_parallel(count, kSpendsInAShare, [&](std::size_t index, std::size_t end) {
+    for (; index < end; ++index) {
+      const Header& header = raw_at(index).header();
+      spends[index] = {spend_hash_of(header), static_cast<std::uint32_t>(index)};
+      if (!has_failed(index)) ids.confirmed[index] = {header.id, header.expiry};
+      if (has_failed(index))
+        ids.replaced[index - ids.confirmed.size()] = {header.id.fingerprint(), header.expiry,
+                                                      Fate::kReplaced};
+    }
+  });
+  for (const Confirmation& one : ids.confirmed) kept.count(one.expiry);
+  for (const FateRecord& one : ids.replaced) kept.count(one.expiry);
+  const auto keeps = [&](std::size_t index) { return keeps_body.empty() || keeps_body[index]; };
+  std::size_t body_bytes = 0;
+  for (std::size_t index = 0; index < count; ++index)
+    body_bytes += keeps(index) ? sizeof(std::uint32_t) + sizeof(BodyFlags) + raw_at(index).size() : 0;
+  codec::Writer bodies;
+  bodies.expect(body_bytes);
+  for (std::size_t index = 0; index < count; ++index) {
+    if (!keeps(index)) continue;
+    const RawTx& raw = raw_at(index);
+    bodies.copy(static_cast<std::uint32_t>(raw.size()));
+    const std::optional<bool> verdict = raw.verdict();
+    bodies.copy(BodyFlags{has_failed(index), verdict.has_value(), verdict.value_or(false)});
+    bodies.append(raw.bytes());
+  }
   const Bytes listed = encode_fields(ids);
   kept.mark = static_cast<std::uint32_t>(XXH3_64bits_withSeed(
                   listed.data(), listed.size(), XXH3_64bits(block.hash.data(), block.hash.size()))) |
@@ -61,15 +87,37 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
   batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kIds)), listed);
   if (kept.has_bodies)
     batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kBodies)), bodies.bytes);
-  std::ranges::sort(spends, {}, [](const auto& spend) -> const SpendHash& { return spend.first; });
+  std::ranges::sort(spends, kByBytes, &HashedSpend::hash);
   std::vector<SpendHash> hashes;
   hashes.reserve(spends.size());
-  for (const auto& [hash, row] : spends) {
-    batch.put(Table::kSpends, bytes_of(SpendKey{hash, NumberKey(serial)}), encode_fields(row));
+  codec::Writer value;
+  for (const auto& [hash, index] : spends) {
+    const SpendRow row{has_failed(index) ? ids.replaced[index - ids.confirmed.size()].id
+                                         : ids.confirmed[index].id.fingerprint(),
+                       block.height, has_failed(index)};
+    value.bytes.clear();
+    codec::transfer(value, row);
+    batch.put(Table::kSpends, bytes_of(SpendKey{hash, NumberKey(serial)}), value.bytes);
     hashes.push_back(hash);
   }
   batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kSpendHashes)), encode_fields(hashes));
   return kept;
+}
+
+Batch batch_for(const Step& step, std::span<const std::vector<bool>> keeps_body, std::size_t more_bytes) {
+  constexpr std::size_t kOfASpend =
+      sizeof(SpendKey) + sizeof(SpendRow) + sizeof(SpendHash) + sizeof(Confirmation);
+  std::size_t rows = step.accounts.size();
+  std::size_t bytes = rows * (sizeof(AccountUpdate) + sizeof(Sender));
+  for (std::size_t place = 0; place < step.blocks.size(); ++place) {
+    std::size_t index = 0;
+    for (const auto* list : {&step.blocks[place].transactions, &step.blocks[place].failed}) {
+      rows += list->size();
+      for (const RawTx& raw : *list)
+        bytes += kOfASpend + (keeps_body[place].empty() || keeps_body[place][index++] ? raw.size() : 0);
+    }
+  }
+  return {rows + (rows / 16), bytes + (bytes / 16) + more_bytes};
 }
 
 void put_ids(Batch& batch, std::uint64_t serial, const BlockIds& ids) {

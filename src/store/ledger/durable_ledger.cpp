@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "program/in_parallel.hpp"
 #include "store/ledger/block_rows.hpp"
 #include "tx/check_group.hpp"
 #include "tx/validity.hpp"
@@ -34,21 +35,13 @@ Position visit_unconfirmed(const DurablePool& pool, Position from, std::size_t m
 // Leaves a verdict in each. If there are many, every core helps.
 void check_signatures(const Chain& chain, std::span<const RawTx> transactions) {
   constexpr std::size_t kShare = 1024;
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
+  const auto work = [&](std::size_t first, std::size_t end) {
     CheckGroup checks(chain);
     bool any_invalid = false;
-    for (std::size_t first = 0; (first = next.fetch_add(kShare)) < transactions.size();) {
-      for (const RawTx& raw : transactions.subspan(first, std::min(kShare, transactions.size() - first)))
-        checks.add(raw, any_invalid);
-    }
+    for (const RawTx& raw : transactions.subspan(first, end - first)) checks.add(raw, any_invalid);
     checks.finish();
   };
-  std::vector<std::future<void>> helpers;
-  for (std::size_t count = 1;
-       count < transactions.size() / kShare && count < std::thread::hardware_concurrency(); ++count)
-    helpers.push_back(std::async(work));
-  work();
+  in_parallel(transactions.size(), kShare, work, /*is_long=*/true);
 }
 
 std::vector<AccountUpdate> differences(const AccountCache::Accounts& before,
@@ -231,14 +224,22 @@ void DurableLedger::restore_replaced() {
   }
 }
 
-LedgerVerdict DurableLedger::verdict(const Header& header) const {
+LedgerVerdict DurableLedger::verdict(const Header& header, std::optional<LedgerVerdict> read) const {
   try {
     const bool is_shown = !busy() || taking_->is_shown;
     const LedgerState& state = committed();
     if (state.height() == 0 && (options_.is_needed || tables_.has_had_blocks())) return {};
-    const LedgerVerdict found =
-        verdict_of(state, chain_, header, is_shown ? account(header.sender) : state.account(header.sender),
-                   trusts_accounts());
+    const auto by_rows = [&] {
+      const PolicyData sender = is_shown ? account(header.sender) : state.account(header.sender);
+      // Between steps the pool has the confirmations of the branch that stands, which spares reading a spend.
+      const bool asks_pool =
+          !busy() && trusts_accounts() && !state.head.needs_snapshot && chain_.is_spent(header, sender);
+      const LedgerVerdict pooled = asks_pool ? verdict(header.id) : LedgerVerdict{};
+      return pooled.kind == LedgerVerdict::Kind::kConfirmed && pooled.height > state.head.inherited_through
+                 ? pooled
+                 : verdict_of(state, chain_, header, sender, trusts_accounts());
+    };
+    const LedgerVerdict found = read ? *read : by_rows();
     if (found.is_settled() || (found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts()))
       return found;
     const LedgerVerdict pooled = verdict(header.id);
@@ -347,7 +348,11 @@ bool DurableLedger::choose_bodies(Taking& taking) const {
       const bool has_failed = index >= block->transactions.size();
       const std::vector<RawTx>& list = has_failed ? block->failed : block->transactions;
       const RawTx& raw = list[has_failed ? index - block->transactions.size() : index];
-      pool_.prefetch(some_way_after(raw, list).id());
+      const RawTx& next = some_way_after(raw, list);
+      const RawTx& later = some_way_after(next, list);
+      prefetch_one(some_way_after(later, list).header());
+      pool_.prefetch(later.id());
+      pool_.prefetch_entry(next.id());
       const auto position = pool_.find(raw.id().fingerprint());
       taking.keeps_body.back().push_back(position.value_or(synced) >= synced);
       if (!position && raw.header().expiry > pool_.expired_through()) taking.lacking.push_back(raw);
@@ -414,6 +419,9 @@ DurableLedger::News DurableLedger::poll(bool fates_are_right) {
   }
   if (playback_->is_at_accounts()) show(taking);
   Block piece = playback_->next_taken();
+  // Freeing a large block takes as long as confirming it.
+  if (auto played = playback_->take_played(); !played.empty())
+    enqueue([played = std::move(played)]() mutable { played.clear(); });
   note_ids(piece);
   piece.complete = piece.partial || state_->head.gap == playback_->before().head.gap;
   if (!piece.partial) end_playback();

@@ -96,10 +96,14 @@ class DurableLedger final : public Ledger, public StepTaker {
   // Any node needs one once it has had a block.
   bool is_lacking() const { return height() == 0 && (options_.is_needed || tables_.has_had_blocks()); }
 
+  // Null while it is `busy`. Each step that changes anything brings another.
+  std::shared_ptr<const LedgerState> settled_state() const { return busy() ? nullptr : state_; }
+
   // These speak of the newest commit, so they are ahead of `height` while it is `busy`.
   const LedgerState& committed() const { return playback_ ? playback_->after() : *state_; }
-  // As `verdict_of`. Where the spends are silent, it goes by the next call.
-  LedgerVerdict verdict(const Header& header) const;
+  // As `verdict_of`, unless that has been `read` already. Where the spends are silent, it goes by the next
+  // call.
+  LedgerVerdict verdict(const Header& header, std::optional<LedgerVerdict> read = {}) const;
   // By the pool's fates and the strays. They also know of imported blocks, and what only the policy can tell.
   LedgerVerdict verdict(const TxId& id) const;
   bool lists_several_blocks(std::uint64_t height) const;

@@ -59,7 +59,9 @@ class LedgerTables::Change {
     for (const auto& [key, account] : accounts)
       account == PolicyData{} ? batch.erase(Table::kAccounts, key)
                               : batch.put(Table::kAccounts, key, bytes_of(account));
-    if (accounts.empty() || state.blocks.empty() || state.blocks.back().serial == 0) return;
+    // No plain step can drop a final block, so none will ask for its keys.
+    if (accounts.empty() || state.height() <= state.head.final_height || state.blocks.back().serial == 0)
+      return;
     put_changed_keys(batch, state.blocks.back(), accounts);
     put(state.blocks.back());
   }
@@ -210,6 +212,8 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   if (auto outcome = check_parent(*state_, step, /*is_snapshot=*/false); !outcome) return outcome;
   if (auto outcome = check_accounts(step); !outcome) return outcome;
   Change change(*state_);
+  const std::size_t riders_bytes = rider_ != nullptr ? rider_->bytes_for(step) : 0;
+  change.batch = batch_for(step, keeps_body, riders_bytes);
   change.forget_old(horizon, step.keep.height);
   change.keep_through(step.keep.height);
   for (std::size_t index = 0; index < step.blocks.size(); ++index) {
@@ -217,11 +221,11 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
     block.can_be_dropped = true;
     change.add(block, horizon.now);
   }
-  change.set_accounts(step.accounts);
   change.set_head(step, state_->head.final_height);
+  change.set_accounts(step.accounts);
   // A heartbeat.
   if (change.batch.empty() && change.state.chain_head() == state_->chain_head()) return {};
-  if (!has_room_for(change.batch.size() + (rider_ != nullptr ? rider_->bytes_for(step) : 0))) {
+  if (!has_room_for(change.batch.size() + riders_bytes)) {
     make_room(horizon);
     return refused_as(StepRefusal::Kind::kNoRoom);
   }

@@ -1,5 +1,8 @@
 #include "store/ledger/playback.hpp"
 
+#include <ranges>
+
+#include "relay/containers/prefetch.hpp"
 #include "store/ledger/block_rows.hpp"
 
 namespace larkspur::store {
@@ -82,10 +85,16 @@ Block Playback::next_taken() {
   piece.hash = block.hash;
   piece.time = block.time;
   piece.partial = true;
+  // Each copy counts a reference, which would wait for its miss alone.
+  for (const RawTx& raw :
+       block.transactions | std::views::drop(transactions_given_) | std::views::take(kPieceSize))
+    prefetch_bytes(&raw.header(), sizeof(Header) + sizeof(std::uint32_t));
   piece.transactions = next_of(block.transactions, transactions_given_, kPieceSize);
   piece.failed = next_of(block.failed, failed_given_, kPieceSize - piece.transactions.size());
+  piece.confirmed.reserve(piece.transactions.size());
   for (const RawTx& raw : piece.transactions) piece.confirmed.push_back(raw.id());
   if (transactions_given_ == block.transactions.size() && failed_given_ == block.failed.size()) {
+    if (block.transactions.size() > kPieceSize) played_ = std::move(blocks_.front().transactions);
     blocks_.pop_front();
     transactions_given_ = failed_given_ = 0;
   }

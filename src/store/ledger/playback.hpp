@@ -34,6 +34,8 @@ class Playback {
   void read();
   Rollback next_undone();
   Block next_taken();
+  // The transactions of a large block whose last piece has been given, for another thread to free.
+  std::vector<RawTx> take_played() { return std::exchange(played_, {}); }
 
  private:
   void read_dropped(const KeptBlock& block);
@@ -48,6 +50,7 @@ class Playback {
   std::span<const KeptBlock> unread_;
   std::deque<TxId> unconfirmed_;
   std::deque<StepBlock> blocks_;
+  std::vector<RawTx> played_;
   std::size_t accounts_given_ = 0;
   std::size_t transactions_given_ = 0;  // these two are of the first block
   std::size_t failed_given_ = 0;

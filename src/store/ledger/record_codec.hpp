@@ -17,6 +17,9 @@ using Count = std::uint32_t;
 
 struct Writer {
   void append(ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); }
+  void expect(std::size_t more) {
+    if (bytes.size() + more > 2 * bytes.capacity()) bytes.reserve(bytes.size() + more + sizeof(Count));
+  }
   void copy(const auto& value) { append(bytes_of(value)); }
   template <typename T>
   void count(const std::optional<T>& value) {
@@ -73,6 +76,7 @@ void transfer(Archive& archive, Self& self) {
     if (self) each(*self);
   } else if constexpr (requires { self.capacity(); }) {
     archive.count(self);
+    if constexpr (std::is_const_v<Self>) archive.expect(std::span(self).size_bytes());
     for (auto& item : self) each(item);
   } else {
     static_assert(std::has_unique_object_representations_v<Type>, "it is copied as it is");
@@ -84,6 +88,7 @@ void transfer(Archive& archive, Self& self) {
 
 Bytes encode_fields(const auto&... fields) {
   codec::Writer writer;
+  writer.bytes.reserve((sizeof fields + ...));
   (codec::transfer(writer, fields), ...);
   return std::move(writer.bytes);
 }
