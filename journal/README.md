@@ -29,7 +29,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A relay passes on one copy of a stem](one-copy-of-a-stem.md) | No duplicate is forwarded. The second copy had hidden nothing. |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
 | [Sources date what they tell](watermarks.md) | Two bytes on each push show a sender at once whether its payment may be waiting in a queue. |
-| [Eight signatures at once](signature-lanes.md) | A signature takes 4 µs, where libsodium takes 44, with the same verdicts. |
+| [Signatures in lanes](signature-lanes.md) | A signature takes 7 µs with AVX-512 and 20 with AVX2, where libsodium takes 54, with the same verdicts. |
 | [Wallets with no node pay through gateways](gateway.md) | A phone moves under 100 MB a month, where a node moves 330 GB. With fresh keys, about 12% are named. |
 | [A light wallet believes no refusal](light-wallets.md) | An order gets one nonce, so no gateway can have it paid twice. |
 | [A light wallet goes on to further gateways](further-gateways.md) | With a third of the gateways down none is lost, where 28 in 7,900 were. Spies name up to a point more. |
