@@ -12,6 +12,8 @@
 namespace larkspur::lab {
 namespace {
 
+constexpr std::size_t kSmallestWithAMemo = layout::kMinSize + sizeof(std::uint32_t);
+
 // The same for the same arguments, on any thread.
 void fill_randomly(std::span<std::uint8_t> out, std::uint64_t seed, std::uint64_t purpose,
                    std::uint64_t index) {
@@ -44,7 +46,8 @@ void Workload::draw_accounts() {
   for (Index index = 0; index < size(); ++index) {
     chances[index] = dice.uniform();
     entries_[index].payee = dice.below(options_.accounts);
-    entries_[index].size = dice.between(250, 350);
+    entries_[index].size = std::clamp<std::uint32_t>(dice.between(options_.size - 50, options_.size + 50),
+                                                     kSmallestWithAMemo, layout::kMaxSize);
   }
   const std::vector<double> popularity = cumulative_zipf(options_.accounts, options_.skew);
   on_all_cores(entries_.size(), [&](std::size_t index) {

@@ -24,6 +24,7 @@ class Workload {
     double seconds = 30;
     std::uint32_t accounts = 1'000'000;
     double skew = 0.8;
+    std::uint32_t size = 300;  // bytes, give or take 50
     std::uint64_t seed = 1;
     // Signing and funding come before the first payment is due, and take their time out of this.
     Minute life = 50;

@@ -151,6 +151,8 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
          "How long they come. Each takes 400 bytes of memory here");
   number("--accounts", options->load.accounts, 1, 2e9, "Funded accounts");
   number("--skew", options->load.skew, 0, 10, "Zipf exponent of the payers");
+  number("--size", options->load.size, layout::kMinSize, layout::kMaxSize,
+         "Bytes of a payment, give or take 50");
   number("--seed", options->load.seed, 0, 0x1p63, "Of the keys and the payments");
   number("--life", options->load.life, 6, 59, "Minutes until a payment expires, less the time to sign all");
   number("--questions", options->questions, 0, 500'000,
