@@ -226,11 +226,10 @@ void DurableLedger::restore_replaced() {
 
 LedgerVerdict DurableLedger::verdict(const Header& header, std::optional<LedgerVerdict> read) const {
   try {
-    const bool is_shown = !busy() || taking_->is_shown;
     const LedgerState& state = committed();
     if (state.height() == 0 && (options_.is_needed || tables_.has_had_blocks())) return {};
     const auto by_rows = [&] {
-      const PolicyData sender = is_shown ? account(header.sender) : state.account(header.sender);
+      const PolicyData sender = committed_account(header.sender);
       // Between steps the pool has the confirmations of the branch that stands, which spares reading a spend.
       const bool asks_pool =
           !busy() && trusts_accounts() && !state.head.needs_snapshot && chain_.is_spent(header, sender);
@@ -257,6 +256,14 @@ LedgerVerdict DurableLedger::verdict(const TxId& id) const {
   const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
   if (!is_settled(fate) || is_dropping(pool_.height_at(*position))) return {};
   return {fate == Fate::kConfirmed ? kConfirmed : kReplaced, pool_.height_at(*position)};
+}
+
+PolicyData DurableLedger::committed_account(const Sender& key) const {
+  if (!busy() || taking_->is_shown) return account(key);
+  if (taking_->sink) return committed().account(key);
+  const std::span changes = playback_->accounts();
+  const auto change = std::ranges::lower_bound(changes, key, {}, &AccountUpdate::key);
+  return change != changes.end() && change->key == key ? change->account : account(key);
 }
 
 std::optional<SpendRow> DurableLedger::spend_of(const Header& header) const {
