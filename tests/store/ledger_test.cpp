@@ -137,6 +137,21 @@ TEST_F(SmallLedger, NothingOfABlockShowsBeforeItsSyncAndThenItsIdsComeBeforeItsA
   EXPECT_EQ(taken, 5000U);
 }
 
+TEST(CheckingLedger, GivesTheCommittedVerdictsBeforeAStepsAccountsShow) {
+  FragileFolder folder;
+  RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, 0, SIZE_MAX, {.is_needed = true});
+  const Header earlier = make({.serial = 1, .nonce = 0, .payer = 1}).header();
+  const Header paid = make({.serial = 2, .nonce = 0, .payer = 2}).header();
+  const Header waiting = make({.serial = 3, .nonce = 1, .payer = 2}).header();
+  ASSERT_TRUE(node.take({1, {earlier.id}, {{earlier.sender, Account{.balance = 5, .next_nonce = 1}}}}));
+  node.chain.post(node.ledger, {2, {paid.id}, {{paid.sender, Account{.balance = 5, .next_nonce = 1}}}}, 1, 0);
+  ASSERT_TRUE(eventually([&] { return node.ledger.poll(true), node.ledger.busy(); }));
+  ASSERT_EQ(Account::of(node.ledger.account(paid.sender)).next_nonce, 0);
+  EXPECT_EQ(node.ledger.verdict(earlier).height, 1);
+  EXPECT_EQ(node.ledger.verdict(paid).height, 2);
+  EXPECT_EQ(node.ledger.verdict(waiting).kind, LedgerVerdict::Kind::kUnspent);
+}
+
 TEST_F(SmallLedger, AReplacedEntryStaysSoAfterItsRivalHasExpiredAndTheRivalStaysConfirmed) {
   const Transaction winner = make({.serial = 1, .expiry = 10, .nonce = 0});
   const Transaction loser = make({.serial = 2, .expiry = 60, .nonce = 0});

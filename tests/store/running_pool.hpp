@@ -8,7 +8,8 @@ namespace larkspur::store {
 struct RunningPool {
   explicit RunningPool(Folder& folder, std::size_t segment_bytes = 2000,
                        std::size_t most_set_aside = SIZE_MAX, std::size_t most_expired = SIZE_MAX,
-                       Minute started_at = 0, std::size_t warm_segments = SIZE_MAX)
+                       Minute started_at = 0, std::size_t warm_segments = SIZE_MAX,
+                       LedgerOptions options = {})
       : wall_ms(started_at * std::int64_t{60'000}),
         pool(larkspur_chain(), folder, alarm,
              {.wake = [] {},
@@ -19,7 +20,7 @@ struct RunningPool {
               .warm_segments = warm_segments},
              [this] { return wall_ms; }),
         tables(folder),
-        ledger(tables, pool, alarm, [] {}) {
+        ledger(tables, pool, alarm, [] {}, std::move(options)) {
     ledger.restore_pool();
   }
 
