@@ -62,6 +62,7 @@ class HostilePeer final : public Endpoint {
     std::uint64_t link = 0;  // tells it from an earlier one with its PeerId
     bool greeted = false;    // by us
     bool victim = false;
+    bool quiet = false;
     Time heard_at = kLongAgo;  // by the relay
     Time feigned_at = kLongAgo;
     Time sent_at = kLongAgo;

@@ -12,7 +12,7 @@ constexpr std::array kNames{"link",      "link",      "link",      "stem",  "sub
                             "request",   "bodies",    "tally",     "tally", "catch-up",  "catch-up",
                             "catch-up",  "discovery", "discovery", "link",  "pulse",     "discovery",
                             "discovery", "link",      "stem",      "link",  "sheets",    "sheets",
-                            "sheets",    "sheets",    "catch-up",  "link"};
+                            "sheets",    "sheets",    "stem",      "catch-up", "link"};
 static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace

@@ -97,6 +97,31 @@ TEST(Embargo, ANextHopThatHasDoneWellForOneSenderGetsNoLongerForAnother) {
   EXPECT_GT(by_the_same_hop, 0);
 }
 
+TEST(Embargo, AProvenWayGetsLittlePatienceWhileItsNextHopIsSilentOrOnceAnotherHasItsPlace) {
+  for (const bool replaced : {false, true}) {
+    Watched world(listening());
+    TestLink& next = *world.peers[world.index_of(prove_way(world, payment(1)))];
+    next.keeps_alive = false;
+    next.hears = nullptr;
+    world.network.say(*world.peers.back(), wire::Stem{{payment(2)}, 1});
+    ASSERT_TRUE(world.network.run_until([&] { return next.out.carried<wire::Stem>(payment(2)).has_value(); }, 1s));
+    if (replaced) {
+      world.network.hang_up(next);
+      world.add(Direction::kOutbound, 99);
+    }
+    world.await_fluff(payment(2), kPeersEmbargo + tuning::kSilentRelayPatience + kSlack);
+  }
+}
+
+TEST(Embargo, AStemThatHasGoneRoundInALoopIsLaunchedAtOnce) {
+  Watched world(listening());
+  world.network.say(*world.peers.back(), wire::Stem{{kSecret}, 3});
+  world.network.say(*world.peers[9], wire::Stem{{kSecret}, 2});
+  EXPECT_FALSE(world.fluffed(kSecret));
+  world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
+  EXPECT_TRUE(world.fluffed(kSecret));
+}
+
 TEST(Embargo, ADetourGetsNoPatienceForWhatTheUsualWayProved) {
   Watched world(listening());
   world.network.hang_up(*world.peers[world.index_of(prove_way(world, payment(1)))]);

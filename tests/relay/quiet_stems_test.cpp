@@ -44,18 +44,23 @@ struct QuietSender : Watched {
   std::vector<TestLink*> hops{nullptr, nullptr};
 };
 
-TEST(QuietStems, EitherKindOfSenderTriesBothHopsWithinASecondAndLaunchesOnceTalliesLackThePayment) {
+TEST(QuietStems, EitherKindOfSenderTriesBothOlderHopsWithinASecondAndAPeerOnceTalliesLackThePayment) {
   for (const Settings& settings : {home(), listening()}) {
     QuietSender world(settings);
     const std::size_t usual = world.send(kSecret);
-    const Duration waited = world.await_fluff(kSecret);
+    const Time start = world.network.time();
+    ASSERT_TRUE(world.network.run_until([&] { return !world.given(kSecret).empty(); }, kPromised));
+    const Duration waited = world.network.time() - start;
     EXPECT_GE(waited, 2 * tuning::kOriginEmbargo - kSlack);
     EXPECT_LT(waited, 1s + kProof);
     EXPECT_LT(world.hops[1 - usual]->out.carried<wire::Stem>(kSecret).value_or(kNever),
               world.network.time() - waited + 500ms);
     EXPECT_EQ(hops_after(*world.hops[usual], kSecret), 1);
     EXPECT_EQ(hops_after(*world.hops[1 - usual], kSecret), 0);
-    EXPECT_TRUE(stemmed_to(world.peers, kSecret).empty());
+    EXPECT_EQ(hops_after(*world.given(kSecret).at(0), kSecret), 0);
+    EXPECT_FALSE(world.fluffed(kSecret));
+    world.await_fluff(kSecret, tuning::kLatestLaunch - waited);
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), tuning::kFurtherHops);
   }
 }
 
@@ -215,8 +220,10 @@ TEST(QuietStems, APaymentWhoseHopsGoDownWaitsForThemAndTakesAPeerOnlyAsTheLastRe
   }
 }
 
-TEST(QuietStems, AReserveIsCalledInTimeAndIsTheLastResortInPlaceOfAPeer) {
+TEST(QuietStems, AWaryNodeCallsAReserveInTimeAndItIsTheLastResortInPlaceOfAPeer) {
   QuietSender world;
+  world.network.hang_up(*world.hops[0]);
+  world.dial_hop(0);
   for (TestLink* hop : world.hops) QuietSender::silence(*hop);
   world.deliver(payment(2));
   world.send(kSecret);
@@ -234,6 +241,70 @@ TEST(QuietStems, AReserveIsCalledInTimeAndIsTheLastResortInPlaceOfAPeer) {
   world.dial_hop(0);
   world.network.run(kPromised);
   EXPECT_FALSE(world.wants_reserve());
+}
+
+// Both hops fall silent, and have been noticed.
+void cut_power(QuietSender& world) {
+  for (TestLink* hop : world.hops) QuietSender::silence(*hop);
+  world.network.run(3500ms);
+}
+
+TEST(StandingIn, TheReserveServesAtOnceForHopsThatFallSilentButNotAgainSoonAfter) {
+  QuietSender world;
+  cut_power(world);
+  EXPECT_FALSE(world.wants_reserve()) << "it has not paid";
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.network.run(300ms);
+  ASSERT_TRUE(world.wants_reserve());
+  const TestLink& reserve = world.dial_reserve();
+  world.network.run(100ms);
+  EXPECT_EQ(hops_after(reserve, kSecret), 1);
+  EXPECT_TRUE(world.given(kSecret).empty());
+  world.bring_back(kSecret);
+
+  for (const Duration calm : {Duration(1min), tuning::kHopForgiven}) {
+    for (const std::size_t index : {0, 1}) {
+      world.network.hang_up(*world.hops[index]);
+      world.dial_hop(index);
+    }
+    world.network.run(calm);
+    cut_power(world);
+    EXPECT_EQ(world.refuses(payment(2)), calm < tuning::kHopForgiven);
+  }
+}
+
+TEST(StandingIn, APeerServesIfNoReserveComesButOnlyWhileTheUploadWorks) {
+  for (const bool works : {true, false}) {
+    QuietSender world;
+    cut_power(world);
+    for (TestLink* peer : world.peers) {
+      if (!works) peer->hears = nullptr;
+    }
+    ASSERT_TRUE(world.network.submit(world.node, kSecret));
+    world.network.run(tuning::kWaitForReserve - kSlack);
+    EXPECT_TRUE(world.given(kSecret).empty());
+    world.network.run(400ms);
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), works ? 1 : 0);
+  }
+}
+
+TEST(StandingIn, WalletsAreRefusedIfMostPeersHaveGoneToo) {
+  for (const std::size_t gone : {2, 5}) {
+    QuietSender world;
+    for (TestLink* peer : world.outbound().first(gone)) QuietSender::silence(*peer);
+    cut_power(world);
+    EXPECT_EQ(world.refuses(kSecret), gone == 5);
+  }
+}
+
+TEST(QuietStems, ANodeThatHasAllItsNamedPeersAndNoQuietLinksSendsAtOnce) {
+  for (const std::size_t named : {Watched::kOutbound, Watched::kOutbound + 1}) {
+    Watched world(home({.named_peers = named}));
+    world.restart();
+    ASSERT_TRUE(world.network.submit(world.node, kSecret));
+    world.network.run(kSlack);
+    EXPECT_EQ(world.given(kSecret).size(), named == Watched::kOutbound ? 1 : 0);
+  }
 }
 
 TEST(QuietStems, NoPeerGetsAPaymentWhileReservesAreKnockedOutInTurn) {
@@ -291,7 +362,7 @@ TEST(QuietStems, AHopThatHangsUpAtEachStemPutsOffTheStandInByUnderASecond) {
 }
 
 TEST(QuietStems, AHomeSenderLaunchesAtNoPeerThatCouldHaveHeldThePaymentBack) {
-  QuietSender world;
+  QuietSender world(home({.restems = 0}));
   world.send(kSecret);
   world.await_fluff(kSecret);
   world.network.run(kSlack);
@@ -334,10 +405,12 @@ TEST(QuietStems, SparesServeOnceOneHopHasLongSwallowedWhileTheOtherWasAway) {
   EXPECT_EQ(stemmed_to(world.peers, payment(2)).size(), 1);
 }
 
-TEST(QuietStems, TwoBlackHolesMakeTheSenderLaunchOnlyItsFirstPayment) {
+TEST(QuietStems, TwoBlackHolesGetOnlyTheFirstPaymentAndTheSenderLaunchesNone) {
   QuietSender world;
-  world.send(kSecret);
-  world.await_fluff(kSecret);
+  world.pay(kSecret);
+  EXPECT_FALSE(world.fluffed(kSecret));
+  world.bring_back(kSecret);
+  world.network.run(kProof);
   world.pay(payment(2));
   EXPECT_TRUE(stemmed_to(world.hops, payment(2)).empty());
 }

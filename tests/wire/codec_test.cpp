@@ -61,6 +61,7 @@ std::vector<Example> examples() {
       {Pulse{258, 3, 4, 5, {ShortId{6}}}, joined("1b 02010000 03000000 04 05 01 06000000")},
       {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
+      {StemsTaken{258}, joined("40 02010000")},
       {Height{258}, joined("18 0201000000000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetGateway{}, "28"},

@@ -30,7 +30,9 @@ inline constexpr Features kDeclines = 32;      // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;  // `Bodies` may say that they are a launch
 inline constexpr Features kSheets = 1024;      // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
 inline constexpr Features kWatermarks = 4096;  // `Bodies` and `Offer` may have one
+inline constexpr Features kTalking = 8192;  // `StemsTaken`
+inline constexpr Features kOfQuietLinks = kTalking | kDeclines;  // those that a quiet link may have
 inline constexpr Features kFeatures =
-    kWatermarks | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
+    kTalking | kWatermarks | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

@@ -30,12 +30,6 @@ class Hearing {
   bool would_have_heard(const OwnPayment::Attempt& attempt) const {
     return checker_.level_at() >= attempt.due;
   }
-  // Whether a source has promptly answered a later question. A sudden queue shows in nothing else so soon.
-  bool line_was_clear_since(Time time) const {
-    return std::ranges::any_of(links_.sources(), [&](PeerId peer) {
-      return links_[peer].measured_from > time && links_[peer].queueing() < tuning::kLagging;
-    });
-  }
   bool is_behind(Time now) const { return checker_.sources_level_since(now - tuning::kBehind) == 0; }
 
   // Whether a lag of the node's own explains what came of an attempt that reached this hop.

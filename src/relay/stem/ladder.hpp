@@ -50,10 +50,4 @@ inline Duration haste(const Context& context) {
   return std::min(tuning::kRoundTripsToReturn * context.links.extra_distance(), tuning::kSlowLink);
 }
 
-// Both quiet hops share one wait, while nothing suggests that the payment is out.
-inline Duration wait_for_second_hop(const Context& context, Duration waited) {
-  const Duration least = context.settings.origin_embargo;
-  return std::max(least, 2 * (least + tuning::kUsualCrossings + slowness(context)) - waited);
-}
-
 }  // namespace larkspur
