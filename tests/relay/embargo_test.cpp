@@ -104,7 +104,8 @@ TEST(Embargo, AProvenWayGetsLittlePatienceWhileItsNextHopIsSilentOrOnceAnotherHa
     next.keeps_alive = false;
     next.hears = nullptr;
     world.network.say(*world.peers.back(), wire::Stem{{payment(2)}, 1});
-    ASSERT_TRUE(world.network.run_until([&] { return next.out.carried<wire::Stem>(payment(2)).has_value(); }, 1s));
+    ASSERT_TRUE(
+        world.network.run_until([&] { return next.out.carried<wire::Stem>(payment(2)).has_value(); }, 1s));
     if (replaced) {
       world.network.hang_up(next);
       world.add(Direction::kOutbound, 99);

@@ -5,8 +5,8 @@ namespace larkspur::testing {
 namespace {
 
 bool launched_by_sender(const HeardSender& world, const RawTx& raw) {
-  return std::ranges::any_of(world.feeds,
-                             [&](const TestLink* feed) { return feed->out.carried<wire::Bodies>(raw).has_value(); });
+  return std::ranges::any_of(
+      world.feeds, [&](const TestLink* feed) { return feed->out.carried<wire::Bodies>(raw).has_value(); });
 }
 
 // Delivers a payment, and returns the hop that has thereby proved itself.

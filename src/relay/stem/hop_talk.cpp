@@ -41,7 +41,8 @@ void HopTalk::review(Time now) {
 
 bool HopTalk::owes_a_word(PeerId hop) const {
   const Talk& talk = talks_[hop];
-  return talk.taken != talk.stems || links_[hop].heard_at < talk.latest_at + tuning::kTalkFor - tuning::kHopStops;
+  return talk.taken != talk.stems ||
+         links_[hop].heard_at < talk.latest_at + tuning::kTalkFor - tuning::kHopStops;
 }
 
 bool HopTalk::peers_heard_since(Time time) const {

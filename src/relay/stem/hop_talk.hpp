@@ -2,11 +2,12 @@
 //
 // A keep-alive shows a dead hop only after 2.8 s. So a hop answers a stem with `wire::StemsTaken`, and says
 // that again at each review for `tuning::kTalkFor`. One that falls silent meanwhile has *stopped*, and is
-// away until it speaks again, and has answered every stem. That is so only if peers were heard promptly all the while, or the silence may
-// be our own line's.
+// away until it speaks again, and has answered every stem. That is so only if peers were heard promptly all
+// the while, or the silence may be our own line's.
 //
 // The answer counts the link's stems, so that no earlier word can pass for it. It follows any `Declined`.
-// Talking earns a hop no time, since a black hole can talk too. Silence costs it its turn, as swallowing does.
+// Talking earns a hop no time, since a black hole can talk too. Silence costs it its turn, as swallowing
+// does.
 #pragma once
 
 #include "relay/fluff/fluff.hpp"
