@@ -14,6 +14,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [The chain tells a node everything, in one step](steps.md) | The node no longer guesses what a post means, or asks strangers for what its chain has. |
 | [Only a block's time expires a payment](block-time.md) | Peers have no say in the clock, and a lookup no longer depends on it. |
 | [The clients feed a node for any chain](feeder.md) | A chain's software writes four functions that read it, where it had to follow 25 rules. |
+| [A fleet is drained, reloaded and kept from known spies](operating-a-fleet.md) | No wallet behind a load balancer notices a restart, and a ban list holds for every kind of link. |
 | [The relay is a pure state machine](state-machine.md) | The simulator runs the node's own protocol code, 14,000 times over. Its first figure for overhead was within a point of the real one. |
 | [Peers push slices, and tallies check them](tallies.md) | A home node's overhead fell from 33% to 2.6%. [Set reconciliation](reconciliation.md) was slower, at 4.3% or more. |
 | [One fluff, with all state kept for each peer](one-fluff.md) | The fluff's p99 fell from 0.86 to 0.62 s. One hostile peer could no longer hide a double spend for 11.7 s. |
@@ -25,6 +26,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Finding quiet links without showing them](quiet-discovery.md) | Two probes had found 61 of 65 such links. They now find 1 of 42, which is chance. |
 | [Further attacks on quiet links](attacks-on-quiet-links.md) | Evictions show which network groups hold a quiet link. Eight short partitions name 20 to 27% of the senders, and three knock-outs name most. |
 | [A table of quiet places that is blind to addresses](quiet-places.md) | Spies who count their lost links learn nothing of where senders live. They had found 89% of those network groups. |
+| [A spare stands in at once only for hops that fall silent](standing-in.md) | A power cut refuses no wallet. Restarts and partitions still do, since a stand-in there costs 1 to 6 points of privacy. |
 | [A hidden reserve serves when both hops fail](reserve-hop.md) | Knock-outs no longer push a sender onto known links. Eight short partitions name 18.5%, and not 21.3%. A silent peer names no new sender. |
 | [A relay passes on one copy of a stem](one-copy-of-a-stem.md) | No duplicate is forwarded. The second copy had hidden nothing. |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
@@ -77,6 +79,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A key's stream is a watch of one key](watches.md) | A million keys take 73 MiB, and a failover reads only what it shows. |
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
+| [A public node reads its pool once for all peers](batches.md) | With 120 peers, feeds and tallies take 1.3 µs of the deciding thread for a payment, where they took 5.3. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |
 | [HTTP has a thread of its own](http-thread.md) | A single post costs the deciding thread two fifths less. |
 | [Records are found without trees](busy-records.md) | An own payment's record fell from 10 to 3 µs. A start reads the ledger five times as fast. |
