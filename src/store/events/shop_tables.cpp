@@ -175,9 +175,7 @@ BranchChange ShopTables::note_step(const LedgerState& before, const LedgerState&
   ++notes.steps;
   notes.reached = std::max(notes.reached, after.height());
   notes.skipped_below = std::min(notes.skipped_below, keep);
-  // After a reset, the dropped blocks' time counts no more.
-  if (after.is_reset())
-    notes.lapsed_through = std::min(notes.lapsed_through, static_cast<Minute>(now_ms_ / 60'000));
+  if (after.is_reset()) notes.lapsed_through = 0;  // until the start's first turn brings the node's own time
   if (after.height() > 0) notes.lapsed_through = after.blocks.back().minute();
   if (after.head.gap != 0 && after.head.gap != before.head.gap) {
     const std::uint64_t height = after.head.gap_height;
@@ -257,8 +255,11 @@ void ShopTables::play_snapshot() {
   }
   commit();
   if (judge.change().keep != UINT64_MAX) review_dropped(judge);
-  for (const Fingerprint id : table_.select([](const Sale& sale) { return sale.list.serial.value() == 0; }))
-    sales_.review(id, judge), commit_if_large();
+  const auto is_in_doubt = [&](const Sale& sale) {
+    return sale.list.serial.value() == 0 &&
+           (!ledger->is_reset() || sale.verdict.kind >= SaleVerdict::Kind::kReplaced);
+  };
+  for (const Fingerprint id : table_.select(is_in_doubt)) sales_.review(id, judge), commit_if_large();
   log_.notes().unplayed.reset();
   commit(/*writes_notes=*/true);
 }
