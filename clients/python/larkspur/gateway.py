@@ -1,7 +1,6 @@
 """A stranger's gateway. Each request is of bounded time and size, and its answer's form is checked."""
 
 import http.client
-import io
 import json
 import random
 import re
@@ -16,6 +15,7 @@ from urllib.parse import quote, urlencode
 
 from .access import checked_url
 from .backend import Report
+from .connections import Connections, StrangersResponse
 from .errors import Refused, TimedOut
 from .payment import Payment
 
@@ -62,23 +62,6 @@ def _printable(words: str) -> str:
     return re.sub(r"[^ !#-~]", "?", words[:200])
 
 
-class _BoundedReader(io.BufferedReader):
-    def read(self, size: int | None = -1, /) -> bytes:
-        """`http.client` would read to the end for a chunk whose size is -1."""
-        if size is None or size < 0:
-            raise http.client.HTTPException("a chunk has no size")
-        return super().read(size)
-
-
-class _BoundedResponse(http.client.HTTPResponse):
-    def begin(self) -> None:
-        self.fp = _BoundedReader(self.fp.detach())
-        super().begin()
-        while self.status < 200:  # a proxy's interim answer, such as `103 Early Hints`
-            vars(self)["headers"] = None
-            super().begin()
-
-
 def _read_list(response: http.client.HTTPResponse) -> bytes:
     """The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut."""
     text = bytearray()
@@ -97,7 +80,7 @@ class Gateway:
     def __init__(self, address: str, proxied: bool = False):
         self._url, self._seconds = checked_url(address), PROXIED_SECONDS if proxied else ANSWER_SECONDS
         self.name = self._url.netloc.lower() + self._url.path.rstrip("/")
-        self._kept: list[http.client.HTTPConnection] = []  # from the last poll, since a handshake costs more than one
+        self._connections = Connections(self._url, StrangersResponse)
 
     def fees(self) -> dict[str, Any]:
         def read(answer: dict[str, Any]) -> dict[str, Any]:
@@ -176,7 +159,9 @@ class Gateway:
             time.sleep(pause)
 
     def _exchange(self, target: str, body: bytes | None, wait: int) -> tuple[int, bytes, str]:
-        connection = self._connection(reuse=wait > 0)
+        # Only polls share a connection, which would tell the gateway that two requests are one wallet's.
+        kept = self._connections.kept(self._seconds, most_idle=LONG_POLL_SECONDS) if wait else None
+        connection = kept or self._connections.new(self._seconds)
         connection.sock.settimeout(None)
         # A socket's own timeout would start again at each byte.
         alarm = threading.Timer(self._seconds + wait, _hang_up, [connection.sock])
@@ -189,21 +174,11 @@ class Gateway:
             with connection.getresponse() as response:
                 is_list = target.startswith("/v1/ids") and response.status == 200
                 text = _read_list(response) if is_list else response.read(LARGEST_ANSWER)
-                is_kept = wait > 0 and response.isclosed() and connection.sock is not None
+                is_kept = wait > 0 and response.isclosed()
                 return response.status, text, response.headers.get("Retry-After", "")
         finally:
             alarm.cancel()
             if is_kept:
-                self._kept.append(connection)
+                self._connections.keep(connection)
             else:
                 connection.close()
-
-    def _connection(self, reuse: bool) -> http.client.HTTPConnection:
-        if reuse:
-            with suppress(IndexError):
-                return self._kept.pop()
-        kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
-        connection: http.client.HTTPConnection = kind(self._url.netloc, timeout=self._seconds)
-        connection.response_class = _BoundedResponse
-        connection.connect()
-        return connection

@@ -5,11 +5,12 @@ import json
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from urllib.parse import quote, urlencode
 
 from . import doubt
 from .access import checked_token, checked_url
+from .connections import Connections
 from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
 from .payment import Payment
 
@@ -82,6 +83,7 @@ class Node:
         self._url, self._read_token = checked_url(api), lambda: checked_token(token() if callable(token) else token)
         self._token = self._read_token()
         self._timeout, self._on_retry = timeout, on_retry
+        self._connections = Connections(self._url)
         self._run: str | None = None  # of the node that last told an account. An older node's is empty.
 
     @property
@@ -355,18 +357,40 @@ class Node:
     @contextmanager
     def _open(self, target, body=None, headers=None, seconds=ANSWER_SECONDS, method=None):
         seconds += _upload_seconds(len(body)) if isinstance(body, str) else 0
-        kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
-        with closing(kind(self._url.netloc, timeout=seconds)) as connection:
-            method = method or ("GET" if body is None else "POST")
-            token = self._token
-            headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
-            with suppress(BrokenPipeError, ConnectionResetError):  # a refusal may come before a long body's end
-                connection.request(method, self._url.path.rstrip("/") + target, body, headers)
-            with connection.getresponse() as response:
+        token = self._token
+        headers = (headers or {}) | ({"Authorization": f"Bearer {token}"} if token else {})
+        request = method or ("GET" if body is None else "POST"), self._url.path.rstrip("/") + target, body, headers
+        connection, response = self._exchange(request, seconds)
+        is_reusable = False
+        try:
+            with response:
                 if response.status == 401:
                     self._token = self._read_token() or token
                     if self._token != token:
                         raise _Busy("the node has a new token")
                 if response.status not in (200, 204):
-                    raise _refusal(response, token)
+                    refusal = _refusal(response, token)
+                    is_reusable = body is None and isinstance(refusal, Refused)  # a body may be left unread
+                    raise refusal
                 yield response
+                is_reusable = response.isclosed() or response.status == 204
+        except _PASSING:
+            self._connections.close()  # a balancer or a name may lead a new one to another node
+            raise
+        finally:
+            self._connections.keep(connection) if is_reusable else connection.close()
+
+    def _exchange(self, request, seconds):
+        """Only a GET is repeated here, if a kept connection ends under it. Each try of a payment must be counted."""
+        kept = self._connections.kept(seconds)
+        connection = kept or self._connections.new(seconds)
+        try:
+            with suppress(BrokenPipeError, ConnectionResetError):  # a refusal may come before a long body's end
+                connection.request(*request)
+            return connection, connection.getresponse()
+        except BaseException as why:
+            connection.close()
+            self._connections.close()
+            if kept and request[0] == "GET" and isinstance(why, ConnectionError):
+                return self._exchange(request, seconds)
+            raise
