@@ -4,8 +4,9 @@ import { checkedUrl } from "./access.js";
 import type { Account } from "./answers.js";
 import { type Report, reportOf, type State } from "./backend.js";
 import { Refused, TimedOut } from "./errors.js";
+import { causeOf, fetchAbortably, unlessAborted } from "./fetching.js";
 import { isSigned, type Payment, readPayment } from "./payment.js";
-import { fetchAbortably, sleep, unlessAborted } from "./transport.js";
+import { sleep } from "./transport.js";
 
 const [ANSWER_MS, PROXIED_MS] = [3_000, 20_000];
 const BUSY_MS = 10_000; // for which a request waits out `429`
@@ -178,7 +179,7 @@ export class Gateway {
       request.signal?.throwIfAborted();
       // The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut.
       if (target.startsWith("/v1/ids") && text.includes("}")) return { status: 200, text: `${text.slice(0, text.lastIndexOf("}"))}}],"more":true}`, retryAfter: 0 };
-      throw new TimedOut(`no answer from the gateway ${this.name} (${printable(String(error instanceof Error && error.cause instanceof Error ? error.cause : error))})`);
+      throw new TimedOut(`no answer from the gateway ${this.name} (${printable(causeOf(error))})`);
     } finally {
       clearTimeout(timer);
       request.signal?.removeEventListener("abort", hangUp);

@@ -1,6 +1,7 @@
 // HTTP to a node. Every request is safe to repeat, so each is retried while the node is down or busy.
 import { checkedToken, checkedUrl } from "./access.js";
 import { Refused, TimedOut } from "./errors.js";
+import { causeOf, fetchAbortably, unlessAborted } from "./fetching.js";
 
 const ANSWER_MS = 5_000;
 const UPLOAD_MS = 60_000; // the most that the node allows a batch
@@ -53,39 +54,6 @@ export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
     signal?.addEventListener("abort", wake);
   });
   signal?.throwIfAborted();
-}
-
-const followers = new WeakMap<AbortSignal, AbortController[]>();
-
-/**
- * The `fetch` of Debian 12's Node.js 18 follows the signal with a controller of its own, which it holds only weakly. Once that is collected,
- * nothing can close the connection. So each that is made during the call, in which no other code runs, lives as long as the signal.
- */
-export function fetchAbortably(url: string, request: RequestInit, signal: AbortSignal): Promise<Response> {
-  const Usual = AbortController;
-  let made: AbortController[] | undefined = [];
-  followers.set(signal, made);
-  const construct = () => {
-    const controller = new Usual();
-    made?.push(controller);
-    return controller;
-  };
-  Reflect.set(globalThis, "AbortController", new Proxy(Usual, { construct }));
-  try {
-    return fetch(url, { ...request, signal });
-  } finally {
-    Reflect.set(globalThis, "AbortController", Usual);
-    made = undefined; // a module that was loaded meanwhile may keep the stand-in
-  }
-}
-
-export function unlessAborted<T>(step: Promise<T>, signal: AbortSignal): Promise<T> {
-  return new Promise((resolve, reject) => {
-    const giveUp = () => reject(signal.reason);
-    signal.addEventListener("abort", giveUp);
-    step.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
-    if (signal.aborted) giveUp();
-  });
 }
 
 /** Behind a proxy, an answer may end with its connection. Then only this shows that it was cut short. */
@@ -236,7 +204,7 @@ export class Transport {
       for (let piece; !(piece = await inTime(reader.read())).done; ) yield decoder.decode(piece.value, { stream: true });
     } catch (error) {
       if (error instanceof Refused || error instanceof Busy) throw error;
-      throw new Busy(`no answer (${(error as Error).cause ?? error})`);
+      throw new Busy(`no answer (${causeOf(error)})`);
     } finally {
       signal?.removeEventListener("abort", hangUp);
       hangUp();
