@@ -38,7 +38,7 @@ class KeyFile:
     def __init__(self, file: Path, seed: str | None):
         """It stops at whatever it does not understand, since a payment that it overlooked might be made twice."""
         self._file = file.resolve()  # or saving would replace a link, and leave two wallets with one key
-        with open(f"{self._file}.lock", "w") as lock:
+        with open(f"{self._file}.lock", "a") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             if not self._file.exists():
                 save(self._file, {"seed": (Key(seed) if seed else Key.generate()).seed, "has_books": True})

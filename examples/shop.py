@@ -150,7 +150,7 @@ def is_done(order):
 
 
 prices = {order: int(price) for order, price in (text.rsplit("=", 1) for text in args.orders)}
-lock = args.books.with_suffix(".lock").open("w")
+lock = args.books.with_suffix(".lock").open("a")
 try:
     fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
 except BlockingIOError:

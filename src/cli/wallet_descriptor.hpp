@@ -1,4 +1,6 @@
 // An open file of a wallet's, or its folder. After a failure, `errno` says why.
+//
+// On SMB a lock bars every other descriptor, even of the same process. So a locked file is read through this.
 #pragma once
 
 #include <fcntl.h>
@@ -6,7 +8,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <array>
 #include <filesystem>
+#include <optional>
+#include <string>
 #include <string_view>
 
 namespace larkspur {
@@ -22,7 +27,15 @@ class WalletDescriptor {
   }
 
   bool is_open() const { return number_ >= 0; }
-  bool lock() const { return ::flock(number_, LOCK_EX) == 0; }
+  bool lock(int kind = LOCK_EX) const { return ::flock(number_, kind) == 0; }
+  std::optional<std::string> read_all() const {
+    std::string bytes;
+    std::array<char, 1 << 16> piece{};
+    for (ssize_t size = 0;; bytes.append(piece.data(), size)) {
+      size = ::pread(number_, piece.data(), piece.size(), std::ssize(bytes));
+      if (size <= 0) return size == 0 ? std::optional(std::move(bytes)) : std::nullopt;
+    }
+  }
   bool sync() const { return ::fsync(number_) == 0; }
   bool is_at(const std::filesystem::path& path) const {
     struct stat ours{}, named{};

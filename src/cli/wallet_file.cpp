@@ -4,7 +4,6 @@
 #include <sodium.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
-#include <fstream>
 #include <iterator>
 #include <sstream>
 
@@ -31,10 +30,13 @@ struct WalletText {
   bool is_old = false;
 };
 
-tl::expected<WalletText, std::string> read_wallet_text(const fs::path& file) {
-  if (std::error_code error; !fs::exists(file, error) && !error)
-    return tl::unexpected("there is no wallet at " + file.string() + "; make one with `larkspur wallet new`");
-  auto text = read_text_file(file);
+tl::expected<std::string, std::string> text_through(const WalletDescriptor& locked, const fs::path& file) {
+  auto bytes = locked.read_all();
+  return bytes ? text_in(file, std::move(*bytes)) : cannot("read", file);
+}
+
+tl::expected<WalletText, std::string> parse_wallet(const fs::path& file,
+                                                   tl::expected<std::string, std::string> text) {
   if (!text) {
     const bool has_zeros = text.error().find("UTF-16") != std::string::npos;
     return tl::unexpected(text.error() +
@@ -84,20 +86,28 @@ tl::expected<SigningKey, std::string> create_wallet(const fs::path& file, const 
 }
 
 tl::expected<SigningKey, std::string> read_wallet(const fs::path& file) {
-  return read_wallet_text(file).map([](const WalletText& text) { return text.key; });
+  if (std::error_code error; !fs::exists(file, error) && !error)
+    return tl::unexpected("there is no wallet at " + file.string() + "; make one with `larkspur wallet new`");
+  auto text = read_text_file(file);
+  // On SMB it must wait for a command that is paying.
+  if (std::error_code ignored; !text && fs::is_regular_file(file, ignored)) {
+    const WalletDescriptor in(file, O_RDONLY);
+    if (in.is_open() && in.lock(LOCK_SH)) text = text_through(in, file);
+  }
+  return parse_wallet(file, std::move(text)).map([](const WalletText& read) { return read.key; });
 }
 
 tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file) {
   LockedWallet wallet;
   wallet.file_ = file;
   do {
-    wallet.out_ = std::make_shared<WalletDescriptor>(file, O_WRONLY);
+    wallet.out_ = std::make_shared<WalletDescriptor>(file, O_RDWR);
     if (!wallet.out_->is_open() || !wallet.out_->lock()) return cannot("update", file);
   } while (!wallet.out_->is_at(file));
   // The last command may have died between a write and its sync, and an editor may not sync its rename.
   const WalletDescriptor folder(fs::canonical(file).parent_path(), O_RDONLY);
   if (!wallet.out_->sync() || (folder.is_open() && !folder.sync())) return cannot("update", file);
-  auto text = read_wallet_text(file);
+  auto text = parse_wallet(file, text_through(*wallet.out_, file));
   if (!text) return tl::unexpected(text.error());
   auto cut_short = check_wallet_lines(text->lines);
   if (!cut_short) {
@@ -136,8 +146,7 @@ tl::expected<void, std::string> LockedWallet::add(const std::string& line) {
 }
 
 bool LockedWallet::shut_out_older_programs() {
-  std::ifstream in(file_, std::ios::binary);
-  const std::size_t offset = std::string(std::istreambuf_iterator<char>(in), {}).find(kOldFirstWord);
+  const std::size_t offset = out_->read_all().value_or("").find(kOldFirstWord);
   if (!out_->is_at(file_)) return true;  // `add` will turn to the new file
   is_old_ = offset == std::string::npos ||
             !out_->overwrite(offset, fmt::format("{:{}}", kFirstWord, kOldFirstWord.size()));

@@ -1,7 +1,8 @@
 // Loaded into an unchanged program with LD_PRELOAD.
 //
 // While the file $NO_THREADS exists, no thread can be made, as at a limit on processes. With $SMB_LOCKS, a
-// file that has an exclusive `flock` can be read and written only through the descriptor that holds it.
+// file that has an exclusive `flock` can be read and written only through the descriptor that holds it. With
+// $NFS_LOCKS, only a descriptor that is open for writing can take such a lock.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <pthread.h>
@@ -46,6 +47,18 @@ extern "C" ssize_t read(int descriptor, void* bytes, size_t count) {
 
 extern "C" ssize_t write(int descriptor, const void* bytes, size_t count) {
   return is_barred(descriptor) ? -1 : syscall(SYS_write, descriptor, bytes, count);
+}
+
+extern "C" ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
+  return is_barred(descriptor) ? -1 : syscall(SYS_pread64, descriptor, bytes, count, offset);
+}
+
+extern "C" int flock(int descriptor, int kind) {
+  if (secure_getenv("NFS_LOCKS") == nullptr || (kind & LOCK_EX) == 0 ||
+      (fcntl(descriptor, F_GETFL) & O_ACCMODE) != O_RDONLY)
+    return static_cast<int>(syscall(SYS_flock, descriptor, kind));
+  errno = EBADF;
+  return -1;
 }
 
 extern "C" int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*run)(void*),
