@@ -63,12 +63,12 @@ class ApiClient::Exchange {
   Exchange(const ApiClient& client, http::verb method, const std::string& target,
            std::chrono::seconds wait = {})
       : client_(client),
-        address_(client.address_),
+        address_(client.address()),
         wait_(wait),
         is_long_poll_(wait.count() > 0),
         connection_(is_long_poll_ && client.kept_ ? std::exchange(client.kept_, nullptr)
                                                   : std::make_shared<Connection>()),
-        request_(method, target, 11) {
+        request_(method, client.url_.path + target, 11) {
     request_.set(http::field::host, address_.text());
     if (const auto token = client.current_token())
       request_.set(http::field::authorization, "Bearer " + *token);
@@ -96,7 +96,8 @@ class ApiClient::Exchange {
     constexpr std::string_view kData = "data: ";
     std::string& text = parser_->get().body();
     while (!error_ && !parser_->is_done()) {
-      await(kStreamTimeout, [&](auto done) { http::async_read_some(stream_, input_, *parser_, done); });
+      await_http([&](auto& stream, auto done) { http::async_read_some(stream, input_, *parser_, done); },
+                 kStreamTimeout);
       for (std::size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
         if (text.starts_with(kData) && !take(json::parse(text.substr(kData.size(), end - kData.size()))))
           return {};
@@ -118,8 +119,8 @@ class ApiClient::Exchange {
 
   // `start` is given the stream that carries HTTP.
   template <typename Start>
-  void await_http(Start start) {
-    await(kAnswerTimeout,
+  void await_http(Start start, std::chrono::seconds timeout = kAnswerTimeout) {
+    await(timeout,
           [&](auto done) { connection_->tls ? start(*connection_->tls, done) : start(stream_, done); });
   }
 
@@ -169,7 +170,7 @@ class ApiClient::Exchange {
       if (!error_) break;
     }
     if (client_.proxy_) ask_proxy();
-    if (client_.has_tls_) shake_hands();
+    if (client_.url_.has_tls) shake_hands();
   }
 
   void send() {
@@ -188,9 +189,14 @@ class ApiClient::Exchange {
 
   Answer read_document() {
     await_http([&](auto& stream, auto done) { http::async_read(stream, input_, *parser_, done); });
+    // Many servers end TLS without notice. If that has cut the answer short, it is no JSON.
+    if (error_ == boost::asio::ssl::error::stream_truncated && parser_->is_header_done() &&
+        parser_->need_eof())
+      parser_->put_eof(error_);
     // The newest ids come first. So a list that breaks off, as on a thin line, counts as one that was cut.
     if (std::string& body = parser_->get().body();
-        error_ && request_.target().starts_with("/v1/ids") && body.find('}') != std::string::npos) {
+        error_ && request_.target().substr(client_.url_.path.size()).starts_with("/v1/ids") &&
+        body.find('}') != std::string::npos) {
       body.erase(body.rfind('}')).append(R"(}],"more":true})");
       error_ = {};
     }
@@ -219,16 +225,17 @@ class ApiClient::Exchange {
   }
 
   tl::unexpected<ApiError> no_answer() const {
+    const std::string trouble = connection_->tls ? certificate_trouble(*connection_->tls) : "";
+    const std::string why = trouble.empty() ? error_.message() : trouble;
     if (client_.is_gateway_) {
       const std::string way =
           client_.proxy_ ? " through the proxy at " + Address::of(*client_.proxy_).text() : "";
-      const std::string trouble = connection_->tls ? certificate_trouble(*connection_->tls) : "";
-      return tl::unexpected(ApiError{0, fmt::format("no answer from the gateway {}{} ({})", address_.text(),
-                                                    way, trouble.empty() ? error_.message() : trouble)});
+      return tl::unexpected(
+          ApiError{0, fmt::format("no answer from the gateway {}{} ({})", address_.text(), way, why)});
     }
     return tl::unexpected(ApiError{0, fmt::format("no answer from a node at {} ({}); say where one runs with "
                                                   "--api or --data",
-                                                  address_.text(), error_.message())});
+                                                  address_.text(), why)});
   }
 
   const ApiClient& client_;
@@ -245,17 +252,22 @@ class ApiClient::Exchange {
   error_code error_;
 };
 
-std::string_view without_http(std::string_view address) {
-  if (address.starts_with("http://")) address.remove_prefix(address.find("//") + 2);
-  if (address.ends_with('/')) address.remove_suffix(1);
-  return address;
-}
-
-tl::expected<GatewayUrl, std::string> GatewayUrl::parse(std::string_view text) {
+tl::expected<ServerUrl, std::string> ServerUrl::parse(std::string_view text) {
+  if (text.find_first_of("@?#") != std::string::npos)  // so it is not quoted
+    return tl::make_unexpected("can't have a login or a query");
   const bool has_tls = boost::istarts_with(text, "https://");
-  std::string rest(without_http(has_tls ? text.substr(text.find("//") + 2) : text));
-  if (has_tls && (rest.ends_with(']') || rest.find(':') == std::string::npos)) rest += ":443";
-  return Address::parse(rest).map([&](const Address& address) { return GatewayUrl{address, has_tls}; });
+  const bool has_scheme = has_tls || boost::istarts_with(text, "http://");
+  if (has_scheme) text.remove_prefix(text.find("//") + 2);
+  if (text.find("://") != std::string::npos)
+    return tl::make_unexpected("must be HOST:PORT, or an http or https URL");
+  while (text.ends_with('/')) text.remove_suffix(1);
+  std::string host(text.substr(0, text.find('/')));
+  const std::string path(text.substr(host.size()));
+  if (std::ranges::any_of(path, [](char letter) { return letter <= ' ' || letter > '~'; }))
+    return tl::make_unexpected("must have its path percent-encoded");
+  if (has_scheme && (host.ends_with(']') || host.find(':') == std::string::npos))
+    host += has_tls ? ":443" : ":80";
+  return Address::parse(host).map([&](const Address& address) { return ServerUrl{address, has_tls, path}; });
 }
 
 tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& location) {
@@ -278,22 +290,22 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
     client.token_ = *token;
     client.token_file_ = location.token_file;
   }
-  if (text.find_first_of("@?#") != std::string::npos)  // so it is not quoted
-    return tl::make_unexpected(
-        "the node's address can't have a login or a query; give a token with --token-file");
-  const auto address = Address::parse(without_http(text));
-  if (!address) return tl::unexpected("the node's address " + address.error());
-  if (address->is_onion())
-    return tl::unexpected(address->text() +
+  const auto url = ServerUrl::parse(text);
+  if (!url) {
+    const bool may_have_token = text.find_first_of("@?#") != std::string::npos;
+    return tl::unexpected("the node's address " + url.error() +
+                          (may_have_token ? "; give a token with --token-file" : ""));
+  }
+  if (url->address.is_onion())
+    return tl::unexpected(url->address.text() +
                           " is an onion address, which this command can't reach; use a tunnel");
-  client.address_ = *address;
+  client.url_ = *url;
   return client;
 }
 
-ApiClient ApiClient::of_gateway(const GatewayUrl& url, const std::optional<Tcp::endpoint>& proxy) {
+ApiClient ApiClient::of_gateway(const ServerUrl& url, const std::optional<Tcp::endpoint>& proxy) {
   ApiClient client;
-  client.address_ = url.address;
-  client.has_tls_ = url.has_tls;
+  client.url_ = url;
   client.is_gateway_ = true;
   client.proxy_ = proxy;
   client.circuit_ = SocksRequest::fresh_circuit();
@@ -330,7 +342,7 @@ ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) cons
   });
   const json::value* id = answer ? answer->as_object().if_contains("id") : nullptr;
   if (!answer || (id != nullptr && *id == json::string(transaction.id().hex()))) return answer;
-  return tl::unexpected(ApiError{0, address_.text() + " answered without the payment's id"});
+  return tl::unexpected(ApiError{0, address().text() + " answered without the payment's id"});
 }
 
 tl::expected<void, ApiError> ApiClient::follow(const std::string& target,

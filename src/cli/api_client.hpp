@@ -32,16 +32,16 @@ struct ApiError {
   }
 };
 
-// HOST:PORT, from that or from its URL.
-std::string_view without_http(std::string_view address);
-
-struct GatewayUrl {
+// Of a node's API or of a gateway, either of which may be behind a proxy.
+struct ServerUrl {
   Address address;
   bool has_tls = false;
+  std::string path{};  // before each request's; it does not end in a slash
 
-  // HOST:PORT, or its URL with `http` or `https`. The error is a phrase for the user.
-  static tl::expected<GatewayUrl, std::string> parse(std::string_view text);
-  std::string text() const { return (has_tls ? "https://" : "") + address.text(); }
+  // HOST:PORT, or a URL with `http` or `https`. The error is a phrase for the user.
+  static tl::expected<ServerUrl, std::string> parse(std::string_view text);
+  std::string text() const { return (has_tls ? "https://" : "") + address.text() + path; }
+  bool operator==(const ServerUrl&) const = default;
 };
 
 class ApiClient {
@@ -52,10 +52,10 @@ class ApiClient {
   // A stranger's. A request to it takes 3 s at each of up to four addresses, or 20 s through the SOCKS5
   // proxy, and reads 1 MiB at most. It waits out `429` for 10 s. Each gateway has a circuit of its own, and
   // its name goes to the proxy as it is.
-  static ApiClient of_gateway(const GatewayUrl& url, const std::optional<Tcp::endpoint>& proxy);
+  static ApiClient of_gateway(const ServerUrl& url, const std::optional<Tcp::endpoint>& proxy);
 
-  const Address& address() const { return address_; }
-  ApiClient on_fresh_circuit() const { return of_gateway({address_, has_tls_}, proxy_); }
+  const Address& address() const { return url_.address; }
+  ApiClient on_fresh_circuit() const { return of_gateway(url_, proxy_); }
 
   // `wait` is how much longer than usual the answer may take.
   Answer get(const std::string& target, std::chrono::seconds wait = {}) const;
@@ -72,11 +72,10 @@ class ApiClient {
   std::optional<std::string> current_token() const;
   Answer when_free(const std::function<Answer()>& ask) const;
 
-  Address address_;
+  ServerUrl url_;
   std::optional<std::string> token_;
   std::filesystem::path token_file_;
   bool is_gateway_ = false;
-  bool has_tls_ = false;
   std::optional<Tcp::endpoint> proxy_;
   CircuitTag circuit_{};
   mutable std::shared_ptr<Connection> kept_;  // from the last long poll, since dialling costs as much as one

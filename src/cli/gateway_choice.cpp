@@ -27,10 +27,11 @@ using KnownGateways = std::vector<KnownGateway>;
 
 struct GatewayList {
   KnownGateways known;
-  std::vector<Address> with_tls;
+  std::vector<ServerUrl> urls;  // the first for an address counts
 
-  GatewayUrl url_of(const Address& address) const {
-    return {address, std::ranges::count(with_tls, address) > 0};
+  ServerUrl url_of(const Address& address) const {
+    const auto found = std::ranges::find(urls, address, &ServerUrl::address);
+    return found != urls.end() ? *found : ServerUrl{address};
   }
   std::string lines() const {
     std::string lines;
@@ -51,14 +52,14 @@ tl::expected<GatewayList, std::string> read_known_gateways(const std::filesystem
     std::istringstream rest(line);
     const std::vector<std::string> words(std::istream_iterator<std::string>(rest), {});
     if (words.empty()) continue;
-    const auto url = GatewayUrl::parse(words.front());
+    const auto url = ServerUrl::parse(words.front());
     const auto network = parse_network(words.back());
     if (words.size() != 2 || !url || !network) {
       return tl::unexpected(
           fmt::format("line {} of {} is not a HOST:PORT, a space, and lark or test", number, file.string()));
     }
     list.known.push_back({url->address, *network});
-    if (url->has_tls) list.with_tls.push_back(url->address);
+    if (*url != ServerUrl{url->address}) list.urls.push_back(*url);
   }
   return list;
 }
@@ -67,8 +68,7 @@ class GatewayChoice {
  public:
   GatewayChoice(const GatewayOptions& options, const std::filesystem::path& wallet, GatewayList list)
       : options_(options), named_(options.gateways), list_(std::move(list)) {
-    for (const Address& address : options.without_tls) std::erase(list_.with_tls, address);
-    std::ranges::copy(options.with_tls, std::back_inserter(list_.with_tls));
+    list_.urls.insert(list_.urls.begin(), options.urls.begin(), options.urls.end());
     const auto key = read_wallet(wallet);
     if (!key) return;
     std::ranges::sort(named_, {},
@@ -225,7 +225,10 @@ tl::expected<GatewayBackend, std::string> choose_gateways(const GatewayOptions& 
     return tl::unexpected(fmt::format("cannot save {}: {}", file.string(), std::strerror(errno)));
   };
   // Or two first commands would draw two lists. Where no lock can be made, no list can be saved either.
-  const WalletDescriptor turn(file.string() + ".lock", O_RDONLY | (lasts ? O_CREAT : 0));
+  // NFS locks only what is open for writing.
+  const std::string lock = file.string() + ".lock";
+  const bool is_writable = ::access(lock.c_str(), W_OK) == 0 || errno == ENOENT;
+  const WalletDescriptor turn(lock, (is_writable ? O_WRONLY : O_RDONLY) | (lasts ? O_CREAT : 0));
   if (turn.is_open() && !turn.lock()) return cannot_save();
   const auto before = read_known_gateways(file);
   if (!before) return tl::unexpected(before.error());

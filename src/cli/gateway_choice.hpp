@@ -6,7 +6,7 @@
 // can put itself first.
 //
 // The network lasts too, or a gateway could have a payment that was meant as a test signed for `lark`.
-// So does TLS, as `https://` before the address, or a command that names only a seed would do without it.
+// So do TLS and a path, as the address's URL, or a command that names only a seed would do without them.
 #pragma once
 
 #include <filesystem>
@@ -18,8 +18,7 @@ namespace larkspur {
 // As given on the command line.
 struct GatewayOptions {
   std::vector<Address> gateways;
-  std::vector<Address> with_tls;     // some of those
-  std::vector<Address> without_tls;  // in so many words, which undoes what was saved
+  std::vector<ServerUrl> urls;  // those of them that have a scheme or a path, which undoes what was saved
   std::vector<Address> seeds;
   std::optional<Tcp::endpoint> proxy;  // every connection goes through it, and no name is looked up here
   std::optional<Network> network;      // if not, the one that is saved, or that two gateways agree on

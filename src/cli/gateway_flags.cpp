@@ -1,32 +1,35 @@
 #include "cli/gateway_flags.hpp"
 
-#include <boost/algorithm/string/predicate.hpp>
-
 #include "link/proxy_address.hpp"
 
 namespace larkspur {
 namespace {
 
-tl::expected<std::vector<Address>, std::string> read_addresses(const std::vector<std::string>& texts,
-                                                               bool proxied) {
+struct NamedServers {
   std::vector<Address> addresses;
-  for (const std::string& text : texts) {
-    const auto address = GatewayUrl::parse(text).map(&GatewayUrl::address);
-    if (!address) return tl::unexpected(address.error());
-    if (address->is_onion() && !proxied)
-      return tl::unexpected("the onion address " + address->text() + " needs --proxy");
-    if (std::ranges::count(addresses, *address) == 0) addresses.push_back(*address);
-  }
-  return addresses;
-}
+  std::vector<ServerUrl> urls;  // as in `GatewayOptions`
+};
 
-std::vector<Address> those_with(std::string_view scheme, const std::vector<std::string>& texts) {
-  std::vector<Address> addresses;
+tl::expected<NamedServers, std::string> read_servers(const std::vector<std::string>& texts, bool proxied) {
+  NamedServers named;
   for (const std::string& text : texts) {
-    if (const auto url = GatewayUrl::parse(text); url && boost::istarts_with(text, scheme))
-      addresses.push_back(url->address);
+    const auto url = ServerUrl::parse(text);
+    if (!url) return tl::unexpected(url.error());
+    const Address& address = url->address;
+    if (address.is_onion() && !proxied)
+      return tl::unexpected("the onion address " + address.text() + " needs --proxy");
+    if (std::ranges::count(named.addresses, address) == 0) named.addresses.push_back(address);
+    if (url->path.empty() && text.find("://") == std::string::npos) continue;
+    const auto same = std::ranges::find(named.urls, address, &ServerUrl::address);
+    if (same == named.urls.end()) {
+      named.urls.push_back(*url);
+    } else if (same->path != url->path) {
+      return tl::unexpected(address.text() + " has two paths, but one server can't check itself; name one");
+    } else {
+      same->has_tls |= url->has_tls;
+    }
   }
-  return addresses;
+  return named;
 }
 
 }  // namespace
@@ -46,16 +49,15 @@ void GatewayFlags::add_to(CLI::App& command) {
 }
 
 tl::expected<GatewayOptions, std::string> GatewayFlags::read() const {
-  const auto gateways = read_addresses(gateways_, has_proxy_);
+  const auto gateways = read_servers(gateways_, has_proxy_);
   if (!gateways) return tl::unexpected("--gateway: " + gateways.error());
-  const auto seeds = read_addresses(seeds_, has_proxy_);
+  const auto seeds = read_servers(seeds_, has_proxy_);
   if (!seeds) return tl::unexpected("--seed-node: " + seeds.error());
-  if (!those_with("https://", seeds_).empty())
-    return tl::make_unexpected("--seed-node: a node's links have no TLS; give a HOST:PORT");
-  GatewayOptions options{.gateways = *gateways,
-                         .with_tls = those_with("https://", gateways_),
-                         .without_tls = those_with("http://", gateways_),
-                         .seeds = *seeds,
+  if (std::ranges::any_of(seeds->urls, [](const ServerUrl& url) { return url != ServerUrl{url.address}; }))
+    return tl::make_unexpected("--seed-node: a node's links have no TLS and no path; give a HOST:PORT");
+  GatewayOptions options{.gateways = gateways->addresses,
+                         .urls = gateways->urls,
+                         .seeds = seeds->addresses,
                          .network = parse_network(network_)};
   if (!options.any() && (has_proxy_ || options.network))
     return tl::make_unexpected("--proxy and --network need --gateway or --seed-node");

@@ -1,9 +1,13 @@
 #include "cli/tls_stream.hpp"
 
+#include <sys/auxv.h>
+
 namespace larkspur {
 namespace {
 
 boost::asio::ssl::context verifying_context() {
+  // The host's openssl.cnf may name modules, which a static program can't load.
+  if (getauxval(AT_BASE) == 0) OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
   boost::asio::ssl::context context(boost::asio::ssl::context::tls_client);
   context.set_options(boost::asio::ssl::context::no_tlsv1 | boost::asio::ssl::context::no_tlsv1_1);
   context.set_default_verify_paths();
