@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -40,6 +41,17 @@ def test_the_tarballs_node_relays_a_payment(tmp_path, lone, wallet, version):
         lone.wait_holds(network.home(lone).accept([wallet.pay()]))
     finally:
         network.close()
+
+
+def test_the_tarball_has_every_file_that_its_documents_link_to(tmp_path):
+    run("tar", "-xf", *DIST.glob("*.tar.gz"), "-C", tmp_path)
+    targets = [
+        page.parent / target
+        for page in tmp_path.glob("**/*.md")
+        for target in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())
+    ]
+    assert len(targets) > 100 and [each for each in targets if not each.exists()] == []
+    assert not [*tmp_path.glob("**/node_modules"), *tmp_path.glob("**/__pycache__")]
 
 
 def test_the_image_can_be_read_in_dockers_format_and_in_the_open_one(version):
