@@ -27,6 +27,7 @@ foreach(source ${sources})
 endforeach()
 
 target_link_libraries(attack_fuzz PRIVATE adversary)
+target_link_libraries(request_fuzz PRIVATE cli)
 
 add_executable(betrayal_report EXCLUDE_FROM_ALL betrayal_report.cpp)
 target_include_directories(betrayal_report PRIVATE ${PROJECT_SOURCE_DIR})

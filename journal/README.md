@@ -122,6 +122,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [one-commit](one-commit.md) | The shops' sales and events join the ledger's commit |
 | [upgrades-and-resets](upgrades-and-resets.md) | Stray files, needless gaps, and a reset that keeps the events |
+| [everyday-wallets](everyday-wallets.md) | Proxies, network disks, kept connections, and a request for payment |
 | [engine-at-size](engine-at-size.md) | A slow start, the cost of a step, and five runs with 200 million accounts |
 | [engine](engine.md) | The ledger on RocksDB: one commit for each step, and accounts that need not fit in memory |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |

@@ -1,6 +1,6 @@
 // A wallet in a web page, with no node. docs/shops-and-wallets/light-wallets.md says how to run it.
 // It keeps its key in the browser's storage, unencrypted, so use it only on a test network.
-import { BookLost, Gateways, InDoubt, Key, LarkspurError, Wallet } from "larkspur-client";
+import { BookLost, Gateways, InDoubt, Key, LarkspurError, readRequest, Wallet } from "larkspur-client";
 import { durableSettings, keepFirst, notedOrders, noteOrder, quickSettings } from "./settings.js";
 
 const network = "test";
@@ -138,6 +138,17 @@ function onSubmit(selector, take) {
 
 onSubmit("#setup", (form) => open({ gateways: form.gateways.trim().split(/[\s,]+/), seed: form.seed || Key.generate().seed }));
 onSubmit("#pay", (form) => pay({ payee: form.payee.trim(), amount: BigInt(form.amount), memo: new TextEncoder().encode(form.memo) }));
+find("#pay [name=payee]").addEventListener("change", ({ target: { value, form } }) => {
+  if (!value.includes(":")) return;
+  try {
+    const { payee, amount = "", memo } = readRequest(value);
+    const words = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(memo);
+    if (/[\r\n]/.test(words)) throw new RangeError("this form can't hold a memo of several lines");
+    [form.payee.value, form.amount.value, form.memo.value] = [payee, amount, words];
+  } catch (error) {
+    say(error.message);
+  }
+});
 if (quickSettings()) {
   show(quickSettings());
   keepFirst().catch((error) => say(error.message));

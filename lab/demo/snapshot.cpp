@@ -73,7 +73,7 @@ json::object attempt_of(const Till::Attempt& attempt) {
 }
 
 json::object till_of(const LiveNetwork& network) {
-  constexpr auto kTricks = std::to_array<std::string_view>({"none", "race", "cancel"});
+  constexpr auto kTricks = std::to_array<std::string_view>({"none", "race", "cancel", "scan"});
   json::array makers, sales;
   for (const NodeIndex node : network.plan().makers) {
     const auto listed = network.listed_makers();
@@ -89,7 +89,10 @@ json::object till_of(const LiveNetwork& network) {
                      {"pledged_ms", milliseconds(sale.pledged_at)},
                      {"shipped_ms", milliseconds(sale.shipped_at)}});
   }
-  return {{"node", network.till().node()}, {"makers", std::move(makers)}, {"sales", std::move(sales)}};
+  return {{"node", network.till().node()},
+          {"request", network.till().request()},
+          {"makers", std::move(makers)},
+          {"sales", std::move(sales)}};
 }
 
 json::object score_of(const WatchedNetwork& network) {

@@ -69,12 +69,27 @@ tl::expected<TxId, std::string> Till::buy(Trick trick, const Ledger& chain) {
   const RawTx purchase = customer.sign(payment);
   payment.payee = customer.public_key();
   payment.fee *= trick == Trick::kCancel ? 2 : 1;
-  if (sales_.size() == kSalesKept) sales_.pop_front();
-  Sale& sale = sales_.emplace_back(Sale{trick, {purchase}, {customer.sign(payment)}});
+  Sale& sale = add({trick, {purchase}, {customer.sign(payment)}});
   send(sale, &Sale::purchase, nodes[purchases_ % nodes.size()]);
   if (trick == Trick::kRace)
     send(sale, &Sale::rival, nodes[(purchases_ + (nodes.size() / 2)) % nodes.size()]);
   return purchase.id();
+}
+
+std::string Till::request() const {
+  return fmt::format("larkspur:{}?amount={}&memo={}", to_hex(key_), kPrice, memo());
+}
+
+Till::Sale& Till::add(Sale sale) {
+  if (sales_.size() == kSalesKept) sales_.pop_front();
+  return sales_.emplace_back(std::move(sale));
+}
+
+void Till::take_if_requested(const RawTx& payment) {
+  const ByteView its_memo = payment.bytes().subspan(layout::kMemo, payment.size() - layout::kMinSize);
+  if (amount_of(payment) < kPrice || std::string(its_memo.begin(), its_memo.end()) != memo()) return;
+  ++scans_;
+  add({Trick::kScan, {payment, stopwatch_.now()}, {payment}});
 }
 
 Till::Sale* Till::find(const TxId& purchase) {
@@ -132,6 +147,8 @@ void Till::follow_events(std::uint16_t port) {
 void Till::take_event(std::string_view data) {
   const boost::json::object event = boost::json::parse(data).as_object();
   if (event.contains("cursor")) cursor_ = event.at("cursor").as_string();
+  if (event.contains("hex") && event.at("type") == "seen")
+    take_if_requested({larkspur_chain(Network::kTest), from_hex(event.at("hex").as_string()).value()});
   Sale* sale = event.contains("id") ? find(TxId::parse(event.at("id").as_string()).value()) : nullptr;
   if (sale == nullptr) return;
   const Duration now = stopwatch_.now();
@@ -170,6 +187,7 @@ void Till::look_up(Sale& sale, std::uint16_t port) {
 void Till::block_made(const MadeBlock& block) {
   for (Sale& sale : sales_) {
     for (Attempt* attempt : {&sale.purchase, &sale.rival}) {
+      if (attempt == &sale.rival && sale.trick == Trick::kScan) continue;
       if (std::ranges::count(block.transactions, attempt->payment.id(), &RawTx::id) > 0)
         attempt->block = block.height;
     }

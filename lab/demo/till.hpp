@@ -19,6 +19,7 @@ class Till {
     kNone,
     kRace,    // it pays itself with the same nonce, at the same moment and through another node
     kCancel,  // it does so at twice the fee, once it has the goods
+    kScan,    // no trick: somebody's own wallet has paid the request
   };
   struct Attempt {
     RawTx payment;
@@ -44,6 +45,8 @@ class Till {
   // The first honest home node, or else the first honest node.
   NodeIndex node() const { return node_; }
   const std::deque<Sale>& sales() const { return sales_; }
+  // A request for payment of the next order, which any wallet may pay.
+  std::string request() const;
 
   tl::expected<TxId, std::string> buy(Trick trick, const Ledger& chain);
   // Call it every few milliseconds, with the roster.
@@ -52,9 +55,12 @@ class Till {
 
  private:
   std::vector<NodeIndex> customers_nodes() const;
+  std::string memo() const { return "coffee-" + std::to_string(1 + scans_); }
+  Sale& add(Sale sale);
   Sale* find(const TxId& purchase);
   void send(Sale& sale, Attempt Sale::* attempt, NodeIndex node);
   void follow_events(std::uint16_t port);
+  void take_if_requested(const RawTx& payment);
   void take_event(std::string_view data);
   void look_up(Sale& sale, std::uint16_t port);
 
@@ -65,6 +71,7 @@ class Till {
   PublicKey key_;
   std::vector<SigningKey> customers_;  // they take turns, so that one's unsettled payment holds up no other
   std::size_t purchases_ = 0;
+  std::size_t scans_ = 0;
   std::deque<Sale> sales_;
   std::map<MakerKey, NodeIndex> makers_;
   std::string cursor_;

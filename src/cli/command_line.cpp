@@ -9,6 +9,7 @@
 #include "cli/gateway_commands.hpp"
 #include "cli/gateway_flags.hpp"
 #include "cli/help_examples.hpp"
+#include "cli/payment_request.hpp"
 #include "cli/replace.hpp"
 #include "node/service/config.hpp"
 #include "program/fatal_signals.hpp"
@@ -37,6 +38,23 @@ CLI::Validator whole_number(std::uint64_t least, std::uint64_t most = UINT64_MAX
             return std::string();
           },
           ""};
+}
+
+// What the command says beside a request must agree with that.
+void read_payee(PayRequest& pay) {
+  if (pay.payee.find(':') != std::string::npos) {
+    const auto request = PaymentRequest::parse(pay.payee);
+    if (!request) throw CLI::ValidationError("--to", request.error());
+    if (pay.amount != 0 && request->amount.value_or(pay.amount) != pay.amount)
+      throw CLI::ValidationError("--amount", fmt::format("the request is for {}", *request->amount));
+    if (!pay.memo.empty() && !request->memo.empty() && request->memo != pay.memo)
+      throw CLI::ValidationError("--memo", "the request has another");
+    pay.payee = request->payee;
+    pay.amount = request->amount.value_or(pay.amount);
+    if (pay.memo.empty()) pay.memo = request->memo;
+  }
+  if (const std::string why = kHexKey(pay.payee); !why.empty()) throw CLI::ValidationError("--to", why);
+  if (pay.amount == 0) throw CLI::RequiredError("--amount");
 }
 
 void add_examples(CLI::App& command) {
@@ -113,7 +131,9 @@ class CommandLine {
   }
 
   CLI::App& add_node_flags(CLI::App& command) {
-    command.add_option("--api", context_.node.api, "The node's API (default " + kUsualApi.text() + ")")
+    command
+        .add_option("--api", context_.node.api,
+                    "The node's API, or its URL (default " + kUsualApi.text() + ")")
         ->type_name("HOST:PORT")
         ->envname("LARKSPUR_API");
     command.add_option("--data", context_.node.data, "Or find the node by its folder")->type_name("DIR");
@@ -159,8 +179,13 @@ class CommandLine {
   void add_pay(CLI::App& wallet) {
     CLI::App& command = add_wallet_client(wallet, "pay", "Sign a payment and send it",
                                           [this](auto& backend) { return pay(context_, backend, pay_); });
-    command.add_option("payee,--to", pay_.payee, "Whom to pay")->type_name("KEY")->required()->check(kHexKey);
-    command.add_option("amount,--amount", pay_.amount, "How much")->required()->transform(whole_number(1));
+    command
+        .add_option("payee,--to", pay_.payee, "Whom to pay, or a request such as 'larkspur:KEY?amount=25'")
+        ->type_name("KEY")
+        ->required();
+    command.add_option("amount,--amount", pay_.amount, "How much, unless the request says")
+        ->transform(whole_number(1));
+    command.parse_complete_callback([this] { read_payee(pay_); });
     add_fee_choice(command, pay_.fee, "The fee (default: the suggested one)");
     command.add_option("--memo", pay_.memo, "A note that everyone can read")
         ->check([](const std::string& memo) {

@@ -27,6 +27,7 @@ Exit status: 0 done, 1 failed, 2 bad usage.)"},
   larkspur wallet new --wallet shop.wallet --json)"},
     {"pay", R"(
   larkspur wallet pay KEY 25 --order bill-17 --memo 'two coffees' --wait
+  larkspur wallet pay 'larkspur:KEY?amount=25&memo=order-17' --order bill-17
   larkspur wallet pay --to KEY --amount 25 --order bill-17 --data home --json
   larkspur wallet pay KEY 25 --order bill-17 --seed-node 192.0.2.1:7400 --proxy 127.0.0.1:9050)"},
     {"bump", R"(

@@ -59,7 +59,8 @@ def tell_of_early_blocks(node):
     payments = wallet.pay_many(2, payee=TWO)
     for height, confirmed in enumerate(([], payments[:1], payments[1:]), start=1):
         parent = name_of(str(height - 1)) if height > 1 else "0" * 64
-        node.take_block(height, confirmed, [wallet.account(10**6, height - 1)], hash=name_of(str(height)), parent=parent)
+        accounts = [wallet.account(10**6, height - 1)]
+        node.take_block(height, confirmed, accounts, hash=name_of(str(height)), parent=parent)
     with (peer := RawPeer(node)).socket:
         peer.fluff(payments[1:])
         wait_for(lambda: node.get("/v1/pool?settled=true")["entries"], "the payment")

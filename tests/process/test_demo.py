@@ -152,6 +152,25 @@ def test_the_till_ships_on_the_makers_pledges_and_no_cheat_gets_unpaid_goods(dem
     assert "never paid" not in browser.text("#till-sales") and browser.errors() == []
 
 
+def test_the_tills_code_can_be_scanned_and_the_printed_wallet_pays_it_once(demo, browser, tmp_path):
+    open_page(demo.start("--set", "load.rate=0"), browser, dark=True)
+
+    def scan():
+        browser.wait_for(lambda: browser.evaluate("document.querySelector('#till-code').naturalWidth"))
+        browser.evaluate("document.querySelector('#till-code').scrollIntoView({block: 'center', behavior: 'instant'})")
+        browser.driver.save_screenshot(str(tmp_path / "till.png"))
+        return subprocess.check_output(["zbarimg", "-q", "--raw", "--nodbus", tmp_path / "till.png"], text=True).strip()
+
+    request = scan()
+    assert re.fullmatch(r"larkspur:[0-9a-f]{64}\?amount=250&memo=coffee-1", request)
+    assert browser.text("#till-request") == f"'{request}'"
+    command = re.sub(r"wallet pay \S+ \d+", f"wallet pay '{request}'", demo.printed("\n  (.*wallet pay.*)\n"))
+    for _ in range(2):
+        subprocess.run(command, shell=True, check=True, cwd=demo.folder, timeout=60)
+    browser.wait_for(lambda: browser.text("#till-sales") == "Scanned: shipped and paid", seconds=60)
+    assert scan() == request.replace("coffee-1", "coffee-2") and browser.errors() == []
+
+
 def test_the_till_ships_on_pledges_again_once_the_chain_has_dropped_a_killed_maker(demo, browser):
     open_page(demo.start("--set", "load.rate=0"), browser)
     wait_for(lambda: all(maker["listed"] for maker in demo.state()["till"]["makers"]), "the first roster")

@@ -58,7 +58,7 @@ def test_a_new_key_is_late_only_for_a_block_whose_payment_the_node_still_lacks(n
     step = node.step(4, accounts=[said["account"]], snapshot=True, since=first - 1, parent="0" * 64)
     for block in step["blocks"]:
         height = block["height"]
-        block |= {"hash": name_of(str(height)), "transactions": said["payments"][height - 2 : height - 1]}
+        block |= {"hash": name_of(str(height)), "transactions": said["payments"][height - 2:height - 1]}
     assert node.put_snapshot(step).status == 200
     assert late_heights_on_adding(TWO) == ([] if first == 1 else [2])
     assert sum(event["type"] == "confirmed" for event in read(node)[0]) == (2 if first == 1 else 1)

@@ -102,6 +102,19 @@ def test_the_book_of_an_older_page_is_taken_over_and_closed_to_it(stage, page, b
     assert answer_of(page).startswith("Sent") and "spends" not in browser.evaluate(f"localStorage['{name}']")
 
 
+def test_a_pasted_request_fills_the_form_and_a_wrong_one_says_why(stage, page, browser):
+    browser.wait_for(browser.find("#pay button").is_enabled)
+    browser.find("#pay [name=payee]").send_keys(f"larkspur:{SHOP}?amount=25&memo=fish&chips\t")
+    assert "only fields" in browser.text("#notice")
+    browser.evaluate("document.querySelector('#pay').reset(), document.querySelector('#notice').textContent = ''")
+    browser.find("#pay [name=payee]").send_keys(f"larkspur:{SHOP}?amount=25&memo=fish%26chips\t")
+    assert not stage.chain.posted
+    browser.find("#pay button").click()
+    assert answer_of(page).startswith("Sent")
+    [paid] = stage.chain.posted.values()
+    assert (paid.amount, paid.fee) == (25, 163 + len("fish&chips"))
+
+
 def test_a_book_that_the_browser_has_deleted_is_named_and_begins_anew_once_its_payments_have_expired(
     stage, page, browser
 ):

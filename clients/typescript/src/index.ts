@@ -9,6 +9,7 @@ export { bump, cancel, feeFor, FeeTooHigh, type Replacing, TooLate } from "./fee
 export { Gateways, type Incoming, type Watching } from "./gateways.js";
 export { type Best, LarkspurNode, type Expected, type Resuming } from "./node.js";
 export { Key, readPayment, type Order, type Payment } from "./payment.js";
+export { type PaymentRequest, readRequest, writeRequest } from "./payment_request.js";
 export type { NodeOptions } from "./transport.js";
 export { type Paying, type Receipt, Wallet, type WalletOptions } from "./wallet.js";
 export type { WalletStorage } from "./wallet_storage.js";

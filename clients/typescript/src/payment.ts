@@ -7,7 +7,7 @@ import { noteSigned } from "./doubt.js";
 const AT = { network: 1, payer: 5, payee: 37, amount: 69, fee: 77, nonce: 85, expiry: 93, memoSize: 97, memo: 99 };
 const SIGNATURE_SIZE = 64;
 export const SMALLEST = AT.memo + SIGNATURE_SIZE;
-const LARGEST = 1024;
+export const LARGEST = 1024;
 export const [SHORTEST_LIFE_MINUTES, USUAL_LIFE_MINUTES, LONGEST_LIFE_MINUTES] = [5, 20, 60];
 /** A block that confirmed a payment at the last moment may take this long to reach a node. */
 export const LATE_BLOCK_MINUTES = 5;

@@ -45,7 +45,7 @@ function storyOf(sale) {
 }
 
 class Till {
-  static TRICKS = { none: "Honest", race: "Raced", cancel: "Cancelled" };
+  static TRICKS = { none: "Honest", race: "Raced", cancel: "Cancelled", scan: "Scanned" };
 
   constructor({ makers }, order) {
     const step = (name, id) => {
@@ -61,7 +61,19 @@ class Till {
     for (const button of document.querySelectorAll("#till button")) button.onclick = () => order(`/till/${button.value}`);
   }
 
-  show({ node, makers, sales }) {
+  showRequest(request) {
+    const shown = `'${request}'`; // as a shell needs it
+    if (byId("till-request").textContent === shown) return;
+    const [smallestThatFits, pixelsPerModule] = [0, 3];
+    const code = qrcode(smallestThatFits, "L");
+    code.addData(request);
+    code.make();
+    byId("till-code").src = code.createDataURL(pixelsPerModule);
+    say(byId("till-request"), shown);
+  }
+
+  show({ node, request, makers, sales }) {
+    this.showRequest(request);
     const sale = sales.at(-1);
     const mark = (item, done, words) => {
       item.classList.toggle("done", done);
