@@ -14,6 +14,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [The chain tells a node everything, in one step](steps.md) | The node no longer guesses what a post means, or asks strangers for what its chain has. |
 | [Only a block's time expires a payment](block-time.md) | Peers have no say in the clock, and a lookup no longer depends on it. |
 | [The clients feed a node for any chain](feeder.md) | A chain's software writes four functions that read it, where it had to follow 25 rules. |
+| [A fleet is drained, reloaded and kept from known spies](operating-a-fleet.md) | No wallet behind a load balancer notices a restart, and a ban list holds for every kind of link. |
 | [The relay is a pure state machine](state-machine.md) | The simulator runs the node's own protocol code, 14,000 times over. Its first figure for overhead was within a point of the real one. |
 | [Peers push slices, and tallies check them](tallies.md) | A home node's overhead fell from 33% to 2.6%. [Set reconciliation](reconciliation.md) was slower, at 4.3% or more. |
 | [One fluff, with all state kept for each peer](one-fluff.md) | The fluff's p99 fell from 0.86 to 0.62 s. One hostile peer could no longer hide a double spend for 11.7 s. |
@@ -77,6 +78,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A key's stream is a watch of one key](watches.md) | A million keys take 73 MiB, and a failover reads only what it shows. |
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
+| [A public node reads its pool once for all peers](batches.md) | With 120 peers, feeds and tallies take 1.3 µs of the deciding thread for a payment, where they took 5.3. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |
 | [HTTP has a thread of its own](http-thread.md) | A single post costs the deciding thread two fifths less. |
 | [Records are found without trees](busy-records.md) | An own payment's record fell from 10 to 3 µs. A start reads the ledger five times as fast. |

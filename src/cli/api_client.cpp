@@ -120,7 +120,7 @@ class ApiClient::Exchange {
   // `start` is given the stream that carries HTTP.
   template <typename Start>
   void await_http(Start start, std::chrono::seconds timeout = kAnswerTimeout) {
-    await(timeout,
+    await(timeout + wait_,
           [&](auto done) { connection_->tls ? start(*connection_->tls, done) : start(stream_, done); });
   }
 
@@ -330,6 +330,11 @@ ApiClient::Answer ApiClient::when_free(const std::function<Answer()>& ask) const
 
 ApiClient::Answer ApiClient::get(const std::string& target, std::chrono::seconds wait) const {
   return when_free([&] { return Exchange(*this, http::verb::get, target, wait).answer(); });
+}
+
+ApiClient::Answer ApiClient::post(const std::string& target, std::chrono::seconds wait) const {
+  const Answer answer = Exchange(*this, http::verb::post, target, wait).answer();
+  return !answer && answer.error().status == 204 ? json::value(json::object()) : answer;
 }
 
 ApiClient::Answer ApiClient::submit(const RawTx& transaction, bool replace) const {
