@@ -192,12 +192,12 @@ void PaymentRecords::keep(const PaymentRecord& record, bool stays) {
   if (place == nullptr)
     active_.update(id, [&](auto& made) { place = (made = std::make_unique<Active>()).get(); });
   place->record = record;
-  if (indexed != place->Hook<Spend>::is_linked()) {
-    const auto relink = [&](auto& list) {
-      indexed ? list.push_back(*place) : void(list.erase(list.iterator_to(*place)));
-    };
-    by_sender_.update(hasher_(record.sender), relink);
-    by_spend_.update(spend_of(record), relink);
+  if (indexed && !place->of_spend.is_linked()) {
+    by_sender_.add(hasher_(record.sender), *place);
+    by_spend_.add(spend_of(record), *place);
+  } else if (!indexed && place->of_spend.is_linked()) {
+    by_sender_.remove(hasher_(record.sender), *place);
+    by_spend_.remove(spend_of(record), *place);
   }
   if (!stays) active_.set(id, nullptr);
 }

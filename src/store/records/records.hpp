@@ -9,12 +9,11 @@
 // pool can't hold it any more, and the node has also *run* for 71 minutes since it came.
 #pragma once
 
-#include <boost/intrusive/list.hpp>
-
 #include "larkspur/chain.hpp"
 #include "larkspur/protocol/actions.hpp"
 #include "larkspur/protocol/tuning.hpp"
 #include "store/records/record.hpp"
+#include "store/records/rings.hpp"
 #include "store/records/running_time.hpp"
 #include "tx/flat_table.hpp"
 
@@ -61,14 +60,12 @@ class PaymentRecords {
   // Those in memory for which `wanted` holds.
   std::vector<Fingerprint> select(const std::function<bool(const PaymentRecord&)>& wanted) const;
   // These visit the ones that are neither confirmed nor replaced: of this sender, or with this conflict key
-  // too.
+  // too. They go by hashes, so they may once in an age visit another.
   void visit_unsettled(const Sender& sender, const auto& visit) const {
-    if (const auto* found = by_sender_.find(hasher_(sender)))
-      std::ranges::for_each(*found, visit, &Active::record);
+    by_sender_.for_each(hasher_(sender), [&](const Active& each) { visit(each.record); });
   }
   void visit_unsettled(const Header& spend, const auto& visit) const {
-    if (const auto* found = by_spend_.find(spend_of(spend)))
-      std::ranges::for_each(*found, visit, &Active::record);
+    by_spend_.for_each(spend_of(spend), [&](const Active& each) { visit(each.record); });
   }
   // Their records are about to be looked up, and changed.
   void prefetch(const Block& piece) const;
@@ -98,20 +95,15 @@ class PaymentRecords {
   bool is_over(std::uint32_t file) const;
 
  private:
-  template <typename Key>
-  using Hook = boost::intrusive::list_base_hook<boost::intrusive::tag<Key>>;
-  using Spend = std::array<std::uint64_t, 2>;  // a sender's hash, and a conflict key
-  struct Active : Hook<std::uint64_t>, Hook<Spend> {
+  struct Active {
+    RingLink<Active> of_sender;  // these two while it is unsettled
+    RingLink<Active> of_spend;
     PaymentRecord record;
   };
-  // Lists, since joining or leaving one waits for no other record's cache line.
-  template <typename Key>
-  using Unsettled = FlatTable<Key,
-                              boost::intrusive::list<Active, boost::intrusive::base_hook<Hook<Key>>,
-                                                     boost::intrusive::constant_time_size<false>>,
-                              FreshHasher>;
 
-  Spend spend_of(const auto& payment) const { return {hasher_(payment.sender), payment.conflict_key}; }
+  std::uint64_t spend_of(const auto& payment) const {
+    return hasher_(std::array<std::uint64_t, 2>{hasher_(payment.sender), payment.conflict_key});
+  }
   bool has_outlasted(std::uint32_t file) const;
   void keep(const PaymentRecord& record, bool stays);
   void recover_notes(const Item& item);
@@ -128,8 +120,8 @@ class PaymentRecords {
   std::uint32_t file_of_notes_ = 0;
   FlatTable<Fingerprint, std::unique_ptr<Active>, FreshHasher> active_;
   FreshHasher hasher_;
-  Unsettled<std::uint64_t> by_sender_;
-  Unsettled<Spend> by_spend_;
+  Rings<Active, &Active::of_sender> by_sender_;
+  Rings<Active, &Active::of_spend> by_spend_;
 };
 
 // The items of some of a log's files, one at a time, so that a long walk need not hold up the event loop.
