@@ -50,6 +50,7 @@ class PeerMessages {
     using namespace wire;
     // The later types take few of the values, so that the corpus keeps its meaning.
     const std::uint8_t kind = byte();
+    if (kind == 246) return Behind{byte() % 2 == 0};
     if (kind == 247) return Bodies{bodies(), {}, input_.number<Watermark>()};
     if (kind == 248) return Offer{short_ids(), input_.number<Watermark>()};
     if (kind == 249) return pulse();

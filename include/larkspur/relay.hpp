@@ -136,7 +136,7 @@ class Relay final : public Endpoint {
   // Whether it is ready, and is at most 5 s behind most of its outbound peers. If it was
   // told to dial several, it must once have had half of them. `ready` waits ten seconds for that.
   bool keeps_up(Now now) const;
-  // Whether this is a home node that can't take transactions in as fast as the network makes them. It then
+  // Whether this node can't take transactions in as fast as the network makes them. It then
   // does not keep up.
   bool line_too_thin() const;
   RelayStatus status(Now now) const;

@@ -110,6 +110,7 @@ void Lag::tick(Time now, std::uint64_t deliveries) {
   const double their_rate = reached_by_most(now, sources, &Peer::rate, &own_rate);
   network_rate_ = std::min(their_rate, entries_.per_second());
   input_wait_ = follow_input(period);
+  if (input_wait_ < tuning::kUsualLag) drained_at_ = now;
   own_ = std::max(input_wait_, reached_by_most(now, sources, &Peer::behind));
   of_network_ = std::min(reached_by_most(now, sources, &Peer::reported, &own_), tuning::kLongestLag);
 

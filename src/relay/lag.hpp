@@ -54,6 +54,11 @@ class Lag {
 
   Duration own() const { return own_; }
   Duration input_wait() const { return input_wait_; }
+  // Whether input has waited without a break for a usual spread, and the network's lag is far less than ours.
+  bool alone_short_of_processor(Time now) const {
+    return now - drained_at_ >= tuning::kUsualSpread && input_wait_ >= tuning::kUsualLag &&
+           own_ > 2 * of_network_;
+  }
   Duration of_network() const { return of_network_; }
   double network_rate() const { return network_rate_; }
 
@@ -103,6 +108,7 @@ class Lag {
   double excess_ = 0;  // fresh entries, beyond `tuning::kHeavyRate`
   Time heavy_until_ = kLongAgo;
   Duration input_wait_{};
+  Time drained_at_ = measured_at_;  // when that was last no lag
   Duration own_{};
   Duration of_network_{};
   double network_rate_ = 0;

@@ -163,9 +163,11 @@ def test_a_short_pause_of_a_far_home_nodes_only_peer_makes_no_payment_late():
     script("far_peer_pauses")
 
 
-@fails_by("late", "lost")
-def test_a_slow_node_among_four_gets_its_oldest_payments_first():
-    simulate("slow-node-among-four")
+# It must be late, but nothing takes 30 s.
+@fails_by("late")
+@pytest.mark.parametrize("seed", ["8", "703"])
+def test_a_slow_node_among_four_is_only_late(seed):
+    simulate("slow-node-among-four", "--seed", seed)
 
 
 def test_a_node_that_is_short_of_cpu_gets_payments_and_passes_them_on_in_time():

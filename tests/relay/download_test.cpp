@@ -76,7 +76,15 @@ TEST(ThinDownload, ThatLastsForLongerThanTwoNodesAreBelievedMakesNoSenderLaunch)
     ASSERT_TRUE(star.network.submit(star.leaf, own));
     star.network.run(5ms);
     const TestLink* hop = stemmed_to(star.feeds, own).at(0);
-    if (one_is_mute) star.feeds.at(hop == star.feeds.front() ? 1 : 0)->back.tamper = lose<wire::Offer>;
+    const TestLink* mute = one_is_mute ? star.feeds.at(hop == star.feeds.front() ? 1 : 0) : nullptr;
+    for (TestLink* feed : star.feeds) {
+      feed->back.tamper = [&own, is_mute = feed == mute](wire::Message& message) {
+        // Or its turn would come, and end the wait.
+        if (auto* bodies = std::get_if<wire::Bodies>(&message))
+          std::erase_if(bodies->transactions, [&](const RawTx& raw) { return raw.id() == own.id(); });
+        return !is_mute || lose<wire::Offer>(message);
+      };
+    }
     star.load(tuning::kPromisedCatchUp + 1s, 300);
     EXPECT_EQ(stemmed_to(star.feeds, own).size() > 1, one_is_mute);
     for (const TestLink* feed : star.feeds) EXPECT_FALSE(feed->out.fluffed(own));

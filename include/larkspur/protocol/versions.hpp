@@ -29,9 +29,10 @@ inline constexpr Features kPulses = 16;         // `Pulse`
 inline constexpr Features kDeclines = 32;       // `Declined` and `Height`
 inline constexpr Features kRelaunching = 256;   // `Bodies` may say that they are a launch
 inline constexpr Features kSheets = 1024;       // `WantSheets`, `SheetOffer`, `GetSheet` and `Sheet`
+inline constexpr Features kBehind = 2048;       // `Behind`
 inline constexpr Features kWatermarks = 4096;   // `Bodies` and `Offer` may have one
 inline constexpr Features kKeysInFull = 16384;  // compact `Bodies` may skip the tables; a `LinkCodec` adds it
 inline constexpr Features kFeatures =
-    kWatermarks | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
+    kWatermarks | kBehind | kSheets | kRelaunching | kPulses | kDeclines;  // what the relay supports
 
 }  // namespace larkspur::wire

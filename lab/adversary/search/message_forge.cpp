@@ -192,7 +192,7 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
       [&](Pulse& pulse) {
         pulse = {variant << 24, variant << 8, contents.variant, contents.variant, {ShortId{}}};
       },
-      [&](LedgerStatus& ledger) { ledger.lacking = bit(0); },
+      [&](Behind& word) { word.behind = bit(0); }, [&](LedgerStatus& ledger) { ledger.lacking = bit(0); },
       [&](Height& ledger) { ledger.height = variant; },
       [&](Declined& declined) { declined.why = static_cast<Declined::Why>(variant % 3); },
       [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },

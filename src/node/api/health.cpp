@@ -174,7 +174,7 @@ HttpResponse Health::metrics() const {
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
   out.add("behind_seconds", "The node holds all that half of its peers held this long ago.",
           static_cast<std::uint64_t>(now.behind_by / 1s));
-  out.add("line_too_thin", "1 if a home node cannot take payments in as fast as they are made.",
+  out.add("line_too_thin", "1 if the node cannot take payments in as fast as they are made.",
           relay.line_too_thin());
   out.add("pool_closed_seconds", "How long until the pool takes all payments again, after a wrong clock.",
           std::uint64_t{60} * relay.closed_minutes(read_clocks()));

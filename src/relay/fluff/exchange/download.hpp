@@ -1,4 +1,4 @@
-// Whether a home node's line can bring in all that the network carries.
+// Whether a node's line can bring in all that the network carries.
 //
 // Nothing paces a push. So on a line that is too thin for them, queues grow until links fall silent, and what
 // the node has sent on those links is lost with them. Such a node takes no pushes. It fetches what tallies
@@ -7,6 +7,15 @@
 //
 // The line is *too thin* once most pushers are seconds late, and less comes in than the network makes. That
 // is over when the network makes less than the line has brought meanwhile, or when the node has caught up.
+//
+// A slow processor looks the same at home. A public node can't go by late pushers, whose uploads may be full.
+// It does the same once it is not level and its own input keeps waiting, unless the network lags as much. It
+// goes on until it is level. Each payment then comes once, in place of two to four times, and what a block
+// has brought meanwhile does not come at all.
+// No peer can withhold any, since every peer's tallies cover everything.
+//
+// The node tells its peers. They spare it their launches, and list their oldest entries first. Otherwise
+// fresh payments would pass the old ones, which would wait until the load had ended.
 #pragma once
 
 #include "larkspur/protocol/tuning.hpp"
