@@ -11,7 +11,7 @@ def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", [2, 3])
+@pytest.mark.parametrize("seed", [2, 6])
 @fails_by("late")
 def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(seed):
     simulate("return-beside-a-backlog", "--seed", str(seed))
@@ -19,10 +19,10 @@ def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(
 
 @fails_by("late")
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
-    simulate("burst-after-a-heal", "--seed", "20")
+    simulate("burst-after-a-heal", "--seed", "53")
 
 
-@pytest.mark.parametrize("seed", [1342])
+@pytest.mark.parametrize("seed", [3050])
 @fails_by("late")
 def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
@@ -30,7 +30,7 @@ def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_
 
 @fails_by("late")
 def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
-    simulate("most-peers-lost", "--seed", "1217")
+    simulate("most-peers-lost", "--seed", "3050")
 
 
 @fails_by("late", "lost")
