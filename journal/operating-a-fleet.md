@@ -53,4 +53,4 @@ The newest block's hash is a number in the metrics, its first 48 bits. As a labe
 | On SMB the node did not start | A lock on a byte past the end of `api.address`, and `flock` too where that leaves the file readable | Writing through the locked descriptor: nobody else could then read the address. |
 | As PID 1 it outlived its fatal signals | It exits with 128 and the signal's number | |
 | Four nodes behind a seed's port proxy knew only the seed | Each names the address that it dials from, if that is on the internet. They then had five peers each. Otherwise the seed warns. | |
-| A seed at a NAT64 or reserved address gave no peer | They count as their IPv4 address, and as private | Dialling other IPv4 nodes through the same translator was not built. |
+| A seed at a NAT64 or reserved address gave no peer | They count as their IPv4 address, and as private. Once a dial has gone through NAT64, IPv4 nodes are tried that way too. | A network's own NAT64 prefix serves only for its seeds. |

@@ -40,6 +40,12 @@ NetAddress untranslated(const NetAddress& address) {
                                           : address;
 }
 
+std::optional<NetAddress> translated(NetAddress address) {
+  if (!address.is_v4() || scope_of(address) != Scope::kGlobal) return std::nullopt;
+  std::copy_n(kNat64.ip.begin(), kV4At, address.ip.begin());
+  return address;
+}
+
 Scope scope_of(const NetAddress& address) {
   const auto& ip = address.ip;
   if (address.port == 0) return Scope::kNowhere;

@@ -1,6 +1,8 @@
 // Which addresses are cheap to have many of, and who may be told of which.
 #pragma once
 
+#include <optional>
+
 #include "larkspur/protocol/net_address.hpp"
 
 namespace larkspur {
@@ -15,6 +17,8 @@ enum class Scope : std::uint8_t {
 Scope scope_of(const NetAddress& address);
 // The IPv4 address that a NAT64 one (64:ff9b::/96) stands for, which is how others know it. Or else the same.
 NetAddress untranslated(const NetAddress& address);
+// The other way round, for an IPv4 address on the internet.
+std::optional<NetAddress> translated(NetAddress address);
 
 // Whether `address` may be told to, or believed from, a peer at `peer`. So the internet learns nothing of a
 // private network, and can't make a node dial into one.

@@ -31,6 +31,18 @@ def test_a_seed_that_answers_becomes_a_peer(network, address):
     assert network.home(flags=["--seed-node", seed.listen]).wait_ready().peers() == {seed.listen}
 
 
+def test_a_node_with_only_ipv6_reaches_ipv4_nodes_by_the_translator_that_led_to_its_seed(network):
+    publics = []
+    for number in range(1, 4):
+        own(f"64:ff9b::12.{number}.0.1")
+        seeds = ["--seed-node", f"12.1.0.1:{publics[0].listen.rpartition(':')[2]}"] if publics else []
+        publics.append(network.public(listen="[::]:0", flags=["--dial-from", own(f"12.{number}.0.1"), *seeds]))
+    wait_for(lambda: "larkspur_known_addresses 2\n" in publics[0].get("/metrics"), "the seed to know the others")
+    seed = publics[0].listen.replace("::", "64:ff9b::12.1.0.1")
+    home = network.home(flags=["--seed-node", seed, "--dial-from", own("2a00:1::1").strip("[]")])
+    wait_for(lambda: home.status()["peers"]["outbound"] == 3, "peers beside the seed")
+
+
 def test_the_log_says_why_a_link_local_seed_gives_no_peer(network):
     own("fe80::1")
     seed = network.public(listen="[fe80::1%lo]:0")

@@ -25,10 +25,11 @@ def slices_from(source, node):
 
 
 def test_a_drained_node_sends_wallets_and_peers_elsewhere_and_says_what_remains(network):
-    others = network.public(), network.public()
-    node, alone = gateway(network, *others).wait_ready(), gateway(network)
-    home = network.home(node, *others).wait_ready()
-    wait_for(lambda: slices_from(node, home), "the node to be a source")
+    hub, alone = network.public(), gateway(network)
+    gateways = [gateway(network, hub).wait_ready() for _ in range(2)]
+    home = network.home(hub, *gateways).wait_ready()
+    wait_for(lambda: len(home.peers()) == 3, "all its peers")
+    node = wait_for(lambda: next((each for each in gateways if slices_from(each, home)), None), "a source")
     own, guests, stuck = (Wallet().pay() for _ in range(3))
     node.accept([own])
     alone.accept([stuck])

@@ -78,7 +78,7 @@ def test_a_reload_ends_every_kind_of_named_or_inbound_link_and_another_brings_th
     reload(node)
     assert node.peers() | hops(node) == {other.listen} and all(map(hangs_up, callers))
     wait_for(lambda: node.log.read_text().count("failed: it is on the ban list") >= 2, "it to refuse to dial")
-    assert not any(each.peers() for each in (peer, first, quiet))
+    wait_for(lambda: not any(each.peers() for each in (peer, first, quiet)), "the far ends to be alone")
 
     banned.write_text("")
     reload(node)
@@ -122,7 +122,7 @@ def test_no_payment_goes_through_the_proxy_to_a_banned_recipient(network, banned
     reload(node)
     assert node.status()["send_proxy"]["recipients"] == 1
     seed.wait_holds(node.accept([Wallet().pay() for _ in range(20)]))
-    assert not any(spy.listen in proxy.log.read_text() for spy in spies)
+    assert seed.listen in proxy.log.read_text() and not any(spy.listen in proxy.log.read_text() for spy in spies)
 
 
 def test_a_reload_takes_the_level_and_the_limits_or_else_nothing(network, banned, tmp_path):
