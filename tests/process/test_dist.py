@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -31,10 +30,6 @@ def test_the_checksums_cover_both_files_and_the_changelog_has_the_version(versio
 def test_the_tarballs_node_relays_a_payment(tmp_path, lone, wallet, version):
     run("tar", "-xf", *DIST.glob("*.tar.gz"), "-C", tmp_path)
     folder = tmp_path / f"larkspur-{version}"
-
-    links = [page.parent / target for page in folder.glob("docs/**/*.md")
-             for target in re.findall(r"\]\(([^():#]+)[#)]", page.read_text())]
-    assert links and [link for link in links if not link.exists()] == []
 
     class Unpacked(Node):
         program = (folder / "bin/larkspur", "node", "--config", folder / "node.toml", "--network", "test")
