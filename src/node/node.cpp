@@ -109,10 +109,10 @@ class Node {
                  {io, program, config.settings, relay_, keeper_, store, chain_, watch_, submissions_.run()}),
              BodyLists(io, store, [this] { server_.resume_bodies(); }),
              Health{program, config.settings, relay_, watch_, store.pool(), store, links_, submissions_,
-                    config, link_log_, discovery_, send_proxy_.get()},
+                    config, link_log_, discovery_, traces_, send_proxy_.get()},
              std::move(chain_token),
              {},
-             FeedReaders(descriptors_.readers)},
+             FeedReaders(descriptors_.readers, [this] { return chain_.is_between_branches(); })},
         server_(io, api_sockets_, descriptors_.api_connections, api_.hooks()),
         clock_log_(io, relay_),
         line_log_(io, relay_),
@@ -210,11 +210,12 @@ class Node {
     if (news.marks_synced) relay_.marks_synced(now, *news.marks_synced);
     if (news.recalled) take_recalled(*news.recalled);
     if (news.marks_synced) drafts_.advance();
+    const bool was_forking = chain_.is_forking();
     if (!relay_.reviewing()) chain_.store_changed();
     if (gateway_) gateway_->store_changed();
     if (!watch_.half_applied()) tell_submissions(&Submissions::reorganisation_ended);
     relay_changed();
-    if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
+    if (news.pool_synced || was_forking || store_.events().follows_any()) server_.resume_bodies();
     api_.watches.store_changed();
     if (news.withheld > 0) log_withheld(news.withheld);
     if (news.loss) log_event(spdlog::level::err, "outbox-damaged", {}, *news.loss);
@@ -405,7 +406,7 @@ class Node {
     save.for_guest ? store_.save_for_guest(save.transaction) : store_.save(save.transaction);
   }
   void carry_out(const action::Retire& retire) {
-    if (retire.for_guest) drain_.guest_retired();
+    retire.for_guest ? drain_.guest_retired() : traces_.retired(retire);
     store_.retire(retire);
   }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
@@ -422,6 +423,7 @@ class Node {
   Relay relay_;
   std::unique_ptr<SendProxy> send_proxy_;  // if there is one
   PaymentKeeper keeper_;
+  OwnTraces traces_{keeper_};
   Discovery discovery_;
   Watch watch_;
   std::optional<BookFile> book_file_;

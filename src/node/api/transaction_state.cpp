@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/api/pool_feed.hpp"
-#include "store/events/shop_events.hpp"
+#include "store/lookup.hpp"
 
 namespace larkspur {
 namespace {
@@ -12,7 +12,7 @@ using State = TxHistory::State;
 
 // `watch` is null on an open ledger.
 HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const TxHistory& history,
-                      Watch* watch, bool is_current) {
+                      OwnTraces& traces, Watch* watch, bool is_current) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
@@ -32,6 +32,7 @@ HttpResponse describe(Store& store, const Relay& relay, const TxId& id, const Tx
     for (const MakerKey& key : relay.signed_by(id)) signers.push_back({key});
     append_ids("signed_by", signers, body);
   }
+  traces.describe(id, state != "relaying" && state != "expired", body);
   if (watch != nullptr) {
     body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", watch->covered_since(id).has_value(),
                         watch->covered_for(read_clocks(), id, pledged) / 1ms);
@@ -65,18 +66,30 @@ std::optional<HttpResponse> why_no_state(const TxHistory& history) {
   return std::nullopt;
 }
 
-// Holds the answer back until the entry and its rivals are synced, so that its reader finds them on a page.
-// A stalled disk ends the wait, since the payment is in the pool all the same.
-class OnceSynced final : public BodySource {
+// Holds the answer back until any sale's rows have been read. It also waits until the entry and its rivals
+// are synced, so that its reader finds them on a page. A stalled disk ends that wait, since the payment is in
+// the pool all the same.
+class LaterState final : public BodySource {
  public:
-  OnceSynced(const TxId& id, Store& store, const Relay& relay, Watch* watch, bool is_current)
-      : id_(id), store_(store), relay_(relay), watch_(watch), is_current_(is_current) {}
+  LaterState(const TxId& id, Store& store, const Relay& relay, OwnTraces& traces, Watch* watch,
+             bool is_current, std::shared_ptr<const store::SaleRows> rows = nullptr)
+      : id_(id),
+        store_(store),
+        relay_(relay),
+        traces_(traces),
+        watch_(watch),
+        is_current_(is_current),
+        rows_(std::move(rows)) {}
 
   Next produce(std::string& out) override {
-    history_ = store_.history(id_);
-    if (why_no_state(history_)) return Next::kRefused;
+    if (rows_ && !rows_->is_read && !store_.events().has_failed()) return Next::kLater;
+    history_ = store_.history(id_, rows_.get());
+    // A fork may have begun meanwhile, whose blocks have yet to bring it.
+    if (why_no_state(history_))
+      return rows_ && store_.ledger_busy() && !store_.events().has_failed() ? Next::kLater : Next::kRefused;
+    if (rows_ && history_.awaits_sync()) store_.hurry_pool();
     if (history_.awaits_sync() && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_, relay_, id_, history_, watch_, is_current_).body;
+    out += describe(store_, relay_, id_, history_, traces_, watch_, is_current_).body;
     return Next::kDone;
   }
   HttpResponse refusal() const override { return why_no_state(history_).value_or(BodySource::refusal()); }
@@ -85,8 +98,10 @@ class OnceSynced final : public BodySource {
   TxId id_;
   Store& store_;
   const Relay& relay_;
+  OwnTraces& traces_;
   Watch* watch_;
   bool is_current_;
+  std::shared_ptr<const store::SaleRows> rows_;
   TxHistory history_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
@@ -94,9 +109,14 @@ class OnceSynced final : public BodySource {
 }  // namespace
 
 HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store,
-                               const Relay& relay, Watch* watch, bool is_current) {
+                               const Relay& relay, OwnTraces& traces, Watch* watch, bool is_current) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
+  if (auto rows = store.read_ahead(*id)) {
+    return {.content_type = "application/json",
+            .source =
+                std::make_unique<LaterState>(*id, store, relay, traces, watch, is_current, std::move(rows))};
+  }
   TxHistory history = store.history(*id);
   if (history.state == State::kOwn && keeper.witnessed(*id, history.hosted)) {
     store.witness(*id);
@@ -106,9 +126,9 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   if (history.awaits_sync()) {
     store.hurry_pool();
     return {.content_type = "application/json",
-            .source = std::make_unique<OnceSynced>(*id, store, relay, watch, is_current)};
+            .source = std::make_unique<LaterState>(*id, store, relay, traces, watch, is_current)};
   }
-  return describe(store, relay, *id, history, watch, is_current);
+  return describe(store, relay, *id, history, traces, watch, is_current);
 }
 
 }  // namespace larkspur
