@@ -34,6 +34,8 @@ After a busy answer all connections go, so that a balancer can choose another no
 
 Twenty sales that wait over TLS took 2.3 cores and 668 connections, and now take 0.04 and 14. Two hundred in plain HTTP leave 63 ports resting, where they used up all 28,000.
 
+What remains is the book. Each `Wallet.pay` reads and writes all of it, so in Python it took 11 ms with no earlier order, 48 ms with 1,000 and 430 ms with 10,000, on a disk in memory. A cure needs a new format.
+
 ## TypeScript and a far name
 
 Node.js 20 gives each address but the last 250 ms to connect, and `fetch` has no option for that.

@@ -66,6 +66,8 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W56 | A node whose clock is slow calls a payment `covered` within two minutes of its rival's expiry. | A rival counts until both clocks have left it behind. The blocks alone had ended it. | `ExpiredRival.*`; seeds 92550037 and 91441017 of the shops' swarm | cured. The clock was 13 s slow, and not minutes, as we had guessed |
 | W57 | Rivals in two full pools both stay `covered`. | A full pool sifts what its peers hold, and has room for rivals. | `FullLine.*`, `test_rivals_in_two_full_pools…` | cured, unless only full pools that hold neither lie between them |
 | W58 | A busy maker forgets marks, and a snapshot then lowers `final`. | Only a final block's time ends a mark. | `Shelves.*` | cured |
+| W59 | **Loss.** A stray file makes an upgrade give up the shops' events and keys. | [A file is the node's by its checksums](upgrades-and-resets.md#a-stray-file). | `test_files_that_are_only_named_like_its_events…` | cured |
+| W60 | **Loss.** An operator's reset deletes the shops' events, and sends no `unsettled`. | [A reset is a snapshot of nothing](upgrades-and-resets.md#a-reset). | test_ledger_reset.py, the store's model | cured |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |
 | U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | `test_a_fork_with_no_block…` | cured |
 | U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |
