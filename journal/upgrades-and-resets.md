@@ -45,3 +45,4 @@ Three tests that had been ported to expect the loss have their old assertions ba
 ## Folders that no test opened
 
 Formats 4 (`54622ff0`) and 6 (`c800241b`) now have folders and wallets in tests/data. The latter also has a watch and a maker's marks. All opened as they should.
+Those of format 6 passed when they were made, and failed 45 minutes later. The test froze the wall clock, but within one boot a node adds the real time to that of its blocks. Each folder now opens after a boot.

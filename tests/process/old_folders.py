@@ -42,6 +42,12 @@ def clock_at(file, seconds):
     return preloading("tests/libjumping_clock.so", JUMPING_CLOCK=str(file))
 
 
+def after_a_boot(file, seconds):
+    """The same. Within one boot, a node would add the real time since its folder was made to that of its blocks."""
+    Path(f"{file}.boot").write_text("a later boot\n")
+    return clock_at(file, seconds)
+
+
 class OldNode(Node):
     """A release up to `96436352`, which takes blocks and not steps."""
 
@@ -231,7 +237,7 @@ class Story:
     def copy(self, network, *flags):
         """With no peer. Its clock is a second on, which dates any new event."""
         flags += ("--send-proxy", self.proxy.address) if self.proxy else ()
-        return start_on_copy(network, self.shop.data, clock_at(self.clock, self.now + 1), flags=flags)
+        return start_on_copy(network, self.shop.data, after_a_boot(self.clock, self.now + 1), flags=flags)
 
     def answers(self, network):
         """What the old program says on a copy."""

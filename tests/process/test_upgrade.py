@@ -16,6 +16,7 @@ from old_folders import (
     FIRST_FORMAT_WITH_STEPS,
     FOLDERS,
     SHOPS,
+    after_a_boot,
     clock_at,
     events_of,
     events_of_watch,
@@ -35,7 +36,7 @@ class OldFolder:
         self.path, self.network = path, network
         self.flags = ["--send-proxy", proxy.address] if path.name.endswith("proxied") else []
         self.said = json.loads(lzma.decompress((path / "answers.json.xz").read_bytes()))
-        self.env = clock_at(network.folder / "clock", self.said["clock"])
+        self.env = after_a_boot(network.folder / "clock", self.said["clock"])
         self.unprovable = self.ids(GUESSED)
 
     def start(self, *peers):

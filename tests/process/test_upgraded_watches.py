@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from old_folders import CHAIN, clock_at, name_of
+from old_folders import CHAIN, after_a_boot, name_of
 from old_watches import EARLY_BLOCKS, FOLDER
 from payments import Wallet, tx_id
 from test_disk_trouble import cut_short
@@ -20,7 +20,7 @@ def data(network):
 
 
 def start(network):
-    return network.public(flags=CHAIN, env=clock_at(network.folder / "clock", SAID["clock"]))
+    return network.public(flags=CHAIN, env=after_a_boot(network.folder / "clock", SAID["clock"]))
 
 
 def test_every_saved_cursor_and_height_gives_the_events_that_it_gave(network, data):
@@ -47,7 +47,7 @@ def test_it_follows_the_keys_that_it_had_and_no_other(network, data, is_reset):
 def test_a_new_key_is_late_only_for_a_block_whose_payment_the_node_still_lacks(network, first):
     said = json.loads((EARLY_BLOCKS / "answers.json").read_text())
     shutil.copytree(EARLY_BLOCKS / "data", network.folder / "node0")
-    node = network.public(flags=CHAIN, env=clock_at(network.folder / "clock", said["clock"]))
+    node = network.public(flags=CHAIN, env=after_a_boot(network.folder / "clock", said["clock"]))
 
     def late_heights_on_adding(key):
         place = read(node)[1]
