@@ -84,10 +84,11 @@ bool WorkerPool::run(const ClientPtr& client, std::function<void()> work, std::f
       std::make_shared<Job>(Job{.client = client, .work = std::move(work), .then = std::move(then)}));
 }
 
+bool WorkerPool::is_loaded(Time now) const { return load_.exceeds(now, kLightLoadParts * kLightBurst); }
+
 bool WorkerPool::begin(const JobPtr& job) {
   const Time now = monotonic_time();
-  const bool hand_over =
-      !idle() || job->transactions.size() > kJobSize || load_.exceeds(now, kLightLoadParts * kLightBurst);
+  const bool hand_over = !idle() || job->transactions.size() > kJobSize || is_loaded(now);
   if (hand_over && unfinished_ >= threads_.size()) add_thread();
   if (!hand_over || threads_.empty()) {
     carry_out({&job, 1});

@@ -66,6 +66,8 @@ class WorkerPool {
   // Forgets the client's jobs that have not begun. Its `job_done` is not called again.
   void dismiss(const ClientPtr& client);
   bool idle() const { return unfinished_ == 0; }
+  // Whether the load is too heavy for the event loop to do the jobs itself.
+  bool is_loaded(Time now) const;
   // They wait for the disk, so they have threads of their own.
   AccountReads& account_reads() { return account_reads_; }
 

@@ -6,6 +6,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "link/entropy.hpp"
+#include "link/paced_loop.hpp"
 #include "node/advertiser.hpp"
 #include "node/api/api.hpp"
 #include "node/book_file.hpp"
@@ -249,6 +250,7 @@ class Node {
   }
   std::size_t most_inbound() const { return descriptors_.most_inbound; }
 
+  bool is_busy() const { return workers_.is_loaded(monotonic_time()); }
   const Outcome& outcome() const { return outcome_; }
 
   // The time that the relay goes by, for the store.
@@ -526,7 +528,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, NodeConfig& config
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
   try {
-    io.run();
+    run_paced(io, [&] { return node.is_busy(); });
   } catch (const std::exception& error) {
     if (StopSignals::heard() || !node.outcome()) throw;
     log_exception("this run, and starts again from its disk", error);
