@@ -63,6 +63,7 @@ std::vector<Example> examples() {
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
       {StemsTaken{258}, joined("40 02010000")},
       {Height{258}, joined("18 0201000000000000")},
+      {Behind{true}, joined("3c 01")},
       {LedgerStatus{true}, joined("12 01")},
       {GetGateway{}, "28"},
       {WantSheets{259, WantSheets::Pace::kPushed}, joined("2c 03010000 02")},
