@@ -1,6 +1,7 @@
 // What a sender does until its payment is back: relay/stem/own_payments.hpp.
 #include <gtest/gtest-spi.h>
 
+#include "tests/relay/chained.hpp"
 #include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
@@ -365,6 +366,25 @@ TEST(OwnPayments, OneThatAWrongClockShutOutOfThePoolIsStemmedAgainAndAgain) {
   network.dial(sender, honest);
   for (TestLink* link : black_holes) network.hang_up(*link);
   EXPECT_TRUE(network.run_until([&] { return honest.has(payment(1)); }, 30s));
+}
+
+// It may spend funds from the block that the hop lacked, and a hop tells a public peer of no refusal.
+TEST(OwnPayments, APublicSenderGivesItsHopTheStemAgainOnlyIfThatLackedItsNewestBlock) {
+  for (const std::uint64_t hops_height : {0, 1}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    network.settle(node, funding(1, kRich));
+    TestLink& hop = network.script(node, Direction::kOutbound, 0, true, wire::kDeclines);
+    network.say(hop, wire::Height{hops_height});
+    network.run(2s);
+    ASSERT_TRUE(network.submit(node, spend(1, 0)));
+    for (const std::uint64_t more : {1, 2}) {
+      network.run(300ms);
+      network.say(hop, wire::Height{hops_height + more});
+    }
+    network.run(300ms);
+    EXPECT_EQ(hop.out.all<wire::Stem>().size(), hops_height == 0 ? 2 : 1);
+  }
 }
 
 }  // namespace

@@ -35,7 +35,9 @@ void HopTalk::review(Time now) {
   });
   for (const PeerId sender : senders_) speak(sender);
   const bool was_paused = std::exchange(reviewed_at_, now) < now - tuning::kLongestReviewGap;
-  if (was_paused || !peers_heard_since(now - tuning::kHopStops)) deaf_at_ = now;
+  if (was_paused || links_.backed_up() || links_.upload_queue() > Duration{} ||
+      !peers_heard_since(now - tuning::kHopStops))
+    deaf_at_ = now;
   for (const PeerId hop : links_.dialled()) look_at(hop);
 }
 

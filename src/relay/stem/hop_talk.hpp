@@ -51,7 +51,7 @@ class HopTalk {
   PerPeer<Talk> talks_;
   std::vector<PeerId> senders_;  // those that this node is talking to
   Time reviewed_at_ = kLongAgo;
-  Time deaf_at_ = kLongAgo;  // the last review that found the peers silent, or the node paused
+  Time deaf_at_ = kLongAgo;  // the last review that found the peers silent, the line full or the node paused
 };
 
 }  // namespace larkspur
