@@ -74,9 +74,9 @@ TEST(FurtherHops, APaymentThatTwoHopsSwallowIsSoonLaunchedByAPeerAndNeverByItsSe
   HeardSender world;
   for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
   ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
-  world.keep_talking(700ms);
+  world.keep_talking(tuning::kFurtherHopsAfter - 100ms);
   EXPECT_FALSE(world.shown_to_a_peer(spend(1, 0)));
-  world.keep_talking(600ms);
+  world.keep_talking(700ms);
   EXPECT_TRUE(world.is_out(spend(1, 0)));
   world.keep_talking(kPromised);
   EXPECT_FALSE(launched_by_sender(world, spend(1, 0)));

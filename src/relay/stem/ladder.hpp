@@ -27,8 +27,11 @@ inline Duration sender_wait(const Context& context, StemHop first, bool quiet) {
   const Links& links = context.links;
   const Duration crossings =
       (links.round_trip_to(first.peer) + links.usual_round_trip() + links.queueing()) / 2;
+  // A remote sender's hop and peers are mostly near each other, so the fluff between them is short.
+  const Duration remote = std::clamp(links.usual_round_trip() - 2 * tuning::kUsualDistance, Duration{},
+                                     quiet ? tuning::kUsualDistance : Duration{});
   const int steps = quiet ? std::max(first.hops - 1, 0) : first.hops;
-  return context.settings.origin_embargo + crossings + steps * tuning::kEmbargoPerHop +
+  return context.settings.origin_embargo + crossings - remote + steps * tuning::kEmbargoPerHop +
          tuning::kRoundTripsToReturn * links.extra_distance();
 }
 
