@@ -53,9 +53,12 @@ class Run:
         return [word for seed in self.public[:3] for word in ("--seed-node", seed.listen)]
 
     def probe(self):
-        while not self.over.wait(1):
-            for port, failures in self.failures.items():
-                self.failures[port] = 0 if ask(port, "GET", "/readyz") == "ok" else failures + 1
+        def check(port):
+            self.failures[port] = 0 if ask(port, "GET", "/readyz") == "ok" else self.failures[port] + 1
+
+        with ThreadPoolExecutor(len(self.failures)) as threads:
+            while not self.over.wait(1):
+                list(threads.map(check, self.failures))
 
     def pay(self, payment):
         port = random.choice([port for port, failures in self.failures.items() if failures < 2])
