@@ -72,6 +72,8 @@ struct Node {
   PeerLinks links{io, unheard, {.chain = &larkspur_chain()}};
   WorkerPool workers{io, signatures, 0};
   PaymentKeeper keeper{relay, nullptr};
+  OwnTraces traces{keeper};
+  Drain drain{io, *store, relay, [] {}, [] {}};
   Watch watch{relay, settings};
   Submissions submissions{io,      larkspur_node(),          keeper, *store, watch.ledger_age(),
                           workers, [this] { acknowledge(); }};
@@ -93,7 +95,7 @@ struct Node {
           PolicyAnswers({io, larkspur_node(), settings, relay, keeper, *store, blocks, watch}),
           BodyLists(io, *store, [this] { server.resume_bodies(); }),
           {larkspur_node(), settings, relay, watch, store->pool(), *store, links, submissions, config,
-           link_log, discovery},
+           link_log, discovery, traces},
           {"chain.token", kChainToken}};
   HttpServer server{
       io, io, 64, {std::bind_front(&Node::prepare, this), api.hooks().gate, api.hooks().headers}};
@@ -104,6 +106,7 @@ struct Node {
 
 void run(Input input) {
   static Node node;
+  node.api.drain = &node.drain;
   node.api.token = input.flag() ? std::optional(Token{"api.token", kToken}) : std::nullopt;
   const std::size_t step = 1 + input.below(256) * 64;
 

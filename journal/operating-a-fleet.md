@@ -15,14 +15,16 @@ who knew where spies were could not keep away from them. Ordinary hosts also bro
 The relay's part is one flag. A test runs the same node with and without a drain, and every peer hears the same messages at the same times, but for that word and keep-alives.
 Quiet links are not told, so no sender changes its first hop sooner than a stop would make it.
 
-`tests/process/rolling_drain.py 20 100` restarts twenty public nodes in turn, beside three home nodes, at 100 payments a second. That is on loopback, with no added delay, on three busy cores.
+Twenty public nodes were restarted in turn behind a load balancer, once for each row, on three busy cores. `tests/process/rolling_drain.py 20 RATE` runs on loopback. `python3 -m tests.soak.drains 7701` has round trips of 40 to 160 ms.
 
-| | payments | refused or failed | p50 / p99 / max, in seconds |
-| --- | --- | --- | --- |
-| A stop alone (`--no-drain`) | 6,085 | 10, as connections | 0.05 / 0.09 / 0.40 |
-| A drain first | 37,208 | none, and all twenty drains gave `204` | 0.05 / 0.07 / 0.57 |
+| run | payments a second | payments | refused or failed | p50 / p99 / max, in seconds |
+| --- | --- | --- | --- | --- |
+| Loopback, a stop alone (`--no-drain`) | 100 | 6,085 | 10, as connections | 0.05 / 0.09 / 0.40 |
+| Loopback, a drain first | 100 | 37,208 | none | 0.05 / 0.07 / 0.57 |
+| The same | 200 | 74,863 | none | 0.05 / 0.08 / 0.66 |
+| Round trips, a drain first | 200 | 76,399 | none | 0.23 / 0.34 / 0.98 |
 
-So the gain is the wallets'. With no delay on the links, the run shows no gain in time from moving the peers.
+Every drain gave `204`. The gain is the wallets'. These runs show none in time from moving the peers.
 
 A wrong guess: that the outbox's size is what remains. It lets go of a guest's payment once the node's own pool has it, even with no peer. Those are now counted while the node is not ready.
 
@@ -54,3 +56,7 @@ The newest block's hash is a number in the metrics, its first 48 bits. As a labe
 | As PID 1 it outlived its fatal signals | It exits with 128 and the signal's number | |
 | Four nodes behind a seed's port proxy knew only the seed | Each names the address that it dials from, if that is on the internet. They then had five peers each. Otherwise the seed warns. | |
 | A seed at a NAT64 or reserved address gave no peer | They count as their IPv4 address, and as private. Once a dial has gone through NAT64, IPv4 nodes are tried that way too. | A network's own NAT64 prefix serves only for its seeds. |
+
+## The packages
+
+`make deb` and `make dist` worked as they were, with RocksDB. Unpacked into a folder, the node paid, reloaded and drained, and the Stellar example built against the library. The unit has not run under systemd since it gained its drain and reload.
