@@ -58,6 +58,17 @@ def read_on(node: Any, path: str, cursors: dict[str, str]) -> float:
                 return seconds
 
 
+def draft(node: Any, height: int, count: int) -> float:
+    question = json.dumps({"parent": f"{height:064x}", "time": int(time.time()), "max_bytes": 300 * count})
+    with node.connection() as connection:
+        started = time.monotonic()
+        connection.request("POST", "/v1/chain/draft", question, node.chain_header())
+        answer = connection.getresponse().read()
+        seconds = time.monotonic() - started
+    assert answer.count(b'"id"') == count, answer[:200]
+    return seconds
+
+
 def written(node: Any) -> int:
     return int(re.findall(r"\nwrite_bytes: (\d+)", Path(f"/proc/{node.process.pid}/io").read_text())[0])
 
@@ -70,11 +81,14 @@ def main() -> None:
         accounts=(700_000, "that never pay"),
         away=(0, "1 if only the blocks bring the payments"),
         shop=(0, "1 if a watch follows half of the payees"),
+        maker=(0, "1 if the node makes the blocks"),
     )
     chain = Chain(options.accounts, options.size * options.steps, MEMO)
     cursors: dict[str, str] = {}
     with started_network(options) as (network, flags):
-        node = network.public(flags=[*flags, "--ledger", "chain"])
+        node = network.public(flags=[*flags, "--ledger", "chain", *["--make-blocks=100000000"] * options.maker])
+        if options.maker:
+            chain.makers = {"epoch": 1, "keys": [node.status()["maker_key"]]}
         answer = node.request("PUT", "/v1/chain/snapshot", b"".join(chain.snapshot(node)), node.chain_header())
         assert answer.status == 200, answer.body
         keys = {payment[37:69] for payment in chain.payments if options.shop and payment[37] % 2 == 0}
@@ -88,6 +102,8 @@ def main() -> None:
                 measure("a peer brings it", node, len(block), partial(bring, node, block))
                 for path in paths:
                     measure(path, node, len(block), partial(read_on, node, path, cursors))
+            if options.maker:
+                measure("a draft", node, len(block), partial(draft, node, chain.height, len(block)))
             measure("its step", node, len(block), partial(chain.confirm, node, block))
             assert node.state(block[-1]) == "confirmed" and node.status()["pool"]["transactions"] == 0
         print(f"{'microseconds':28}{'by the clock':>16}{'event loop':>16}{'other threads':>16}")

@@ -56,6 +56,7 @@ class Chain:
             self.payments = signers.map(signed, orders, 1000)
         self.changed: dict[str, list[int]] = defaultdict(lambda: [BALANCE, 0])
         self.height = 1
+        self.makers: dict[str, Any] | None = None
 
     def block(self, payments: list[bytes]) -> dict[str, Any]:
         transactions = [payment.hex() for payment in payments]
@@ -65,7 +66,7 @@ class Chain:
     def head(self, node: Any, keep: int) -> dict[str, Any]:
         version = node.request("GET", "/v1/chain", headers=node.chain_header()).body["version"]
         return {"version": version, "keep": {"height": keep, "hash": f"{keep:064x}"},
-                "final": keep, "newest": True, "makers": None}
+                "final": keep, "newest": True, "makers": self.makers}
 
     def snapshot(self, node: Any) -> Iterator[bytes]:
         payers = defaultdict(set)

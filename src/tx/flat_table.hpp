@@ -18,18 +18,27 @@
 
 namespace larkspur {
 
-// With few shards, those of a large table are large enough for huge pages.
-template <typename Key, typename Value, typename Hasher, std::size_t kShards = 256>
+template <typename Key, typename Value, typename Hasher>
 class FlatTable {
   static_assert(std::has_unique_object_representations_v<Key>, "keys are compared as bytes");
 
  public:
+  FlatTable() = default;
+  // For one that will be filled with this many, and then grow little. If they are many, it has few shards,
+  // which are large enough for huge pages.
+  explicit FlatTable(std::size_t expected) {
+    constexpr std::size_t kFewShards = 8;
+    if (expected * sizeof(Slot) < kFewShards * kHugePage) return;
+    shards_.resize(kFewShards);
+    for (Shard& shard : shards_) resize(shard, expected / kFewShards);
+  }
+
   std::size_t size() const { return size_; }
 
   void prefetch(const Key& key) const {
     if (size_ == 0) return;
     const std::uint64_t hash = hasher_(key);
-    const Shard& shard = shards_[hash % kShards];
+    const Shard& shard = shards_[hash & (shards_.size() - 1)];
     if (shard.used == 0) return;
     // Most runs end within three slots.
     const auto home = std::bit_cast<std::uintptr_t>(&shard.slots[shard.home_of(hash)]);
@@ -42,7 +51,7 @@ class FlatTable {
   const Value* find(const Key& key) const {
     if (size_ == 0) return nullptr;
     const std::uint64_t hash = hasher_(key);
-    const Shard& shard = shards_[hash % kShards];
+    const Shard& shard = shards_[hash & (shards_.size() - 1)];
     if (shard.used == 0) return nullptr;
     const Slot& slot = shard.slots[shard.place_of(key, hash)];
     return slot.is_vacant() ? nullptr : &slot.value;
@@ -56,7 +65,7 @@ class FlatTable {
   void update(const Key& key, const auto& change) {
     const std::uint64_t hash = hasher_(key);
     if (shards_.empty()) shards_.resize(kShards);
-    Shard& shard = shards_[hash % kShards];
+    Shard& shard = shards_[hash & (shards_.size() - 1)];
     if (5 * (shard.used + 1) > 4 * shard.slots.size()) resize(shard);
     const std::size_t index = shard.place_of(key, hash);
     Slot& slot = shard.slots[index];
@@ -119,13 +128,14 @@ class FlatTable {
     }
   };
 
+  static constexpr std::size_t kShards = 256;
   static constexpr std::size_t kSlotsKept = 64;  // by a shard, however empty
   static constexpr std::size_t kLine = 64;
 
   // To five eighths full.
-  void resize(Shard& shard) {
+  void resize(Shard& shard, std::size_t more = 0) {
     std::vector<Slot> slots;
-    reserve_large(slots, 8 * shard.used / 5 + 2);
+    reserve_large(slots, 8 * (shard.used + more) / 5 + 2);
     slots.resize(slots.capacity());
     for (Slot& slot : std::exchange(shard.slots, std::move(slots))) {
       if (!slot.is_vacant()) shard.slots[shard.place_of(slot.key, hasher_(slot.key))] = std::move(slot);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <thread>
 
 #include "store/disk/rocks_engine.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -59,6 +60,33 @@ TEST(Engine, ACrashOfTheMapKeepsEachCommitThatReturnedAndNoPartOfAnother) {
   }
 }
 
+TEST(Engine, ReclaimingFreesALargeRowThatSharesItsFileWithOneThatStays) {
+  const ScratchFolder scratch;
+  const auto engine = open_rocks_engine(scratch.path / "tables");
+  const auto bytes_on_disk = [&] {
+    std::uintmax_t bytes = 0;
+    for (const fs::directory_entry& file : fs::directory_iterator(scratch.path / "tables")) {
+      std::error_code gone;
+      if (const std::uintmax_t size = file.file_size(gone); !gone) bytes += size;
+    }
+    return bytes;
+  };
+  Batch both;
+  both.put(Table::kBlocks, Bytes{1}, Bytes(100'000, 1));
+  both.put(Table::kBlocks, Bytes{2}, Bytes(2'000'000, 2));
+  engine->commit(both);
+  engine->reclaim();
+  ASSERT_GT(bytes_on_disk(), 2'000'000);
+  Batch one;
+  one.erase(Table::kBlocks, Bytes{2});
+  engine->commit(one);
+  engine->reclaim();
+  for (int tries = 0; tries < 3000 && bytes_on_disk() > 1'000'000; ++tries)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  EXPECT_LT(bytes_on_disk(), 1'000'000);
+  EXPECT_EQ(engine->view()->get(Table::kBlocks, Bytes{1}), Bytes(100'000, 1));
+}
+
 // It has flushed files, a snapshot's file and a log that is not empty.
 class DamagedEngine : public testing::Test {
  protected:
@@ -66,6 +94,9 @@ class DamagedEngine : public testing::Test {
     for (std::uint64_t life = 0; life < 2; ++life) {
       const auto engine = open_rocks_engine(sound_);
       for (std::uint64_t seed = 0; seed < 20; ++seed) change_at_random(*engine, (life * 20) + seed, 100);
+      Batch large;  // for a blob file
+      large.put(Table::kBlocks, Bytes(9, static_cast<std::uint8_t>(life)), Bytes(20'000, 7));
+      engine->commit(large);
       rows_ = all_rows(*engine->view());
     }
   }

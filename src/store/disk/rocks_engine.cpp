@@ -134,8 +134,13 @@ class RocksEngine final : public Engine {
     const RocksFamilies families = families_;
     lock.unlock();
     flush({}, families);
+    // A blob file goes by itself only with its last row. This rewrites the oldest, as far as room is kept.
+    rocksdb::CompactRangeOptions how;
+    how.blob_garbage_collection_policy = rocksdb::BlobGarbageCollectionPolicy::kForce;
+    how.blob_garbage_collection_age_cutoff =
+        kMostCompactedBytes / static_cast<double>(std::max<std::uint64_t>(blob_bytes(), kMostCompactedBytes));
     for (const Table table : {Table::kBlocks, Table::kSpends})
-      check(db_->CompactRange({}, families.of(table), nullptr, nullptr));
+      check(db_->CompactRange(how, families.of(table), nullptr, nullptr));
     lock.lock();
     unflushed_bytes_ = 0;
     note_room();
@@ -342,8 +347,10 @@ class RocksEngine final : public Engine {
     return db_->GetAggregatedIntProperty(property, &bytes) ? bytes : 0;
   }
 
+  std::uint64_t blob_bytes() const { return size_of(rocksdb::DB::Properties::kLiveBlobFileSize); }
+
   void note_room() {
-    *room_ = std::min<std::size_t>(size_of(rocksdb::DB::Properties::kLiveSstFilesSize), kMostCompactedBytes) +
+    *room_ = std::min<std::size_t>(size_of(rocksdb::DB::Properties::kLiveSstFilesSize) + blob_bytes(), kMostCompactedBytes) +
              std::min(unflushed_bytes_, kMostLogBytes);
   }
 

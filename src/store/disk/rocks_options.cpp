@@ -39,6 +39,13 @@ rocksdb::ColumnFamilyOptions rocks_options_of_table(rocksdb::BlockBasedTableOpti
   return options;
 }
 
+// Random keys make each compaction rewrite a whole level. Filters make many files cheap to read.
+rocksdb::ColumnFamilyOptions compacted_seldom(rocksdb::ColumnFamilyOptions options) {
+  options.level0_file_num_compaction_trigger = 12;
+  options.level0_slowdown_writes_trigger = 28;
+  return options;
+}
+
 rocksdb::BlockBasedTableOptions rocks_files_with_filters() {
   constexpr double kBitsPerKey = 10;
   rocksdb::BlockBasedTableOptions files;
@@ -73,19 +80,22 @@ rocksdb::DBOptions rocks_options(bool bypasses_kernel) {
 rocksdb::ColumnFamilyOptions rocks_options_of_blocks() {
   rocksdb::ColumnFamilyOptions options = rocks_options_of_table({});
   options.compaction_pri = rocksdb::kOldestSmallestSeqFirst;
+  // Every flush has the head and the stamp, so it spans all keys, and each compaction would copy the blocks.
+  options.enable_blob_files = true;
+  options.min_blob_size = kLeastBlobBytes;
   return options;
 }
 
 rocksdb::ColumnFamilyOptions rocks_options_of_spends() {
   rocksdb::BlockBasedTableOptions files = rocks_files_with_filters();
   files.whole_key_filtering = false;
-  rocksdb::ColumnFamilyOptions options = rocks_options_of_table(files);
+  rocksdb::ColumnFamilyOptions options = compacted_seldom(rocks_options_of_table(files));
   options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1 + kSpendHashSize));
   return options;
 }
 
 rocksdb::ColumnFamilyOptions rocks_options_of_accounts() {
-  rocksdb::ColumnFamilyOptions options = rocks_options_of_table(rocks_files_with_filters());
+  rocksdb::ColumnFamilyOptions options = compacted_seldom(rocks_options_of_table(rocks_files_with_filters()));
   options.optimize_filters_for_hits = true;  // filters for all 200 million would take 250 MB
   return options;
 }

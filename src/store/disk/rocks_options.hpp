@@ -15,6 +15,8 @@ inline constexpr std::uint64_t kCommitsPerFlush = 32;
 inline constexpr std::size_t kLeastFlushedBytes = std::size_t{256} << 10;
 // The shops' own commits are small and many, so this many count as one.
 inline constexpr std::uint64_t kShopsCommitsAsOne = 128;
+// A part of a block that is this large goes to a file that no compaction rewrites.
+inline constexpr std::size_t kLeastBlobBytes = std::size_t{4} << 10;
 // Each file takes a descriptor.
 inline constexpr std::size_t kTableFileBytes = std::size_t{256} << 20;
 inline constexpr std::size_t kMostCompactedBytes = std::size_t{1} << 30;  // at once

@@ -1,17 +1,30 @@
 #include "store/ledger/account_cache.hpp"
 
 #include <boost/asio/post.hpp>
+#include <deque>
 #include <future>
 
 namespace larkspur::store {
+namespace {
+
+constexpr std::size_t kAccountsAhead = 16;  // are prefetched
+
+}  // namespace
 
 std::optional<AccountCache::Accounts> AccountCache::read_all(const LedgerState& state, std::size_t most) {
   if (state.head.snapshot_accounts > most) return std::nullopt;
-  Accounts all;
+  Accounts all(state.head.snapshot_accounts);
+  std::deque<AccountUpdate> announced;
+  const auto set_all_but = [&](std::size_t left) {
+    for (; announced.size() > left; announced.pop_front())
+      all.set(announced.front().key, {announced.front().account, true});
+  };
   state.visit_accounts([&](const AccountUpdate& each) {
-    all.set(each.key, {each.account, true});
+    all.prefetch(announced.emplace_back(each).key);
+    set_all_but(kAccountsAhead);
     return all.size() <= most;
   });
+  set_all_but(0);
   return all.size() <= most ? std::optional(std::move(all)) : std::nullopt;
 }
 
@@ -55,12 +68,11 @@ void AccountCache::remember(const Sender& key, const PolicyData& account) const 
 }
 
 void AccountCache::show(std::shared_ptr<const LedgerState> state, std::span<const AccountUpdate> changes) {
-  constexpr std::size_t kAhead = 16;
   const std::lock_guard lock(mutex_);
   std::swap(state_, state);
   for (std::size_t index = 0; index < changes.size(); ++index) {
     const auto& [key, account] = changes[index];
-    if (index + kAhead < changes.size()) newer_.prefetch(changes[index + kAhead].key);
+    if (index + kAccountsAhead < changes.size()) newer_.prefetch(changes[index + kAccountsAhead].key);
     is_resident_ ? newer_.set(key, {account, account != PolicyData{}}) : remember(key, account);
   }
   if (newer_.size() > most_) is_resident_ = false;

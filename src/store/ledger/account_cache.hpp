@@ -35,7 +35,7 @@ class AccountCache {
       return is_known == other.is_known && account[0] == other.account[0] && account[1] == other.account[1];
     }
   };
-  using Accounts = FlatTable<Sender, Known, FreshHasher, /*kShards=*/8>;
+  using Accounts = FlatTable<Sender, Known, FreshHasher>;
   // It is called on any thread, while a `DiskError` of a read is being handled.
   using Failed = std::function<void()>;
 

@@ -1,7 +1,5 @@
 #include "store/ledger/durable_ledger.hpp"
 
-#include <future>
-
 #include "program/in_parallel.hpp"
 #include "store/ledger/block_rows.hpp"
 #include "tx/check_group.hpp"
@@ -10,7 +8,7 @@
 namespace larkspur::store {
 namespace {
 
-constexpr std::size_t kBlocksReadAhead = 4;
+constexpr std::size_t kSpendsRestoredAtOnce = std::size_t{1} << 19;
 constexpr std::size_t kSpendsWorthAThread = 4096;
 
 std::uint64_t drawn_version() { return FreshHasher().salt | 1U; }
@@ -142,17 +140,17 @@ void DurableLedger::restore_pool() {
         return block != nullptr && block->mark == filed.mark && block->serial == filed.serial;
       },
       std::bind_front(&DurableLedger::shown_branch, this));
-  // A large block's ids are read while those before it are restored.
-  const std::span blocks = state_->with_contents();
-  std::deque<std::future<BlockIds>> reads;
-  for (std::size_t restored = 0; restored < blocks.size(); reads.pop_front()) {
-    while (reads.size() < kBlocksReadAhead && restored + reads.size() < blocks.size()) {
-      const KeptBlock& next = blocks[restored + reads.size()];
-      const auto launch = next.spends < kSpendsWorthAThread ? std::launch::deferred
-                                                            : std::launch::async | std::launch::deferred;
-      reads.push_back(std::async(launch, [&] { return read_ids(*state_->view, next); }));
-    }
-    restore(blocks[restored++], reads.front().get());
+  // The cores share the reading, which leaves few ids, while nothing changes the pool.
+  for (std::span blocks = state_->with_contents(); !blocks.empty();) {
+    std::size_t count = 0;
+    std::size_t spends = 0;
+    while (count < blocks.size() && spends < kSpendsRestoredAtOnce) spends += blocks[count++].spends;
+    std::vector<BlockIds> ids(count);
+    in_parallel(count, 1 + (count * kSpendsWorthAThread / (spends + 1)), [&](std::size_t each, std::size_t end) {
+      for (; each < end; ++each) ids[each] = ids_to_restore(blocks[each]);
+    });
+    for (std::size_t each = 0; each < count; ++each) restore(blocks[each], ids[each]);
+    blocks = blocks.subspan(count);
   }
   pool_.on_settled(std::bind_front(&DurableLedger::note_fate, this));
   restore_bodies();
@@ -168,12 +166,27 @@ DurablePool::Branch DurableLedger::shown_branch() const {
                                         : DurablePool::Branch{block->height, block->mark, block->serial};
 }
 
+BlockIds DurableLedger::ids_to_restore(const KeptBlock& block) const {
+  const auto is_gone = [&](Minute expiry) {
+    return expiry != FateRecord::kUnknownExpiry && expiry <= pool_.gone_through();
+  };
+  // An imported block's row may have no expiries.
+  if (!state_->head.needs_snapshot && block.height > state_->head.inherited_through && is_gone(block.latest_expiry))
+    return {};
+  BlockIds all = read_ids(*state_->view, block);
+  BlockIds left{.replaced = std::move(all.replaced)};
+  for (const Confirmation& one : all.confirmed) {
+    pool_.prefetch(some_way_after(some_way_after(one, all.confirmed), all.confirmed).id);
+    if (!is_gone(one.expiry) && !pool_.is_cold_at(one.id.fingerprint(), block.height)) left.confirmed.push_back(one);
+  }
+  return left;
+}
+
 void DurableLedger::restore(const KeptBlock& block, const BlockIds& ids) {
   for (const Confirmation& one : ids.confirmed) {
     pool_.prefetch(some_way_after(one, ids.confirmed).id);
     const Fingerprint id = one.id.fingerprint();
-    const bool is_gone = one.expiry != FateRecord::kUnknownExpiry && one.expiry <= pool_.gone_through();
-    if (is_gone || pool_.restore_cold(id, block.height)) continue;
+    if (pool_.restore_cold(id, block.height)) continue;
     if (!pool_.has_confirmed(id)) pool_.note_height(id, block.height);
     if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) strays_.add(id, block.height);
   }

@@ -149,6 +149,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   void finish(StepOutcome outcome);
   void sweep_soon();
   DurablePool::Branch shown_branch() const;
+  // Without those that have gone, or that the pool has from its index files.
+  BlockIds ids_to_restore(const KeptBlock& block) const;
   void restore(const KeptBlock& block, const BlockIds& ids);
   void restore_bodies();
   void restore_replaced();

@@ -165,6 +165,8 @@ class DurablePool final : public Pool {
   bool restore(const FateRecord& record);
   // The same for a confirmation, in place of `note_height` too. False if it can't do that.
   bool restore_cold(Fingerprint id, std::uint64_t height) { return index_.claim(id, height); }
+  // As in `PoolIndex`. If so, it needs neither call.
+  bool is_cold_at(Fingerprint id, std::uint64_t height) const { return index_.is_cold_at(id, height); }
   // Call it before those. The segments' indexes keep their confirmations if their branch still `stands`. New
   // ones name the branch that is `shown`.
   using Branch = SegmentIndexes::Branch;

@@ -314,17 +314,22 @@ void PoolIndex::added_all() {
   guesses_.resize(has_filed_ ? kGuesses : 0);
 }
 
+// No row need be read. A false match, at 42 bits within one block, would only cost a stray.
+bool PoolIndex::is_cold_at(Fingerprint id, std::uint64_t height) const {
+  bool is_cold = false;
+  by_id_.candidates(hash(id), [&](std::uint32_t low) {
+    const Chunk* chunk = chunk_of(widen(low));
+    const Mark mark = chunk != nullptr ? chunk->mark_at(widen(low)) : kUnfiled;
+    is_cold |= mark >= kCold && chunk->least_height + mark - kCold == height;
+  });
+  return is_cold;
+}
+
 // Its rival may have come after its file was written.
 bool PoolIndex::claim(Fingerprint id, std::uint64_t height) {
   if (guesses_.empty()) return false;
   greatest_height_ = std::max(greatest_height_, height);
   bool is_claimed = false;
-  // Most need no row to be read. A false match, at 42 bits within one block, would only cost a stray.
-  by_id_.candidates(hash(id), [&](std::uint32_t low) {
-    const Chunk* chunk = chunk_of(widen(low));
-    const Mark mark = chunk != nullptr ? chunk->mark_at(widen(low)) : kUnfiled;
-    is_claimed |= mark >= kCold && chunk->least_height + mark - kCold == height;
-  });
   const auto attempt = [&](std::uint32_t low) {
     const Position position = widen(low);
     Chunk* chunk = chunk_of(position);
@@ -339,7 +344,7 @@ bool PoolIndex::claim(Fingerprint id, std::uint64_t height) {
          ++guessed_until_)
       guesses_[filed_(guessed_until_).id.low % kGuesses] = low_half(guessed_until_);
   };
-  if (!is_claimed) attempt(guesses_[id.low % kGuesses]);
+  attempt(guesses_[id.low % kGuesses]);
   if (!is_claimed) by_id_.candidates(hash(id), attempt);
   return is_claimed;
 }

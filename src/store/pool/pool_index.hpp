@@ -164,6 +164,8 @@ class PoolIndex {
   void unclaim(Position from, Position to);
   // All rows have been added. If an entry came again, and a crash then undid its drop, this drops it again.
   void added_all();
+  // Whether it has stayed so, by this block. Several threads may ask at once.
+  bool is_cold_at(Fingerprint id, std::uint64_t height) const;
   // Confirms such an entry, unless that takes `settle`.
   bool claim(Fingerprint id, std::uint64_t height);
   void thaw_unclaimed();
