@@ -5,7 +5,7 @@ from runs import fails_by, simulate, swarm
 
 @fails_by("late", "refused_needlessly")
 def test_a_node_acknowledges_no_more_than_its_thin_upload_sends_in_time():
-    swarm("--uploads --lines --seed 1021")
+    swarm("--uploads --lines --seed 1040")
 
 
 @fails_by("late")
