@@ -19,7 +19,9 @@ class ShardedMap {
   static constexpr std::size_t kShards = 256;
   static constexpr std::size_t kMostInOneShard = 8192;  // before it is cut up
 
-  explicit ShardedMap(Hasher hasher = {}) : hasher_(hasher), shards_(1, Shard(0, hasher)) {}
+  explicit ShardedMap(Hasher hasher = {}) : hasher_(hasher), shards_(1) {
+    shards_.front() = Shard(0, hasher);
+  }
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -57,7 +59,7 @@ class ShardedMap {
 
   void cut_up() {
     Shard whole = std::move(shards_.front());
-    shards_.assign(kShards, Shard(0, hasher_));
+    for (shards_.clear(); shards_.size() < kShards;) shards_.emplace_back(0, hasher_);
     for (auto& [key, value] : whole) shards_[index_of(key)].emplace(key, std::move(value));
   }
 

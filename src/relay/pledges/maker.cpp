@@ -11,7 +11,7 @@ Maker::Maker(Time now, Context context, const Spendable& spendable, Shared share
       random_(context.random.about({}, 1)),
       synced_(memory.save),
       has_heard_peers_(memory.save == 0),
-      marks_(std::move(memory), context.settings.spare_marks),
+      marks_(std::move(memory), context.settings.spare_marks, random_.table_salt()),
       keys_(marks_.secret()),
       signer_(spendable_, marks_, shared.book),
       asking_since_(now),

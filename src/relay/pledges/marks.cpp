@@ -3,7 +3,8 @@
 namespace larkspur {
 
 // The recovered marks count as one save, 0, so the disk keeps all its saves until those have left the log.
-Marks::Marks(MakerMemory memory, std::size_t spare) : spare_(spare) {
+Marks::Marks(MakerMemory memory, std::size_t spare, std::uint64_t salt)
+    : spare_(spare), entries_(SlotHasher{{salt}}) {
   next_.secret = memory.secret;
   next_.save = memory.save + 1;
   next_.sheet = memory.sheet;
@@ -19,15 +20,19 @@ Marks::Marks(MakerMemory memory, std::size_t spare) : spare_(spare) {
 }
 
 Marks::Entry& Marks::put(const Mark& mark) {
-  const auto [place, is_new] = entries_.try_emplace(slot_of(mark.payment.header()), Entry{mark});
-  if (!is_new) place->second = Entry{mark, State::kUnsettled, 0, place->second.save};
-  return place->second;
+  std::unique_ptr<Entry>& entry = entries_.insert(slot_of(mark.payment.header()), nullptr);
+  if (entry) return *entry = Entry{mark, State::kUnsettled, 0, entry->save};
+  return *(entry = std::make_unique<Entry>(Entry{mark}));
+}
+
+Marks::Entry* Marks::find_stored(const Slot& slot) {
+  const auto* found = entries_.find(slot);
+  return found != nullptr ? found->get() : nullptr;
 }
 
 Marks::Entry* Marks::find(const Slot& slot) {
-  const auto found = entries_.find(slot);
-  const bool stands = found != entries_.end() && !has_expired(found->second.payment.expiry(), final_time_);
-  return stands ? &found->second : nullptr;
+  Entry* found = find_stored(slot);
+  return found != nullptr && !has_expired(found->payment.expiry(), final_time_) ? found : nullptr;
 }
 
 Marks::Entry& Marks::add(const Transaction& payment) {
@@ -145,9 +150,9 @@ void Marks::recalled(const RecalledShelf& shelf) {
   const std::ptrdiff_t younger = std::ssize(unsettled_);
   for (const Mark& mark : shelf.marks.value_or(std::vector<Mark>{})) {
     // A restart can leave a mark in two places.
-    const auto known = entries_.find(slot_of(mark.payment.header()));
-    if (known != entries_.end() && known->second.payment.expiry() >= mark.payment.expiry()) continue;
-    const bool is_listed = known != entries_.end() && known->second.state == State::kUnsettled;
+    const Entry* known = find_stored(slot_of(mark.payment.header()));
+    if (known != nullptr && known->payment.expiry() >= mark.payment.expiry()) continue;
+    const bool is_listed = known != nullptr && known->state == State::kUnsettled;
     Entry& entry = put(mark);
     if (!is_listed) unsettled_.push_back(&entry);
     note_change(entry);

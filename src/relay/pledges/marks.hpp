@@ -11,11 +11,13 @@
 #pragma once
 
 #include <deque>
-#include <map>
+#include <memory>
 
 #include "larkspur/pledges.hpp"
 #include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/fifo.hpp"
+#include "relay/containers/salted_hash.hpp"
+#include "tx/sharded_map.hpp"
 
 namespace larkspur {
 
@@ -44,7 +46,7 @@ class Marks {
     std::optional<Naming> naming{};
   };
 
-  Marks(MakerMemory memory, std::size_t spare);
+  Marks(MakerMemory memory, std::size_t spare, std::uint64_t salt);
 
   // Null if there is none, or it has ended.
   Entry* find(const Slot& slot);
@@ -81,6 +83,13 @@ class Marks {
     std::uint64_t save;  // if the entry's is another, a later one of these stands for it
   };
 
+  struct SlotHasher : SaltedHasher {
+    std::size_t operator()(const Slot& slot) const {
+      return SaltedHasher::operator()(std::array{SaltedHasher::operator()(slot.first), slot.second});
+    }
+  };
+
+  Entry* find_stored(const Slot& slot);
   Entry& put(const Mark& mark);
   void note_change(Entry& entry);
   void forget_ended();
@@ -88,7 +97,7 @@ class Marks {
   void count_pledges();
 
   std::size_t spare_;
-  std::map<Slot, Entry> entries_;
+  ShardedMap<Slot, std::unique_ptr<Entry>, SlotHasher> entries_;
   std::deque<Saved> log_;
   std::vector<Entry*> unsettled_;
   std::size_t pledged_bytes_ = 0;

@@ -350,7 +350,8 @@ class RocksEngine final : public Engine {
   std::uint64_t blob_bytes() const { return size_of(rocksdb::DB::Properties::kLiveBlobFileSize); }
 
   void note_room() {
-    *room_ = std::min<std::size_t>(size_of(rocksdb::DB::Properties::kLiveSstFilesSize) + blob_bytes(), kMostCompactedBytes) +
+    *room_ = std::min<std::size_t>(size_of(rocksdb::DB::Properties::kLiveSstFilesSize) + blob_bytes(),
+                                   kMostCompactedBytes) +
              std::min(unflushed_bytes_, kMostLogBytes);
   }
 

@@ -146,9 +146,10 @@ void DurableLedger::restore_pool() {
     std::size_t spends = 0;
     while (count < blocks.size() && spends < kSpendsRestoredAtOnce) spends += blocks[count++].spends;
     std::vector<BlockIds> ids(count);
-    in_parallel(count, 1 + (count * kSpendsWorthAThread / (spends + 1)), [&](std::size_t each, std::size_t end) {
-      for (; each < end; ++each) ids[each] = ids_to_restore(blocks[each]);
-    });
+    in_parallel(count, 1 + (count * kSpendsWorthAThread / (spends + 1)),
+                [&](std::size_t each, std::size_t end) {
+                  for (; each < end; ++each) ids[each] = ids_to_restore(blocks[each]);
+                });
     for (std::size_t each = 0; each < count; ++each) restore(blocks[each], ids[each]);
     blocks = blocks.subspan(count);
   }
@@ -171,13 +172,15 @@ BlockIds DurableLedger::ids_to_restore(const KeptBlock& block) const {
     return expiry != FateRecord::kUnknownExpiry && expiry <= pool_.gone_through();
   };
   // An imported block's row may have no expiries.
-  if (!state_->head.needs_snapshot && block.height > state_->head.inherited_through && is_gone(block.latest_expiry))
+  if (!state_->head.needs_snapshot && block.height > state_->head.inherited_through &&
+      is_gone(block.latest_expiry))
     return {};
   BlockIds all = read_ids(*state_->view, block);
   BlockIds left{.replaced = std::move(all.replaced)};
   for (const Confirmation& one : all.confirmed) {
     pool_.prefetch(some_way_after(some_way_after(one, all.confirmed), all.confirmed).id);
-    if (!is_gone(one.expiry) && !pool_.is_cold_at(one.id.fingerprint(), block.height)) left.confirmed.push_back(one);
+    if (!is_gone(one.expiry) && !pool_.is_cold_at(one.id.fingerprint(), block.height))
+      left.confirmed.push_back(one);
   }
   return left;
 }
