@@ -61,7 +61,7 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
     }
   });
   for (const Confirmation& one : ids.confirmed) kept.count(one.expiry);
-  for (const FateRecord& one : ids.replaced) kept.count(one.expiry);
+  for (const FateRecord& one : ids.replaced) kept.count(one.expiry, /*failed=*/true);
   const auto keeps = [&](std::size_t index) { return keeps_body.empty() || keeps_body[index]; };
   std::size_t body_bytes = 0;
   for (std::size_t index = 0; index < count; ++index)

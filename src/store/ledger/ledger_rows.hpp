@@ -55,9 +55,9 @@ struct KeptBlock {
   std::uint64_t serial = 0;            // 0 once it is old, and its other rows have gone
   std::uint32_t spends = 0;            // how many transactions it has, the failed included
   std::uint32_t key_lists = 0;         // how many parts of `kChangedKeys`
-  Minute soonest_expiry = UINT32_MAX;  // these two are of its transactions
-  Minute latest_expiry = 0;
-  std::uint64_t final_height = 0;  // these two are of the block that was final when this one came
+  Minute soonest_expiry = UINT32_MAX;  // of those that it confirms
+  Minute latest_expiry = 0;            // of the failed too
+  std::uint64_t final_height = 0;      // these two are of the block that was final when this one came
   Minute final_minute = 0;
   Minute skipped_through = 0;   // if blocks before it were skipped: no payment of theirs expires later
   Minute taken_at = 0;          // by the node's clock
@@ -70,8 +70,8 @@ struct KeptBlock {
           self.soonest_expiry, self.latest_expiry, self.final_height, self.final_minute, self.has_bodies,
           self.can_be_dropped, self.skipped_through, self.taken_at, self.lists_several);
   }
-  void count(Minute expiry) {
-    soonest_expiry = std::min(soonest_expiry, expiry);
+  void count(Minute expiry, bool failed = false) {
+    if (!failed) soonest_expiry = std::min(soonest_expiry, expiry);
     latest_expiry = std::max(latest_expiry, expiry);
   }
   std::chrono::sys_seconds date() const { return std::chrono::sys_seconds(std::chrono::seconds(time)); }
