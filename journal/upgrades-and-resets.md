@@ -38,9 +38,11 @@ The guide told an operator to remove `ledger-tables/`, which now has the events 
 
 A sale whose block the ledger had forgotten would get `unsettled` and then `unknown`, since no snapshot reaches back so far. The first cure deleted such sales.
 The store's model, whose resets now keep the events, failed 10 seeds of 2,000 for that: a longer snapshot made them `seen` twice. They now stay, with no height, and a lookup does not vouch for them.
-None of 6,860 seeds fails for a reset. Seed 500000363 has none, and gives a needless `late-key` for a failed payment that has expired.
+Fresh seeds then showed `unknown` and at once `unsettled`, 3 times in 8,000, since the reset went by the wall clock and the node by its own time. The reset now expires nothing, and leaves that to the start.
+After that, 14,860 seeds pass. Seed 500000363 fails with no reset in it, and is [a known issue](../docs/known-issues.md#with-no-test-yet).
 Three tests that had been ported to expect the loss have their old assertions back.
 
 ## Folders that no test opened
 
 Formats 4 (`54622ff0`) and 6 (`c800241b`) now have folders and wallets in tests/data. The latter also has a watch and a maker's marks. All opened as they should.
+Those of format 6 passed when they were made, and failed 45 minutes later. The test froze the wall clock, but within one boot a node adds the real time to that of its blocks. Each folder now opens after a boot.
