@@ -215,6 +215,7 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   const std::size_t riders_bytes = rider_ != nullptr ? rider_->bytes_for(step) : 0;
   change.batch = batch_for(step, keeps_body, riders_bytes);
   change.forget_old(horizon, step.keep.height);
+  const std::size_t forgetting = change.batch.size();  // which may use the reserve, as in `make_room`
   change.keep_through(step.keep.height);
   for (std::size_t index = 0; index < step.blocks.size(); ++index) {
     KeptBlock block = put_block(change.batch, step.blocks[index], next_serial(), keeps_body[index]);
@@ -225,7 +226,8 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   change.set_accounts(step.accounts);
   // A heartbeat.
   if (change.batch.empty() && change.state.chain_head() == state_->chain_head()) return {};
-  if (!has_room_for(change.batch.size() + riders_bytes)) {
+  const std::size_t bytes = change.batch.size() + riders_bytes;
+  if (!has_room_for(bytes - forgetting) || folder_.space().available <= 2 * bytes + kDiskPage) {
     make_room(horizon);
     return refused_as(StepRefusal::Kind::kNoRoom);
   }
