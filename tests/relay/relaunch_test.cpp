@@ -70,6 +70,37 @@ TEST_F(Relaunch, IsRationedThoughAPeerCallsEverythingALaunch) {
   EXPECT_EQ(steps_to(next).size(), 3200 / tuning::kEntriesPerRelaunch + tuning::kRelaunchBurst);
 }
 
+TEST_F(Relaunch, ALaunchCrossesOnlyTheOutboundLinkOfAPairAndNoAliasCanTakeThatAway) {
+  TestLink& same = peer(Direction::kInbound);
+  TestLink& other = peer(Direction::kInbound);
+  TestLink& copycat = peer(Direction::kOutbound);
+  for (TestLink* link : {&next, &same, &copycat}) network.say(*link, wire::Alias{7});
+  network.say(other, wire::Alias{8});
+  const auto launch = [&](std::uint64_t nonce) {
+    network.say(launcher, wire::Stem{{payment(nonce)}, 0});
+    network.run(100ms);
+  };
+  launch(1);
+  for (const TestLink* link : {&next, &other, &copycat, &launcher}) EXPECT_EQ(steps_to(*link).size(), 1);
+  EXPECT_TRUE(steps_to(same).empty());
+  for (TestLink* link : {&next, &copycat}) network.hang_up(*link);
+  launch(2);
+  EXPECT_EQ(steps_to(same).size(), 1);
+}
+
+TEST_F(Relaunch, OnlyPublicNodesTellEachOtherAnAliasAndEachRunHasItsOwn) {
+  TestNode& at_home = network.add(home());
+  const TestLink& from_home = network.dial(at_home, node);
+  network.run(100ms);
+  EXPECT_TRUE(from_home.out.all<wire::Alias>().empty() && from_home.back.all<wire::Alias>().empty());
+  const std::uint64_t alias = next.out.all<wire::Alias>().at(0).number;
+  EXPECT_EQ(launcher.out.all<wire::Alias>().at(0).number, alias);
+  network.restart(node);
+  const TestLink& later = peer(Direction::kOutbound);
+  network.run(100ms);
+  EXPECT_NE(later.out.all<wire::Alias>().at(0).number, alias);
+}
+
 // As when several timers of one stem run out, on a node whose upload has no room for spare copies.
 TEST(SpareCopies, ThatFindNoRoomAreOfferedInsteadOnlyOnce) {
   const Settings settings = listening();

@@ -37,6 +37,18 @@ TEST(Subscriptions, InPublicEachSliceHasTwoPushersAndThreeOtherPeersOfferIt) {
     EXPECT_EQ(sources_of(star, slice), std::pair(2, 3));
 }
 
+TEST(Subscriptions, InPublicEachSliceHasOnePusherOnlyWhileLaunchesBringNearlyAll) {
+  Star star(listening());
+  TestLink& launcher = star.network.script(star.leaf, kInbound);
+  for (int round = 0; round < 100; ++round, star.network.run(20ms))
+    star.network.say(launcher,
+                     wire::Bodies{payments(1'000'000 + round * 10, 10), wire::Bodies::Ends::kLaunch});
+  for (unsigned slice = 0; slice < wire::kSliceCount; ++slice)
+    EXPECT_EQ(sources_of(star, slice), std::pair(1, 4));
+  star.load(400ms);
+  EXPECT_EQ(sources_of(star, 0), std::pair(2, 3));
+}
+
 TEST(Subscriptions, APublicNodeTakesOffersFromHomeNodesOnlyWhileItHasFewPublicPeers) {
   TestNetwork network;
   TestNode& node = network.add(listening());

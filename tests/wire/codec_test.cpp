@@ -62,6 +62,7 @@ std::vector<Example> examples() {
       {LeftOff{{ShortId{6}}}, joined("1c 01 06000000")},
       {Declined{Declined::Why::kUnable, {one}}, joined("17 02 01 01020304")},
       {Height{258}, joined("18 0201000000000000")},
+      {Alias{258}, joined("3e 0201000000000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetGateway{}, "28"},
       {WantSheets{259, WantSheets::Pace::kPushed}, joined("2c 03010000 02")},

@@ -35,6 +35,7 @@ MessageType message_type(std::uint8_t byte) {
   if (byte == 191) return kTypeOf<GetSheet>;
   if (byte == 207) return kTypeOf<Sheet>;
   if (byte == 223) return kTypeOf<LedgerStatus>;
+  if (byte == 239) return kTypeOf<Alias>;
   if (byte >= 128) return kTypeOf<Unknown>;
   return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Inventory>, kTypeOf<Inventory>, kTypeOf<Request>,
                      kTypeOf<Bodies>, kTypeOf<Stem>});
