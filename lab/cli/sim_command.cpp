@@ -6,6 +6,7 @@
 
 #include "lab/cli/commands.hpp"
 #include "lab/report/progress_bar.hpp"
+#include "lab/report/result_csv.hpp"
 #include "lab/report/result_json.hpp"
 #include "lab/report/summary.hpp"
 #include "lab/report/timesheet.hpp"
@@ -22,6 +23,7 @@ struct SimCommand {
   // docs/research/simulator.md does.
   std::vector<std::string> sweeps;
   std::string seeds;
+  std::string csv;
   // Says where each payment's time went. It is off, since it takes 4 GB at full size. Turn it on before you
   // choose what to speed up. journal/where-the-time-goes.md
   std::string timesheets;
@@ -82,6 +84,11 @@ tl::expected<std::vector<Setting>, std::string> settings_of(const SimCommand& op
 
 ExitStatus sweep(const SimCommand& options, const std::vector<Setting>& settings,
                  std::optional<SeedRange> seeds) {
+  // Tried before the first run, and written after each, since a sweep may take hours.
+  const auto write_csv = [&](const boost::json::array& runs) {
+    return options.csv.empty() || (std::ofstream(options.csv) << to_csv(runs) << std::flush).good();
+  };
+  if (!write_csv({})) return fail(kFailed, "can't write " + options.csv);
   print_text(options.run, made_by());
   boost::json::array runs;
   HtmlReport html;
@@ -96,6 +103,7 @@ ExitStatus sweep(const SimCommand& options, const std::vector<Setting>& settings
       boost::json::object json = to_json(results.emplace_back(*result));
       if (!assignment.empty()) json["sweep"] = assignment;
       runs.push_back(json);
+      if (!write_csv(runs)) return fail(kFailed, "can't write " + options.csv);
       if (result->details) html.add(plan, *result, json);
     }
     print_text(run, fmt::format("{} {}\n{}", scenario.name, assignment, summary_of_runs(results)));
@@ -116,6 +124,7 @@ ExitStatus run(const SimCommand& options) {
     return seeds ? sweep(options, *settings, *seeds) : fail(kBadUsage, seeds.error());
   }
   if (!options.sweeps.empty()) return sweep(options, *settings, std::nullopt);
+  if (!options.csv.empty()) return fail(kBadUsage, "--csv needs --sweep or --seeds");
   const Plan plan = make_plan(settings->front().scenario);
   SimOptions sim = options.sim;
   std::ofstream sheets;
@@ -160,6 +169,8 @@ void add_sim_command(CLI::App& app, ExitStatus& status) {
   command.add_option("--seeds", options->seeds, "Run once for each seed, and print means and ranges")
       ->type_name("A..B")
       ->excludes(trace, sightings, timesheets, command.get_option("--seed"));
+  command.add_option("--csv", options->csv, "With --sweep or --seeds: write a row of figures for each run")
+      ->type_name("FILE");
   command.footer(R"(Examples:
   larkspur-lab sim scenarios/small.toml --trace 100
   larkspur-lab sim scenarios/spies.toml --set protocol.design=textbook --json result.json

@@ -73,6 +73,18 @@ def test_two_sweeps_run_every_combination(tiny):
     assert results[0]["submitted"] == results[2]["submitted"] != results[1]["submitted"]
 
 
+def test_a_sweep_writes_a_row_for_each_run_with_the_figures_of_its_json(tiny, tmp_path):
+    sweep = ["sim", tiny, "--sweep=network.home_mbit=[25,5],[50,10]", "--seeds=3..4"]
+    results = json.loads(lab(*sweep, "--json=-", f"--csv={tmp_path / 'runs.csv'}").stdout)
+    with (tmp_path / "runs.csv").open(newline="") as file:
+        rows = list(csv.DictReader(file))
+    assert [(f"network.home_mbit={row['network.home_mbit']}", int(row["seed"]), float(row["reach99_seconds.max"]), row["replay"])
+            for row in rows] == [(one["sweep"], one["seed"], one["reach99_seconds"]["max"], one["replay"]) for one in results]
+    unwritable = lab(*sweep, f"--csv={tmp_path}")
+    assert unwritable.returncode == 1 and "can't write" in unwritable.stderr and "greatest" not in unwritable.stdout
+    assert "needs --sweep" in lab("sim", tiny, f"--csv={tmp_path / 'runs.csv'}").stderr
+
+
 def test_only_the_simulator_carries_transactions_of_16000_bytes(tiny):
     large = ["--set=load.size=[1000,16000]", "--set=load.rate=20", "--set=load.invalid=2"]
     run = lab("sim", tiny, *large, "--json=-")

@@ -205,6 +205,16 @@ def test_a_sweep_is_side_by_side_and_any_of_its_runs_can_be_shown(browser, sweep
     assert_figures_are(browser, sweep.figures[3], at_least=100)
 
 
+def test_a_sweep_over_numbers_draws_curves_and_unjudged_privacy_is_not_green(browser, tmp_path):
+    run = run_lab(tmp_path, HOSTILE, "--set=drain=12", "--set=load.seconds=1", "--sweep=protocol.design=default,diffusion",
+                  "--sweep=adversary.0.share=0.3,0.1")
+    browser.open(run.url)
+    named = [{"x": share, "y": one["privacy"]["best"]["hit_rate"]} for share, one in zip([0.3, 0.1] * 2, run.figures, strict=True)]
+    assert chart_data(browser, "comparison", len(browser.find_all("#comparison canvas")) - 1) == [named[1::-1], named[:1:-1]]
+    assert "no promise was broken, but privacy was not judged" in browser.text("h1")
+    assert not browser.find_all("h1 .good, #comparison .good")
+
+
 def test_what_does_not_apply_is_left_out_and_no_name_is_taken_for_markup(browser, tmp_path):
     name = "</script><img src=x>"
     run = run_lab(tmp_path, f'name = "{name}"\n' + QUIET, "--set=load.rate=0")

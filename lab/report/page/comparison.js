@@ -35,7 +35,31 @@ function comparedCell(row, rows, [, path, format]) {
 function verdictsCell(runs) {
   const broken = PROMISES.filter((promise) => runs.some((run) => verdictOn(promise, run) === "broken"));
   if (broken.length > 0) return el("div.row", broken.map((promise) => badge("broken", promise.name)));
-  return runs.some(breaches) ? badge("broken") : badge("kept", "none broken");
+  if (runs.some(breaches)) return badge("broken");
+  return privacyJudged(runs) ? badge("kept", "none broken") : badge("not judged", "none broken; privacy not judged");
+}
+
+// Along the first swept key whose values are numbers, with a line for each combination of the others.
+function curves(columns) {
+  const parts = (setting) => setting.runs[0].figures.sweep.split("; ").map((part) => part.split(/=(.*)/s));
+  const along = !IS_SWEEP ? -1 : parts(SETTINGS[0]).findIndex((_, place) => {
+    const values = new Set(SETTINGS.map((setting) => Number(parts(setting)[place][1])));
+    return values.size > 1 && !values.has(NaN);
+  });
+  if (along < 0) return [];
+  const [key] = parts(SETTINGS[0])[along];
+  const lineOf = (setting) => parts(setting).filter((_, place) => place !== along).map((part) => part.join(" = ")).join(", ");
+  const points = (label, path) => SETTINGS.filter((setting) => lineOf(setting) === label)
+    .map((setting) => ({ x: Number(parts(setting)[along][1]), y: rangeOf(setting.runs, path)?.mean }))
+    .sort((a, b) => a.x - b.x);
+  return columns.map(([title, path, format]) => lineChart({
+    title,
+    note: `As ${key} changes.`,
+    series: [...new Set(SETTINGS.map(lineOf))].map((label, index) =>
+      ({ label, tone: SERIES_COLOURS[index % SERIES_COLOURS.length], dots: true, data: points(label, path) })),
+    x: { title: key, format: (value) => `${+value.toPrecision(6)}` },
+    y: { format },
+  }));
 }
 
 function comparisonSection(chosen, choose) {
@@ -47,6 +71,7 @@ function comparisonSection(chosen, choose) {
     { id: `row-${index}`, "aria-pressed": row.runs.includes(chosen) },
     { onclick: () => choose(row.runs[seeds.indexOf(chosen)] ?? row.runs[0]) },
     el("span.swatch", { style: `background: var(--${row.tone})` }), row.name);
+  const charts = curves(columns);
   const manySeeds = IS_SWEEP && seeds.length > 1;
   return [
     lead("Side by side", "Shorter bars are better. ", manySeeds && `Each is the mean of ${seeds.length} seeds. `,
@@ -59,5 +84,6 @@ function comparisonSection(chosen, choose) {
         el("select", { id: "seed", onchange: ({ target }) => choose(seeds[target.selectedIndex]) },
           seeds.map((run) => el("option", run === chosen && { selected: "" },
             `${run.figures.seed}${breaches(run) > 0 ? " (broken)" : ""}`))))),
+    charts.length > 0 && el("div.grid", charts),
   ];
 }

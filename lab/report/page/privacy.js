@@ -47,25 +47,6 @@ function bySenderChart(run) {
   });
 }
 
-// For a sweep over numbers, such as the share of spies.
-function sweepChart() {
-  if (!IS_SWEEP || SETTINGS.some(({ name }) => Number.isNaN(Number(name)))) return null;
-  const line = (name, tone) => ({
-    label: PROMISED_FIGURES[name],
-    tone,
-    dots: true,
-    data: SETTINGS.map((setting) => ({ x: Number(setting.name), y: rangeOf(setting.runs, `privacy.best.${name}`)?.mean }))
-      .sort((a, b) => a.x - b.x),
-  });
-  return lineChart({
-    title: `As ${SWEPT_KEY} changes`,
-    note: "The best estimator, averaged over the seeds.",
-    series: [line("hit_rate", "text"), line("precision", "faint")],
-    x: { title: SWEPT_KEY, format: (value) => `${+value.toPrecision(6)}` },
-    y: shareAxis(),
-  });
-}
-
 function privacySection(run) {
   const { privacy } = run.figures;
   if (privacy?.best.hit_rate === undefined) return [];
@@ -77,7 +58,6 @@ function privacySection(run) {
       "At best they were right for ", el("b", figure(run, "privacy.best.hit_rate", percent)), " of payments, and for ",
       figure(run, "privacy.best.surest_5", percent), " of the 5% that they were surest of."),
     el("div.grid", confidenceChart(run), bySenderChart(run)),
-    sweepChart(),
     el("details.card", el("summary", "Every estimator"),
       el("p.small.muted", "Surest 5%: the hit rate on the guesses that it is surest of. ",
         "Keys unmasked: those that paid five times or more, and were tied to the right node."),

@@ -3,7 +3,8 @@
 
 function headline() {
   const broken = RUNS.filter(breaches);
-  if (broken.length === 0) return el("span.good", "no promise was broken");
+  if (broken.length === 0 && privacyJudged(RUNS)) return el("span.good", "no promise was broken");
+  if (broken.length === 0) return el("span.muted", "no promise was broken, but privacy was not judged");
   if (RUNS.length > 1) return el("span.bad", `${broken.length} of ${RUNS.length} runs broke a promise`);
   const names = PROMISES.filter((promise) => verdictOn(promise, RUNS[0]) === "broken").map(({ name }) => name);
   return el("span.bad", names.length > 1 ? `${names.length} promises were broken` : "a promise was broken");

@@ -18,6 +18,7 @@ const SWEPT_KEY = sweptKeys(RUNS[0].figures.sweep);
 const IS_SWEEP = SETTINGS.length > 1;
 
 const settingOf = (run) => SETTINGS.find((setting) => setting.runs.includes(run));
+const privacyJudged = (runs) => runs.every((run) => run.privacy_judged);
 const breaches = (run) => sum(Object.values(run.figures.violations));
 
 function nameOf(run) {
