@@ -65,9 +65,19 @@ TEST_F(Relaunch, IsNotMadeOfWhatThePoolHeld) {
 }
 
 TEST_F(Relaunch, IsRationedThoughAPeerCallsEverythingALaunch) {
-  for (std::uint64_t first = 0; first < 3200; first += 100) bring(payments(first, 100), Step::kLaunch);
+  for (std::uint64_t first = 0; first < 3200; first += 100) {
+    network.inject(node, payments(first, 10));  // or it would seem to be near every launcher
+    bring(payments(first + 10, 90), Step::kLaunch);
+  }
   EXPECT_EQ(node.pool.count(), 3200U);
   EXPECT_EQ(steps_to(next).size(), 3200 / tuning::kEntriesPerRelaunch + tuning::kRelaunchBurst);
+}
+
+TEST_F(Relaunch, StopsWhileLaunchesBringNearlyAll) {
+  for (std::uint64_t first = 0; first < 1000; first += 100) bring(payments(first, 100), Step::kLaunch);
+  const std::size_t so_far = steps_to(next).size();
+  bring(payments(1000, 100), Step::kLaunch);
+  EXPECT_EQ(steps_to(next).size(), so_far);
 }
 
 TEST_F(Relaunch, ALaunchCrossesOnlyTheOutboundLinkOfAPairAndNoAliasCanTakeThatAway) {
