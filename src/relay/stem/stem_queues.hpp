@@ -33,8 +33,13 @@ class StemQueues {
 
   // Whether an own stem that was queued for this peer by then has yet to leave.
   bool still_waiting(PeerId peer, Time by) const;
-  // The same, through no fault of the hop. That delivers, and is either brisk or has a fair share of a full
-  // upload.
+  // Whether one may have left only just now, after a long wait. It has had no time to come back.
+  bool just_left(Time now, PeerId peer, Time by) const {
+    const Time left_at = queues_[peer].left_late_at;
+    return by < left_at - tuning::kSlowLink && now < left_at + tuning::kSlowLink;
+  }
+  // Whether one has yet to leave, through no fault of the hop. That delivers, and is either brisk or has a
+  // fair share of a full upload.
   bool waits_for_the_line(Time now, PeerId peer, Time by) const;
   std::size_t own_bytes(PeerId peer) const { return queues_[peer].own_bytes; }
   bool clogged(Time now, PeerId peer) const;
@@ -60,6 +65,7 @@ class StemQueues {
     std::size_t own_bytes = 0;
     std::size_t brought_lately = 0;  // by the peer; older bytes fade over `tuning::kUsualSpread`
     Time moved_at = kLongAgo;
+    Time left_late_at = kLongAgo;
     Time behind_since = kNever;  // every message since then has left own stems waiting
     Time came_back_at = kLongAgo;
     Time delivered_at = kLongAgo;  // the same, for one that no other hop had
