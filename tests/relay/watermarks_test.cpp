@@ -1,14 +1,8 @@
 // How far a node has heard its sources out: relay/fluff/exchange/watermarks.hpp.
-#include "tests/relay/star.hpp"
+#include "tests/relay/forged_watermarks.hpp"
 
 namespace larkspur::testing {
 namespace {
-
-wire::Watermark* watermark_in(wire::Message& message) {
-  if (auto* bodies = std::get_if<wire::Bodies>(&message)) return &bodies->watermark;
-  if (auto* offer = std::get_if<wire::Offer>(&message)) return &offer->watermark;
-  return nullptr;
-}
 
 std::vector<std::pair<Time, wire::Watermark>> watermarks_on(Pipe& pipe) {
   std::vector<std::pair<Time, wire::Watermark>> found;
@@ -17,21 +11,6 @@ std::vector<std::pair<Time, wire::Watermark>> watermarks_on(Pipe& pipe) {
       found.emplace_back(at, *watermark);
   }
   return found;
-}
-
-std::vector<TestLink*> sources_of(const Star& star) {
-  std::vector<TestLink*> sources = star.feeds;
-  std::erase_if(sources, [](const TestLink* feed) { return subscription_on(*feed) == wire::Subscribe{}; });
-  return sources;
-}
-
-// From now on each of its watermarks is `step` further from the truth than the last.
-void forge(TestLink& feed, int step) {
-  feed.back.tamper = [step, error = 0](wire::Message& message) mutable {
-    if (auto* watermark = watermark_in(message); watermark != nullptr && *watermark != 0)
-      *watermark = static_cast<wire::Watermark>(*watermark + (error += step));
-    return true;
-  };
 }
 
 Duration unheard(const Star& star) { return star.network.status(star.leaf).unheard_for; }

@@ -36,7 +36,7 @@ MessageType message_type(std::uint8_t byte) {
   if (byte == 207) return kTypeOf<Sheet>;
   if (byte == 239) return kTypeOf<StemsTaken>;
   if (byte == 223) return kTypeOf<LedgerStatus>;
-  if (byte == 239) return kTypeOf<Alias>;
+  if (byte == 143) return kTypeOf<Alias>;
   if (byte >= 128) return kTypeOf<Unknown>;
   return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Inventory>, kTypeOf<Inventory>, kTypeOf<Request>,
                      kTypeOf<Bodies>, kTypeOf<Stem>});

@@ -60,6 +60,16 @@ void Watermarks::find_silent(Time now) {
   }
 }
 
+Time Watermarks::heard_promptly(PeerId peer) const {
+  boost::container::small_vector<Duration, tuning::kOutboundLinks> delays;
+  for (const PeerId source : context_.links.outbound()) {
+    if (subscriptions_.to(source) != wire::Subscribe{}) delays.push_back(peers_[source].lateness);
+  }
+  std::ranges::sort(delays);
+  const Duration usual = delays.empty() ? Duration{} : delays[delays.size() / 2];
+  return context_.links[peer].heard_at - std::max(peers_[peer].lateness, usual);
+}
+
 Time Watermarks::answered_at(PeerId peer) const {
   const Link& link = context_.links[peer];
   return link.round_trip && link.queueing() < tuning::kLagging ? link.measured_from + *link.round_trip

@@ -36,8 +36,8 @@ class Watermarks {
   void take(Time now, PeerId peer, wire::Watermark watermark);
   // Sets `Link::silent_since`. Call at each review, unless a backlog is what keeps the node busy.
   void find_silent(Time now);
-  // When its last word would have come, but for queues.
-  Time heard_promptly(PeerId peer) const { return context_.links[peer].heard_at - peers_[peer].lateness; }
+  // When its last word would have come, but for queues. It can't talk away one that most sources show.
+  Time heard_promptly(PeerId peer) const;
   // All that most sources would have brought by this time, but for queues, has come.
   Time heard_through(Time now) const;
 
