@@ -8,11 +8,11 @@ namespace larkspur::lab {
 namespace {
 
 // In the order of `wire::Message`, and then the handshake.
-constexpr std::array kNames{"link",      "link",      "link",      "stem",  "subscribe", "offer",
-                            "request",   "bodies",    "tally",     "tally", "catch-up",  "catch-up",
-                            "catch-up",  "discovery", "discovery", "link",  "pulse",     "discovery",
-                            "discovery", "link",      "stem",      "link",  "sheets",    "sheets",
-                            "sheets",    "sheets",    "link",      "stem",  "link", "catch-up",  "link"};
+constexpr std::array kNames{
+    "link",   "link",      "link",      "stem",     "subscribe", "offer",     "request",   "bodies",
+    "tally",  "tally",     "catch-up",  "catch-up", "catch-up",  "discovery", "discovery", "link",
+    "pulse",  "discovery", "discovery", "link",     "stem",      "link",      "sheets",    "sheets",
+    "sheets", "sheets",    "link",      "stem",     "link",      "catch-up",  "link"};
 static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace

@@ -110,7 +110,7 @@ TEST_F(Repeats, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
                             ResyncHint{}, Introduce{},  Addresses{}, LedgerStatus{},
                             Pulse{},      LeftOff{},    Declined{},  Height{},
                             WantSheets{}, SheetOffer{}, GetSheet{},  Sheet{},
-                            Behind{},     StemsTaken{}, Alias{}, Unknown{}}) {
+                            Behind{},     StemsTaken{}, Alias{},     Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
     while (link.open && link.back.bytes < kMostSent) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();

@@ -23,7 +23,8 @@ MessageType message_type(std::uint8_t byte) {
   using namespace wire;
   // The later types share one place, so that a new one changes few of the programs that seeds stand for.
   constexpr std::size_t kShared = kTypeOf<Addresses> + 1;
-  if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
+  if (byte == 225) return kTypeOf<Pulse>;
+  if (byte == 241) return kTypeOf<Behind>;
   if (byte == 209) return kTypeOf<GetGateway>;
   if (byte == 193) return kTypeOf<GatewayPort>;
   if (byte == 177) return kTypeOf<LeftOff>;
@@ -36,7 +37,6 @@ MessageType message_type(std::uint8_t byte) {
   if (byte == 207) return kTypeOf<Sheet>;
   if (byte == 239) return kTypeOf<StemsTaken>;
   if (byte == 223) return kTypeOf<LedgerStatus>;
-  if (byte == 239) return kTypeOf<Behind>;
   if (byte == 143) return kTypeOf<Alias>;
   if (byte >= 128) return kTypeOf<Unknown>;
   return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Inventory>, kTypeOf<Inventory>, kTypeOf<Request>,
