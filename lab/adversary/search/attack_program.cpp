@@ -23,8 +23,8 @@ MessageType message_type(std::uint8_t byte) {
   using namespace wire;
   // The later types share one place, so that a new one changes few of the programs that seeds stand for.
   constexpr std::size_t kShared = kTypeOf<Addresses> + 1;
-  if (byte == 225) return kTypeOf<Pulse>;
-  if (byte == 241) return kTypeOf<Behind>;
+  if (byte == 225 || byte == 241) return kTypeOf<Pulse>;
+  if (byte == 224 || byte == 240) return kTypeOf<Behind>;
   if (byte == 209) return kTypeOf<GetGateway>;
   if (byte == 193) return kTypeOf<GatewayPort>;
   if (byte == 177) return kTypeOf<LeftOff>;
