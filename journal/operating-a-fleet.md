@@ -22,9 +22,10 @@ Twenty public nodes were restarted in turn behind a load balancer, once for each
 | Loopback, a stop alone (`--no-drain`) | 100 | 6,085 | 10, as connections | 0.05 / 0.09 / 0.40 |
 | Loopback, a drain first | 100 | 37,208 | none | 0.05 / 0.07 / 0.57 |
 | The same | 200 | 74,863 | none | 0.05 / 0.08 / 0.66 |
+| Round trips, a stop alone | 200 | 15,558 | 21, as connections | 0.23 / 0.57 / 0.99 |
 | Round trips, a drain first | 200 | 76,399 | none | 0.23 / 0.34 / 0.98 |
 
-Every drain gave `204`. The gain is the wallets'. These runs show none in time from moving the peers.
+Every drain gave `204`. The gain is the wallets'. The slowest payment is no quicker. The p99s can't be compared, since restarts come five times as often without a drain.
 
 A wrong guess: that the outbox's size is what remains. It lets go of a guest's payment once the node's own pool has it, even with no peer. Those are now counted while the node is not ready.
 

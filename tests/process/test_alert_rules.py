@@ -87,7 +87,7 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
         (gateway := network.public(hub, flags=[*SMALL, "--public-api", "127.0.0.1:0"], env=disk)):
             ["RefusingWallets", "DiskSlow", "Unreachable"],
         network.home(hub, flags=[*SMALL, "--send-proxy", f"127.0.0.1:{claim_port()}"]): ["ProxyDown"],
-        (filling := network.home(network.public(), flags=[*ONE_PEER, "--pool-mb", 0.25])): ["PoolFilling"],
+        (filling := network.home(roomy := network.public(), flags=[*ONE_PEER, "--pool-mb", 0.25])): ["PoolFilling"],
         (ahead := network.home(hub, flags=dated, env=clock.env)): ["ClockWrong"],
         network.home(hub, flags=[*ONE_PEER, "--pool-mb", 2048], env=small_disk): ["DiskLow"],
         (lagging := network.home(leader := network.public(), flags=dated)): ["LedgerBehind"],
@@ -98,7 +98,7 @@ def test_each_alert_fires_at_a_node_in_its_condition_and_at_no_other(
     }
     expected = {(node.api, f"Larkspur{name}") for node, names in due.items() for name in names}
     assert {name for _, name in expected} == {rule["alert"] for rule in ALERTS}
-    filling.accept(Wallet().pay_many(550, fee=10**6))
+    filling.wait_holds(roomy.accept(Wallet().pay_many(550, fee=10**6)))  # its own wallets would be refused sooner
     for node in lark.nodes:
         node.take_block(1, time=int(time.time()))
     ask = prometheus(list(due), hastened((MONITORING / "alerts.yml").read_text()))
