@@ -240,7 +240,7 @@ void DurablePool::append(const Transaction& transaction, bool backlog) {
   index_.add(position, transaction.header(), chain_.recipient(transaction.raw()),
              log_.append(transaction.raw(), wall_ms_(), own, again, backlog), backlog);
   if (own) index_.mark_own(position);
-  if (id_checks_.size() == kMostIdChecks) id_checks_.pop_front();
+  if (id_checks_.size() >= std::max(kLeastIdChecks, 2 * count())) id_checks_.pop_front();
   id_checks_.push_back(static_cast<std::uint32_t>(id_hasher_(transaction.id())));
   if (listener_ != nullptr) listener_->appended(transaction);
   tell_of_rivals(position);

@@ -241,7 +241,8 @@ class DurablePool final : public Pool {
   std::size_t headers_to_read_ = 0;  // before the next minute
   Position gone_end_ = 0;            // no entry from here on is gone
   // The index has half of each id. A hash of the whole, for the newest entries, spares `find` their bodies.
-  static constexpr std::size_t kMostIdChecks = std::size_t{1} << 19;
+  // It keeps twice as many as are open if that is more, since a block will look those up.
+  static constexpr std::size_t kLeastIdChecks = std::size_t{1} << 19;
   FreshHasher id_hasher_;
   std::deque<std::uint32_t> id_checks_;
   std::size_t warm_segments_;
