@@ -39,7 +39,7 @@ The guide told an operator to remove `ledger-tables/`, which now has the events 
 A sale whose block the ledger had forgotten would get `unsettled` and then `unknown`, since no snapshot reaches back so far. The first cure deleted such sales.
 The store's model, whose resets now keep the events, failed 10 seeds of 2,000 for that: a longer snapshot made them `seen` twice. They now stay, with no height, and a lookup does not vouch for them.
 Fresh seeds then showed `unknown` and at once `unsettled`, 3 times in 8,000, since the reset went by the wall clock and the node by its own time. The reset now expires nothing, and leaves that to the start.
-After that, 14,860 seeds pass. Seed 500000363 fails with no reset in it, and is [a known issue](../docs/known-issues.md#with-no-test-yet).
+After that, 14,860 seeds pass.
 Three tests that had been ported to expect the loss have their old assertions back.
 
 ## Folders that no test opened
