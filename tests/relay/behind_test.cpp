@@ -59,6 +59,17 @@ TEST_F(SlowPublicNode, IsNotMadeSoByAFewLatePeers) {
   }
 }
 
+TEST_F(SlowPublicNode, LeavesAPublicPeersStemsToItsTimersButNotAHomeNodes) {
+  star.load(10s, 1500);
+  ASSERT_TRUE(is_behind());
+  for (const bool is_public : {true, false}) {
+    const RawTx stem = payment(star.nonce++);
+    star.network.say(star.network.script(star.leaf, Direction::kInbound, 0, is_public),
+                     wire::Stem{{stem}, 0});
+    EXPECT_NE(star.leaf.has({stem}), is_public);
+  }
+}
+
 // Their uploads are full, or its line is. To give up their pushes would only add requests to that.
 TEST_F(SlowPublicNode, IsNotMadeSoByLatePeersWhileNoInputWaits) {
   star.leaf.relay->input_waits(0);
