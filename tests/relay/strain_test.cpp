@@ -49,6 +49,16 @@ TEST(KnownIssue, EveryLinkTakesAShareByItsRoundTripUntilTheSpikeIsOver) {
   EXPECT_EQ(star.shares(), kUsualShares);
 }
 
+TEST(Strain, NearLinksThatCarryTooLittleForTheirSharesAreGivenLess) {
+  FarStar star;
+  for (TestLink* feed : std::span(star.feeds).first(2)) feed->back.bytes_per_second = 70'000;
+  star.load(6s, kHeavy);
+  const std::vector<int> shares = star.shares();
+  EXPECT_LT(std::max(shares[0], shares[1]), shares[2]);
+  EXPECT_GT(std::min(shares[0], shares[1]), 0);
+  EXPECT_TRUE(star.network.nobody_was_dropped());
+}
+
 TEST(Strain, NeitherHeavyTrafficNorOneLatePeerBringsItAbout) {
   FarStar star;
   star.feeds[7]->back.latency = 1s;
