@@ -86,6 +86,7 @@ Till::Sale& Till::add(Sale sale) {
 }
 
 void Till::take_if_requested(const RawTx& payment) {
+  if (load<PublicKey>(payment.bytes(), layout::kPayee) != key_) return;
   const ByteView its_memo = payment.bytes().subspan(layout::kMemo, payment.size() - layout::kMinSize);
   if (amount_of(payment) < kPrice || std::string(its_memo.begin(), its_memo.end()) != memo()) return;
   ++scans_;
@@ -185,6 +186,7 @@ void Till::look_up(Sale& sale, std::uint16_t port) {
 }
 
 void Till::block_made(const MadeBlock& block) {
+  for (const RawTx& payment : block.transactions) take_if_requested(payment);  // it may overtake `seen`
   for (Sale& sale : sales_) {
     for (Attempt* attempt : {&sale.purchase, &sale.rival}) {
       if (attempt == &sale.rival && sale.trick == Trick::kScan) continue;
