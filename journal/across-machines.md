@@ -7,3 +7,36 @@ Each was written before its run. One machine can't delay the kernel's TCP at the
 1. Do real nodes now carry 10,000 payments a second for minutes, on a country's delays and some loss, while two machines lose power in silence? `96436352` did not.
 2. What happens in a step to 30,000 a second?
 3. Does that hold for half an hour, with 20 million accounts, makers, shops and three power cuts? Do memory and disk level off?
+
+All runs have 8 public and 12 home nodes, each on a virtual machine of four cores, with `cluster --direct`. Three sites have round trips of 30, 50 and 70 ms, and lose 0.05% each way.
+The machines' network runs on those cores too, and takes about 0.7 of one at a public node. Their hosts took up to 1.9 cores away from some. Their processors differed from one cluster to the next.
+Times are p50 / p99 / max, in seconds to every node. Each line is one run.
+
+## First the lab
+
+At `96436352` the lab was a limit, and needed 50 s to rejoin.
+
+| what it did | cost | now |
+| --- | --- | --- |
+| Every lab signed every payment again, as its block was made. | 50 µs each, on one thread: more than a core in a spike | They are signed once, into a file. |
+| It kept every body and block. | About 18 GB in half an hour, by calculation | It lets go of what its nodes have taken. A lab had 2.4 GB for 6.6 million payments. |
+| A lab that rejoined got the chain's news again from machine 0. | 2 MB a second over a far link | It replays its own record, in flat tables. |
+| A wallet skipped its turn while its node took a block. | 4 to 14% of turns | Only fresh funds wait for that. |
+| Each try of a wallet recorded all earlier ones again. | Records of 3.6 GB, which filled a disk and cost a run its verdict | Each is recorded once. |
+
+The lab now takes 0.3 of a core at 10,000 a second, and rejoins 10 to 15 s after the network is back. Simulated runs gave the same results before and after, on six seeds.
+
+## What the runs found
+
+| commit | run | result | cause |
+| --- | --- | --- | --- |
+| `96436352` | `cluster-steady`, two machines down for 90 s; AVX-512 | 1.5% refused; 0.69 / 4.96 / 14.8; 594 late; the two caught up in 73 s | A slow node was starved. |
+| `23aaaa7d` | The same; no AVX-512, so libsodium | **13% refused; 5.1 / 35 / never.** One returning node had not caught up by the end. | Signatures. A public node took 1.9 cores. The one whose host took 0.65 of a core away got its payments in 9 s at the median. |
+| `f3f8efaa` | 45 s of it with no fault, on the same machines; [AVX2](signature-lanes.md) | None refused; 0.44 / 3.1 / 7.0 | All of that tail came before the first pool. [A hop whose ledger was a block behind declined a public sender in silence](further-hops.md). |
+| `31512a46` | Nine minutes of `cluster-half-hour`, with 20 million accounts; AVX-512 | **The network carried 6,000 to 9,500 a second, and refused the rest.** Not judged, since machine 0's record was cut short. | Reads of accounts; see below. |
+
+At `f3f8efaa` a public node took 150 µs a payment, and a home node 90. Signatures were 22% of the first, and the kernel 28%, mostly in waking threads. On one machine at full load, batches are large and hide that. It led to [passes of 2 ms](batches.md).
+
+**Twenty million accounts.** A ledger that is not resident was read from the disk for every payment, past every cache, [so that timing shows nothing of stems](engine.md). A public node made 17,000 such reads a second, or 1.7 for a payment.
+Its 24 readers took 60% of its processor time, and the kernel's disk threads about as much again. The deciding thread waited for a core for as long as it ran. Own payments took 1 to 2 s to come back, so the nodes refused wallets, whose tries each second then took more.
+We had guessed that steps would bind. They took 0.3 s of their 2.

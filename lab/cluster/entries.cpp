@@ -23,7 +23,7 @@ void serialize(auto& archive, Launch& it) {
 }
 void serialize(auto& archive, Beat& it) { archive(it.at); }
 void serialize(auto& archive, ClockReading& it) { archive(it.ahead, it.round_trip, it.at); }
-void serialize(auto& archive, Answer& it) { archive(it.sent, it.answered, it.refusal, it.earlier); }
+void serialize(auto& archive, Answer& it) { archive(it.sent, it.answered, it.refusal); }
 void serialize(auto& archive, Answered& it) { archive(it.submission, it.answer); }
 void serialize(auto& archive, Failure& it) { archive(it.why); }
 void serialize(auto& archive, Span& it) { archive(it.begin, it.end); }

@@ -37,6 +37,7 @@ struct Beat {
   Duration at{};
 };
 
+// Of a wallet's latest try. The earlier ones have their own entries.
 struct Answered {
   TxIndex submission = 0;
   Answer answer;

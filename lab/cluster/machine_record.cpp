@@ -21,7 +21,10 @@ struct Filer {
   }
   void operator()(ClockReading reading) const { record.lives.back().readings.push_back(reading); }
   void operator()(Answered& answered) const {
-    record.answers[answered.submission] = std::move(answered.answer);
+    Answer& kept = record.answers[answered.submission];
+    if (kept.sent != answered.answer.sent) kept.send(answered.answer.sent);
+    kept.answered = answered.answer.answered;
+    kept.refusal = std::move(answered.answer.refusal);
   }
   void operator()(ShareReport& report) const { record.lives.back().report = std::move(report); }
   void operator()(Failure& failure) const { record.lives.back().failure = std::move(failure.why); }

@@ -59,7 +59,7 @@ ClockReading read_clock(ClockExchange& exchange, Duration time_zero, const std::
 
 void tell(Recorder& recorder, Share& share) {
   share.on_answer = [&](TxIndex submission, const Answer& answer) {
-    recorder.add(encode(Answered{submission, answer}));
+    recorder.add(encode(Answered{submission, {answer.sent, answer.answered, answer.refusal}}));
   };
   share.on_pool_step = [&](NodeIndex node, const PoolHistory::Step& step) {
     recorder.add(encode(node, step));

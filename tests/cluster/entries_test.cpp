@@ -77,6 +77,7 @@ TEST_F(RecordFile, ASecondLabWritesOnAfterATornEndAndRecallsWhatTheFirstHadRead)
     history.read(Page{{1, 0, 1s}}, 2s, true);
     history.wiped();
     history.shown({1, 2, 3s}, 3500ms);
+    recorder.add(encode(Answered{2, {0s, 10ms, "queue-full"}}));
     recorder.add(encode(Answered{2, {1s}}));
     recorder.add(encode(Failure{"torn"}).substr(0, 12));
   }
@@ -88,6 +89,8 @@ TEST_F(RecordFile, ASecondLabWritesOnAfterATornEndAndRecallsWhatTheFirstHadRead)
   const MachineRecord record = MachineRecord::read(file).value();
   EXPECT_EQ(record.lives.size(), 2);
   EXPECT_TRUE(record.answers.at(2).acknowledged());
+  ASSERT_EQ(record.answers.at(2).earlier.size(), 1);
+  EXPECT_EQ(record.answers.at(2).earlier[0].refusal, "queue-full");
   PoolHistory history(plan, 3);
   record.recall(3, history);
   std::vector<Delivery> deliveries;
