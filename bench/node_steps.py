@@ -52,7 +52,7 @@ def read_on(node: Any, path: str, cursors: dict[str, str]) -> float:
             connection.request("GET", f"{path}?limit=10000{cursors.get(path, '')}", headers=node.usual_headers())
             page = connection.getresponse().read()
             seconds += time.monotonic() - started
-            tail = json.loads(b"{" + page[page.rindex(b'"next_after"') :])
+            tail = json.loads(b"{" + b"".join(page.rpartition(b'"next_after"')[1:]))
             cursors[path] = f"&after={tail['next_after']}" + (f"&epoch={tail['epoch']}" if "epoch" in tail else "")
             if page.count(b'"id"') < 10_000:
                 return seconds

@@ -106,7 +106,7 @@ std::optional<AccountUpdate> read_plain_account(std::string_view text, AccountMe
 std::optional<PlainLists> PlainLists::lift(std::string_view text, const Chain& chain,
                                            AccountMembers members) {
   PlainLists lifted;
-  const char* copied = text.data();
+  std::size_t copied = 0;
   for (PlainText plain{text}; plain.rest.find('"') != std::string_view::npos;) {
     plain.rest.remove_prefix(plain.rest.find('"'));
     const auto name = plain.string();
@@ -121,10 +121,11 @@ std::optional<PlainLists> PlainLists::lift(std::string_view text, const Chain& c
             : read_plain_items<RawTx>(items, "", [&](PlainText& at) { return at.transaction(chain); });
     if (!list) return std::nullopt;
     lifted.lists.push_back(std::move(*list));
+    lifted.rest += text.substr(copied, text.size() - plain.rest.size() - copied);
     plain.rest.remove_prefix(items.size());
-    lifted.rest.append(std::exchange(copied, plain.rest.data()), items.data());
+    copied = text.size() - plain.rest.size();
   }
-  lifted.rest.append(copied, text.data() + text.size());
+  lifted.rest += text.substr(copied);
   return lifted;
 }
 
