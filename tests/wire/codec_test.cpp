@@ -64,6 +64,7 @@ std::vector<Example> examples() {
       {StemsTaken{258}, joined("40 02010000")},
       {Height{258}, joined("18 0201000000000000")},
       {Behind{true}, joined("3c 01")},
+      {Alias{258}, joined("3e 0201000000000000")},
       {LedgerStatus{true}, joined("12 01")},
       {GetGateway{}, "28"},
       {WantSheets{259, WantSheets::Pace::kPushed}, joined("2c 03010000 02")},
