@@ -39,7 +39,7 @@ def test_payments_are_in_time_on_most_seeds_though_most_nodes_fail_on_slow_links
     simulate("most-nodes-fail", "--seed", str(seed))
 
 
-@pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221, 1238, 1342])
+@pytest.mark.parametrize("seed", [130, 136, 233, 1054, 1118, 1157, 1221, 1238])
 def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
 

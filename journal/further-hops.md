@@ -1,0 +1,76 @@
+# A payment moves on as soon as its hops are seen to fail
+
+## The problem
+
+[The slowest payments](where-the-time-goes.md) met two black holes, and their senders then waited 2 s for tallies before they dared to launch. In a power cut, a dead hop took 2.8 s to notice.
+[A study](study-slowest-payment.md) tried six changes in the simulator, and has what each gains by itself. [Watermarks](watermarks.md) are two of them, and [standing in](standing-in.md) is one. This page has the other three.
+
+## What was built
+
+- **Further hops.** Three peers are asked in turn to launch what two hops have swallowed. A needless launch names the sender, while a needless hop is a chance of one in ten. So this needs less proof.
+- **Hops that talk.** A hop answers a stem, and repeats that for 2 s. After 0.4 s of silence it is away.
+- **A relay's patience needs a word** from its next hop.
+
+Watermarks show only that nothing queues, and a slice has just two sources. If both withhold a payment, they must not draw a further hop. So that needs the second hop's word that it lacked the payment.
+The study's hops spoke in keep-alives, and an earlier one could pass for that word. The answer therefore counts the link's stems. Waiting for it costs the farthest senders 0.2 s.
+
+| a hop that | gains |
+| --- | --- |
+| answers, and swallows | nothing. The lab's black holes do this. |
+| answers no stem | nothing. It stays away until it has. |
+| names a wrong count, or lacks the feature | the wait for tallies, as before. Peers then follow, and no launch. |
+| says that it holds the payment | the wait until the deadline, and a launch, as before. This is still open. |
+
+## Timers
+
+Each row is seeds 1 to 12 of `black-holes.toml` with 2,100 nodes and no spies. Six seeds together have as many payments as one run at full size. *Exposure* is the mean of 1 − 0.9^k, where a key has been shown to k hops.
+
+| first wait | further hops from, and apart | p99 | slowest of each six seeds | exposure |
+| --- | --- | --- | --- | --- |
+| 0.36 s | 0.75, 0.15 | 1.01 | 1.40, 1.47 | 10.7% |
+| 0.36 s | 0.70, 0.05 | 1.01 | 1.26, 1.45 | 10.9% |
+| 0.33 s | 0.65, 0.10 | 0.98 | 1.29, 1.42 | 10.9% |
+| 0.30 s | 0.65, 0.10 | 0.95 | 1.25, 1.41 | 11.0% |
+
+The slowest in every row is a sender with round trips of 0.3 s and two black holes. It waits 0.66 s for the first, and 0.3 s for the second's answer. Then come a crossing and 0.33 s of fluff.
+Such senders' honest payments need less than their timers allowed: beyond the crossings, 98% are back within 0.30 s, against 0.43 s at middle distances. So their first wait is now up to 0.1 s shorter.
+With that, we chose 0.36, 0.70 and 0.10. It is not a row above: the four worst seeds of the first row went from 1.39 to 1.47 s, to 1.29 to 1.41.
+
+Going on towards the floor costs privacy. A first wait of 0.30 s gains 0.06 s, and sends 2% more of the payments to a second hop. The study found 0.1 s to name 17.8%.
+
+## Timers that went, and that stay
+
+`wait_for_second_hop` and `line_was_clear_since` are gone. `respite` [stays](standing-in.md#wrong-guesses). So does the launch on the tallies' proof, after five hops.
+
+## One stopwatch lost
+
+An own payment's deadline has five corrections: for an excuse, a respite, a freeze, a backlog and earlier outages. Commit `6a29e4ac` replaces them with one stopwatch.
+That stands while the node is cut off, lags in watermarks, tallies or blocks, or has been frozen. It stands for 20 s at most while the node has peers.
+
+Six expected failures changed, mostly where a payment's return waits in a queue or for the disk. But 26 other tests of own payments failed, and 16 of about 820 runs of `swarm` broke a promise. The tests show two causes:
+
+- **Peers can stop it.** With two black holes, a sender that lags, or that most peers make seem to lag, has late payments. An excuse needs the hops' word as well, and that is what the stopwatch drops.
+- **It runs when it should not.** A sender whose clock is slow, or whose backlog fills its upload, hears perfectly well. It showed its payments to peers.
+
+So each correction stands for another cause, and they stay. This was one attempt, with no tuning.
+
+## The tail of small networks
+
+Networks of under 16 public nodes have no quiet links. Three things were slow there, with no fault at all.
+
+| cause | cure |
+| --- | --- |
+| A node waited 1.5 s after its start, in case a better hop connected. | It does not wait once it has all the peers that it was told to dial. |
+| A public sender's stem went round a loop, and waited for a timer. | A relay launches at once what comes back with two hops fewer. [A second copy](bugs/stem-passed-on-twice.md) is forbidden. |
+| A payment spent funds from a block that its hop lacked. A hop declines a public peer's stem in silence, so the sender waited 3.5 s. | It gives the stem again when that hop has the block. |
+
+The first two took thirty real nodes at 400 payments a second from a p99 of 0.32 s to 0.11, and the slowest from 0.58 s to 0.15. That is `small.toml` with 20 home nodes and no latency, on four busy cores.
+The third took the slowest of `cluster-steady.toml` from 3.9 s to 2.6, simulated at 6,000 a second. With no fresh funds it is 0.66 s, so the rest is the 2 s that a block takes to spread.
+
+## Wrong guesses
+
+- A stem can leave before the hop's hello has come. Counting only after that made honest hops seem to owe an answer for ever.
+- A relay looked for its next hop's word by the link's number. A dead peer's successor got that number, and earned it the full patience.
+- A hop that had stopped was acquitted like one that is away. A black hole could then keep its place by falling silent after each stem.
+- A stand-in's whole wait could use up the time of the hop that was to follow it. Seed 3690 of `swarm` was 0.1 s late by that, and now has 2.3 s to spare.
+- The study's seed 7300040 of `swarm --lines` breaks no promise, with or without these changes. So its needless refusals were not traced.
