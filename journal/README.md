@@ -82,7 +82,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
 | [A public node reads its pool once for all peers](batches.md) | With 120 peers, feeds and tallies take 1.3 µs of the deciding thread for a payment, where they took 5.3. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |
-| [What a wallet's request costs](wallets-door.md) | A search at a gateway takes 90 µs and not 470. Four cores take 40,000 payments a second in two runs of three. |
+| [What a wallet's request costs](wallets-door.md) | A search at a gateway takes 90 µs and not 470. An own payment takes half to two thirds of the CPU. |
 | [HTTP has a thread of its own](http-thread.md) | A single post costs the deciding thread two fifths less. |
 | [Records are found without trees](busy-records.md) | An own payment's record fell from 10 to 3 µs. A start reads the ledger five times as fast. |
 | [Long work is done in steps](pauses.md) | With a full pool, a wallet's p99 wait fell from over 5 s to 0.1 s. |

@@ -3,7 +3,7 @@
 **Problem.** One node on four cores should take 40,000 payments a second in batches, and 30,000 singly. The last release took 20,000 and 15,000.
 Nothing timed a gateway, or a flood of questions, with the answers checked. So `capacity` got a `gateway` shape, `--questions` and `--size`.
 
-All figures are from a 2.3 GHz Xeon with a load average of 30 to 70 on its 32 cores, so runs differ by a tenth or more. *Before* is `c800241b` with libsodium, and *after* has AVX2.
+Unless they say otherwise, figures are from a 2.3 GHz Xeon with a load average of 30 to 70 on its 32 cores, so runs differ by a tenth or more. *Before* is `c800241b` with libsodium, and *after* has AVX2.
 
 ## Each way in
 
@@ -37,6 +37,15 @@ These are microseconds of the deciding thread, from `perf`, before the changes b
 
 Nothing that was acknowledged was late or wrong. Before, the two better runs of single posts answered after 1.5 and 2.3 s at the median, and now after 0.04.
 **One run in three still refused many**, and we did not trace why. Other work shared the disk and the cores. A window that stays shut is not the cause, as far as we can tell: a node that we froze for 1 or 2 s was back at its full rate a second later.
+
+On an idle EPYC without AVX-512, `31512a46` took everything in all six runs, of 8 s each. So did `96436352` in four of six, with its cores nearly full: that machine is faster than the one which gave it 20,000 and 15,000.
+
+| offered a second | taken by `96436352` | µs on the deciding thread and on others, then | now |
+| --- | --- | --- | --- |
+| 40,000 in batches | 32,341, 40,000 and 40,000 | 17 to 24, and 75 to 102 | 15 to 20, and 31 to 37 |
+| 30,000 singly | 26,030, 30,000 and 30,000 | 19 to 24, and 98 to 118 | 18 to 20, and 55 to 60 |
+
+So the gain is in the signatures. The deciding thread has only won back what it had lost since that release. Memory rose, from 310 to 380 MiB to 490 to 570.
 
 | also measured | result |
 | --- | --- |
