@@ -94,6 +94,7 @@ class PeerLinks final : private PeerSocket::Owner {
   std::optional<LinkStatus> status(PeerId peer) const;
   // The bytes that have come from peers, and that the endpoint has yet to get.
   std::size_t waiting_input() const;
+  Time large_read_at() const { return context_.large_read_at; }
   Traffic traffic() const { return context_.total; }
 
  private:

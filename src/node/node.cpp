@@ -250,7 +250,11 @@ class Node {
   }
   std::size_t most_inbound() const { return descriptors_.most_inbound; }
 
-  bool is_busy() const { return workers_.is_loaded(monotonic_time()); }
+  // A link brings only so much in a pass, so one that brings large reads must not wait for the next.
+  bool gains_by_passes() const {
+    const Time now = monotonic_time();
+    return workers_.is_loaded(now) && now > links_.large_read_at() + 2 * kShortestPass;
+  }
   const Outcome& outcome() const { return outcome_; }
 
   // The time that the relay goes by, for the store.
@@ -528,7 +532,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, NodeConfig& config
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
   try {
-    run_paced(io, [&] { return node.is_busy(); });
+    run_paced(io, [&] { return node.gains_by_passes(); });
   } catch (const std::exception& error) {
     if (StopSignals::heard() || !node.outcome()) throw;
     log_exception("this run, and starts again from its disk", error);
