@@ -80,7 +80,7 @@ class Stage {
       require(event != "marks-lost", "one copy is enough");
     };
     log_.emplace(larkspur_chain(), folder_, alarm_, store::MarkLog::Options{[] {}, repaired, 2000});
-    marks_.emplace(log_->take_memory(), kSpare);
+    marks_.emplace(log_->take_memory(), kSpare, /*salt=*/1);
     marks_->doubt_shelves_above(final_);
     unsaved_.clear();
     review();
