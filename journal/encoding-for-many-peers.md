@@ -20,7 +20,7 @@ Without tables a home node would download 16% more when keys repeat. With a mill
 Encoding is now [on the workers](worker-pool.md), where sealing and sending take 15 µs. Encoding once would save a sixth of a core at 50,000 a second, and nothing on the deciding thread.
 When keys repeat, that sixth of a core saves 450 Mbit/s. So the tables stay, and the wire is as it was.
 
-A link could also rest its tables while they save little. That needs a second message type and a rule, for 1.5 µs. It was not built.
+A link could also rest its tables while they save little. That needs a second message type and a rule, for 1.5 µs. It was [built later](batches.md#the-options).
 
 ## Wrong guesses
 

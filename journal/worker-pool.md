@@ -87,7 +87,7 @@ The load average was 60 to 90, on 32 cores. The price is 110 MiB at that rate, a
 
 ## What is left
 
-The walk for each peer is six times its floor. Peers could share one compact list of each tick's entries, and one reference could hold all its bodies.
+The walk for each peer was six times its floor. Peers [now share it](batches.md).
 
 ## Races
 
