@@ -32,6 +32,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A relay passes on one copy of a stem](one-copy-of-a-stem.md) | No duplicate is forwarded. The second copy had hidden nothing. |
 | [A launch is passed on at once](quicker-fluff.md) | With shorter batches, the median fell from 0.58 to 0.45 s, for 3 points of the network's overhead. |
 | [Sources date what they tell](watermarks.md) | Two bytes on each push show a sender at once whether its payment may be waiting in a queue. |
+| [What a quicker fluff would cost](price-of-a-tenth.md) | A tenth of a second takes twice the links and twice a home node's overhead, so nothing changed. |
 | [Fewer copies among few public nodes](fewer-copies.md) | Each of eight downloads 2.2 bytes for a byte of payment, where it took 3.8, and is as quick. |
 | [Signatures in lanes](signature-lanes.md) | A signature takes 7 µs with AVX-512 and 20 with AVX2, where libsodium takes 54, with the same verdicts. |
 | [Wallets with no node pay through gateways](gateway.md) | A phone moves under 100 MB a month, where a node moves 330 GB. With fresh keys, about 12% are named. |

@@ -31,10 +31,16 @@ The share counts first arrivals. If pushes often beat launches, they are worth t
 | 12 | 3.49 | 2.16 | 0.327, 0.325 |
 | 16 | 2.80 | 2.56 | 0.336, 0.335 |
 | 20 | 2.71 | 2.66 | 0.318, 0.320 |
+
+Among eight, the alias alone gives 3.27, and the single pusher without relaunches 2.82.
 With 12 public nodes the p99 of that seed rose from 0.54 to 0.64 s. On seeds 11 to 18, which were fresh, its mean was 0.526 s both before and after. With 8 it was 0.478 and 0.479.
 Those runs have 8 s of load and gave 2.5, since the first 800 payments go by before the share is known.
 
+Eight real public nodes and four home nodes, at 1,000 payments a second on overloaded cores, went from 3.72 to **2.44**, in one run each. That misses the aim of 2.3.
+A push probably beats its launch more often when nodes wait for a core.
 
 ## What it brought to light
 
 The change shifted the dice of `OwnUpload.WalletsThatSendTooMuchAfterAnOutageAreStillRefusedAndTheRestIsInTime`, which then failed. On 100 seeds it failed 25 times without the change, and 27 times with it.
+A payment's wait ran from when it was queued. So when a long queue had drained, the sender gave those that had only just left to a second hop. They now get a second after leaving, and no seed does that.
+**On 12 of the 100 seeds some payments are still late**, as on 10 before. New payments overtake the outage's backlog by the other link, until that is 10 s old.

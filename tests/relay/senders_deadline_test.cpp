@@ -287,7 +287,8 @@ TEST(SendersDeadline, ARelayPassesOnAndLaunchesTheStemOfAPaymentThatABlockListed
 
 // A home node with one upload for all its links, among real public nodes.
 struct ThinUpload {
-  explicit ThinUpload(std::size_t bytes_per_second) : sender(network.add(home())), line{bytes_per_second} {
+  explicit ThinUpload(std::size_t bytes_per_second, std::uint64_t seed = 0)
+      : network(seed), sender(network.add(home())), line{bytes_per_second} {
     while (others.size() < tuning::kOutboundLinks) others.push_back(&network.add(listening()));
     for (std::size_t from = 0; from < others.size(); ++from) {
       for (std::size_t step = 1; step <= 3; ++step)
@@ -369,6 +370,20 @@ TEST(OwnUpload, WalletsThatSendTooMuchAfterAnOutageAreStillRefusedAndTheRestIsIn
   EXPECT_GT(world.refused, 0);
   EXPECT_EQ(world.late, 0);
   EXPECT_EQ(world.launched_copies(), 0);
+}
+
+// One seed in eight shows it.
+TEST(KnownIssue, NewPaymentsDoNotOvertakeWhatAnOutageHeldBackUntilThatIsLate) {
+  std::size_t late = 0;
+  for (std::uint64_t seed = 1; seed <= 100 && late == 0; ++seed) {
+    ThinUpload world(120'000, seed);
+    hold_back(world, 4s);
+    world.pay(2ms, 15s);
+    for (int step = 0; step < 100; ++step) world.run(100ms);
+    ASSERT_EQ(world.launched_copies(), 0) << seed;
+    late = world.late;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 // No public node is short of upload here, and none must keep another in that belief.
