@@ -73,4 +73,5 @@ The third took the slowest of `cluster-steady.toml` from 3.9 s to 2.6, simulated
 - A relay looked for its next hop's word by the link's number. A dead peer's successor got that number, and earned it the full patience.
 - A hop that had stopped was acquitted like one that is away. A black hole could then keep its place by falling silent after each stem.
 - A stand-in's whole wait could use up the time of the hop that was to follow it. Seed 3690 of `swarm` was 0.1 s late by that, and now has 2.3 s to spare.
+- Both of the last two cures at first applied in large networks too. There a second copy named a public sender, and a feigned loop showed who held a stem.
 - The study's seed 7300040 of `swarm --lines` breaks no promise, with or without these changes. So its needless refusals were not traced.

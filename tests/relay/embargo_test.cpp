@@ -123,6 +123,18 @@ TEST(Embargo, AStemThatHasGoneRoundInALoopIsLaunchedAtOnce) {
   EXPECT_TRUE(world.fluffed(kSecret));
 }
 
+TEST(Embargo, AFeignedLoopDoesNotShowWhetherTheStemWasHeld) {
+  for (const std::size_t quiet_links : {0, 2}) {
+    for (const bool holds : {false, true}) {
+      Watched world(listening());
+      world.node.relay->expect_hops(quiet_links);
+      if (holds) world.network.say(*world.peers[9], wire::Stem{{kSecret}, 1});
+      for (const std::uint8_t hops : {3, 1}) world.network.say(*world.peers[8], wire::Stem{{kSecret}, hops});
+      EXPECT_EQ(world.fluffed(kSecret), quiet_links == 0);
+    }
+  }
+}
+
 TEST(Embargo, ADetourGetsNoPatienceForWhatTheUsualWayProved) {
   Watched world(listening());
   world.network.hang_up(*world.peers[world.index_of(prove_way(world, payment(1)))]);

@@ -368,6 +368,20 @@ TEST(OwnPayments, OneThatAWrongClockShutOutOfThePoolIsStemmedAgainAndAgain) {
   EXPECT_TRUE(network.run_until([&] { return honest.has(payment(1)); }, 30s));
 }
 
+TEST(OwnPayments, APublicSenderWithQuietLinksGivesNoPeerAStemTwiceWhateverHeightsItNames) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(listening({.first_hop_wait = 0s})));
+  node.relay->expect_hops(2);
+  network.settle(node, funding(1, kRich));
+  TestLink& peer = network.script(node, Direction::kOutbound, 0, true, wire::kDeclines);
+  network.run(tuning::kFirstHopWait + 2s);
+  ASSERT_TRUE(network.submit(node, spend(1, 0)));
+  ASSERT_TRUE(network.run_until([&] { return !peer.out.all<wire::Stem>().empty(); }, kPromised));
+  network.say(peer, wire::Height{1});
+  network.run(1s);
+  EXPECT_EQ(peer.out.all<wire::Stem>().size(), 1);
+}
+
 // It may spend funds from the block that the hop lacked, and a hop tells a public peer of no refusal.
 TEST(OwnPayments, APublicSenderGivesItsHopTheStemAgainOnlyIfThatLackedItsNewestBlock) {
   for (const std::uint64_t hops_height : {0, 1}) {
