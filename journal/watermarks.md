@@ -32,7 +32,7 @@ The prototype waited 0.3 s on every link, and on uneven delays its home overhead
 | a home node's overhead on the wire | 10.7, 10.6% | 10.7, 10.6% |
 
 On `uneven-delays.toml` with 8 s of load, watermarks and this took the home overhead from 2.4 to 2.1%, and on the wire from 19.6 to 19.8% (seed 1).
-With all of the stem's changes too, on seed 43, it went from 2.3 to 2.5%, and **on the wire from 19.9 to 21.2%**. That is over the one point that we had allowed, and we did not find which change costs it.
+With all of the stem's changes too, on seed 43, it went from 2.3 to 2.5%, and **on the wire from 19.9 to 21.2%**. That is over the one point that we had allowed, though not by this rule: without it the figure is the same. Offers and stems grew, so it is probably the packet headers of bare watermarks and of talking hops.
 
 A silent source stays out for 2 s. Otherwise one that fell silent twice a second could keep the shares moving, and no pusher would ever be judged.
 
@@ -55,7 +55,7 @@ What is left:
 - If a payment is slow anyway, so that its second hop launches it, two sources that withhold it can draw a further hop. An honest hop that says "launched" would be no cure, since a black hole can say that too. This was reasoned, and not measured.
 - Delaying spies make a node's pushers lag, and each further hop then waits for tallies. On seed 41 the p99 fell from 3.7 to 2.4 s, but **the slowest rose from 4.5 to 6.6 s**, with true watermarks as with forged ones.
 
-The study's `swarm --lines --seed 7300040` had 47 needless refusals with the prototype. With the real changes it has none, so there was nothing to trace. `swarm` broke no promise on seeds 7500001 to 7501000, before or after.
+The study's `swarm --lines --seed 7300040` had 47 needless refusals with the prototype. With the real changes it has none, so there was nothing to trace. `swarm` broke no promise on seeds 7500001 to 7501000, nor with `--lines` on 7600001 to 7600300, before or after.
 Nodes of `96436352` and new ones passed 3,000 payments among two public nodes and a home node of each kind, and lost no link.
 
 ## Real nodes
