@@ -37,7 +37,7 @@ A payment of 300 bytes brings 1.9 accounts, and is 830 bytes of JSON. These are 
 | A draft | 6.7 | 4.7 | 4.5 | 2.7 |
 | A maker's step | 9.7 | 8.0 | 3.4 | 2.4 |
 
-The peak of memory rose from 370 to 404 MiB, since buffers are kept. We did not trace why one peer's burst now takes longer. The links changed on the same day.
+The peak of memory rose from 370 to 404 MiB, since buffers are kept. One peer's burst took longer because of the links' paced passes, which have been mended since.
 A step of 100 payments takes 4 ms, and their draft 2.6. Most of both is a sync.
 
 ## What each change gained
@@ -84,7 +84,22 @@ For an hour at 10,000 a second that makes 3.3 s on four cores, beside the disk's
 
 ## Memory
 
-It was run only with a life of six minutes, and is not shown to level off.
+What grows is the pool's index, by 12 to 18 bytes for each payment until that has expired. `capacity alone --rate 4000 --life 6` shows it level off: every two minutes the node had 188, 210, 214, 229, 231, 230, 238 and 229 MiB.
+An earlier run of 13 minutes ended at 240 MiB, and still seemed to rise. The spends' filters and indexes go on growing for 80 minutes, by about 2 bytes each. A life of an hour was not run.
+
+## Accounts that blocks have named
+
+On twenty machines with 20 million accounts, a public node made 1.7 reads for each payment, and its readers took most of its CPU. A fetch read the disk even for an account in memory, so that its time would show nothing of stems.
+
+| option | outcome |
+| --- | --- |
+| Keep the whole ledger in memory if it fits | A start would take 9 s more for 20 million, and 200 million gain nothing. Not built. |
+| One read for the copies of a fluffed payment | It saves 0.7 at most. Not built. |
+| **Skip the read for what steps have lately named** | Blocks are public, and only steps change that table. It may take an eighth of the memory. |
+
+`capacity alone --rate 15000 --seconds 55 --accounts 1200000 --skew 0.6 --seed 77005` ran once for each. By its last seconds a payment took 0.29 reads, and they were still falling.
+Over the whole run, which begins with nothing named, the other threads went from 57 µs to 48, and the deciding thread from 12.5 to 13.8.
+A payer that no block has named since the start or the last snapshot still costs a read for each copy. So evenly drawn payers of 200 million gain little.
 
 ## Lookups
 

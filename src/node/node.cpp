@@ -20,6 +20,7 @@
 #include "node/service/stop_signals.hpp"
 #include "node/service/systemd.hpp"
 #include "program/roomy_heap.hpp"
+#include "program/usable_memory.hpp"
 #include "program/version.hpp"
 #include "store/events/shop_events.hpp"
 
@@ -473,6 +474,7 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   }
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.pool_is_shown = config.settings.takes_guests;
+  options.named_account_bytes = usable_memory() / 8;
   options.most_expired = config.settings.pool_bytes;
   options.makes_blocks = config.settings.block_bytes > 0;
   options.needs_ledger = config.settings.chain_ledger;

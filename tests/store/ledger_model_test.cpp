@@ -253,7 +253,7 @@ TEST(AccountCache, IsRightThroughStepsAndFetchesAndHoldsFewAccountsOfALargeLedge
   constexpr std::size_t kMost = 2;
   FragileFolder folder;
   LedgerTables tables(folder);
-  AccountCache cache(tables.state(), kMost, [] { FAIL(); });
+  AccountCache cache(tables.state(), kMost, kMost, [] { FAIL(); });
   std::mt19937_64 random(1);
   std::map<Sender, PolicyData> truth;
   const auto any_key = [&] { return Sender{static_cast<std::uint8_t>(random() % 12)}; };
@@ -267,7 +267,7 @@ TEST(AccountCache, IsRightThroughStepsAndFetchesAndHoldsFewAccountsOfALargeLedge
     cache.show(tables.state(), changes);
     const Sender key = any_key();
     ASSERT_EQ(cache.get(key), truth[key]);
-    ASSERT_LE(cache.size(), 2 * kMost + 1);
+    ASSERT_LE(cache.size(), 4 * kMost + 1);
   }
   EXPECT_FALSE(cache.is_resident());
   EXPECT_TRUE(eventually([&] { return fetching == 0; }));
@@ -291,7 +291,7 @@ TEST(AccountCache, StrangersTakeOnlyTheirOwnReadersAndEachFetchReadsTheDisk) {
   const auto tables = std::make_shared<SlowTables>();
   const AccountCache cache(
       std::make_shared<LedgerState>(LedgerState{.head = {.snapshot_accounts = 101}, .view = tables}), 100,
-      [] { FAIL(); });
+      100, [] { FAIL(); });
   std::atomic<int> links_served = 0;
   for (int link = 0; link < 20; ++link)
     cache.fetch(std::vector(100, Sender{1}), /*for_stranger=*/true, [&] { ++links_served; });
@@ -303,6 +303,39 @@ TEST(AccountCache, StrangersTakeOnlyTheirOwnReadersAndEachFetchReadsTheDisk) {
   tables->is_open = true;
   tables->is_open.notify_all();
   EXPECT_TRUE(eventually([&] { return links_served == 20; }));
+}
+
+// The reads of a probe's fetch are all that its time could show.
+TEST(AccountCache, OnlyStepsDecideWhichFetchesReadTheDisk) {
+  const auto tables = std::make_shared<SlowTables>();
+  tables->is_open = true;
+  const auto state =
+      std::make_shared<LedgerState>(LedgerState{.head = {.snapshot_accounts = 101}, .view = tables});
+  AccountCache with_stems(state, 4, 4, [] { FAIL(); });
+  AccountCache without(state, 4, 4, [] { FAIL(); });
+  const auto reads_for = [&](const AccountCache& cache, const Sender& key) {
+    const std::size_t before = tables->reads;
+    cache.fetch_now({key});
+    return tables->reads - before;
+  };
+  std::mt19937_64 random(1);
+  const auto any_key = [&] { return Sender{static_cast<std::uint8_t>(random() % 30)}; };
+  std::size_t reads = 0;
+  for (int round = 0; round < 500; ++round) {
+    const std::vector<AccountUpdate> changes{{any_key(), {1, 1}}};
+    for (AccountCache* cache : {&with_stems, &without}) cache->show(state, changes);
+    for (std::size_t stems = random() % 12; stems > 0; --stems) {
+      const Sender sender = any_key();
+      with_stems.fetch_now({sender});
+      with_stems.get(sender);
+    }
+    ASSERT_EQ(reads_for(with_stems, changes[0].key), 0U);
+    const Sender probe = any_key();
+    const std::size_t expected = reads_for(without, probe);
+    ASSERT_EQ(reads_for(with_stems, probe), expected);
+    reads += expected;
+  }
+  EXPECT_TRUE(reads > 300 && reads < 480) << reads;
 }
 
 }  // namespace

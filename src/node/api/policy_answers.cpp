@@ -86,7 +86,8 @@ void PolicyAnswers::account(const HttpRequest& request, HttpReply reply,
     return HttpResponse::json(200, document);
   };
   if (!parts_.store.has_accounts_on_disk()) return when_current(std::move(reply), answer);
-  // It is fetched even if memory has it, or the time of the answer would show whose stems have passed.
+  // It is fetched even if a payment has brought it to memory, or the time of the answer would show whose
+  // stems have passed.
   parts_.store.fetch_accounts(
       {named->bytes}, /*for_stranger=*/published_end.has_value(),
       [this, &io = parts_.io, reply = std::move(reply), answer]() mutable {

@@ -28,17 +28,35 @@ std::optional<AccountCache::Accounts> AccountCache::read_all(const LedgerState& 
   return all.size() <= most ? std::optional(std::move(all)) : std::nullopt;
 }
 
-AccountCache::AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, Failed failed)
-    : most_(most), failed_(std::move(failed)) {
+const AccountCache::Known* AccountCache::Recent::find(const Sender& key) const {
+  const Known* known = newer.find(key);
+  return known != nullptr ? known : older.find(key);
+}
+
+void AccountCache::Recent::remember(const Sender& key, const PolicyData& account) {
+  if (newer.size() >= most) older = std::exchange(newer, {});
+  newer.set(key, {account, true});
+}
+
+void AccountCache::Recent::forget(const Sender& key) {
+  for (Accounts* table : {&newer, &older}) {
+    if (table->find(key) != nullptr) table->set(key, {});
+  }
+}
+
+AccountCache::AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, std::size_t most_named,
+                           Failed failed)
+    : failed_(std::move(failed)), named_{most_named}, read_{most} {
   auto all = read_all(*state, most);
   show_all(std::move(state), std::move(all));
 }
 
 PolicyData AccountCache::get(const Sender& key) const {
-  if (is_resident_) return newer_.get(key).account;
+  if (is_resident_) return named_.newer.get(key).account;
   std::unique_lock lock(mutex_);
-  if (const Known* known = newer_.find(key)) return known->account;
-  Known known = older_.get(key);
+  if (const Known* known = named_.find(key)) return known->account;
+  if (const Known* known = read_.newer.find(key)) return known->account;
+  Known known = read_.older.get(key);
   if (!known.is_known) {
     lock.unlock();
     try {
@@ -49,22 +67,16 @@ PolicyData AccountCache::get(const Sender& key) const {
     }
     lock.lock();
   }
-  remember(key, known.account);
+  read_.remember(key, known.account);
   return known.account;
 }
 
-void AccountCache::prefetch(const Sender& key) const {
-  if (is_resident_) newer_.prefetch(key);
-}
+// Only this thread changes the named.
+void AccountCache::prefetch(const Sender& key) const { named_.prefetch(key); }
 
 std::size_t AccountCache::size() const {
   const std::lock_guard lock(mutex_);
-  return newer_.size() + older_.size();
-}
-
-void AccountCache::remember(const Sender& key, const PolicyData& account) const {
-  if (newer_.size() >= most_) older_ = std::exchange(newer_, {});
-  newer_.set(key, {account, true});
+  return named_.newer.size() + named_.older.size() + read_.newer.size() + read_.older.size();
 }
 
 void AccountCache::show(std::shared_ptr<const LedgerState> state, std::span<const AccountUpdate> changes) {
@@ -72,18 +84,25 @@ void AccountCache::show(std::shared_ptr<const LedgerState> state, std::span<cons
   std::swap(state_, state);
   for (std::size_t index = 0; index < changes.size(); ++index) {
     const auto& [key, account] = changes[index];
-    if (index + kAccountsAhead < changes.size()) newer_.prefetch(changes[index + kAccountsAhead].key);
-    is_resident_ ? newer_.set(key, {account, account != PolicyData{}}) : remember(key, account);
+    const Sender& next = changes[std::min(index + kAccountsAhead, changes.size() - 1)].key;
+    named_.newer.prefetch(next);
+    if (is_resident_) {
+      named_.newer.set(key, {account, account != PolicyData{}});
+    } else {
+      read_.prefetch(next);
+      read_.forget(key);
+      named_.remember(key, account);
+    }
   }
-  if (newer_.size() > most_) is_resident_ = false;
+  if (named_.newer.size() > read_.most) is_resident_ = false;
 }
 
 void AccountCache::show_all(std::shared_ptr<const LedgerState> state, std::optional<Accounts> all) {
   const std::lock_guard lock(mutex_);
   std::swap(state_, state);
   is_resident_ = all.has_value();
-  newer_ = all ? std::move(*all) : Accounts();
-  older_ = {};
+  named_ = {named_.most, all ? std::move(*all) : Accounts()};
+  read_ = {read_.most};
 }
 
 void AccountCache::read(const Sender& key) const {
@@ -94,7 +113,7 @@ void AccountCache::read(const Sender& key) const {
     lock.unlock();
     const PolicyData account = state->account(key);
     lock.lock();
-    if (state == state_) return remember(key, account);
+    if (state == state_) return read_.remember(key, account);
   }
 }
 
@@ -106,6 +125,11 @@ void AccountCache::fetch(std::vector<Sender> keys, bool for_stranger, std::funct
     std::atomic<std::size_t> next = 0;
   };
   constexpr std::size_t kKeysForAReader = 4;
+  std::unique_lock lock(mutex_);
+  for (const Sender& key : keys) named_.prefetch(key);
+  std::erase_if(keys, [&](const Sender& key) { return named_.find(key) != nullptr; });
+  lock.unlock();
+  if (keys.empty()) return done();
   const std::size_t threads = for_stranger ? kStrangersReaders : kReaders;
   const std::size_t readers = std::min(threads, 1 + (keys.size() / kKeysForAReader));
   const std::shared_ptr<Fetch> fetch(new Fetch{std::move(keys), std::move(done), readers});

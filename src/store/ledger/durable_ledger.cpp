@@ -119,7 +119,7 @@ DurableLedger::DurableLedger(LedgerTables& tables, DurablePool& pool, Alarm& ala
       options_(std::move(options)),
       damage_(wake_),
       tables_(tables),
-      accounts_(tables_.state(), options_.most_accounts, [this] { fail(); }),
+      accounts_(tables_.state(), options_.most_accounts, options_.most_named, [this] { fail(); }),
       version_(drawn_version()),
       writer_(alarm, {std::bind_front(&DurableLedger::perform, this), [](auto) { return Duration(); }}) {
   show(tables_.state());
