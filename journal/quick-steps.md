@@ -84,7 +84,7 @@ For an hour at 10,000 a second that makes 3.3 s on four cores, beside the disk's
 
 ## Memory
 
-What grows is the pool's index, by 12 to 18 bytes for each payment until that has expired. `capacity alone --rate 4000 --life 6` shows it level off: every two minutes the node had 188, 210, 214, 229, 231, 230, 238 and 229 MiB.
+What grows is the pool's index, by 12 to 18 bytes for each payment until that has expired. `capacity alone --rate 4000 --life 6` shows it level off: every two minutes the node had 188, 210, 214, 229, 231, 230, 238, 229, 229, 237 and 238 MiB.
 An earlier run of 13 minutes ended at 240 MiB, and still seemed to rise. The spends' filters and indexes go on growing for 80 minutes, by about 2 bytes each. A life of an hour was not run.
 
 ## Accounts that blocks have named
@@ -115,6 +115,7 @@ The loop still reads during a step, for a replaced payment, and for the account 
 | 500000363 | A start took failed payments for confirmed ones, and gave `late-key`. | They don't count. |
 | 573000357 | 735 blocks aged with one step, which then did not fit. | Forgetting may use the reserve. |
 | 572003283 | A spent nonce got `ledger-behind`, since its rival in the pool might expire. | The account is asked first. |
+| 555002933 | A snapshot brought back skipped blocks and changed no account, so the pool kept a replaced entry as `seen`. | After a gap, a snapshot has all the pool's senders reviewed. |
 | 55002253, 652000770 | A block comes hours late and is soon forgotten, while the pool holds a payment that it replaced. That is then never called `final`. | Open. The pool's height would do, but a deep fork can leave that too low. |
 
 The outbox still grows while `final` stands still, since a verdict is promised until an hour after that. Keeping verdicts without their bodies would make it grow about ten times as slowly, and was not built.

@@ -454,7 +454,9 @@ DurableLedger::News DurableLedger::poll(bool fates_are_right) {
 void DurableLedger::begin_playback(Taking& taking) {
   const Step& step = taking.step;
   const bool drops = step.keep.height < height();
-  if (taking.sink && (!taking.all || !accounts_.is_resident()) && !list_changes(taking)) return;
+  // A snapshot that brings skipped blocks may settle an entry whose sender's account stays as it was.
+  const bool lists_all = !taking.all || !accounts_.is_resident() || skipped_through_ != 0;
+  if (taking.sink && lists_all && !list_changes(taking)) return;
   version_ = drawn_version();
   if (!taking.sink && !drops && step.blocks.empty() && step.accounts.empty()) {
     show(taking);
