@@ -220,7 +220,7 @@ std::vector<NodeOption> further_options() {
       {"ban_list", Kind::kText, "FILE",
        "Neither dial nor admit these: an address or a CIDR range on each line", set_ban_list},
       {"signature_threads", Kind::kNumber, "N",
-       "Threads that check signatures under load (default: one a core, up to 8)",
+       "Threads that check signatures under load (default: one a core, up to 16)",
        [](NodeConfig& config, Text text) {
          return set_number(config.signature_threads.emplace(), text, 0, 64);
        }},
