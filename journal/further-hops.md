@@ -38,6 +38,20 @@ With that, we chose 0.36, 0.70 and 0.10. It is not a row above: the four worst s
 
 Going on towards the floor costs privacy. A first wait of 0.30 s gains 0.06 s, and sends 2% more of the payments to a second hop. The study found 0.1 s to name 17.8%.
 
+## On fresh seeds
+
+| scenario | seeds | p50 / p99 / slowest | named |
+| --- | --- | --- | --- |
+| `black-holes`, 14,000 nodes, with the first row's timers | 95301 to 95303 | 0.44 / 1.03 / 1.34, 1.39 and 1.42. `96436352` took 3.35 to 3.48. | |
+| `power-cut` at 3,000 a second, 2,100 and 4,200 nodes | 32, 95311 | 0.51 / 1.20 / 2.18 on the worse, none refused | |
+| `dropping-spies`, 2,100 nodes | 75001 | 0.44 / 1.59 / 4.83 | 12.4% |
+| `spike-on-thin-lines` | 75001 | 0.34 / 0.56 / 0.69 | 9.3% |
+| `late-blocks-after-a-restart`, where late payments are a known issue | 75001 | 0.51 / 14.1 / 15.8 | 13.6%, precision 17.2% |
+| `short-partitions` | 75001 | 0.60 / 6.41 / 7.59 | **24.0%**, and 24.4% at `c800241b` |
+| `rolling-restarts`, with the first build | 9103, a hard one | 0.52 / 1.48 / 7.05, 13.2% refused as before | 19.8%, and 19.1% in the study before |
+
+The power cut's times are from the acknowledgement. In each run one wallet's own node lost power before it answered, and that wallet waited for its return.
+
 ## Timers that went, and that stay
 
 `wait_for_second_hop` and `line_was_clear_since` are gone. `respite` [stays](standing-in.md#wrong-guesses). So does the launch on the tallies' proof, after five hops.

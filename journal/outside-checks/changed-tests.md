@@ -88,3 +88,33 @@ Every test that it names exists. Those of the rows from W16 on were mostly read,
 - New test files, but for `one_commit_test.cpp`, `test_ledger_disk.py`, `test_old_shop.py`, `test_upgraded_watches.py`, the bystander, and parts of the tests of full pools and imported sales.
 - The tests that W1 to W15, W28, W31, W37, W39, W40, W42, W43, U5 and U7 name.
 - The product's code, but for lookups, repairs and the import of old events.
+
+## Seeds that moved with further hops and watermarks
+
+This is by the author of [further hops](../further-hops.md), and is no outside check. Any change of the relay's timing shifts these seeds, so the shares of failing runs were compared first.
+
+| runs that break a promise | `c800241b` | `5203ad3f` |
+| --- | --- | --- |
+| `swarm`, seeds 7520001 to 7520600 | 0 of 600 | 0 of 600 |
+| `most-nodes-fail.toml`, seeds 4001 to 4300 | 3 of 300 | 1 of 300 |
+| `swarm --uploads --lines`, seeds 1022 to 1171 | 20 of 150 | 20 of 150, with about 30% more late payments |
+
+| seed | what changed |
+| --- | --- |
+| `--uploads --lines` 1036 | **Looser.** It passed, and is now expected to have 255 late payments. A wallet overfills an upload of 0.4 Mbit/s. It turned with the changes to the fluff between `61ce8e27` and `1fadd47c`, and is not traced. |
+| `--uploads --lines` 1133 | **Worse, and newly pinned.** Its slowest payment took 18 s, and 512 now miss the 30 s. Builds in between gave 15 and 28 s. It is not traced. |
+| `--uploads --lines` 1021 | It no longer has late payments. Seed 1102, which fails in both ways before and after, has its place. |
+| `swarm` 3690 | It became late, and was cured. |
+| `swarm` 63000796 and 14037221 | They pass, and must. Other seeds show the first's bug. Nothing was done about the second's. |
+| `most-nodes-fail` 1342, `most-peers-lost` 1217 | They were not late in most builds. Seed 4108 is. |
+| `burst-after-a-heal` 20, `return-beside-a-backlog` 3 | They stopped being late. Seeds 96 and 6 are. |
+
+These unit tests were ported. `HeardSender`'s black holes now answer stems as honest hops do.
+
+| test | what changed |
+| --- | --- |
+| `EitherKindOfSenderTriesBoth…` | A peer gets the payment by the time that the launch was due. The launch follows three peers, by the deadline. |
+| `TwoBlackHoles…` | The first payment comes back from a peer, and must not be launched. |
+| `AWaryNodeCallsAReserveInTime…` | A hop hangs up first. Otherwise the reserve now serves at once. |
+| `AHomeSenderLaunchesAtNoPeerThat…` | **Narrower.** It sets `restems = 0`. After five hops a launch is late, and goes to the payment's sources too. |
+| `AStormOfMessages…` | It has the new message too. |

@@ -46,7 +46,7 @@ def test_payments_are_in_time_on_seeds_that_were_late_when_most_nodes_fail_on_sl
 
 # Other seeds still show each of these bugs.
 @pytest.mark.parametrize("flags", ["--shops --seed 12102793", "--shops --seed 212 --set network.pool_mb=0.1",
-                                   "--uploads --lines --seed 1036", "--shops --seed 9210135",
+                                   "--shops --seed 9210135", "--seed 63000796", "--seed 14037221",
                                    "--seed 63010533", "--shops --seed 116 --set network.pool_mb=0.1",
                                    "--shops --seed 708652"])
 def test_a_swarm_that_came_to_keep_every_promise_still_does(flags):

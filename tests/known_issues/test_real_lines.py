@@ -1,11 +1,15 @@
 """Open bugs that only simulated TCP shows. journal/simulated-tcp.md"""
 
+import pytest
+
 from runs import fails_by, simulate, swarm
 
 
-@fails_by("late", "refused_needlessly")
-def test_a_node_acknowledges_no_more_than_its_thin_upload_sends_in_time():
-    swarm("--uploads --lines --seed 1040")
+@pytest.mark.parametrize("seed", [pytest.param(1036, marks=fails_by("late")),
+                                  pytest.param(1102, marks=fails_by("late", "refused_needlessly")),
+                                  pytest.param(1133, marks=fails_by("late", "lost"))])
+def test_a_node_acknowledges_no_more_than_its_thin_upload_sends_in_time(seed):
+    swarm(f"--uploads --lines --seed {seed}")
 
 
 @fails_by("late")

@@ -19,10 +19,10 @@ def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(
 
 @fails_by("late")
 def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
-    simulate("burst-after-a-heal", "--seed", "53")
+    simulate("burst-after-a-heal", "--seed", "96")
 
 
-@pytest.mark.parametrize("seed", [3050])
+@pytest.mark.parametrize("seed", [4108])
 @fails_by("late")
 def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_links(seed):
     simulate("most-nodes-fail", "--seed", str(seed))
@@ -30,7 +30,7 @@ def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_
 
 @fails_by("late")
 def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
-    simulate("most-peers-lost", "--seed", "3050")
+    simulate("most-peers-lost", "--seed", "4108")
 
 
 @fails_by("late", "lost")
@@ -78,18 +78,13 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_was_wiped_as_it_answered()
     swarm("--seed 12205577")
 
 
-@fails_by("late")
-def test_a_wiped_node_is_in_time_though_it_was_cut_off_before_its_seeds_answered():
-    swarm("--seed 14037221")
-
-
 @fails_by("refused_needlessly")
 def test_a_download_that_suddenly_fills_gets_no_wallet_refused():
     simulate("../../../scenarios/lines/too-thin")
 
 
 @pytest.mark.parametrize("seed", [
-    *(pytest.param(seed, marks=fails_by("late")) for seed in (63000796, 63005972, 63013028)),
+    *(pytest.param(seed, marks=fails_by("late")) for seed in (63005972, 63013028)),
     pytest.param(63005397, marks=fails_by("refused_needlessly"))])
 def test_a_small_network_keeps_its_promises_though_faults_of_half_its_nodes_overlap(seed):
     swarm(f"--seed {seed}")
