@@ -47,12 +47,13 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Dead peers are dropped together](outages.md) | In a harsh outage, 37 runs of 300 broke a promise, where 62 had. |
 | [Peers that date a home node's questions](one-way-delays.md) | Not kept. Beside another program's upload it cut a minute to about 11 s, but it showed a proxied sender's bursts, and kept dead links too long. |
 | [The receiver decides what a full download brings](full-download.md) | A line that is five times too thin keeps its links, and its own payments are in time. |
-| [Serving a slow node oldest first](falling-behind.md) | Taken out again, since it harms a network whose uploads are full. At a public node that is short of processor, the slowest payment fell from 52 to 30 s. |
+| [Serving a slow node oldest first](falling-behind.md) | At a public node that is short of processor, the slowest payment fell from 37 to 13 s. It begins only while the node's own input waits. |
 | [A node catches up newest first](newest-first.md) | After a return in a spike on long links, nothing is late and the catch-up takes half as long. |
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
 | [A result has figures that nothing excuses](plain-figures.md) | The judge had passed a run in which 71% of the payments took over 10 s. |
 | [The simulator can run TCP](simulated-tcp.md) | It shows the late payments of thin lines as real TCP does. Of 100 seeds with thin uploads 21 fail, where the ideal line failed one. |
 | [A sudden surplus is held for half a second](slow-start.md) | At ten times what home lines carry, over 10,000 payments were late. Now the slowest takes 2 s. |
+| [A lag that stands cuts every wallet](standing-lag.md) | On full uploads some nodes never began to refuse. The slowest payment fell from 10 to 15 s to about 7. A longer route is still not cured. |
 | [Wallets are refused by a congestion window](admission-window.md) | At ten times what the processors carry, most of what was acknowledged was late. Now none is, and stalls get nobody refused. |
 | [Wallets are refused by measured lag](admission-by-lag.md) | A constant had held every network to 3,600 a second. Five nodes on three cores, offered 24,000, took 13,000 with none late. |
 | [One window and one scheduler for the upload](upload-window.md) | TCP's acknowledgements replace seven rules that guessed at a full line. Of 100 seeds with thin uploads 12 fail, where 21 did. |

@@ -1,6 +1,6 @@
 # Serving a slow node oldest first
 
-**This is built and measured, but [not in the tree](#why-it-was-taken-out).** Commit `8748ee76` has it. The charge for copies and the last two sections are in the tree.
+The first version, `8748ee76`, [was taken out](#why-it-was-taken-out). It [came back](#how-it-came-back) with another test for when to begin.
 
 ## The problem
 
@@ -90,6 +90,36 @@ A public node takes itself for slow when its peers answer late. They also do whe
 
 Three hundred swarm seeds did not show it. The next thing to try is to begin only while the node's own input waits, which `Lag` already measures. The last row's late payments are not traced.
 
+## How it came back
+
+A public node now begins when all of these hold, and goes on until it is level:
+
+- Its own input has waited without a break for 2 s. Full uploads elsewhere can't bring that about.
+- It is 5 s behind, and most peers' answers are a second late. A catch-up keeps input waiting too, but its windows hold that to 0.2 s.
+- Its lag is over twice the network's.
+
+Each cell is the slowest payment of `slow-node-among-four`, in seconds. We tuned on these seeds.
+
+| | seed 8 | seed 703 |
+| --- | --- | --- |
+| `c800241b` | 36.7, with 12,123 over 30 s | not run |
+| The old vote of late peers, but only while input waits | 20.5 | 27.6 |
+| No vote. It changed nothing, so it went. | 20.5 | 27.6 |
+| (Begin at 3 s behind, and stay for 10 s) | 23.7 | 23.9 |
+| (Requests ignore their own queue) | 18.0 | |
+| Answers [take turns with launches](standing-lag.md#what-was-tried) | 20.1 | 38.7 |
+| That, and ignore public peers' stems that end here | | 38.7 |
+| **That, and ignore all public peers' stems** | 14.4 | 15.9 |
+| `bddd835d`, where a public node is also sent fewer copies | 12.6 | 14.4 |
+
+On the fresh seeds 9201 to 9203 the slowest took 13.1, 14.9 and 12.9 s. `c800241b` took 25.6 s on the first, the only one that was run.
+But 24,788 payments took over 10 s there, against 18,972, since none jumps the queue. The node has a twentieth of a processor, and must be late.
+With a chain, in one run before stems were ignored, the slowest took 10.5 s against 10.2. More of the slow node's wallets waited over a second for an answer, 2,306 against 199. We did not trace that. Nor was any of this measured on a slow real node.
+
+- **The third condition was not foreseen.** In `cpu-2x` all input waits. All four public nodes began, nobody pushed, and 2,500 to 6,615 payments were late.
+- **Stems were the rest of the starvation.** They had waited 2 s in the sockets, so their holders' timers had run out. We had refused to drop them, since that would end the stem everywhere in a general overload. The third condition prevents that. Stems by quiet links and from home nodes are still taken.
+- **Requests that ignore their queue** brought nearly four copies of each body in a unit test, probably since their claims ran out. Not kept.
+
 ## A return to a thin line
 
 The charge for copies changed the dice of a test, and a fresh payment took 64 s at a home node that returns to 1.3 Mbit/s. With nearly the old costs, five seeds of six failed too.
@@ -136,5 +166,7 @@ It takes about 20,000 payments a second from blocks, and needs 100,000. A step g
 
 Peers are no part of it. No single phase fits in 10 µs, so overlapping them would not be enough. Payments of final blocks could skip the pool and the checks, since they can't be relayed again. That would leave about 20 µs, and was not built.
 Meanwhile some fresh payments took as long, since an old ledger holds a busy payer's later nonces back. We did not confirm that cause.
+
+After the steps were made cheaper, a node that was away for 45 s at 5,000 a second had everything after 3.5 s, and fresh payments within 0.3 s. That is one run on four cores, and we changed nothing in the relay for it.
 
 The testnet could not make this run. Its wallets post one payment at a time, and fell 36 s behind on three cores.

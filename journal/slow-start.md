@@ -123,6 +123,8 @@ So an overload breaks the fifth promise. We think that a payment then takes long
 
 ## What remains
 
+[A later page](standing-lag.md) traces the first of these.
+
 - **A few payments are still late where public uploads are full.** In the one that we traced, the fluff began at a node whose upload had no room for it. It took 6 s to get further. The lag is a median, and does not show such a node.
   Seed 702 of `uploads-2x` had 94 late before the last change to the standing queue. At `e0e8e46d`, which also serves slow nodes oldest first, it had 6,425, with a median of 4.8 s.
 - **A home node can still drop an honest pusher,** if that takes over 5 s to read that it should stop, and pushes a megabyte meanwhile. It showed once, with a floor above what the network carries: `cpu-2x --seed 8 --set protocol.overload_per_second=7000`.

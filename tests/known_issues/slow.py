@@ -1,5 +1,6 @@
 """Open bugs that take minutes to show, or depend on timing. `make test-known-issues` runs them, as root on a quiet machine."""
 
+import json
 import subprocess
 import sys
 
@@ -56,7 +57,7 @@ def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog_at_the_peak():
     simulate("heal-at-the-peak", "--seed", "122")
 
 
-@fails_by("late")
+# Fixed. journal/standing-lag.md has other seeds.
 def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
     simulate("overload-of-public-uploads", "--seed", "702")
 
@@ -76,14 +77,22 @@ def test_a_longer_route_gets_nobody_refused():
     simulate("../../../scenarios/overload/longer-route", "--seed", "702")
 
 
-@fails_by("late")
-def test_a_longer_route_makes_no_payment_late():
-    simulate("../../../scenarios/overload/longer-route", "--seed", "812")
+@pytest.mark.parametrize("seed", [pytest.param("812", marks=fails_by("refused_needlessly")),
+                                  pytest.param("9201", marks=fails_by("late"))])
+def test_a_longer_route_makes_no_payment_late_or_refused(seed):
+    simulate("../../../scenarios/overload/longer-route", "--seed", seed)
 
 
 @fails_by("late")
 def test_an_overload_by_quiet_wallets_makes_no_payment_late():
-    simulate("overload-by-quiet-wallets")
+    """The judge excuses these payments, so the count without excuses decides."""
+    command = [LAB, "sim", ROOT / "tests/known_issues/scenarios/overload-by-quiet-wallets.toml", "--json", "-"]
+    result = json.loads(subprocess.run(command, capture_output=True, text=True, timeout=1800, check=False).stdout)
+    kinds = {kind for kind, count in result["violations"].items() if count}
+    if result["unexcused"]["over_10s"] > 0:
+        kinds.add("late")
+    if kinds:
+        raise broken(*kinds)(result["unexcused"])
 
 
 # Fixed. It is here because it takes minutes on real processes.
