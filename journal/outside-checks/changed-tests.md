@@ -118,3 +118,16 @@ These unit tests were ported. `HeardSender`'s black holes now answer stems as ho
 | `AWaryNodeCallsAReserveInTime…` | A hop hangs up first. Otherwise the reserve now serves at once. |
 | `AHomeSenderLaunchesAtNoPeerThat…` | **Narrower.** It sets `restems = 0`. After five hops a launch is late, and goes to the payment's sources too. |
 | `AStormOfMessages…` | It has the new message too. |
+
+## With a standing lag
+
+The author of [that change](../standing-lag.md) lists these.
+
+| test | what changed |
+| --- | --- |
+| `ALagThatStands…` | It is new. **Looser** than its first form, which never refused steady wallets at 0.5 s. |
+| `SlowPublicNode…` | They came back from `8748ee76`, and the slow node now also reports waiting input. |
+| `test_a_slow_node_among_four…` | Stricter. It may only be late, and has a second seed. |
+| `test_twice_what_the_public…` | It is no longer expected to fail. |
+| `test_a_longer_route_makes…` | Seed 812 is now expected to refuse, and not to be late. Seed 9201 is new, and late. **It passed at `c800241b`.** |
+| `test_an_overload_by_quiet_wallets…` | Stricter. It counts late payments that the judge excuses. |
