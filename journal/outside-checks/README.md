@@ -54,3 +54,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [Steps and pledges](steps-and-pledges.md) | Eight recorded networks with makers, the upgrade from `96436352`, and restored wallets, at `077da6d9` and `ec3dab51` |
 | [The changed tests](changed-tests.md) | Tests and judges that one commit, computed states and the slow start changed, by reading, at `0a9ca414` |
 | [One commit](one-commit.md) | Twelve recorded networks with power cuts, damage, wrong clocks and the upgrade, and the soak plans, at `0a9ca414` |
+| [The tests that changed for speed](changed-tests-for-speed.md) | Tests, judges and promises that changed since `c800241b`, and the riskiest new code, by reading, at `637e1241` |
