@@ -34,8 +34,16 @@ The lab now takes 0.3 of a core at 10,000 a second, and rejoins 10 to 15 s after
 | `23aaaa7d` | The same; no AVX-512, so libsodium | **13% refused; 5.1 / 35 / never.** One returning node had not caught up by the end. | Signatures. A public node took 1.9 cores. The one whose host took 0.65 of a core away got its payments in 9 s at the median. |
 | `f3f8efaa` | 45 s of it with no fault, on the same machines; [AVX2](signature-lanes.md) | None refused; 0.44 / 3.1 / 7.0 | All of that tail came before the first pool. [A hop whose ledger was a block behind declined a public sender in silence](further-hops.md). |
 | `31512a46` | Nine minutes of `cluster-half-hour`, with 20 million accounts; AVX-512 | **The network carried 6,000 to 9,500 a second, and refused the rest.** Not judged, since machine 0's record was cut short. | Reads of accounts; see below. |
+| `bc209404` | `cluster-steady`, two machines down for 95 s; AVX-512 | None refused. Among the nodes that stayed up, the median was 0.2 to 0.6 s, p99 about 1.4, and the slowest 4.4, through the cut too. **The two that returned needed up to 64 s, and 427,093 payments were late at them.** None was missing at the end. | See below. |
+| `bc209404` | `cluster-steps` | **21% refused, or 29% in the spike;** 1.0 / 11.8 / 13.1; 35,016 late. All was on time 6 s after the spike. `96436352` refused 36%, and had 442,217 late. | Not traced. Stems slowed first, and then one maker's node fell 8 s behind. |
 
 At `f3f8efaa` a public node took 150 µs a payment, and a home node 90. Signatures were 22% of the first, and the kernel 28%, mostly in waking threads. On one machine at full load, batches are large and hide that. It led to [passes of 2 ms](batches.md).
+At `bc209404` they took 95 and 55 µs, on other processors.
+
+**The tail with no fault** is still 2 to 4 s. A tenth of the lab's payments spend money from a block that takes up to 2 s to reach the other nodes. In the simulator that explains a slowest of 2.6 s. The rest is not traced.
+
+**A return.** The home node caught up in about 35 s, on 1.7 cores. The public one took 64 s, while its host took one to two cores away. Each spent about 55 CPU-seconds on 950,000 missed payments, where their steps alone should take 11.
+Meanwhile fresh payments waited at the public node for 9 to 26 s at the median. It had judged itself short of processor, and so [fetched the oldest first](falling-behind.md), though blocks were about to bring those. That is by its log, and is the first thing to try next.
 
 **Twenty million accounts.** A ledger that is not resident was read from the disk for every payment, past every cache, [so that timing shows nothing of stems](engine.md). A public node made 17,000 such reads a second, or 1.7 for a payment.
 Its 24 readers took 60% of its processor time, and the kernel's disk threads about as much again. The deciding thread waited for a core for as long as it ran. Own payments took 1 to 2 s to come back, so the nodes refused wallets, whose tries each second then took more.

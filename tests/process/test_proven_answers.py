@@ -99,6 +99,7 @@ def test_a_reset_of_the_ledger_leaves_a_confirmed_payment_known_and_not_expired(
     assert said(node, own, sale, strangers) == [UNDECIDED[0 if minutes < 60 else 1], *UNDECIDED[1:]]
     node.take_block(9, [own, sale, strangers], spent, snapshot=True, since=0, time=(clock.true_minute + minutes) * 60)
     wait_for(lambda: told(node, unpaid)[-1] == "expired", "the new ledger's word")
+    wait_for(lambda: told(node, sale)[-1] == "confirmed", "the sale to be confirmed again")
     assert node.state(own) == "confirmed" and "expired" not in told(node, sale)
     assert [event["reason"] for event in events(node) if event["type"] == "gap"] == ["ledger-reset"]
 
