@@ -55,3 +55,4 @@ Each check records what clients send and get back while real nodes fail under lo
 | [The changed tests](changed-tests.md) | Tests and judges that one commit, computed states and the slow start changed, by reading, at `0a9ca414` |
 | [One commit](one-commit.md) | Twelve recorded networks with power cuts, damage, wrong clocks and the upgrade, and the soak plans, at `0a9ca414` |
 | [The tests that changed for speed](changed-tests-for-speed.md) | Tests, judges and promises that changed since `c800241b`, and the riskiest new code, by reading, at `637e1241` |
+| [Speed and fleets](speed-and-fleets.md) | Sixteen recorded networks with drains, bans, reloads, resets, AVX2 and three releases side by side, up to `45cbe4e4` |
