@@ -15,7 +15,8 @@ from payments import Wallet, ids
 from test_tor import run_enclosed
 
 STRICT = "tests/libstrict_host.so"
-AS_PID_1 = ["unshare", "--map-root-user", "--pid", "--kill-child"]
+# A shell's background jobs ignore SIGQUIT, and a node leaves an ignored signal as it is.
+AS_PID_1 = ["env", "--default-signal=QUIT", "unshare", "--map-root-user", "--pid", "--kill-child"]
 
 
 def test_seeds_work_at_unusual_addresses_and_behind_a_port_proxy(tmp_path):

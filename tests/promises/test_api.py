@@ -177,9 +177,12 @@ async def test_while_a_busy_network_lags_a_busy_wallet_is_refused_and_its_retry_
 
 
 async def test_a_conflict_is_refused_against_the_pool_but_two_that_race_are_both_flagged(bench, wallet):
-    hub, home = await bench.pair()
+    """The nodes are linked only once both have acknowledged, since a stem can outrun the next request."""
+    hub, home = await bench.node(public=True), await bench.node()
     first = wallet.pay()
     ids = await bench.pay(home, first) + await bench.pay(hub, wallet.spend_again(first))
+    home.flags += ["--connect", hub.address]
+    await home.restart()
     for node in (hub, home):
         await node.holds(ids)
         assert [(await node.api.transaction(tx)).json["conflicts"] for tx in ids] == [ids[1:], ids[:1]]
