@@ -1,6 +1,7 @@
 #include "lab/testnet/nodes/local_network.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
