@@ -125,11 +125,16 @@ Span LedgerRefusals::held(TxIndex tx, std::size_t disk) {
 const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
   if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
   const Plan& plan = evidence_.plan;
-  std::vector<std::pair<Span, std::size_t>> entries;
-  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
-    if (evidence_.catalogue[tx].size == 0 || spend_of(plan, tx).payer != payer) continue;
-    entries.emplace_back(held(tx, disk), evidence_.catalogue[tx].size);
+  if (by_payer_.empty()) {
+    for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
+      if (evidence_.catalogue[tx].size != 0) by_payer_.emplace_back(spend_of(plan, tx).payer, tx);
+    }
+    std::ranges::sort(by_payer_);
   }
+  std::vector<std::pair<Span, std::size_t>> entries;
+  for (const auto& [same, tx] :
+       std::ranges::equal_range(by_payer_, payer, {}, &std::pair<Payer, TxIndex>::first))
+    entries.emplace_back(held(tx, disk), evidence_.catalogue[tx].size);
   return unsettled_.emplace(std::pair(payer, disk), Occupancy(entries)).first->second;
 }
 

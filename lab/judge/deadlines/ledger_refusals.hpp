@@ -36,6 +36,7 @@ class LedgerRefusals {
   const Stream& stream_;
   bool answers_read_ = false;
   std::map<std::pair<TxIndex, std::size_t>, Duration> taken_here_;  // by transaction and disk
+  std::vector<std::pair<Payer, TxIndex>> by_payer_;                 // all that were sent, once it is needed
   std::map<std::pair<Payer, std::size_t>, Occupancy> unsettled_;
 };
 
