@@ -1,5 +1,64 @@
 # Where things stand
 
+| aim | measured | verdict |
+| --- | --- | --- |
+| **The main number:** with black holes, 1.3 s on the median seed and 1.5 s on the worst (A) | From the first try, 1.44, 1.31, 1.34, 1.53 and 1.38 s. Before: 3.39, 3.25, 3.33, 3.54 and 3.47. | **Missed,** by 0.08 and 0.03 s |
+| Its p99 is 1.05 s, 12% are named, and overhead rises a point at most (A) | p50 0.44 to 0.46, and p99 1.00 to 1.04 (before, 1.04 to 1.11). Named: 10.9 to 11.6% (10.7 to 11.3). Overhead at home rose by 0.1 point. | Met |
+| A power cut at 3,000 a second: 2.5 s from the first try, and under 0.01% refused (B) | None was refused. From the first try the slowest took **9.43, 9.64 and 9.05 s**; a wallet whose own node is cut waits for those 8 s. From the acknowledgement: 2.16, **4.88** and 2.35, with a p99 under 1.2. With no excuses, 2, 2 and 1 took over 10 s to some node. Not traced. | **Missed** in time; met in refusals |
+| dropping-spies has a p99 of 1.8 s (C) | 0.48 / 1.60 / 4.43, and 12.9% named. | Met, on one seed |
+| 10,000 seeds of the swarm fail no more often (D) | **1 of 2,000** fails, and none before. It is 96201047, and is not traced. | **Missed,** on a fifth of the seeds |
+| Thirty real nodes have a p99 of 0.15 s | [0.11 s, from 0.32](further-hops.md#the-tail-of-small-networks). | Met |
+| A node relays 100,000 a second to 120 peers for 30 s, with 7 µs on its deciding thread (E) | No figure: three runs, and one of *before*, were stopped after 85 s. For 15 s at `3e3a9b36`: **85,103**, 100,000 and **84,472** in time, the worse two on a busy host, at **14.0, 11.0 and 15.9 µs**. `c800241b` had 32,643 and 26,886. | **Missed,** and **not shown** for 30 s |
+| 30,000 a second are all in time (F) | 29,995 for 20 s, since 107 payments of one payer were refused. The slowest took 1.07 s. Before: all, and 0.22 s. Memory: 347 to 428 MiB (184 to 270). | **Missed** by one payer |
+| A home node then takes 65 µs (F) | 58 and 59, without AVX-512. Before: 131. | Met, in one run |
+| 1,000 bytes are written for a payment (F) | 988, 991, 993, **1,010 and 1,331** at the five nodes. [Only the first minutes are measured](quick-steps.md#bytes-written). | **Missed** at two nodes |
+| The same load with 20 million accounts (G) | **8,199 a second; 73% were refused.** None was late. A payment took 26 to 32 µs on the deciding thread and 204 to 252 on others, and about 8,000 bytes were written for each. The run began just after the snapshot. `relay` was not run so. | **Far short** |
+| One node's wallets: 40,000 in batches, and 30,000 singly | [All, in six runs of 8 s](wallets-door.md#results) at `31512a46`. On a busy Xeon, **32,200 and 19,900** in one run of three each. | Met on an idle machine |
+| A public node among eight downloads 2.3 times the payments | [2.22 simulated, and **2.44** on real nodes](fewer-copies.md#what-it-gains). | **Missed** on real nodes |
+| A national load across machines | See [the runs](across-machines.md). | |
+| **Overload.** None late at twice and ten times, with 85% taken | [None late on three fresh seeds each](standing-lag.md#results) of uploads and processors, at `bddd835d`. At ten times they took **about half** of what they took at twice. Home lines were not run again. | Met in lateness; **85% not shown** |
+| Under 0.1% refused and none late, and under 2% refused in `near` | [`near` refused none](standing-lag.md#results). `longer-route` had **236 late** on one fresh seed of three, and refused **0.54%** on a tuning seed. `national` and the full `stalls` were not run again. | **Missed** |
+| A slow node shows no fault | [The slowest takes 12.9 to 14.9 s](falling-behind.md#how-it-came-back), from 25.6, but more take over 10 s. | **Missed** |
+| After 90 s away at 10,000 a second, a node catches up in 10 s (H) | No figure: the run was stopped after 145 s. [After 45 s at 5,000 it took 3.5 s](falling-behind.md#how-it-came-back). | **Not shown** |
+| Spies name under 20% in an overload | [A precision of 21.1%](standing-lag.md#spies). | **Missed** |
+| Quiet wallets keep 99% in a flood | *Older.* [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on three fresh seeds. | Met, on one seed |
+| A node that is offered double takes 85% of its best, and answers in 1 s | *Older.* [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
+| Failing gateways lose nothing | *Older.* [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
+| 200 million accounts load in 5 minutes, carry 10,000 a second for half an hour in 2 GiB, and answer 10 s after a kill | *Older.* [Two runs on 8 cores of their own](engine-at-size.md#on-a-machine-of-its-own), held to 2 GiB, loaded in 141 and 158 s. The first fell behind after 8 minutes, while its host took up to 3.5 cores away, and ended after 10. The second was cut to 27 minutes: none of 16.2 million was late, the slowest took 0.13 s, and it answered 4.2 s after a kill. Three earlier runs on a busy machine all died. | Met in loading, memory and the restart. The load: **27 minutes of 30, in one run of two** |
+| The engine through real power cuts | *Older.* [The testnet's disk lost power after every sync](engine-at-size.md#other-bounds), and RocksDB kept each commit. No machine's own power was cut. | Met on that disk |
+| The processor ships each paid order once | *Older.* [1,182 orders among 233 faults and forks](feeder.md#what-the-checks-found), and no other. | Met |
+| A small node has under 32 MiB, and starts as quickly | *Older.* [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |
+| 200,000 seeds of the store's model pass | Far fewer ran, and [two still fail](quick-steps.md#what-the-model-found). | **Missed** |
+| src/store halves; the chain's page has 900 words | About 14,000 lines without migrations, from 12,231. The page has 888 words. | **Missed** in lines |
+| The package, the tarball and an embedder build and run | [They do](operating-a-fleet.md#the-packages). The unit's drain and reload have not run under systemd. | Met |
+| **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 | *Older.* 30 real nodes at 400 a second: 100%, in 0.49 / 0.74 / 4.07, 0.73 / 1.01 / 4.43 and 0.52 / 0.72 / 4.17. None was refused or skipped. Overhead at home was −0.12, or 0.02 with headers. The result does not tell a shop's bytes from the others'. | Met |
+| The same at 10,000 a second | *Older.* 100%, in 1.06 / **3.59** / 5.19, 1.25 / 2.28 / 3.25 and 0.75 / 1.28 / 4.79. None was refused, or took over 10 s. But wallets skipped 14.3, 12.3 and 7.1% of their turns, as they do while their node is 0.2 s behind the chain. The lab called the machine overloaded in the first two. | **Missed** once at p99, and only **8,500 to 9,300** a second |
+| No unpaid sale in 20,000 seeds | *Older.* [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`, which is cured. | **Not run** at size |
+| Each weakening makes an unpaid sale | *Older.* [All 11 do](pledges-in-the-lab.md#can-the-judge-fail): seven in the simulator, and four in stories on real relays. | Met |
+| None on real nodes under faults | *Older.* [0 of 10,734](pledges.md#what-was-measured), with power cuts and wrong clocks too. | Met |
+| p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | *Older.* [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
+| No more bytes at home, and a quarter more at a shop | *Older.* [0.841 and 1.020 for each byte, from 0.941](pledges-in-the-lab.md#figures). A shop moves 21% more than its neighbour, or 22% with headers. | Met, in the simulator |
+| **A fleet.** Twenty nodes restart with none refused, and none over 2.5 s | [None refused, and 0.98 s at most](operating-a-fleet.md#draining). | Met |
+| A ban holds within a second | [57 ms, with 100,000 ranges](operating-a-fleet.md#the-ban-list). | Met |
+| Everyday set-ups show no fault | [Hosts](operating-a-fleet.md#ordinary-hosts) and [wallets](everyday-wallets.md) have cures. No real NFS or SMB share was tried. | Met, with stand-ins |
+
+Rows with a letter ran on 32 idle EPYC cores without AVX-512: A to D at `45cbe4e4`, and E to H at `51eab6e0`, where F and G ran once. *Before* is `96436352`, in turns, on the same seeds.
+The virtual cores waited for their host for at most 4 s in a round. *Older* rows are carried over from the next section, which names their commits.
+The table has no new figure for privacy in restarts and partitions, for a real testnet with black holes, or for the tutorials on the packages alone.
+
+```sh
+build/larkspur-lab sim scenarios/black-holes.toml --seeds 96101..96105      # A
+build/larkspur-lab sim scenarios/power-cut.toml --seeds 96111..96113 --set network.public=2000 --set network.home=12000 \
+  --set load.1.rate=3000 --set load.1.seconds=3 --set fault.0.at=6 --set fault.0.seconds=8 # B
+build/larkspur-lab sim scenarios/dropping-spies.toml --seed 96121           # C
+build/larkspur-lab swarm --seeds 96200001..96202000                         # D
+build/larkspur-lab capacity relay --rate 100000 --peers 120 --cores 16 --block-every 1 --skew 0.6 \
+  --seconds 30 --drain 15 --seed 96301                                      # E
+build/larkspur-lab capacity network --rate 30000 --seconds 20 --seed 96311  # F
+build/larkspur-lab capacity network --rate 30000 --seconds 20 --seed 96312 --accounts 20000000 # G
+build/larkspur-lab capacity network --rate 10000 --away 90 --seconds 112 --skew 0.6 --drain 15 --seed 96321 # H
+```
+
 Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
 The newest sections come first, and name their commits. The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
 
