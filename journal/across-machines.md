@@ -48,3 +48,10 @@ Meanwhile fresh payments waited at the public node for 9 to 26 s at the median. 
 **Twenty million accounts.** A ledger that is not resident was read from the disk for every payment, past every cache, [so that timing shows nothing of stems](engine.md). A public node made 17,000 such reads a second, or 1.7 for a payment.
 Its 24 readers took 60% of its processor time, and the kernel's disk threads about as much again. The deciding thread waited for a core for as long as it ran. Own payments took 1 to 2 s to come back, so the nodes refused wallets, whose tries each second then took more.
 We had guessed that steps would bind. They took 0.3 s of their 2.
+
+Since `bc209404` [accounts that blocks have named skip the disk](quick-steps.md). Eight minutes of the same scenario then ran to their end, with a spike and two power cuts. One public node fell from 1.4 cores to 1.0 as that table filled, and levelled off at 550 MiB. Folders had 3.4 to 4.0 GB, or 5.2 at the makers.
+**That run has no verdict, and its records were not kept.** The judge read the whole plan for each refused payer, which is mended. It then spent over six minutes on one thread, in a place that is not traced. Profile `merge` with shops and a million payers before the next run.
+
+## Not answered
+
+Half an hour was not run. At that length the folders may not fit in 8 GB.

@@ -8,18 +8,18 @@
 | dropping-spies has a p99 of 1.8 s (C) | 0.48 / 1.60 / 4.43, and 12.9% named. | Met, on one seed |
 | 10,000 seeds of the swarm fail no more often (D) | **1 of 2,000** fails, and none before. It is 96201047, and is not traced. | **Missed,** on a fifth of the seeds |
 | Thirty real nodes have a p99 of 0.15 s | [0.11 s, from 0.32](further-hops.md#the-tail-of-small-networks). | Met |
-| A node relays 100,000 a second to 120 peers for 30 s, with 7 µs on its deciding thread (E) | No figure: three runs, and one of *before*, were stopped after 85 s. For 15 s at `3e3a9b36`: **85,103**, 100,000 and **84,472** in time, the worse two on a busy host, at **14.0, 11.0 and 15.9 µs**. `c800241b` had 32,643 and 26,886. | **Missed,** and **not shown** for 30 s |
+| A node relays 100,000 a second to 120 peers for 30 s, with 7 µs on its deciding thread (E) | At `66e55ff9`, on seeds 97301 to 97303: **92,007, 99,828** and 100,000 in time, with none missing. Before: 4,538, 8,449 and 3,858. Blocks made **9, 15 and 2.5%** of the deliveries, which fails each run. The deciding thread took **10.6, 11.4 and 10.4 µs** (12 to 14), and the node had 1.2 to 1.4 GiB (0.6). | **Missed** |
 | 30,000 a second are all in time (F) | 29,995 for 20 s, since 107 payments of one payer were refused. The slowest took 1.07 s. Before: all, and 0.22 s. Memory: 347 to 428 MiB (184 to 270). | **Missed** by one payer |
 | A home node then takes 65 µs (F) | 58 and 59, without AVX-512. Before: 131. | Met, in one run |
 | 1,000 bytes are written for a payment (F) | 988, 991, 993, **1,010 and 1,331** at the five nodes. [Only the first minutes are measured](quick-steps.md#bytes-written). | **Missed** at two nodes |
 | The same load with 20 million accounts (G) | **8,199 a second; 73% were refused.** None was late. A payment took 26 to 32 µs on the deciding thread and 204 to 252 on others, and about 8,000 bytes were written for each. The run began just after the snapshot. `relay` was not run so. | **Far short** |
 | One node's wallets: 40,000 in batches, and 30,000 singly | [All, in six runs of 8 s](wallets-door.md#results) at `31512a46`. On a busy Xeon, **32,200 and 19,900** in one run of three each. | Met on an idle machine |
 | A public node among eight downloads 2.3 times the payments | [2.22 simulated, and **2.44** on real nodes](fewer-copies.md#what-it-gains). | **Missed** on real nodes |
-| A national load across machines | See [the runs](across-machines.md). | |
+| A national load across machines | [Twenty machines](across-machines.md) refused none of 10,000 a second through a power cut, but **the two that returned were late for up to 64 s**. At 30,000, **29% were refused and 35,016 were late**. The runs with 20 million accounts have no verdict, and half an hour was not run. | **Missed** |
 | **Overload.** None late at twice and ten times, with 85% taken | [None late on three fresh seeds each](standing-lag.md#results) of uploads and processors, at `bddd835d`. At ten times they took **about half** of what they took at twice. Home lines were not run again. | Met in lateness; **85% not shown** |
 | Under 0.1% refused and none late, and under 2% refused in `near` | [`near` refused none](standing-lag.md#results). `longer-route` had **236 late** on one fresh seed of three, and refused **0.54%** on a tuning seed. `national` and the full `stalls` were not run again. | **Missed** |
 | A slow node shows no fault | [The slowest takes 12.9 to 14.9 s](falling-behind.md#how-it-came-back), from 25.6, but more take over 10 s. | **Missed** |
-| After 90 s away at 10,000 a second, a node catches up in 10 s (H) | No figure: the run was stopped after 145 s. [After 45 s at 5,000 it took 3.5 s](falling-behind.md#how-it-came-back). | **Not shown** |
+| After 90 s away at 10,000 a second, a node catches up in 10 s (H) | At `66e55ff9`, on seed 97311: every payment after **11.3 s,** and every block after 12.5. It took 17 to 23 s at `31cfc84d`. | **Missed,** in one run |
 | Spies name under 20% in an overload | [A precision of 21.1%](standing-lag.md#spies). | **Missed** |
 | Quiet wallets keep 99% in a flood | *Older.* [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on three fresh seeds. | Met, on one seed |
 | A node that is offered double takes 85% of its best, and answers in 1 s | *Older.* [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
