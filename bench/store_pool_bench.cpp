@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "chain/account_policy.hpp"
+#include "chain/larkspur_chain.hpp"
 #include "program/roomy_heap.hpp"
 #include "store/store.hpp"
 
@@ -62,7 +63,7 @@ class Node final : FateSink {
                                            .wall_ms = [this] { return (kFirstMinute * 1min + age_) / 1ms; },
                                            .warm_segments = StoreOptions::kWarmSegments})
                 .value()),
-        policy_({settings_, pool(), store_->ledger(), *this, 1}) {
+        policy_({settings_, pool(), store_->ledger(), *this, 1}, larkspur_chain()) {
     policy_.set_time(now());
     policy_.reload();
     work();

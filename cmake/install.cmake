@@ -8,6 +8,7 @@ add_library(library STATIC)
 foreach(module program tx wire relay peers proxied watch store link node)
   target_sources(library PRIVATE $<TARGET_OBJECTS:${module}>)
 endforeach()
+target_sources(library PRIVATE "$<FILTER:$<TARGET_OBJECTS:chain>,EXCLUDE,/(larkspur_[a-z]+|signing_key)\\.cpp\\.o$>")
 set_target_properties(library PROPERTIES OUTPUT_NAME larkspur EXPORT_NAME Larkspur LINKER_LANGUAGE CXX)
 target_compile_features(library INTERFACE cxx_std_20)
 # LarkspurConfig.cmake must find each of these. libsodium is public because most chains want it for their signatures.

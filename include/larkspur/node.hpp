@@ -4,8 +4,8 @@
 //   int main(int argc, char** argv) { return larkspur::run_node(argc, argv, MyChain()); }
 //
 // That program takes the flags of `larkspur node`, such as `--data DIR --listen HOST:PORT`.
-// docs/operators/node.md describes them. A chain with several networks, flags of its own or
-// accounts fills in a `NodeProgram` instead.
+// docs/operators/node.md describes them. A chain with several networks or flags of its own
+// fills in a `NodeProgram` instead. One with accounts can start from larkspur/accounts.hpp.
 #pragma once
 
 #include <functional>
@@ -97,7 +97,13 @@ struct NodeProgram {
   std::string openapi;
 
   // For a chain with one network and no flags of its own. The chain must outlive `run_node`.
-  static NodeProgram of(const Chain& chain);
+  static NodeProgram of(const Chain& chain) {
+    const NetworkName& network = chain.traits().network;
+    NodeProgram program;
+    program.networks = {{std::string(network.begin(), network.end())}};
+    program.set_up = [&chain](std::string_view, const OptionValues&) { return Setup{&chain}; };
+    return program;
+  }
 };
 
 int run_node(int argc, const char* const* argv, const NodeProgram& program);

@@ -4,8 +4,8 @@
 //   - The pool takes two transactions that conflict, so that everyone can see the conflict, and no third.
 //   - A block confirms the ids that it names, and replaces the entries that conflict with them.
 //   - A rollback opens them again.
-// Keys are free, so this does not keep a spammer from filling the pool. A chain that wants to charge for room
-// derives its own, and returns it from `Chain::make_policy`.
+// Keys are free, so this does not keep a spammer from filling the pool. An `AccountChain` charges for room.
+// A chain with other rules derives its own policy, and returns it from `Chain::make_policy`.
 //
 // A policy reads the pool and the ledger, and is never shown a peer's stem after judging it. It must keep
 // nothing from a call to a const method, or peers could find out which stems the node has seen.

@@ -43,16 +43,17 @@ bool affords_with_lower(const Terms& terms, const InFlight& in_flight, const Pen
 
 }  // namespace
 
-AccountPolicy::AccountPolicy(const Context& context)
+AccountPolicy::AccountPolicy(const Context& context, const Chain& chain)
     : Policy(context),
+      chain_(chain),
       heard_(context.secret),
       payers_(context.secret),
-      market_(context.settings.chain_ledger),
+      market_(context.settings.chain_ledger, chain.traits().min_size),
       rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
   payers_.clear();
-  market_ = FeeMarket(settings().chain_ledger);
+  market_ = FeeMarket(settings().chain_ledger, chain_.traits().min_size);
   queue_.clear();
   unsorted_.clear();
   previews_.clear();
@@ -82,7 +83,7 @@ std::size_t AccountPolicy::load_next() {
 
 PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
   const Account settled = account(key);
-  return {settled, cap_of(settled, settings().sender_cap)};
+  return {settled, cap_of(settled, settings().sender_cap), chain_.traits().min_size};
 }
 
 AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {

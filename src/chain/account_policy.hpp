@@ -1,5 +1,5 @@
-// Larkspur's `Policy`. It holds transactions against their payers' accounts, to say which the pool may take,
-// which are covered, and which a block takes out of it.
+// The `Policy` of an `AccountChain`. It holds transactions against their payers' accounts, to say which the
+// pool may take, which are covered, and which a block takes out of it.
 //
 // With an open ledger, the pool takes two spends of a nonce and no third. With the chain's, it follows the
 // rule in pending_spends.hpp. A verdict reads the pool and the ledger, and never a stem. It needs no
@@ -44,6 +44,7 @@
 #include "chain/fee_market.hpp"
 #include "chain/heard_spends.hpp"
 #include "chain/payer_table.hpp"
+#include "larkspur/chain.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tx/sharded_map.hpp"
 
@@ -59,8 +60,8 @@ inline constexpr PolicyRefusal kReplacedAlready{
 
 class AccountPolicy final : public Policy {
  public:
-  explicit AccountPolicy(const Context& context);
-  // For the policy of a relay that runs a `LarkspurChain`.
+  AccountPolicy(const Context& context, const Chain& chain);
+  // For the policy of a relay that runs an `AccountChain`.
   static AccountPolicy& of(Policy& policy) { return dynamic_cast<AccountPolicy&>(policy); }
   static const AccountPolicy& of(const Policy& policy) { return dynamic_cast<const AccountPolicy&>(policy); }
 
@@ -75,6 +76,7 @@ class AccountPolicy final : public Policy {
   std::optional<Position> poll_coverage_change() override;
   // False for an entry that is set aside, even if it is open so that peers are shown it.
   bool counts_against(const PublicKey& key, Position position) const;
+  const Chain& chain() const { return chain_; }
   Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
@@ -192,6 +194,7 @@ class AccountPolicy final : public Policy {
   void note_coverage_change(Position position);
   void sort_for_survey();
 
+  const Chain& chain_;
   bool started_ = false;
   bool surveying_ = false;
   bool loaded_ = false;    // and every payer has been reviewed since

@@ -176,7 +176,7 @@ std::vector<Position> FeeMarket::best(const PayerTable& payers, std::size_t byte
     bytes -= bid.size;
   };
   Openings openings(openings_, payers, bytes / static_cast<std::size_t>(usual_size_) * 9 / 8 + 1);
-  while (bytes >= layout::kMinSize) {
+  while (bytes >= min_size_) {
     const Openings::Opening* opening = openings.peek(bytes);
     if (opening != nullptr && (candidates.empty() || opening->beats(candidates.top()))) {
       if (opening->size <= bytes && opening->plain && reviewed) {

@@ -17,7 +17,8 @@ class FeeMarket {
  public:
   using Payer = PayerTable::Payer;
 
-  explicit FeeMarket(bool checks_balances) : checks_balances_(checks_balances) {}
+  FeeMarket(bool checks_balances, std::size_t min_size)
+      : checks_balances_(checks_balances), min_size_(min_size) {}
 
   // The payer's pending spends have just gained this one.
   void added(Payer& payer, const Spend& spend);
@@ -58,6 +59,7 @@ class FeeMarket {
   void recount(Payer& payer, std::int64_t sign);
 
   bool checks_balances_;
+  std::size_t min_size_;  // of a transaction
   BytesByBand histogram_;
   FeeEstimator estimator_;
   double usual_size_ = 300;

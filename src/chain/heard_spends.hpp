@@ -11,7 +11,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "chain/larkspur_chain.hpp"
+#include "chain/account.hpp"
 #include "larkspur/pool.hpp"
 #include "relay/containers/salted_hash.hpp"
 

@@ -2,7 +2,6 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "chain/account_policy.hpp"
 #include "larkspur/ed25519.hpp"
 
 namespace larkspur {
@@ -52,11 +51,11 @@ std::optional<Network> parse_network(std::string_view text) {
 }
 
 LarkspurChain::LarkspurChain(Network network, std::size_t max_size)
-    : Chain({.network = {name(network)[0], name(network)[1], name(network)[2], name(network)[3]},
-             .min_size = layout::kMinSize,
-             .max_size = max_size,
-             .id_covers_all_bytes = true,
-             .layout = larkspur_layout()}) {}
+    : AccountChain({.network = {name(network)[0], name(network)[1], name(network)[2], name(network)[3]},
+                    .min_size = layout::kMinSize,
+                    .max_size = max_size,
+                    .id_covers_all_bytes = true,
+                    .layout = larkspur_layout()}) {}
 
 std::optional<Header> LarkspurChain::read(ByteView bytes) const {
   const std::size_t size = layout::kMinSize + load<std::uint16_t>(bytes, layout::kMemoLength);
@@ -72,8 +71,7 @@ std::optional<Header> LarkspurChain::read(ByteView bytes) const {
 
 std::optional<Invalid> LarkspurChain::check(const RawTx& transaction) const {
   const ByteView bytes = transaction.bytes();
-  const std::uint64_t amount = amount_of(transaction);
-  if (bytes[0] != layout::kCurrentVersion || amount == 0 || fee_of(transaction) > UINT64_MAX - amount)
+  if (bytes[0] != layout::kCurrentVersion || amount_of(transaction) == 0 || AccountChain::check(transaction))
     return Invalid::kMalformed;
   if (load<NetworkName>(bytes, layout::kNetwork) != traits().network) return Invalid::kWrongNetwork;
   return std::nullopt;
@@ -83,22 +81,6 @@ bool LarkspurChain::verify(const RawTx& transaction) const {
   bool good = false;
   ed25519::verify(std::array{signed_part(transaction)}, {&good, 1});
   return good;
-}
-
-std::unique_ptr<Policy> LarkspurChain::make_policy(const Policy::Context& context) const {
-  return std::make_unique<AccountPolicy>(context);
-}
-
-void LarkspurChain::describe(const RawTx& transaction, JsonFields& fields) const {
-  fields.hex("payer", transaction.header().sender);
-  fields.hex("payee", payee_of(transaction));
-  fields.number("amount", amount_of(transaction));
-  fields.number("fee", fee_of(transaction));
-  fields.number("nonce", transaction.header().conflict_key);
-}
-
-bool LarkspurChain::is_spent(const Header& header, const PolicyData& account) const {
-  return header.conflict_key < Account::of(account).next_nonce;
 }
 
 const LarkspurChain& larkspur_chain(Network network) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "chain/account_policy.hpp"
 #include "chain/larkspur_chain.hpp"
 #include "larkspur/ed25519.hpp"
 
@@ -51,19 +50,6 @@ NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::Opti
           .checks_accounts = ledger == options.end() ? network == Network::kLark : ledger->second == "chain"};
 }
 
-std::uint64_t min_fee(const Policy& policy) { return AccountPolicy::of(policy).min_fee(); }
-
-std::string fees_page(const Policy& policy) {
-  const FeeMarket& market = AccountPolicy::of(policy).market();
-  std::vector<std::string> bands;
-  for (FeeBand band = market.histogram().end(); band-- > 0;) {
-    if (const std::int64_t bytes = market.histogram()[band]; bytes > 0)
-      bands.push_back(fmt::format(R"({{"fee_per_byte":{},"bytes":{}}})", least_in(band), bytes));
-  }
-  return fmt::format(R"({{"min_fee":{},"suggested":{},"histogram":[{}]}})", min_fee(policy),
-                     std::max(min_fee(policy), market.suggested()), fmt::join(bands, ","));
-}
-
 // The field to blame, and a sentence about it.
 std::pair<const char*, std::string> why_malformed(ByteView bytes) {
   if (bytes.size() < layout::kMinSize)
@@ -81,64 +67,39 @@ std::pair<const char*, std::string> why_malformed(ByteView bytes) {
   return {"fee", "The amount plus the fee must fit in 64 bits."};
 }
 
-// The ledger forgets ids, and keeps accounts. So it may no longer know that this very payment spent the
-// nonce.
-void explain_conflict(ByteView submitted, const Policy& policy, NodeProgram::Answer& answer) {
-  const Account payer = AccountPolicy::of(policy).account(load<PublicKey>(submitted, layout::kPayer));
-  const bool spent = load<std::uint64_t>(submitted, layout::kNonce) < payer.next_nonce;
-  answer.field = "nonce";
-  answer.detail = spent
-                      ? "The chain has spent this nonce. If this payment was sent before, it may be the one "
-                        "that did."
-                      : "The pool holds another transaction with this payer and nonce.";
-  if (spent) answer.numbers["next_nonce"] = payer.next_nonce;
-}
-
-void explain(const Refusal& refusal, ByteView submitted, const Policy& policy, NodeProgram::Answer& answer) {
+void explain_format(const Refusal& refusal, ByteView submitted, NodeProgram::Answer& answer) {
   if (refusal == Refusal(Invalid::kMalformed)) {
     std::tie(answer.field, answer.detail) = why_malformed(submitted);
-  } else if (refusal == Refusal(kUnfunded)) {
-    answer.field = "payer";
-  } else if (code(refusal) == kFeeTooLow.code) {
-    answer.field = "fee";
-    answer.status = 402;
-    answer.numbers["min_fee"] = std::max(min_fee(policy), std::get<PolicyRefusal>(refusal).needed);
-  } else if (refusal == Refusal(kReplacedAlready)) {
-    answer.field = "nonce";
-    answer.status = 409;
   } else if (refusal == Refusal(Invalid::kTooLarge)) {
     answer.detail = "A transaction is at most 1,024 bytes.";
-  } else if (refusal == Refusal(Invalid::kBadSignature)) {
-    answer.detail = "The signature is not the payer's.";
-  } else if (refusal == Refusal(Busy::kConflict)) {
-    explain_conflict(submitted, policy, answer);
-  } else if (refusal == Refusal(Busy::kQueueFull)) {
-    answer.detail =
-        "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, so "
-        "retry with the same bytes.";
   }
+}
+
+NodeProgram make_program() {
+  NodeProgram program = account_node(larkspur_chain());
+  program.command = "larkspur node";
+  program.help_footer = kExamples;
+  program.networks = {{std::string(name(Network::kLark))}, {std::string(name(Network::kTest)), true}};
+  program.options = {
+      {"ledger",
+       {"open", "chain"},
+       "chain: payers must be funded by its blocks; open (the default on test networks): all are"},
+      {"signature_check", signature_checks_here(),
+       "auto (the default) is the fastest that this processor has; all give the same verdicts"}};
+  program.set_up = set_up;
+  program.explain = [by_account = program.explain](const Refusal& refusal, ByteView submitted,
+                                                   const Policy& policy, NodeProgram::Answer& answer) {
+    by_account(refusal, submitted, policy, answer);
+    explain_format(refusal, submitted, answer);
+  };
+  program.openapi = kOpenApi;
+  return program;
 }
 
 }  // namespace
 
 const NodeProgram& larkspur_node() {
-  static const NodeProgram kProgram{
-      .command = "larkspur node",
-      .help_footer = kExamples,
-      .networks = {{std::string(name(Network::kLark))}, {std::string(name(Network::kTest)), true}},
-      .options =
-          {{"ledger",
-            {"open", "chain"},
-            "chain: payers must be funded by its blocks; open (the default on test networks): all are"},
-           {"signature_check", signature_checks_here(),
-            "auto (the default) is the fastest that this processor has; all give the same verdicts"}},
-      .set_up = set_up,
-      .account_fields = {{"balance", "next_nonce"}},
-      .pending_fields = {{"available", "pending_nonce"}},
-      .gauges = {{"min_fee", "The least fee that a wallet must pay for each byte.", min_fee}},
-      .pages = {{"/v1/fees", fees_page}},
-      .explain = explain,
-      .openapi = kOpenApi};
+  static const NodeProgram kProgram = make_program();
   return kProgram;
 }
 

@@ -8,9 +8,6 @@
 namespace larkspur {
 namespace {
 
-constexpr std::uint64_t kLeastCost = layout::kMinSize * kChainFeePerByte;
-constexpr Exposure kLeast{kLeastCost, layout::kMinSize};
-
 // A covered spend expires in the third minute from now or later, and a rival counts for two past its expiry.
 constexpr Minute kDecoyExpiresSooner = 3 + kMinutesRivalsLinger;
 // A node whose clock is over ten minutes slow refuses honest payments too.
@@ -18,8 +15,10 @@ constexpr Minute kDecoyExpiresWithin = 10 - kMinutesRivalsLinger;
 
 }  // namespace
 
-PendingSpends::PendingSpends(const Account& account, std::size_t cap)
-    : account_(account), cap_(cap), reach_(nonces_that_fit()) {}
+PendingSpends::PendingSpends(const Account& account, std::size_t cap, std::size_t min_size)
+    : account_(account), cap_(cap), min_size_(static_cast<std::uint32_t>(min_size)) {
+  reach_ = nonces_that_fit();
+}
 
 SpendVerdict PendingSpends::limits_allow(const Exposure& exposure) const {
   if (exposure.cost > account_.balance) return SpendVerdict::kUnfunded;
@@ -48,11 +47,11 @@ SpendVerdict PendingSpends::verdict_past_decoys(const Spend& spend, Minute now) 
 }
 
 bool PendingSpends::is_far(const Spend& spend) const {
-  return spend.nonce - account_.next_nonce >= cap_ / layout::kMinSize;
+  return spend.nonce - account_.next_nonce >= cap_ / min_size_;
 }
 
 bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offset) const {
-  if (offset >= cap_ / layout::kMinSize || limits_allow(kLeast) != SpendVerdict::kTake) return false;
+  if (offset >= cap_ / min_size_ || limits_allow(least()) != SpendVerdict::kTake) return false;
   auto pass = std::ranges::find(passes_, after, &Outlasting::after);
   if (pass == passes_.end()) pass = passes_.insert(pass, {after, 0, {}});
   auto next = spends_.entries().lower_bound(account_.next_nonce + pass->fit);
@@ -63,8 +62,8 @@ bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offs
       if (spend.expiry > after) held = {std::max<Coins>(held.cost, spend.cost), held.bytes + spend.size};
     }
     const Exposure with_it =
-        pass->exposure + Exposure{std::max(held.cost, kLeast.cost), std::max(held.bytes, kLeast.bytes)};
-    if (limits_allow(with_it + kLeast) != SpendVerdict::kTake) return false;
+        pass->exposure + Exposure{std::max(held.cost, least().cost), std::max(held.bytes, least().bytes)};
+    if (limits_allow(with_it + least()) != SpendVerdict::kTake) return false;
     pass->exposure = with_it;
   }
   return true;
@@ -73,12 +72,12 @@ bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offs
 std::uint64_t PendingSpends::nonces_that_fit() const {
   if (limits_allow(surplus_) != SpendVerdict::kTake) return 0;
   const auto coins = static_cast<std::uint64_t>(account_.balance - surplus_.cost);
-  return std::min<std::uint64_t>(coins / kLeastCost, (cap_ - surplus_.bytes) / layout::kMinSize);
+  return std::min<std::uint64_t>(coins / least_cost(), (cap_ - surplus_.bytes) / min_size_);
 }
 
 Exposure PendingSpends::surplus_at(std::uint64_t nonce) const {
   const Exposure held = spends_.at(nonce);
-  return held - Exposure{std::min<Coins>(held.cost, kLeastCost), std::min(held.bytes, layout::kMinSize)};
+  return held - Exposure{std::min<Coins>(held.cost, least_cost()), std::min(held.bytes, least().bytes)};
 }
 
 const SpendsByNonce::Entry& PendingSpends::add(const Spend& spend, std::uint64_t handle) {

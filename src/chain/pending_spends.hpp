@@ -20,9 +20,9 @@
 // Order of arrival does not matter to a spend that is covered elsewhere, so nothing waits for a gap to close.
 // Adding a spend never turns a refusal into an acceptance.
 //
-// Reach spans one nonce for each 163 coins, and 3,216 for each 512 KiB at most. A payer can therefore make a
-// pool hold under 15 bytes for each coin that it owns, and under 7.2 MB for each 512 KiB of its cap. Each
-// arrival costs a few lookups, on average.
+// On Larkspur, reach spans one nonce for each 163 coins, and 3,216 for each 512 KiB at most. A payer can
+// therefore make a pool hold under 15 bytes for each coin that it owns, and under 7.2 MB for each 512 KiB of
+// its cap. Both grow with a chain's `max_size / min_size`. Each arrival costs a few lookups, on average.
 //
 // That argument needs the different spend to count at the first node. It may have expired there, if our clock
 // is slow. So a peer's spend is also taken if it would be without the *decoys*: the spends that expire within
@@ -33,6 +33,7 @@
 #include <vector>
 
 #include "chain/spends_by_nonce.hpp"
+#include "larkspur/policy.hpp"
 
 namespace larkspur {
 
@@ -58,7 +59,8 @@ class PendingSpends {
  public:
   static constexpr std::size_t kMostSpends = Policy::kMostRivals;
 
-  PendingSpends(const Account& account, std::size_t cap);
+  // No transaction of the chain is smaller than `min_size`.
+  PendingSpends(const Account& account, std::size_t cap, std::size_t min_size);
 
   SpendVerdict verdict(const Spend& spend) const;
   // The same, unless only decoys keep it from being a first or second spend within reach.
@@ -88,6 +90,9 @@ class PendingSpends {
     Exposure exposure;  // of those nonces
   };
 
+  // Of the smallest payment there is.
+  std::uint64_t least_cost() const { return min_size_ * kChainFeePerByte; }
+  Exposure least() const { return {least_cost(), min_size_}; }
   bool is_far(const Spend& spend) const;
   bool within_reach_of_those_after(Minute after, std::uint64_t offset) const;
   SpendVerdict limits_allow(const Exposure& exposure) const;
@@ -104,10 +109,11 @@ class PendingSpends {
   Exposure surplus_;  // of all the nonces within reach but the last
   Exposure covered_exposure_;
   // Both count nonces from the account's next.
-  std::uint64_t reach_;
+  std::uint64_t reach_ = 0;
   std::uint64_t covered_ = 0;
   std::size_t far_bytes_ = 0;  // of the spends that no run could reach
   Minute soonest_expiry_ = ~Minute{0};
+  std::uint32_t min_size_;
   mutable std::vector<Outlasting> passes_;  // kept so that each refusal need not make one
 };
 

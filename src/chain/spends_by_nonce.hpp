@@ -6,7 +6,7 @@
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 
-#include "chain/larkspur_chain.hpp"
+#include "chain/account.hpp"
 #include "larkspur/protocol/time.hpp"
 
 namespace larkspur {

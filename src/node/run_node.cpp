@@ -50,12 +50,6 @@ int serve_and_log(const NodeProgram& program, const NodeConfig& config, const Co
 
 }  // namespace
 
-NodeProgram NodeProgram::of(const Chain& chain) {
-  const NetworkName& network = chain.traits().network;
-  return {.networks = {{std::string(network.begin(), network.end())}},
-          .set_up = [&chain](std::string_view, const OptionValues&) { return Setup{&chain}; }};
-}
-
 int run_node(int argc, const char* const* argv, const Chain& chain) {
   return run_node(argc, argv, NodeProgram::of(chain));
 }

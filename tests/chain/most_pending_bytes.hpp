@@ -2,6 +2,7 @@
 #pragma once
 
 #include "chain/fees.hpp"
+#include "chain/larkspur_chain.hpp"
 #include "chain/pending_spends.hpp"
 
 namespace larkspur {

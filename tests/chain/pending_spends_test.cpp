@@ -34,9 +34,9 @@ struct NaivePending {
   bool within_reach(std::uint64_t nonce) const {
     std::vector<Spend> run = below(nonce);
     for (std::uint64_t each = account.next_nonce; each < nonce; ++each) {
-      if (count(each) == 0) run.push_back({each, layout::kMinSize, layout::kMinSize});
+      if (count(each) == 0) run.push_back({each, min_size, min_size});
     }
-    run.push_back({nonce, layout::kMinSize, layout::kMinSize});
+    run.push_back({nonce, min_size, min_size});
     return fit(run);
   }
   bool takes(const Spend& spend) const {
@@ -54,19 +54,20 @@ struct NaivePending {
 
   Account account;
   std::size_t cap = 0;
+  std::uint32_t min_size = 0;
   std::vector<Spend> spends;
 };
 
-TEST(PendingSpends, AgreeWithTheDefinitionsWhateverTheOrderOfArrival) {
+void expect_agreement_with_the_definitions(std::uint32_t min_size) {
   std::mt19937_64 dice(1);
   std::size_t beyond_the_limits = 0;
   std::size_t covered = 0;
   for (int round = 0; round < 600; ++round) {
     const std::uint64_t first = round % 5 == 0 ? UINT64_MAX - dice() % 8 : 1 + dice() % 100;
-    NaivePending model{{dice() % 8000, first}, 500 + dice() % 6000};
-    PendingSpends pending(model.account, model.cap);
+    NaivePending model{{dice() % 8000, first}, 500 + dice() % 6000, min_size};
+    PendingSpends pending(model.account, model.cap, min_size);
     for (int step = 0; step < 50; ++step) {
-      const auto size = static_cast<std::uint32_t>(layout::kMinSize + (dice() % 3 == 0 ? dice() % 862 : 0));
+      const auto size = static_cast<std::uint32_t>(min_size + (dice() % 3 == 0 ? dice() % 862 : 0));
       const Spend spend{first - 1 + dice() % (1 + dice() % 40), size + (dice() % 4 == 0 ? dice() % 2000 : 1),
                         size};
       ASSERT_EQ(pending.verdict(spend) == SpendVerdict::kTake, model.takes(spend)) << round << " " << step;
@@ -82,10 +83,19 @@ TEST(PendingSpends, AgreeWithTheDefinitionsWhateverTheOrderOfArrival) {
   EXPECT_GT(std::min(beyond_the_limits, covered), 1000);
 }
 
+TEST(PendingSpends, AgreeWithTheDefinitionsWhateverTheOrderOfArrival) {
+  expect_agreement_with_the_definitions(layout::kMinSize);
+}
+
+TEST(PendingSpends, AgreeWithThemOnAChainWhoseSmallestTransactionIsAnother) {
+  expect_agreement_with_the_definitions(40);
+  expect_agreement_with_the_definitions(250);
+}
+
 TEST(PendingSpends, TheWorstOrderComesCloseToTheStatedBoundAndStaysWithinIt) {
   constexpr std::size_t kCap = 512 << 10;
   for (const std::uint64_t balance : {std::uint64_t{163'000}, std::uint64_t{kCap}, UINT64_MAX}) {
-    PendingSpends pending({balance, 0}, kCap);
+    PendingSpends pending({balance, 0}, kCap, layout::kMinSize);
     for (std::uint64_t nonce = 10'000; nonce-- > 0;) {
       const Spend largest{nonce, layout::kMaxSize, layout::kMaxSize};
       while (pending.verdict(largest) == SpendVerdict::kTake) pending.add(largest, 0);

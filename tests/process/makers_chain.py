@@ -26,6 +26,8 @@ def terms_of(raw):
 class MakersChain:
     """It is its feeders' `ChainSource`. All its other methods are for one thread."""
 
+    terms_of = staticmethod(terms_of)
+
     def __init__(self, balances):
         self.blocks, self.dropped, self.final = [], [], 0
         self.states = {"0" * 64: {key: (balance, 0) for key, balance in balances.items()}}
@@ -68,7 +70,7 @@ class MakersChain:
     def add(self, payments, changed=()):
         parent = self.blocks[-1].hash if self.blocks else "0" * 64
         state, changed = dict(self.states[parent]), set(changed)
-        for payer, payee, amount, fee, nonce in map(terms_of, payments):
+        for payer, payee, amount, fee, nonce in map(self.terms_of, payments):
             balance, next_nonce = state[payer]
             assert nonce == next_nonce and amount + fee <= balance, "no chain could confirm this draft"
             state[payer] = balance - amount - fee, nonce + 1

@@ -49,8 +49,8 @@ def test_each_public_header_compiles_alone_and_without_a_warning(prefix):
 
 def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, project):
     chain, [policy] = (project / "notes.cpp").read_text(), code_blocks(GUIDE, "cpp")
-    (project / "notes.cpp").write_text(chain[: chain.index("int main")] + policy)
-    note = subprocess.check_output([sys.executable, project / "sign.py", "alice", "hello"])
+    (project / "notes.cpp").write_text(chain[: chain.index("int main")].replace("AccountChain", "Chain") + policy)
+    note = subprocess.check_output([sys.executable, project / "sign.py", "alice", "1", "0", "hello"])
     author = {"key": note[:32].hex(), "quota": 100, "unused": 0}
 
     with closing(Network(project, node_of(build(project, prefix) / "notes"))) as network:
@@ -67,7 +67,7 @@ def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, 
         hub.wait_holds(home.accept([note]))
 
         # A later note shows that the hub has had the time to pass on the first.
-        later = subprocess.check_output([sys.executable, project / "sign.py", "bob", "later"])
+        later = subprocess.check_output([sys.executable, project / "sign.py", "bob", "1", "0", "later"])
         other = author | {"key": later[:32].hex()}
         hub.take_block(2, accounts=[other], time=int(time.time()))
         uninformed.take_block(1, accounts=[other], time=int(time.time()))

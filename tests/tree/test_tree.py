@@ -81,7 +81,9 @@ def test_the_core_names_no_payer_nonce_balance_or_fee():
         return {word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+", text)}
 
     barred = {word + ending for word in ("payer", "payee", "nonce", "balance", "fee") for ending in ("", "s")}
-    core = under("include", "src/tx", "src/wire", "src/relay")
+    accounts = ROOT / "include/larkspur/accounts.hpp"  # a chain may choose it, and the core can't see it
+    core = [file for file in under("include", "src/tx", "src/wire", "src/relay") if file != accounts]
+    assert {folder_of(file) for file in CODE if accounts in includes(file)} == {"src/chain"}
     assert [(file, words(file) & barred) for file in core if words(file) & barred] == []
 
 
@@ -89,6 +91,12 @@ def test_only_larkspurs_own_program_and_the_lab_include_its_chain():
     users = {"/".join(file.relative_to(ROOT).parts[:2]) for file in CODE for header in includes(file)
              if header.is_relative_to(ROOT / "src/chain")}
     assert {user for user in users if not user.startswith("lab/")} == {"src/chain", "src/cli"}
+
+
+def test_the_policy_for_accounts_knows_nothing_of_larkspurs_format():
+    own = [file for file in under("src/chain") if file.stem in ("larkspur_chain", "larkspur_node", "signing_key")]
+    assert [(file, header) for file in under("src/chain") if file not in own for header in includes(file)
+            if header in own] == []
 
 
 def test_larkspurs_chain_reaches_the_node_only_through_the_public_headers():
