@@ -213,7 +213,8 @@ def test_every_answer_fits_the_document_and_every_response_in_it_happens(network
 
 
 def test_the_document_has_exactly_the_paths_that_the_code_routes():
-    code = (ROOT / "src/node/api/api.cpp").read_text() + (ROOT / "src/chain/larkspur_node.cpp").read_text()
+    files = ["node/api/api.cpp", "chain/account_chain.cpp", "chain/larkspur_node.cpp"]
+    code = "".join((ROOT / "src" / file).read_text() for file in files)
     routed = set(re.findall(r'"(/[\w/.*]+)"', code))
     assert routed == {re.sub(r"\{\w+\}", "*", path) for path in DOCUMENT["paths"]}
 
