@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shlex
 import signal
 import socket
 import subprocess
@@ -82,6 +83,43 @@ def test_a_node_goes_on_through_any_number_of_hangups(lone, wallet):
 
 def test_the_unit_lets_an_upgrade_take_its_time():
     assert "TimeoutStartSec=infinity" in (ROOT / "packaging/larkspur.service").read_text().splitlines()
+
+
+def run_as_systemd(key, node, config):
+    """The unit's commands of this key, with the paths of this node. Returns their statuses, up to the first failure."""
+    statuses = []
+    for line in re.findall(rf"^{key}=-?(.*)", UNIT.read_text(), re.M):
+        for theirs, ours in {"/usr/bin/larkspur": BUILD / "larkspur", "/etc/larkspur/node.toml": config,
+                             "/var/lib/larkspur": node.data, "${MAINPID}": node.process and node.process.pid}.items():
+            line = line.replace(theirs, str(ours))
+        statuses.append(subprocess.run(shlex.split(line), env={}, timeout=25, check=False).returncode)
+        if statuses[-1] != 0:
+            break
+    return statuses
+
+
+def test_the_units_commands_reload_a_node_only_from_a_sound_file_and_drain_it(network, lone, wallet, tmp_path):
+    config, banned = tmp_path / "node.toml", tmp_path / "banned.txt"
+    packaged = (ROOT / "packaging/node.toml").read_text()
+    config.write_text(packaged.replace("#ban_list = ", f'ban_list = "{banned}" # '))
+    banned.touch()
+    node = network.home(lone, flags=["--config", config]).wait_ready()
+
+    banned.write_text("127.0.0.0/8\nnonsense\n")
+    assert run_as_systemd("ExecReload", node, config) == [2] and node.peers()
+    banned.write_text("127.0.0.0/8\n")
+    assert run_as_systemd("ExecReload", node, config) == [0, 0]
+    wait_for(lambda: not node.peers(), "the ban")
+    banned.write_text("")
+    assert run_as_systemd("ExecReload", node, config) == [0, 0]
+
+    payments = node.wait_ready().accept([wallet.pay()])
+    assert run_as_systemd("ExecStop", node, config) == [0]
+    assert node.request("GET", "/readyz").status == 503
+    node.kill()
+    lone.wait_holds(payments)
+    began = time.monotonic()  # systemd runs it after a crash too, before it starts the node again
+    assert run_as_systemd("ExecStop", node, config) != [0] and time.monotonic() - began < 10
 
 
 def analyze(*arguments):
