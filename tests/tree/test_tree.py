@@ -64,8 +64,11 @@ def test_the_node_never_includes_the_lab():
 
 
 def test_no_code_but_the_relays_wiring_can_see_a_stem():
-    allowed = [*under("src/relay/stem"), ROOT / "src/relay/relay.cpp"]
-    assert including([file for file in under("include", "src") if file not in allowed], "src/relay/stem") == []
+    names = ("relay", "receiver", "transmitter", "link_changes", "chain_follower", "wallet_intake")
+    wiring = [file for file in CODE if folder_of(file) == "src/relay" and file.stem in names]
+    allowed = [*under("src/relay/stem"), *wiring]
+    assert [(file, header) for file in under("include", "src") if file not in allowed
+            for header in includes(file) if header in allowed] == []
 
 
 def test_only_admission_is_given_a_pool_that_it_can_write():
