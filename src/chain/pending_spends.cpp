@@ -47,7 +47,7 @@ SpendVerdict PendingSpends::verdict_past_decoys(const Spend& spend, Minute now) 
 }
 
 bool PendingSpends::is_far(const Spend& spend) const {
-  return spend.nonce - account_.next_nonce >= cap_ / min_size_;
+  return (Coins{spend.nonce - account_.next_nonce} + 1) * min_size_ > cap_;
 }
 
 bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offset) const {
@@ -72,7 +72,7 @@ bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offs
 std::uint64_t PendingSpends::nonces_that_fit() const {
   if (limits_allow(surplus_) != SpendVerdict::kTake) return 0;
   const auto coins = static_cast<std::uint64_t>(account_.balance - surplus_.cost);
-  return std::min<std::uint64_t>(coins / least_cost(), (cap_ - surplus_.bytes) / min_size_);
+  return std::min<std::uint64_t>(coins / kChainFeePerByte, cap_ - surplus_.bytes) / min_size_;
 }
 
 Exposure PendingSpends::surplus_at(std::uint64_t nonce) const {
