@@ -4,7 +4,7 @@
 # make test     everything that CI runs
 # make test-races   real nodes under load, with the thread sanitizer
 # make test-known-issues   the slow tests of open bugs, which are expected to fail
-# make deb      Debian packages of the node and of the library, in build-deb/
+# make deb      Debian packages of the node, the library, the lab and the Python client, in build-deb/
 # make dist     a static tarball and a container image of the node, in build-dist/
 # make bench    the benchmarks
 # make figures  the simulator's figures in the documents, again: nine CPU-hours; FLAGS=--help has less

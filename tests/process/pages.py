@@ -51,10 +51,15 @@ def paste(script, folder, shell_variables=()):
     return printed
 
 
-def follow(page, folder, shell_variables=()):
-    """Demands that every command succeeds and prints what the page shows. Returns all that was printed."""
-    script, shown = "", []
-    for name, language, text in BLOCK.findall(with_free_ports(page.read_text())):
+def follow(page, folder, shell_variables=(), root=None):
+    """Demands that every command succeeds and prints what the page shows. Returns all that was printed.
+
+    With the `root` into which the packages are unpacked, there is no clone, and the block that is for one is skipped.
+    """
+    script, shown, words = "", [], with_free_ports(page.read_text())
+    if root:
+        words = re.sub(r"(?s)top of the repository:\n\n```sh.*?```", "", words).replace("/usr/share/", f"{root}/usr/share/")
+    for name, language, text in BLOCK.findall(words):
         if language == "sh":
             script += f"echo; echo '{NEXT_STEP}'\n{text}"
             shown.append([])
@@ -63,7 +68,7 @@ def follow(page, folder, shell_variables=()):
         else:
             assert name, f"the page does not say where this goes:\n{text}"
             script += f"cat > {name} <<'END OF FILE'\n{text}END OF FILE\n"
-    printed = paste(script, make_clone(folder), shell_variables)
+    printed = paste(script, folder if root else make_clone(folder), shell_variables)
     for lines, step in zip(shown, printed.split(NEXT_STEP)[1:], strict=True):
         pattern = r"[\s\S]*?".join(".*".join(r"\s+".join(map(re.escape, part.split())) for part in line.split("…")) for line in lines)
         assert re.search(pattern, step), "\n".join(["The page shows:", *lines, "The commands printed:", step])

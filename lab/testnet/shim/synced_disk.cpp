@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -42,7 +43,7 @@ fs::path SyncedDisk::copy_of(ino_t inode, const char* suffix) const {
 
 void SyncedDisk::pin(const fs::path& path, ino_t inode) const {
   // It fails if the file is pinned already, or has just been unlinked: no harm either way.
-  ::linkat(AT_FDCWD, path.c_str(), AT_FDCWD, copy_of(inode, ".pin").c_str(), AT_SYMLINK_FOLLOW);
+  std::ignore = ::linkat(AT_FDCWD, path.c_str(), AT_FDCWD, copy_of(inode, ".pin").c_str(), AT_SYMLINK_FOLLOW);
 }
 
 void SyncedDisk::changed(ino_t file, off_t from, off_t to) {
