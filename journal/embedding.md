@@ -44,3 +44,32 @@ A reader with only the guide and the installed headers wrote a third chain: big-
 It took 68 lines, compiled the first time, and relayed on five nodes through a conflict, a block and a crash. Nothing stopped it.
 
 It was misled in four places and had to guess in eight. The worst was that the quota example invites a balance check that looks at one transaction only. The guide now answers all twelve.
+
+## A mempool for another chain
+
+The policy for balances and nonces was 2,000 lines in no public header. So another chain got `404` for `best` and `fees`, no pledges, and a pool that anybody could fill.
+The guide had a table of seven jobs instead.
+
+| option | verdict |
+| --- | --- |
+| Install the policy's headers | Rejected unbuilt. They include Boost and our own containers, and each tuning of them would be a change of interface. |
+| A function that makes the policy | Rejected unbuilt. A chain would still write `is_spent`, name four fields, and add the page of fees and the refusals. One that forgot `checks_accounts` would fund everybody in silence. |
+| A base class, `AccountChain`, for which `run_node` has an overload | **Chosen.** Its header has one class and two functions. `LarkspurChain` derives from it, so every test of our own chain tests it too. |
+
+The policy knew one thing of Larkspur's format: that the smallest payment has 163 bytes. That decides which nonces a balance can reach, and when a block is full. It now asks the chain.
+With 163 left in, the model test fails for chains of 40 and 250 bytes, and the tutorial's chain leaves a note of 161 out of a block that has room for it.
+
+That made three divisions by a constant into real ones. `store_pool_bench FOLDER 10000 3 2` gave these microseconds for a payment, old and new in turns on a busy machine:
+
+| version | runs | admitting: mean (worst) | confirming: mean (worst) |
+| --- | --- | --- | --- |
+| Before | 4 | 1.83 (1.95) | 1.78 (1.86) |
+| With three divisions | 4 | 1.85 (1.86) | 1.82 (1.86) |
+| Before, again | 5 | 1.90 (2.01) | 1.85 (1.94) |
+| With one, as it is now | 5 | 1.78 (2.02) | 1.77 (1.90) |
+
+All of those differences are within the noise. The least fee stays one coin for each byte, since a chain can choose its unit.
+The policy's files stay in `src/chain`, and the archive leaves out the three that know Larkspur's format. A test of the tree keeps them apart.
+
+A wrong guess: that a tutorial which passes its test works for a reader. The test pastes every block at once. With a pause of two minutes before the payment,
+the node took its ledger to be old, and the loop that waits for the pledge never ended. The tutorial's nodes now have a longer `--block-timeout`.

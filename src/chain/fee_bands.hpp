@@ -8,7 +8,7 @@
 
 namespace larkspur {
 
-// Bands 0 to 99 are those fees. Then come 100, 110, and so on. No fee is beyond band 1,500.
+// Bands 0 to 99 are those fees. Then come 100, 110, and so on. No fee is beyond band 1,700.
 using FeeBand = std::uint16_t;
 
 constexpr FeeBand band_of(std::uint64_t fee_per_byte) {
