@@ -114,7 +114,7 @@ class History {
 
   // A baseline compares pools only as a link opens. Until then it can't mend what its offers have missed.
   void let_a_baseline_compare() {
-    if (!node_.settings.variant.diffusion) return;
+    if (!lab::diffusion_delay(node_.settings)) return;
     wait(kCatchUpPromise);
     restart();
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/baselines/diffusion.hpp"
 #include "lab/baselines/stem_design.hpp"
 #include "tx/decimal.hpp"
 
@@ -14,12 +15,13 @@ using enum StemDesign::Routes;
 struct Design {
   Settings settings;
   StemDesign stem;
+  std::optional<Delay> diffusion{};
 };
 
 Design textbook() {
   Design design{.stem = {.routes = kTextbook, .fluff_chance = 0.2}};
-  design.settings.variant.embargo = Delay::exponential(39s);
-  design.settings.variant.diffusion = Delay::exponential(2s);
+  design.stem.embargo = Delay::exponential(39s);
+  design.diffusion = Delay::exponential(2s);
   design.settings.public_delay = Delay::exponential(5s);
   return design;
 }
@@ -48,7 +50,6 @@ SettingReader optional_delay(std::optional<Delay>& field) {
 
 SettingReaders baseline_readers(Design& design) {
   StemDesign& stem = design.stem;
-  Variant& variant = design.settings.variant;
   const auto store_chance = [&stem](std::string_view text) {
     const auto chance = parse_decimal<double>(text, 0, 1);
     stem.fluff_chance = chance.value_or(0);
@@ -58,8 +59,8 @@ SettingReaders baseline_readers(Design& design) {
                             {{"none", kNone}, {"textbook", kTextbook}, {"keyed", kKeyed}, {"walk", kWalk}})},
           {"fluff_chance", {"a chance from 0 to 1", store_chance}},
           {"epoch", reader_of(stem.epoch)},
-          {"embargo", optional_delay(variant.embargo)},
-          {"diffusion", optional_delay(variant.diffusion)}};
+          {"embargo", optional_delay(stem.embargo)},
+          {"diffusion", optional_delay(design.diffusion)}};
 }
 
 }  // namespace
@@ -74,6 +75,7 @@ tl::expected<Settings, BadSetting> make_lab_settings(const ProtocolKeys& keys) {
   if (const auto name = others.extract("design"); name && !named.store(name.mapped()))
     return tl::unexpected(BadSetting{"design", "must be " + named.expects + ", not " + name.mapped()});
   return apply_keys(design.settings, others, baseline_readers(design)).map([&] {
+    if (design.diffusion) plug_in_diffusion(design.settings, *design.diffusion);
     plug_in(design.settings, design.stem);
     return design.settings;
   });

@@ -1,8 +1,10 @@
 #include "lab/baselines/stem_design.hpp"
 
 #include <map>
+#include <set>
 
-#include "relay/stem/stem_routes.hpp"
+#include "lab/baselines/diffusion.hpp"
+#include "relay/stem/stem_phase.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -69,11 +71,92 @@ class BaselineRoutes final : public StemRoutes {
   std::map<std::uint64_t, std::optional<StemHop>> pins_;
 };
 
-struct BaselineFactory final : StemRoutesFactory {
-  explicit BaselineFactory(const StemDesign& given) : design(given) {}
+class BaselineEmbargo final : public Embargo {
+ public:
+  BaselineEmbargo(const StemDesign& design, Context context) : Embargo(context), design_(design) {}
 
-  std::unique_ptr<StemRoutes> make(Context context, RouteMemory memory) const override {
+  // No count of hops shows a loop in other routes.
+  bool has_looped(const TxId& id, std::uint8_t hops) const override {
+    return design_.has_our_routes() && Embargo::has_looped(id, hops);
+  }
+
+  // They go by the link that a stem came in on, so each way out is another stem.
+  bool may_pass_on(PeerId next, const TxId& id) override {
+    const bool first = Embargo::may_pass_on(next, id);
+    if (design_.has_our_routes()) return first;
+    if (ways_out_.size() > 2 * copies_.size())
+      std::erase_if(ways_out_, [&](const auto& each) { return !copies_.contains(each.first); });
+    std::set<std::uint64_t>& ways = ways_out_[id.fingerprint()];
+    if (first) ways.clear();
+    return ways.insert(context_.links[next].our_salt).second;
+  }
+
+ private:
+  Duration wait_for(PeerId from, StemHop next) override {
+    return design_.embargo ? context_.random.draw(*design_.embargo) : Embargo::wait_for(from, next);
+  }
+  bool is_proven(std::uint64_t way) const override { return !design_.embargo && Embargo::is_proven(way); }
+
+  StemDesign design_;
+  std::map<Fingerprint, std::set<std::uint64_t>> ways_out_;
+};
+
+// With other routes, a sender tries the hops that they name and then launches, with no wait for a hop or for
+// proof.
+class BaselinePayments final : public OwnPayments {
+ public:
+  explicit BaselinePayments(const StemDesign& design, auto&... parts)
+      : OwnPayments(parts...), design_(design) {}
+
+ private:
+  // Whether tallies go on after a link has opened, and so can prove anything.
+  bool has_tallies() const { return !diffusion_delay(context_.settings); }
+
+  std::optional<StemHop> next_hop(Time now, const Payment& payment) override {
+    return design_.has_our_routes() ? OwnPayments::next_hop(now, payment)
+                                    : routes_.first_hop(now, payment.tried());
+  }
+  bool awaits_a_hop(Time now, const Payment& payment) const override {
+    return design_.has_our_routes() && OwnPayments::awaits_a_hop(now, payment);
+  }
+  bool awaits_proof(Time now, const Payment& payment) const override {
+    return design_.has_our_routes() && has_tallies() && OwnPayments::awaits_proof(now, payment);
+  }
+  bool is_unchecked(const Payment& payment) const override {
+    return has_tallies() && OwnPayments::is_unchecked(payment);
+  }
+
+  Time stem(Time now, Payment& payment, StemHop hop) override {
+    const Time look_again = OwnPayments::stem(now, payment, hop);
+    if (!design_.has_our_routes()) payment.attempts.back().further = false;
+    return design_.embargo ? now + context_.random.draw(*design_.embargo) : look_again;
+  }
+  // A drawn timer is the first look at the payment, so it has run out by now.
+  Time last_attempt_ends(Time now, const Payment& payment) const override {
+    return design_.embargo ? now : OwnPayments::last_attempt_ends(now, payment);
+  }
+  bool is_late(Time now, const Payment& payment) const override {
+    return !design_.embargo && OwnPayments::is_late(now, payment);
+  }
+
+  StemDesign design_;
+};
+
+struct BaselineMaker final : StemMaker {
+  explicit BaselineMaker(const StemDesign& given) : design(given) {}
+
+  std::unique_ptr<Embargo> embargo(Context context) const override {
+    return std::make_unique<BaselineEmbargo>(design, context);
+  }
+  std::unique_ptr<StemRoutes> routes(Context context, RouteMemory memory) const override {
+    if (design.has_our_routes()) return StemMaker::routes(context, std::move(memory));
     return std::make_unique<BaselineRoutes>(design, context, std::move(memory));
+  }
+  std::unique_ptr<OwnPayments> own(Context context, Admission& admission, Fluff& fluff, StemRoutes& routes,
+                                   StemQueues& queues, HopTalk& talk, const Repeats& repeats,
+                                   Fifo<Action>& actions) const override {
+    return std::make_unique<BaselinePayments>(design, context, admission, fluff, routes, queues, talk,
+                                              repeats, actions);
   }
 
   StemDesign design;
@@ -82,13 +165,19 @@ struct BaselineFactory final : StemRoutesFactory {
 }  // namespace
 
 void plug_in(Settings& settings, const StemDesign& design) {
-  const bool nodes_own = design.routes == kKeyed && design.fluff_chance == 0;  // which has no epochs
-  settings.variant.routes = nodes_own ? nullptr : std::make_shared<BaselineFactory>(design);
+  const bool nodes_own = design.has_our_routes() && !design.embargo && !diffusion_delay(settings);
+  settings.variant.stem = nodes_own ? nullptr : std::make_shared<BaselineMaker>(design);
+}
+
+void plug_in_embargo(Settings& settings, const Delay& embargo) {
+  StemDesign design = stem_design(settings);
+  design.embargo = embargo;
+  plug_in(settings, design);
 }
 
 const StemDesign& stem_design(const Settings& settings) {
-  const auto* factory = dynamic_cast<const BaselineFactory*>(settings.variant.routes.get());
-  return factory != nullptr ? factory->design : kNodesOwn;
+  const auto* maker = dynamic_cast<const BaselineMaker*>(settings.variant.stem.get());
+  return maker != nullptr ? maker->design : kNodesOwn;
 }
 
 }  // namespace larkspur::lab

@@ -1,4 +1,5 @@
-// The ways of routing stems that the lab can plug into a relay. The default values are the node's own way.
+// The ways of routing and timing stems that the lab can plug into a relay. The default values are the node's
+// own way.
 #pragma once
 
 #include "larkspur/settings.hpp"
@@ -19,12 +20,18 @@ struct StemDesign {
   // That a relay ends a stem. The textbook's draw is made once an epoch, and the others' for each stem.
   double fluff_chance = 0;
   Duration epoch = std::chrono::minutes(10);  // on average
+  std::optional<Delay> embargo{};             // if given, every stem's timer is drawn from it
 
+  bool has_our_routes() const {
+    return routes == Routes::kKeyed && fluff_chance == 0;
+  }  // which have no epochs
   bool operator==(const StemDesign&) const = default;
 };
 
-// Makes relays with these settings follow the design.
+// Makes relays with these settings follow the design. Plug in their fluff first.
 void plug_in(Settings& settings, const StemDesign& design);
+// The same, but it changes only the timers.
+void plug_in_embargo(Settings& settings, const Delay& embargo);
 // The design that relays with these settings follow.
 const StemDesign& stem_design(const Settings& settings);
 

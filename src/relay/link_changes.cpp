@@ -8,7 +8,7 @@ void LinkChanges::connected(Now now, PeerId peer, LinkInfo link) {
   context_.budgets.connected(peer);
   uplink_.reset(peer);
   scheduler_.reset(peer);
-  stems_.embargo.connected(peer);
+  stems_.embargo->connected(peer);
   stems_.queues.reset(peer);
   stems_.talk.reset(peer);
   if (context_.links[peer].counts) introduce(now, peer);
@@ -43,7 +43,7 @@ void LinkChanges::forget(Time now, PeerId peer) {
       2 * context_.links.replaceable().size() > context_.links.outbound().size())
     fluff_.checker().start_over(now);
   context_.budgets.disconnected(peer);
-  stems_.embargo.disconnected(now, peer);
+  stems_.embargo->disconnected(now, peer);
   if (context_.links[peer].outbound() && was_peer) context_.links.note_loss(now);
   stems_.first_hops().closing(now, peer);
   context_.links.close(peer);

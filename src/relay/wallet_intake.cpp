@@ -4,7 +4,7 @@ namespace larkspur {
 
 tl::expected<Accepted, Refusal> WalletIntake::submit(Now now, RawTx raw, Intent intent) {
   // A repeat gets the same answer even if the payment is by now too near its expiry, or the pool is full.
-  const OwnStage stage = stems_.own.stage(raw.id());
+  const OwnStage stage = stems_.own->stage(raw.id());
   const auto position = context_.pool.find(raw.id());
   const bool repeat = stage != OwnStage::kUnknown || position;
   const bool confirmed = ledger_.confirmed(raw.id());
@@ -16,17 +16,17 @@ tl::expected<Accepted, Refusal> WalletIntake::submit(Now now, RawTx raw, Intent 
   if (repeat) return repeats_.answer(raw.id(), stage, position, readiness_.disk_failed());
 
   if (sheds(now.time, raw)) return tl::unexpected(Busy::kQueueFull);
-  const PaymentsInFlight& in_flight = stems_.own.in_flight();
+  const PaymentsInFlight& in_flight = stems_.own->in_flight();
   const auto transaction =
       intent == Intent::kReplace
-          ? vet(now, raw, stems_.own.with_shelved_rivals(raw.header()), in_flight.bytes(), intent)
+          ? vet(now, raw, stems_.own->with_shelved_rivals(raw.header()), in_flight.bytes(), intent)
           : vet(now, raw, in_flight.of(raw.header().sender).headers, in_flight.bytes());
   if (!transaction) return tl::unexpected(transaction.error());
   if (!confirmed && stems_.first_hops().refuses_wallets(now.time)) return tl::unexpected(Busy::kFirstHopAway);
-  if (stems_.own.count() >= most_own_payments(confirmed) ||
+  if (stems_.own->count() >= most_own_payments(confirmed) ||
       (!confirmed && !can_carry(now.time, *transaction)))
     return tl::unexpected(Busy::kQueueFull);
-  stems_.own.save(clock_.read(now), *transaction);
+  stems_.own->save(clock_.read(now), *transaction);
   return Accepted::kAfterSync;
 }
 
@@ -61,8 +61,8 @@ bool WalletIntake::sheds(Time now, const RawTx& raw, std::size_t ahead, bool of_
   Overload& windows = of_guest ? guests_overload_ : overload_;
   if (windows.has_room(now, ahead) || !raw.readable()) return false;
   if (context_.pool.find(raw.id()) || ledger_.confirmed(raw.id())) return false;
-  if (!of_guest && (stems_.own.stage(raw.id()) != OwnStage::kUnknown ||
-                    stems_.own.in_flight().crowded_by_another(raw.header().sender)))
+  if (!of_guest && (stems_.own->stage(raw.id()) != OwnStage::kUnknown ||
+                    stems_.own->in_flight().crowded_by_another(raw.header().sender)))
     return false;
   windows.refused(now);
   return true;
@@ -111,12 +111,12 @@ bool WalletIntake::can_carry(Time now, const Transaction& payment) {
     // Those that have left are slow to return only because the download is full.
     for (const PeerId peer : context_.links.dialled()) on_their_way += stems_.queues.own_bytes(peer);
   } else {
-    on_their_way += stems_.own.in_flight().bytes();
+    on_their_way += stems_.own->in_flight().bytes();
   }
   held_back_.offered(payment.size());
   const bool has_room = stems_.queues.carries_in_time(now, on_their_way) ||
                         held_back_.leaves_room(now, on_their_way, uplink_.line());
-  return stems_.own.in_flight().crowded_by_another(payment.sender()) || (has_room && overload_.admit(now));
+  return stems_.own->in_flight().crowded_by_another(payment.sender()) || (has_room && overload_.admit(now));
 }
 
 void WalletIntake::follow_load(Time now) {
@@ -128,7 +128,7 @@ void WalletIntake::follow_load(Time now) {
     return Overload::Signs{lag_.network_rate(), lag_.of_network(), lag_.own(), cut_off,
                            in_flight,           lag_.input_wait()};
   };
-  overload_.review(now, signs(stems_.own.in_flight().count()));
+  overload_.review(now, signs(stems_.own->in_flight().count()));
   if (context_.settings.takes_guests) guests_overload_.review(now, signs(guests_.on_their_way()));
 }
 

@@ -43,7 +43,7 @@ class WalletIntake {
            context_.pool.short_of_disk() || admission_.awaits_lost();
   }
 
-  void review() { held_back_.review(stems_.first_hops().connected_at(), stems_.own.in_flight().bytes()); }
+  void review() { held_back_.review(stems_.first_hops().connected_at(), stems_.own->in_flight().bytes()); }
   // Measures the lag, and moves the windows by it.
   void follow_load(Time now);
   // The node is level with its peers, and none has had anything to give it.

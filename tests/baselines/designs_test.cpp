@@ -1,4 +1,5 @@
 #include "lab/baselines/designs.hpp"
+#include "lab/baselines/diffusion.hpp"
 
 #include <gtest/gtest.h>
 
@@ -22,15 +23,15 @@ TEST(Designs, KeysApplyOnTopOfTheDesign) {
           .value();
   EXPECT_EQ(stem_design(settings).routes, kTextbook);
   EXPECT_EQ(settings.restems, 2);
-  EXPECT_EQ(settings.variant.embargo, Delay{4s});
+  EXPECT_EQ(stem_design(settings).embargo, Delay{4s});
   EXPECT_EQ(stem_design(settings).epoch, 1500ms);
 }
 
 TEST(Designs, TheBaselinesAreThePapers) {
   const Settings textbook = design("textbook");
   EXPECT_EQ(stem_design(textbook).fluff_chance, 0.2);
-  EXPECT_EQ(textbook.variant.embargo, Delay::exponential(39s));
-  EXPECT_EQ(textbook.variant.diffusion, Delay::exponential(2s));
+  EXPECT_EQ(stem_design(textbook).embargo, Delay::exponential(39s));
+  EXPECT_EQ(diffusion_delay(textbook), Delay::exponential(2s));
   EXPECT_EQ(textbook.public_delay, Delay::exponential(5s));
   EXPECT_EQ(stem_design(textbook).routes, kTextbook);
   EXPECT_EQ(stem_design(design("diffusion")).routes, kNone);

@@ -15,7 +15,7 @@ TEST(Fluff, EveryDesignTakesEachNodesPaymentToEveryPool) {
       return std::ranges::all_of(star.hubs,
                                  [&](const TestNode* node) { return node->pool.count() == star.nonce; });
     };
-    const bool slow = longest(design(name).variant.embargo.value_or(Delay{})) > kPromised;
+    const bool slow = longest(lab::stem_design(design(name)).embargo.value_or(Delay{})) > kPromised;
     EXPECT_TRUE(star.network.run_until(everywhere, slow ? 5min : kPromised)) << name;
     EXPECT_TRUE(star.network.nobody_was_dropped()) << name;
   }

@@ -28,7 +28,7 @@ class HeldStem : public ::testing::TestWithParam<std::tuple<std::string, Holder>
     settings.listens = holder != Holder::kHomeSender;
     const Duration embargo = name == "default" ? tuning::kLongestEmbargo : 5 * settings.tally_period;
     settings.relay_embargo = settings.origin_embargo = embargo;
-    if (name != "default") settings.variant.embargo = Delay::between(embargo, embargo + 1s);
+    if (name != "default") lab::plug_in_embargo(settings, Delay::between(embargo, embargo + 1s));
     settings.restems = 0;
     Watched holding(settings);
     Watched ignorant(settings);

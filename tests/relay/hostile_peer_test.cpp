@@ -116,7 +116,8 @@ TEST(HostilePeer, AnOfferThatRepeatsOneIdIsNotWorkedOnForEver) {
 TEST(HostilePeer, OneThatReadsRelayedStemsSlowlyDoesNotGetOurWalletsRefused) {
   TestNetwork network;
   Settings settings = listening();
-  settings.variant.embargo = Delay::between(1min, 1min);  // or the stems would be overtaken by their fluff
+  lab::plug_in_embargo(settings,
+                       Delay::between(1min, 1min));  // or the stems would be overtaken by their fluff
   TestNode& node = network.add(settings);
   TestLink& slow = network.script(node, kOutbound);
   TestLink& stemmer = network.script(node, kInbound);
@@ -180,7 +181,7 @@ TEST(HostilePeer, IsDroppedForProvokingAnswersThatItDoesNotRead) {
 TEST(HostilePeer, AFrozenOneHasABoundedAmountWaitingHoweverMuchItIsSent) {
   TestNetwork network;
   Settings settings = listening();
-  settings.variant.embargo = Delay::between(1h, 1h);
+  lab::plug_in_embargo(settings, Delay::between(1h, 1h));
   const auto held = payments(0, 4000);
   TestNode& node = network.add(settings, held);
   TestLink& frozen = network.script(node, kOutbound);

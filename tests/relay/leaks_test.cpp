@@ -242,8 +242,8 @@ std::vector<double> embargoes(const Settings& settings, const std::function<void
 
 TEST(Leaks, AnExponentialEmbargoIsNotPoisson) {
   Settings settings = design("textbook");
-  EXPECT_EQ(settings.variant.embargo, Delay::exponential(39s));
-  settings.variant.embargo = Delay::exponential(3900ms);
+  EXPECT_EQ(lab::stem_design(settings).embargo, Delay::exponential(39s));
+  lab::plug_in_embargo(settings, Delay::exponential(3900ms));
   const auto seconds = embargoes(settings);
   ASSERT_EQ(seconds.size(), 2000);
   // A Poisson count with this mean would have all of these near the mean.
@@ -255,7 +255,7 @@ TEST(Leaks, AnExponentialEmbargoIsNotPoisson) {
 
 TEST(Leaks, NothingThatAPeerSendsMovesAnEmbargo) {
   Settings settings = design("textbook");
-  settings.variant.embargo = Delay::between(1s, 2s);
+  lab::plug_in_embargo(settings, Delay::between(1s, 2s));
   for (const Settings& each : {Settings{}, settings}) {
     EXPECT_EQ(embargoes(each), embargoes(each, [](Watched& world) {
                 world.node.relay->tick(world.network.now(world.node));

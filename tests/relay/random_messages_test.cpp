@@ -144,7 +144,7 @@ TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) 
     }
     network.run(limit);
     // A baseline has no tallies to find what a hostile peer brought as a backlog, or under a false name.
-    return settings.variant.diffusion || (node.has(held) && honest.has(held));
+    return lab::diffusion_delay(settings) || (node.has(held) && honest.has(held));
   };
   EXPECT_TRUE(both_come_to_hold_all_within(30s));
   EXPECT_TRUE(node.has(sent));

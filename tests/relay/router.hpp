@@ -1,7 +1,7 @@
 // A node's `StemRoutes` by themselves.
 #pragma once
 
-#include "relay/stem/stem_routes.hpp"
+#include "relay/stem/stem_phase.hpp"
 #include "tests/relay/test_node.hpp"
 
 namespace larkspur::testing {
@@ -13,7 +13,8 @@ struct Router {
   explicit Router(const Settings& given, std::uint64_t seed = 0, RouteMemory memory = {})
       : settings(given),
         random(seed_of(seed)),
-        routes(make_stem_routes({settings, pool, arrivals, random, links, budgets}, std::move(memory))) {
+        routes(StemMaker::of(settings).routes({settings, pool, arrivals, random, links, budgets},
+                                              std::move(memory))) {
     for (std::uint16_t number = 0; number < 8; ++number) open(number);
     for (std::uint16_t number = 0; settings.listens && number < 20; ++number)
       open(kFirstInbound + number, Direction::kInbound);

@@ -7,6 +7,7 @@
 #include "chain/account_policy.hpp"
 #include "chain/larkspur_chain.hpp"
 #include "lab/baselines/designs.hpp"
+#include "lab/baselines/diffusion.hpp"
 #include "lab/baselines/stem_design.hpp"
 #include "larkspur/relay.hpp"
 #include "tests/relay/naive_pool.hpp"
@@ -28,8 +29,8 @@ inline Settings listening(Settings settings = {}) {
 inline Settings design(const std::string& name) {
   if (name != "quick-textbook") return lab::make_lab_settings({{"design", name}}).value();
   Settings settings = design("textbook");
-  settings.variant.embargo = Delay{3s, {}, 2s, 6s};
-  settings.variant.diffusion = Delay::exponential(100ms);
+  lab::plug_in_embargo(settings, Delay{3s, {}, 2s, 6s});
+  lab::plug_in_diffusion(settings, Delay::exponential(100ms));
   settings.public_delay = Delay::exponential(250ms);
   return settings;
 }

@@ -18,22 +18,22 @@ void StemIntake::take_stem(Now now, PeerId peer, const wire::Stem& stem) {
     // Asked before the signature is checked, or one stem sent over and over would cost a check each time.
     const auto objection = admission_.objection_to_stem(now, raw, stem.hops == 0);
     if (objection) declined[*objection].insert(raw.id().short_id());
-    if (objection || !whose || !stems_.embargo.admits(peer, raw.header(), stem.hops)) continue;
+    if (objection || !whose || !stems_.embargo->admits(peer, raw.header(), stem.hops)) continue;
     const auto transaction = admission_.check_stem(peer, raw);
     if (!transaction) continue;
     const Sender sender = transaction->sender();
-    if (stems_.embargo.bytes_of(sender) > admission_.policy().most_in_stems(sender) &&
+    if (stems_.embargo->bytes_of(sender) > admission_.policy().most_in_stems(sender) &&
         !ledger_.confirmed(raw.id()))
       continue;
     const auto next = stems_.routes->next_hop(now.time, peer, raw.header(), stem.hops);
     // Only small networks have loops. Elsewhere this would be one more way to probe for a stem.
-    const bool looped = !stems_.first_hops().are_quiet() && stems_.embargo.has_looped(raw.id(), stem.hops);
-    if (next && !looped && stems_.embargo.make_room(now.time, peer, raw.header())) {
-      stems_.embargo.hold(now.time, peer, stem.hops, *next, *transaction);
-      if (stems_.embargo.may_pass_on(next->peer, raw.id()))
+    const bool looped = !stems_.first_hops().are_quiet() && stems_.embargo->has_looped(raw.id(), stem.hops);
+    if (next && !looped && stems_.embargo->make_room(now.time, peer, raw.header())) {
+      stems_.embargo->hold(now.time, peer, stem.hops, *next, *transaction);
+      if (stems_.embargo->may_pass_on(next->peer, raw.id()))
         stems_.queues.send(now.time, *next, *transaction, *whose);
     } else {
-      stems_.own.launch(now, *transaction);
+      stems_.own->launch(now, *transaction);
     }
   }
   decline(peer, declined);
@@ -48,7 +48,7 @@ bool StemIntake::receive_visit(Now now, const wire::Stem& stem) {
     const auto transaction = validate(chain_, raw, admission_.acceptable(now));
     if (!transaction) return false;
     admission_.confirmed(raw.id()) ? admission_.keep(now, *transaction)
-                                   : stems_.own.launch(now, *transaction);
+                                   : stems_.own->launch(now, *transaction);
   }
   return true;
 }
@@ -83,14 +83,14 @@ std::optional<Duration> StemIntake::pass_on_for_guest(Time now, const Transactio
 void StemIntake::launch_overdue(Now now, const Transaction& stem) {
   if (stem.expiry() <= now.minute) return;
   const auto position = context_.pool.find(stem.id());
-  position ? fluff_.feed().launch(now.time, *position) : stems_.own.launch(now, stem);
+  position ? fluff_.feed().launch(now.time, *position) : stems_.own->launch(now, stem);
 }
 
 bool StemIntake::would_check(Now now, PeerId from, const RawTx& raw, bool as_stem) const {
   if (!context_.links.is_open(from) || !admission_.would_take(now, raw.header())) return false;
   if (context_.links[from].quiet && (!as_stem || context_.links[from].outbound())) return false;
   return !as_stem ||
-         (context_.settings.listens && stems_.embargo.admits(from, raw.header(), wire::kMaxStemHops));
+         (context_.settings.listens && stems_.embargo->admits(from, raw.header(), wire::kMaxStemHops));
 }
 
 }  // namespace larkspur

@@ -52,6 +52,7 @@ namespace larkspur {
 class TallyChecker {
  public:
   TallyChecker(Context context, const Admission& admission, Fetcher& fetcher, Feed& feed);
+  virtual ~TallyChecker() = default;
 
   void connected(Now now, PeerId peer);
   void disconnected(PeerId peer) { peers_.reset(peer); }
@@ -110,7 +111,7 @@ class TallyChecker {
   // rounds show neither, so they are no evidence from the moment that a whole one is wanted.
   bool complete(Time now, Duration within) const;
   // The same of one peer.
-  bool complete_with(Time now, PeerId peer, Duration within) const;
+  virtual bool complete_with(Time now, PeerId peer, Duration within) const;
   bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
   bool awaits_whole_round(PeerId peer) const {
     return catching_up(peer) || peers_[peer].resync_since != kNever;
@@ -128,7 +129,7 @@ class TallyChecker {
   // The same, but not by a round that passed over the entry while it was settled or set aside.
   bool holds_since_reopening(PeerId peer, Position position) const;
 
- private:
+ protected:
   enum class Stage : std::uint8_t {
     kIdle,
     kAwaitingTally,
@@ -190,9 +191,12 @@ class TallyChecker {
     bool fetches = false;              // since the last round
   };
 
+  // The earliest time at which a round may have begun, to count as evidence of what was `within` that long
+  // ago.
+  virtual Time counts_from(Time now, Duration within) const { return std::max(now - within, evidence_from_); }
   void draw_on(Time now, PeerId peer, std::size_t bytes);
   bool may_resync(Time now, PeerId peer) const;
-  bool may_begin(Time now, PeerId peer) const;
+  virtual bool may_begin(Time now, PeerId peer) const;
   void begin(Time now, PeerId peer);
   void hint_instead(Time now, PeerId peer);
   // By how much longer than the grace its round waits for pushes.
