@@ -428,6 +428,8 @@ void AccountPolicy::appended(Position position, const Header& header) {
   Terms terms = Terms::of(header);
   terms.settled = is_settled(fate_of(position));
   heard_.remove(header);  // even if it is settled, since its block may be dropped
+  // A step's accounts follow its blocks, and show each of those nonces as spent. Nobody has fetched this one.
+  if (settings().chain_ledger && fate_of(position) == Fate::kConfirmed) return;
   if (terms.nonce < account(terms.payer).next_nonce) return;
   // A review now would miss the payer's spends that have yet to be loaded.
   if (settings().chain_ledger && !loading_.done()) {
