@@ -4,7 +4,6 @@ namespace larkspur::lab {
 namespace {
 
 constexpr auto kFeedEvery = std::chrono::milliseconds(20);
-constexpr std::size_t kPaymentsInStep = 50'000;
 
 // The blocks of one step, which are all that it needs of the chain.
 struct SomeBlocks final : ChainView {

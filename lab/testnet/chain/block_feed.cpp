@@ -9,6 +9,8 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr std::size_t kPaymentsOfBusyBlock = 2000;
+
 }  // namespace
 
 BlockFeed::BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& loop)
@@ -17,7 +19,7 @@ BlockFeed::BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& l
   const auto& earlier = shared.network.share().heard;
   if (!earlier.contains(node.index())) return;
   heard_ = earlier.at(node.index());
-  taken_ = heard_.back().size() - (heard_.back().back().end == kForever ? 1 : 0);
+  taken_ = std::ranges::find(heard_.back(), kForever, &Span::end) - heard_.back().begin();
   shared.network.wallets().set_blocks_taken(node.index(), taken_);
 }
 
@@ -32,7 +34,7 @@ void BlockFeed::step() {
     wallets.set_blocks_taken(node(), taken_ = 0);
   }
   if (busy_ || port == 0 || shared_.blocks.size() < heard_.back().size()) return;
-  if (taken_ < blocks_due()) return post_block();
+  if (taken_ < blocks_due()) return post_blocks();
   if (!is_checked_) return;
   if (std::exchange(pool_audited_, taken_) != taken_) return audit_pool();
   if (std::exchange(drops_audited_, taken_) == taken_) return;
@@ -70,29 +72,43 @@ void BlockFeed::check_height(std::uint64_t height) {
   }
 }
 
-void BlockFeed::post_block() {
-  if (heard_.back().size() == taken_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
-  tell_hearing();
-  view_.move_to(taken_ + 1);
+// The node may have taken all of a step that got no answer.
+BlockNumber BlockFeed::end_of_step() const {
+  const auto size_of = [&](BlockNumber block) { return shared_.blocks[block].block.transactions.size(); };
+  BlockNumber last = taken_ + 1;
+  for (std::size_t payments = size_of(last); last < blocks_due() && !shared_.blocks[last + 1].rollback;
+       payments += size_of(++last)) {
+    if (payments < kPaymentsOfBusyBlock || payments >= kPaymentsInStep) break;
+  }
+  return std::max<BlockNumber>(last, heard_.back().size());
+}
+
+void BlockFeed::post_blocks() {
+  const BlockNumber last = end_of_step();
+  heard_.back().resize(last, {shared_.stopwatch.now(), kForever});
+  for (BlockNumber block = taken_ + 1; block <= last; ++block) tell_hearing(block);
+  view_.move_to(last);
   busy_ = true;
-  const auto done = [this, disks = heard_.size()](const auto& taken) {
+  const auto done = [this, last, disks = heard_.size()](const auto& taken) {
     busy_ = false;
     if (!taken && !taken.error().is_passing)
       shared_.fail(fmt::format("node {} {}", node(), taken.error().why));
     if (!taken || disks != heard_.size()) return;
     is_checked_ = true;
-    Duration& answered = heard_.back().at(taken_).end;
-    answered = std::min(answered, shared_.stopwatch.now());
-    tell_hearing();
-    shared_.network.wallets().set_blocks_taken(node(), ++taken_);
+    while (taken_ < last) {
+      Duration& answered = heard_.back().at(taken_).end;
+      answered = std::min(answered, shared_.stopwatch.now());
+      tell_hearing(++taken_);
+    }
+    shared_.network.wallets().set_blocks_taken(node(), taken_);
     step();
   };
-  feeder_.feed({port_, node_.folder()}, view_, taken_ + 1 == blocks_due(), done);
+  feeder_.feed({port_, node_.folder()}, view_, last == blocks_due(), done);
 }
 
-void BlockFeed::tell_hearing() const {
+void BlockFeed::tell_hearing(BlockNumber block) const {
   if (const auto& tell = shared_.network.share().on_hearing)
-    tell({node(), heard_.size() - 1, taken_ + 1, heard_.back().at(taken_)});
+    tell({node(), heard_.size() - 1, block, heard_.back().at(block - 1)});
 }
 
 // The stream is oldest first, so whatever stays in it wrongly soon comes to the front.

@@ -1,6 +1,6 @@
 // The chain's software beside one node. It sends each block once the timetable has it due, dropped ones too,
-// and each in a step of its own. After a restart it sends again the block that got no answer, and after a
-// wipe all of them. A step is not the `newest` while later blocks are due.
+// and each in a step of its own. Only busy blocks share one, as with the clients' feeders. After a restart it
+// sends again those that got no answer, and after a wipe all. A step is not the `newest` while more are due.
 //
 // Whenever the node is up to date, it also looks for what should not be: a settled transaction among the
 // oldest in the pool, a peer dropped for misbehaviour when all are honest, and under spam with no faults, any
@@ -41,8 +41,9 @@ class BlockFeed {
   // Runs `take` unless the disk has been wiped since, and then goes on to the next thing.
   ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
   void check_height(std::uint64_t height);
-  void post_block();
-  void tell_hearing() const;
+  BlockNumber end_of_step() const;
+  void post_blocks();
+  void tell_hearing(BlockNumber block) const;
   void audit_pool();
   void audit_drops();
   void audit_links();

@@ -14,6 +14,9 @@
 
 namespace larkspur::lab {
 
+// A step for a node that is behind ends with the block that brings it to this many, or about 40 MB.
+inline constexpr std::size_t kPaymentsInStep = 50'000;
+
 // Where a chain's software finds its node.
 struct NodeDoor {
   std::uint16_t api_port = 0;    // 0 while it is down or paused
