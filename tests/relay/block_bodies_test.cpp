@@ -35,6 +35,24 @@ TEST(BlockBodies, JoinTheLogOnceAndAsConfirmedEvenInAFullPoolAndNobodyIsAskedOrP
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+// A large ledger would read each from its disk, while the relay waits.
+TEST(BlockBodies, NeedNoAccountSinceTheirStepBringsThoseLast) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, kRich));
+  const auto paid = spends(1, 0, 100);
+  Block piece = bringing(paid);
+  piece.partial = true;
+  node.ledger.account_reads = 0;
+  network.settle(node, piece);
+  EXPECT_EQ(node.ledger.account_reads, 0U);
+  network.settle(node, funding(1, kRich, 100));
+  EXPECT_EQ(fate(node, paid[99]), Fate::kConfirmed);
+  const RawTx next = spend(1, 100);
+  network.inject(node, {next});
+  EXPECT_TRUE(node.relay->policy().covered(next.id()));
+}
+
 TEST(BlockBodies, AreRelayedIfTheirBlockIsDropped) {
   for (const Settings& kind : {home(), listening()}) {
     TestNetwork network;

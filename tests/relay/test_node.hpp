@@ -52,6 +52,7 @@ struct NaiveLedger final : Ledger {
     return now;
   }
   PolicyData account(const PublicKey& key) const override {
+    ++account_reads;
     return accounts.contains(key) ? accounts.at(key) : PolicyData{};
   }
   bool confirmed(const TxId& id) const override { return ids.contains(id); }
@@ -87,6 +88,7 @@ struct NaiveLedger final : Ledger {
   std::map<PublicKey, PolicyData> accounts;
   std::set<TxId> ids;
   std::vector<Rollback> undos;  // of each block
+  mutable std::size_t account_reads = 0;
 };
 
 // A maker's disk, which deletes all that it may.
