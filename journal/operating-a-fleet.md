@@ -22,6 +22,7 @@ Twenty public nodes were restarted in turn behind a load balancer, once for each
 | Loopback, a stop alone (`--no-drain`) | 100 | 6,085 | 10, as connections | 0.05 / 0.09 / 0.40 |
 | Loopback, a drain first | 100 | 37,208 | none | 0.05 / 0.07 / 0.57 |
 | The same | 200 | 74,863 | none | 0.05 / 0.08 / 0.66 |
+| The same, on two cores | 100 | 36,768 | none | 0.05 / 0.09 / 0.66 |
 | Round trips, a stop alone | 200 | 15,558 | 21, as connections | 0.23 / 0.57 / 0.99 |
 | Round trips, a drain first | 200 | 76,399 | none | 0.23 / 0.34 / 0.98 |
 
@@ -60,4 +61,26 @@ The newest block's hash is a number in the metrics, its first 48 bits. As a labe
 
 ## The packages
 
-`make deb` and `make dist` worked as they were, with RocksDB. Unpacked into a folder, the node paid, reloaded and drained, and the Stellar example built against the library. The unit has not run under systemd since it gained its drain and reload.
+The tutorials could not be followed on the packages. Two need the lab, which no package had, and all four began in a clone.
+The lab and the Python client now have Debian packages. The lab looks for its nodes in its own folder, so it lives in `/usr/lib/larkspur`, behind a link.
+A static lab for the tarball was no option, since it can't simulate or judge. So the tarball serves only operators and the clients' users.
+
+The price is that `make deb` also compiles the lab. That is too slow for every run of the tests, so `test_packages.py` takes the files from the ordinary build, by the packages' own lists.
+It costs about three minutes of one worker. It can't see what only Debian's flags break, as they did one unchecked result in the lab's shim. `LARKSPUR_DEBS` gives it the real packages.
+
+## What a newcomer's check showed
+
+| what | result |
+| --- | --- |
+| The fourteen scripts of everyday faults, unchanged | None shows its fault. Each kind has a test: `test_hosts.py`, `test_dist.py`, `test_web_wallet.py`, `test_python_connections.py`, `test_wallet_books.py`, the two `test_wallets_*.py`, and `HttpServer`'s. Vanished readers' places were free after 72 s. |
+| The four tutorials, on the real packages unpacked into a folder | They print what they show. lintian has no warning, and no packaged file names the clone. |
+| The chain's tutorial, with a pause of two minutes | It hung, and [is mended](embedding.md#a-mempool-for-another-chain). It now outlasts one of four. |
+| The demo's page in Chromium | `test_demo.py` passes its 16 tests. |
+| The unit's `ExecReload` and `ExecStop` lines, at a real node | A bad ban list fails the reload and changes nothing. The drain succeeds, and after a crash it fails at once, so it delays no restart. This is now a test. |
+| The unit's sandbox, by `strace` of a start, a block, a payment, a reload, a drain and a stop | It allows all 77 of the node's system calls, and its kinds of socket. No memory is both writable and executable. |
+| 149 copies of a configuration, a ban list, a scenario and three files of wallets, saved or mistyped as people do | None was misread. Each refusal names its cause. A ban list with quotes or a second column is refused at its first line. |
+
+Two empty files are taken at their word. An empty ban list lifts every ban, and the log gives the count. An empty scenario runs the defaults, which are 14,000 nodes.
+
+**Not shown.** The unit has not run under systemd since it gained its drain and reload, so nothing has tried `DynamicUser` with those two commands.
+The two new packages were unpacked and never installed, so neither their `Depends` nor the Python client's `prerm` has run. `scripts/try-clean-root` does not install them either. No real NFS or SMB share was used.
