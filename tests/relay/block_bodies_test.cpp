@@ -53,6 +53,26 @@ TEST(BlockBodies, NeedNoAccountSinceTheirStepBringsThoseLast) {
   EXPECT_TRUE(node.relay->policy().covered(next.id()));
 }
 
+// A node with no chain of its own, which has dialled one that the block has brought 3,000 payments.
+std::size_t bodies_passed_on(std::uint64_t height_of_peers) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestNode& ahead = network.add(listening());
+  while (ahead.ledger.blocks < height_of_peers) network.settle(ahead, {.height = ahead.ledger.blocks + 1});
+  network.dial(node, ahead);
+  const TestLink& link = network.dial(network.add(home()), node);
+  network.run(kSettle);
+  network.settle(node, bringing(payments(0, 3000)));
+  network.run(kReturn);
+  EXPECT_TRUE(network.nobody_was_dropped());
+  return bodies_in(link.back);
+}
+
+TEST(BlockBodies, AreInTalliesUnlessMostPeersHadALaterBlock) {
+  EXPECT_EQ(bodies_passed_on(1), 3000U);
+  EXPECT_EQ(bodies_passed_on(2), 0U);
+}
+
 TEST(BlockBodies, AreRelayedIfTheirBlockIsDropped) {
   for (const Settings& kind : {home(), listening()}) {
     TestNetwork network;

@@ -4,6 +4,9 @@
 // minutes reads little else, and no pass reads what is settled. That takes about a bit for each entry.
 //
 // A large pool also keeps a digest of each minute, so that two nodes can tell without a pass that they agree.
+//
+// *Old news* is what only a block has brought, when most peers had a later one. No tally covers it, or each
+// peer of a node that was away would have all that it missed listed, and look that up.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -57,6 +60,7 @@ class OpenEntries {
     ++minute.count;
     minute.runs.insert(position / kRun);
     closed_.erase(position);
+    old_news_.erase(position);
     if (position < digested_) minute.digest.change(entry.id, +1);
   }
   void remove(Position position, const PoolEntry& entry) {
@@ -69,6 +73,12 @@ class OpenEntries {
   void expire(Minute minute) {
     minutes_.erase(minutes_.begin(), minutes_.upper_bound(minute));
     closed_.forget_before(pool_->begin());
+    old_news_.forget_before(pool_->begin());
+  }
+  // Of a confirmed entry, until it is open again.
+  void note_old_news(Position position) { old_news_.insert(position); }
+  bool is_old_news(Position position, const PoolEntry& entry) const {
+    return entry.backlog && old_news_.contains(position);
   }
   // Adds up to `most` entries to the digests, of those before `end`.
   void digest(Position end, std::size_t most) {
@@ -150,6 +160,7 @@ class OpenEntries {
   std::size_t large_;
   boost::container::flat_map<Minute, InMinute> minutes_;
   PositionSet closed_;
+  PositionSet old_news_;
   Position digested_ = 0;
   Position unread_from_ = 0;
   Position unread_to_ = 0;

@@ -24,7 +24,8 @@ namespace larkspur {
 // A whole tally covers open entries, and has a row of buckets for each expiry minute. All nodes read expiry
 // alike, so what was missed in one stretch of time mostly falls in a few rows. A row has no buckets if the
 // two nodes' digests of that minute agree, and its entries are then not covered. Any other tally has one row,
-// and covers settled entries too, since two nodes may not have heard of the same blocks.
+// and covers settled entries too, since two nodes may not have heard of the same blocks. It leaves out only
+// what `OpenEntries` calls old news.
 //
 // A pool can have more minutes than a tally has rows, as after a long pause. So the last row that there is
 // room for also covers all later minutes.
@@ -57,8 +58,11 @@ class TallyLayout {
                                     Position end, auto&& visit) const {
     const std::uint64_t most = context.settings.scanned_at_once;
     if (whole_) return open.scan([this](Minute expiry) { return !agreed(expiry); }, cursor, end, most, visit);
+    const auto unless_old = [&](Position position, const PoolEntry& entry) {
+      return open.is_old_news(position, entry) || visit(position, entry);
+    };
     const Position from =
-        std::exchange(cursor, scan(context.pool, cursor, std::min(end, cursor + most), visit));
+        std::exchange(cursor, scan(context.pool, cursor, std::min(end, cursor + most), unless_old));
     return cursor - from;
   }
   // Such a step, which adds each entry to its bucket.
@@ -73,7 +77,7 @@ class TallyLayout {
     const Position from = cursor;
     while (cursor > begin && from - cursor < most) {
       const PoolEntry entry = entry_at(context.pool, --cursor);
-      if (entry.present && !visit(cursor, entry)) break;
+      if (entry.present && !open.is_old_news(cursor, entry) && !visit(cursor, entry)) break;
     }
     return from - cursor;
   }
