@@ -265,6 +265,16 @@ TEST_F(StartAfterAHugeBlock, ChecksNoSignatureAndYetGivesThePoolAllThatIsGenuine
   EXPECT_EQ(pool.end(), kCount / 2);
 }
 
+TEST_F(StartAfterAHugeBlock, ChecksAllOfAPlainStepWhoseChecksTheCrashCutShort) {
+  Step step{.blocks = {{.height = 1}}};
+  for (std::uint64_t number = 0; number < kCount; ++number)
+    step.blocks[0].transactions.push_back(chain.make(number));
+  ledger.reset();
+  ASSERT_TRUE(tables->take(step, std::vector<std::vector<bool>>(1), {}));
+  ledger.emplace(tables.emplace(folder), pool, alarm, [] {}).restore_pool();
+  EXPECT_EQ(pool.end(), kCount / 2);
+}
+
 TEST_F(StartAfterAHugeBlock, ChecksOnlySoManyOfASnapshots) {
   commit_and_restart(/*is_snapshot=*/true);
   EXPECT_EQ(chain.checks, DurableLedger::kChecksAtStart);

@@ -47,6 +47,11 @@ class Batch {
   ~Batch() { SpareText::give(std::move(bytes_)); }
 
   void put(Table table, ByteView key, ByteView value) { add(table, key, value, /*erases=*/false); }
+  // Adds to the value of the last `put`.
+  void extend(ByteView more) {
+    changes_.back().value_size += more.size();
+    bytes_.append(reinterpret_cast<const char*>(more.data()), more.size());
+  }
   void erase(Table table, ByteView key) { add(table, key, {}, /*erases=*/true); }
   // With each one's table, key, and value if it has one.
   void visit(const auto& visitor) const {

@@ -26,6 +26,20 @@ Row read_part(const TableView& view, const PartKey& key) {
   return decode_row<Row>(view.get(Table::kBlocks, bytes_of(key)));
 }
 
+void visit_kept(const StepBlock& block, const std::vector<bool>& keeps_body, const auto& visit) {
+  std::size_t index = 0;
+  for (const auto* list : {&block.transactions, &block.failed}) {
+    for (const RawTx& raw : *list) {
+      if (keeps_body.empty() || keeps_body[index++]) visit(raw, /*failed=*/list == &block.failed);
+    }
+  }
+}
+
+BodyFlags flags_of(const RawTx& raw, bool failed) {
+  const std::optional<bool> verdict = raw.verdict();
+  return {failed, verdict.has_value(), verdict.value_or(false)};
+}
+
 }  // namespace
 
 SpendHash spend_hash_of(const Header& header) {
@@ -62,31 +76,21 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
   });
   for (const Confirmation& one : ids.confirmed) kept.count(one.expiry);
   for (const FateRecord& one : ids.replaced) kept.count(one.expiry, /*failed=*/true);
-  const auto keeps = [&](std::size_t index) { return keeps_body.empty() || keeps_body[index]; };
-  std::size_t body_bytes = 0;
-  for (std::size_t index = 0; index < count; ++index)
-    body_bytes += keeps(index) ? sizeof(std::uint32_t) + sizeof(BodyFlags) + raw_at(index).size() : 0;
-  codec::Writer bodies;
-  bodies.expect(body_bytes);
-  for (std::size_t index = 0; index < count; ++index) {
-    if (!keeps(index)) continue;
-    const RawTx& raw = raw_at(index);
-    bodies.copy(static_cast<std::uint32_t>(raw.size()));
-    const std::optional<bool> verdict = raw.verdict();
-    bodies.copy(BodyFlags{has_failed(index), verdict.has_value(), verdict.value_or(false)});
-    bodies.append(raw.bytes());
-  }
   const Bytes listed = encode_fields(ids);
   kept.mark = static_cast<std::uint32_t>(XXH3_64bits_withSeed(
                   listed.data(), listed.size(), XXH3_64bits(block.hash.data(), block.hash.size()))) |
               1U;
   kept.spends = static_cast<std::uint32_t>(spends.size());
-  kept.has_bodies = !bodies.bytes.empty();
+  kept.has_bodies = count > 0 && (keeps_body.empty() || std::ranges::count(keeps_body, true) > 0);
   if (spends.empty()) return kept;
 
   batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kIds)), listed);
-  if (kept.has_bodies)
-    batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kBodies)), bodies.bytes);
+  if (kept.has_bodies) batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kBodies)), {});
+  visit_kept(block, keeps_body, [&](const RawTx& raw, bool failed) {
+    batch.extend(bytes_of(static_cast<std::uint32_t>(raw.size())));
+    batch.extend(bytes_of(flags_of(raw, failed)));
+    batch.extend(raw.bytes());
+  });
   std::ranges::sort(spends, kByBytes, &HashedSpend::hash);
   std::vector<SpendHash> hashes;
   hashes.reserve(spends.size());
@@ -110,14 +114,19 @@ Batch batch_for(const Step& step, std::span<const std::vector<bool>> keeps_body,
   std::size_t rows = step.accounts.size();
   std::size_t bytes = rows * (sizeof(AccountUpdate) + sizeof(Sender));
   for (std::size_t place = 0; place < step.blocks.size(); ++place) {
-    std::size_t index = 0;
-    for (const auto* list : {&step.blocks[place].transactions, &step.blocks[place].failed}) {
-      rows += list->size();
-      for (const RawTx& raw : *list)
-        bytes += kOfASpend + (keeps_body[place].empty() || keeps_body[place][index++] ? raw.size() : 0);
-    }
+    const StepBlock& block = step.blocks[place];
+    rows += block.transactions.size() + block.failed.size();
+    bytes += kOfASpend * (block.transactions.size() + block.failed.size());
+    visit_kept(block, keeps_body[place], [&](const RawTx& raw, bool) { bytes += raw.size(); });
   }
   return {rows + (rows / 16), bytes + (bytes / 16) + more_bytes};
+}
+
+void put_later_flags(Batch& batch, const StepBlock& block, std::uint64_t serial,
+                     const std::vector<bool>& keeps_body) {
+  batch.put(Table::kBlocks, bytes_of(part_key(serial, BlockPart::kLaterFlags)), {});
+  visit_kept(block, keeps_body,
+             [&](const RawTx& raw, bool failed) { batch.extend(bytes_of(flags_of(raw, failed))); });
 }
 
 void put_ids(Batch& batch, std::uint64_t serial, const BlockIds& ids) {
@@ -170,11 +179,14 @@ void visit_bodies(const TableView& view, const Chain& chain, const KeptBlock& bl
   if (!block.has_bodies) return;
   const auto row = view.get(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kBodies)));
   if (!row) throw DamagedTables("a block lacks its transactions");
-  for (codec::Reader reader{*row}; !reader.rest.empty();) {
+  const Bytes later =
+      view.get(Table::kBlocks, bytes_of(part_key(block.serial, BlockPart::kLaterFlags))).value_or(Bytes());
+  for (codec::Reader reader{*row}, later_flags{later}; !reader.rest.empty();) {
     std::uint32_t size = 0;
     BodyFlags flags;
     reader.copy(size);
     reader.copy(flags);
+    if (!later_flags.rest.empty()) later_flags.copy(flags);
     if (!reader.sound || size > reader.rest.size())
       throw DamagedTables("a block's transactions make no sense");
     const ByteView body = reader.rest.first(size);

@@ -15,6 +15,8 @@ KeptBlock put_block(Batch& batch, const StepBlock& block, std::uint64_t serial,
                     const std::vector<bool>& keeps_body);
 // An empty one, with room for the step's rows and some more. It has such flags for each block.
 Batch batch_for(const Step& step, std::span<const std::vector<bool>> keeps_body, std::size_t more_bytes);
+void put_later_flags(Batch& batch, const StepBlock& block, std::uint64_t serial,
+                     const std::vector<bool>& keeps_body);
 void put_ids(Batch& batch, std::uint64_t serial, const BlockIds& ids);
 void put_changed_keys(Batch& batch, KeptBlock& block, std::span<const AccountUpdate> accounts);
 void put_note(Batch& batch, std::uint64_t serial, ByteView note);

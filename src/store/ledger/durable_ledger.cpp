@@ -214,8 +214,8 @@ void DurableLedger::restore_bodies() {
       if (header.expiry < range.earliest || header.expiry > range.latest || !pool_.takes_confirmed() ||
           pool_.find(header.id.fingerprint()) || pool_.may_have_dropped(header))
         return;
-      if (flags.is_checked ? !flags.is_genuine : ++checks > kChecksAtStart || !validate(chain_, raw, range))
-        return;
+      if (!flags.is_checked && !block.can_be_dropped && ++checks > kChecksAtStart) return;
+      if (flags.is_checked ? !flags.is_genuine : !validate(chain_, raw, range)) return;
       if (!flags.failed) strays_.add(header.id.fingerprint(), block.height);
       pool_.append(Transaction::checked_earlier(raw), /*backlog=*/true);
       pool_.settle(pool_.end() - 1, flags.failed ? Fate::kReplaced : Fate::kConfirmed);
@@ -393,9 +393,14 @@ bool DurableLedger::list_senders(Taking& taking) const {
 
 // On the writer's thread.
 void DurableLedger::commit(Taking& taking, const LedgerHorizon& horizon) {
-  check_signatures(chain_, std::exchange(taking.lacking, {}));
+  const auto check = [&] { check_signatures(chain_, std::exchange(taking.lacking, {})); };
+  // The write takes only one core, so many checks are worth a second sync.
+  const bool checks_meanwhile = taking.lacking.size() >= kSpendsWorthAThread;
+  std::future<void> checking = checks_meanwhile ? std::async(check) : (check(), std::future<void>());
   taking.outcome = taking.sink ? tables_.take(taking.sink->snapshot, horizon)
                                : tables_.take(taking.step, taking.keeps_body, horizon);
+  if (checks_meanwhile) checking.get();
+  if (checks_meanwhile && taking.outcome) tables_.note_checks(taking.step, taking.keeps_body);
   taking.after = tables_.state();
   if (!taking.outcome || !taking.sink) return;
   taking.all = AccountCache::read_all(*taking.after, options_.most_accounts);

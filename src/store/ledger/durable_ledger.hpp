@@ -39,8 +39,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   static constexpr Minute kKeptMinutes = LedgerTables::kKeptMinutes;
   // Lookups in the pool, before a step is written.
   static constexpr std::size_t kLookupsAtOnce = 16'384;
-  // A start gives the pool the bodies that a crash has kept from it. A plain step's were checked before its
-  // commit. A snapshot's were not, and may fill a disk, so the pool gets only some. All stay confirmed.
+  // A start gives the pool the bodies that a crash has kept from it. A plain step's are checked by the
+  // time it shows. A snapshot's are not, and may fill a disk, so the pool gets only some. All stay confirmed.
   static constexpr std::size_t kBodiesReadAtStart = std::size_t{1} << 19;
   static constexpr std::size_t kChecksAtStart = std::size_t{1} << 14;
 

@@ -84,6 +84,7 @@ enum class BlockPart : std::uint8_t {
   kChangedKeys,  // a list: the accounts of a step that left this block the newest
   kBodies,       // `BlockBodies`, until `LedgerHead::heard_through` has passed it
   kNote,         // of a snapshot's reader. Its serial is no block's
+  kLaterFlags,   // `BodyFlags` for each body, if their signatures were being checked during the commit
 };
 
 struct Confirmation {
@@ -107,7 +108,7 @@ struct BlockBodies {
 
 struct BodyFlags {
   std::uint8_t failed : 1 = 0;
-  std::uint8_t is_checked : 1 = 0;  // its signature, before the commit
+  std::uint8_t is_checked : 1 = 0;  // its signature
   std::uint8_t is_genuine : 1 = 0;
   std::uint8_t unused : 5 = 0;
 };

@@ -235,6 +235,16 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   return {};
 }
 
+void LedgerTables::note_checks(const Step& step, std::span<const std::vector<bool>> keeps_body) {
+  Batch batch;
+  const auto kept = state_->above(step.keep.height);
+  for (std::size_t index = 0; index < step.blocks.size(); ++index) {
+    if (kept[index].has_bodies)
+      put_later_flags(batch, step.blocks[index], kept[index].serial, keeps_body[index]);
+  }
+  if (has_room_for(batch.size())) engine().commit(batch);
+}
+
 StepOutcome LedgerTables::take(Snapshot& snapshot, const LedgerHorizon& horizon) {
   const Step& step = snapshot.head_;
   if (auto outcome = check_parent(*state_, step, /*is_snapshot=*/true); !outcome) return outcome;

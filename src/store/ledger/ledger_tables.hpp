@@ -78,6 +78,8 @@ class LedgerTables {
   // `keeps_body` has flags for each block, as in `put_block`. Neither call looks at the version.
   StepOutcome take(const Step& step, std::span<const std::vector<bool>> keeps_body,
                    const LedgerHorizon& horizon);
+  // Notes the signatures that have been checked since that step's commit began, if there is room.
+  void note_checks(const Step& step, std::span<const std::vector<bool>> keeps_body);
   StepOutcome take(Snapshot& snapshot, const LedgerHorizon& horizon);
   // The ledger must be new. It takes what is in the snapshot, and then needs a real one.
   void import(Snapshot& old);
