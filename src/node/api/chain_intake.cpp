@@ -196,7 +196,7 @@ void ChainIntake::store_changed() {
   }
   release_readers();
   if (store_.is_saving_clock()) return;
-  if (!events_show() && monotonic_time() < *shows_by_) return alarm_.ring_by(*shows_by_);
+  if (request->newest && !events_show() && monotonic_time() < *shows_by_) return alarm_.ring_by(*shows_by_);
   is_taken_ = false;
   finish(request, chain_answer(store_.steps().chain_state()));
 }

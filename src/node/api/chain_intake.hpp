@@ -31,7 +31,8 @@ class ChainIntake {
   // With the one that has its turn, and one that is still arriving.
   static constexpr std::size_t kAllBodies = kMostWaitingBytes + 2 * kLargestStep;
 
-  // A flood of sales must not hold up the chain. A page of events that is behind says so.
+  // A flood of sales must not hold up the chain, and only its `newest` step waits at all. A page of events
+  // that is behind says so.
   static constexpr Duration kLongestWaitForEvents = std::chrono::seconds(1);
 
   // As `Relay::hear_time`.
