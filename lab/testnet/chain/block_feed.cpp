@@ -72,19 +72,19 @@ void BlockFeed::check_height(std::uint64_t height) {
   }
 }
 
-// The node may have taken all of a step that got no answer.
-BlockNumber BlockFeed::end_of_step() const {
+BlockNumber BlockFeed::end_of_step(BlockNumber after) const {
   const auto size_of = [&](BlockNumber block) { return shared_.blocks[block].block.transactions.size(); };
-  BlockNumber last = taken_ + 1;
+  BlockNumber last = after + 1;
   for (std::size_t payments = size_of(last); last < blocks_due() && !shared_.blocks[last + 1].rollback;
        payments += size_of(++last)) {
     if (payments < kPaymentsOfBusyBlock || payments >= kPaymentsInStep) break;
   }
-  return std::max<BlockNumber>(last, heard_.back().size());
+  return last;
 }
 
 void BlockFeed::post_blocks() {
-  const BlockNumber last = end_of_step();
+  // The node may have taken all of a step that got no answer.
+  const auto last = std::max<BlockNumber>(end_of_step(taken_), heard_.back().size());
   heard_.back().resize(last, {shared_.stopwatch.now(), kForever});
   for (BlockNumber block = taken_ + 1; block <= last; ++block) tell_hearing(block);
   view_.move_to(last);
@@ -104,6 +104,11 @@ void BlockFeed::post_blocks() {
     step();
   };
   feeder_.feed({port_, node_.folder()}, view_, last == blocks_due(), done);
+  if (last == taken_ + 1 || last >= blocks_due()) return;
+  ChainFeeder::Blocks next;
+  for (BlockNumber block = last + 1, end = end_of_step(last); block <= end; ++block)
+    next.push_back(&shared_.blocks[block].block);
+  feeder_.prepare(std::move(next));
 }
 
 void BlockFeed::tell_hearing(BlockNumber block) const {

@@ -41,7 +41,7 @@ class BlockFeed {
   // Runs `take` unless the disk has been wiped since, and then goes on to the next thing.
   ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
   void check_height(std::uint64_t height);
-  BlockNumber end_of_step() const;
+  BlockNumber end_of_step(BlockNumber after) const;
   void post_blocks();
   void tell_hearing(BlockNumber block) const;
   void audit_pool();

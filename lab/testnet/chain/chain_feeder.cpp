@@ -14,6 +14,7 @@ namespace {
 // A stale version, missing accounts and a call for a snapshot may come one after another.
 constexpr int kMostRefusals = 4;
 constexpr std::size_t kLongestAccount = 140;
+constexpr std::size_t kLongestHead = 1024;  // of a step or a block
 constexpr std::size_t kSnapshotChunk = 1 << 20;
 
 // Written by hand, since a busy chain's steps are tens of megabytes a second for each node.
@@ -38,6 +39,34 @@ void end_list(std::string& out) {
   out += ']';
 }
 
+// An object that is still open, with room for the rest. Of `accounts`, the newest word on each comes first.
+std::string lists_of_step(const ChainFeeder::Blocks& blocks, std::vector<AccountUpdate> accounts) {
+  for (const MadeBlock* block : blocks | std::views::reverse)
+    std::ranges::copy(block->accounts, std::back_inserter(accounts));
+  std::ranges::stable_sort(accounts, {}, &AccountUpdate::key);
+  accounts.erase(std::ranges::unique(accounts, {}, &AccountUpdate::key).begin(), accounts.end());
+
+  std::size_t size = (kLongestAccount * accounts.size()) + (kLongestHead * (blocks.size() + 1));
+  for (const MadeBlock* block : blocks) {
+    for (const RawTx& payment : block->transactions) size += (2 * payment.size()) + 3;
+  }
+  std::string step = R"({"blocks":[)";
+  step.reserve(size);
+  for (const MadeBlock* block : blocks) {
+    append_block(*block, step);
+    step += ',';
+  }
+  end_list(step);
+  step += R"(,"accounts":[)";
+  for (const AccountUpdate& account : accounts) {
+    append_account(account, step);
+    step += ',';
+  }
+  end_list(step);
+  step += ',';
+  return step;
+}
+
 }  // namespace
 
 std::string NodeDoor::token() const { return read_line(folder / kChainTokenFile).value_or(""); }
@@ -57,12 +86,13 @@ void ChainFeeder::read() {
 }
 
 void ChainFeeder::send() {
+  Prepared prepared = std::exchange(prepared_, {});
   const BlockName keep = common_block();
   const ChainView& chain = *call_.chain;
   const bool has_the_rest = keep.height == chain.height() || chain.block_at(keep.height + 1) != nullptr;
   const bool is_plain =
       keep.height > 0 && has_the_rest && !state_.value().needs_snapshot && !call_.needs_snapshot;
-  is_plain ? send_step(keep) : send_snapshot(keep);
+  is_plain ? send_step(keep, std::move(prepared)) : send_snapshot(keep);
 }
 
 ChainFeeder::BlockName ChainFeeder::common_block() const {
@@ -90,33 +120,21 @@ std::string ChainFeeder::head_of_step(const BlockName& keep) const {
       boost::json::serialize(makers));
 }
 
-void ChainFeeder::send_step(const BlockName& keep) {
-  const ChainView& chain = *call_.chain;
-  std::string step = head_of_step(keep) + R"(,"blocks":[)";
-  std::vector<AccountUpdate> accounts;  // the newest word on each comes first
-  for (const PublicKey& key : call_.missing) accounts.push_back({key, chain.account(key)});
-  for (std::uint64_t height = chain.height(); height > keep.height; --height)
-    std::ranges::copy(chain.block_at(height)->accounts, std::back_inserter(accounts));
-  std::ranges::stable_sort(accounts, {}, &AccountUpdate::key);
-  accounts.erase(std::ranges::unique(accounts, {}, &AccountUpdate::key).begin(), accounts.end());
+void ChainFeeder::prepare(Blocks blocks) {
+  prepared_ = {blocks, std::async(lists_of_step, blocks, std::vector<AccountUpdate>())};
+}
 
-  std::size_t size = kLongestAccount * accounts.size();
-  for (std::uint64_t height = keep.height + 1; height <= chain.height(); ++height) {
-    for (const RawTx& payment : chain.block_at(height)->transactions) size += (2 * payment.size()) + 3;
-  }
-  step.reserve(step.size() + size);
-  for (std::uint64_t height = keep.height + 1; height <= chain.height(); ++height) {
-    append_block(*chain.block_at(height), step);
-    step += ',';
-  }
-  end_list(step);
-  step += R"(,"accounts":[)";
-  for (const AccountUpdate& account : accounts) {
-    append_account(account, step);
-    step += ',';
-  }
-  end_list(step);
-  client_.post_json(call_.node.api_port, "/v1/chain", token_, std::move(step += '}'),
+void ChainFeeder::send_step(const BlockName& keep, Prepared prepared) {
+  const ChainView& chain = *call_.chain;
+  Blocks blocks;
+  for (std::uint64_t height = keep.height + 1; height <= chain.height(); ++height)
+    blocks.push_back(chain.block_at(height));
+  std::vector<AccountUpdate> missing;
+  for (const PublicKey& key : call_.missing) missing.push_back({key, chain.account(key)});
+  const bool fits = prepared.lists.valid() && prepared.blocks == blocks && missing.empty();
+  std::string step = fits ? prepared.lists.get() : lists_of_step(blocks, std::move(missing));
+  step.append(head_of_step(keep), 1) += '}';
+  client_.post_json(call_.node.api_port, "/v1/chain", token_, std::move(step),
                     expecting_state([this](std::uint64_t height) { finish(height); }));
 }
 

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <set>
 #include <tl/expected.hpp>
 
@@ -39,6 +40,9 @@ class ChainFeeder {
 
   // One at a time. The chain needs a block, and must outlive the call. It may grow meanwhile.
   void feed(const NodeDoor& node, const ChainView& chain, bool newest, Done done);
+  // The next step will probably have these, so another thread writes it meanwhile. They must last until then.
+  using Blocks = std::vector<const MadeBlock*>;
+  void prepare(Blocks blocks);
 
   // If set, it is shown the node's height whenever that had to be asked for.
   std::function<void(std::uint64_t)> on_read;
@@ -52,6 +56,10 @@ class ChainFeeder {
     std::string version;  // as JSON
     bool needs_snapshot = false;
     std::vector<BlockName> recent{};
+  };
+  struct Prepared {
+    Blocks blocks;
+    std::future<std::string> lists;
   };
   struct Call {
     NodeDoor node;
@@ -67,7 +75,7 @@ class ChainFeeder {
   void send();
   BlockName common_block() const;
   std::string head_of_step(const BlockName& keep) const;
-  void send_step(const BlockName& keep);
+  void send_step(const BlockName& keep, Prepared prepared);
   void send_snapshot(const BlockName& keep);
   // Calls `then` with the node's height if the answer is its state. Otherwise it tries again, or gives up.
   ApiClient::Handler expecting_state(std::function<void(std::uint64_t)> then);
@@ -76,6 +84,7 @@ class ChainFeeder {
 
   ApiClient& client_;
   Call call_;
+  Prepared prepared_;
   std::string token_;
   std::optional<NodeState> state_;  // as of its last answer, unless that was a refusal
 };
