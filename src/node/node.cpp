@@ -474,7 +474,6 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
   }
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.pool_is_shown = config.settings.takes_guests;
-  options.named_account_bytes = usable_memory() / 8;
   options.most_expired = config.settings.pool_bytes;
   options.makes_blocks = config.settings.block_bytes > 0;
   options.needs_ledger = config.settings.chain_ledger;
@@ -498,7 +497,7 @@ auto open_store(const NodeConfig& config, StoreOptions options) {
 
 // Nothing if an exception has ended it, and it should start again.
 std::optional<Outcome> serve_once(const NodeProgram& program, NodeConfig& config, const ConfigSource& source,
-                                  const NodeDriver& drive = {}) {
+                                  StoreOptions options, const NodeDriver& drive = {}) {
   set_up_process();
 
   // The store's threads and the workers post to it, but only this one waits on its sockets.
@@ -510,13 +509,14 @@ std::optional<Outcome> serve_once(const NodeProgram& program, NodeConfig& config
   // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
   // crowd out wallets and peers.
   std::atomic<bool> poll_due = false;
-  StoreOptions options{.folder = config.data, .wake = [&] {
-                         if (poll_due.exchange(true)) return;
-                         asio::post(io, [&] {
-                           poll_due = false;
-                           running->poll_store();
-                         });
-                       }};
+  options.folder = config.data;
+  options.wake = [&] {
+    if (poll_due.exchange(true)) return;
+    asio::post(io, [&] {
+      poll_due = false;
+      running->poll_store();
+    });
+  };
   options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
   const auto store = open_store(config, std::move(options));
   if (!store) return tl::unexpected(store.error());
@@ -550,15 +550,17 @@ Outcome serve(const NodeProgram& program, NodeConfig config, const ConfigSource&
     const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
     // A start may take long, or hang with the disk. It can be given up at any point.
     for (const int number : StopSignals::kNumbers) std::signal(number, [](int) { std::_Exit(EXIT_SUCCESS); });
-    if (auto outcome = serve_once(program, config, source)) return std::move(*outcome);
+    if (auto outcome = serve_once(program, config, source, {.account_bytes = usable_memory() / 8}))
+      return std::move(*outcome);
     std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);
   }
 }
 
-Outcome serve_without_sockets(const NodeProgram& program, const NodeConfig& config, const NodeDriver& drive) {
+Outcome serve_without_sockets(const NodeProgram& program, const NodeConfig& config,
+                              const StoreOptions& options, const NodeDriver& drive) {
   NodeConfig running = config;
-  return serve_once(program, running, {}, drive).value();
+  return serve_once(program, running, {}, options, drive).value();
 }
 
 }  // namespace larkspur

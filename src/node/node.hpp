@@ -7,6 +7,7 @@
 
 #include "node/http/http.hpp"
 #include "node/service/reloads.hpp"
+#include "store/store.hpp"
 
 namespace larkspur {
 
@@ -28,6 +29,6 @@ using NodeDriver = std::function<void(const NodeDoors&)>;
 // The same node, but it listens nowhere. `drive` runs its event loop, and it stops when that returns. This is
 // how tests/model holds the store to its promises.
 tl::expected<void, std::string> serve_without_sockets(const NodeProgram& program, const NodeConfig& config,
-                                                      const NodeDriver& drive);
+                                                      const StoreOptions& options, const NodeDriver& drive);
 
 }  // namespace larkspur

@@ -47,8 +47,7 @@ struct Store::Parts final : store::PoolListener {
              wall_ms, this),
         ledger(tables, pool, alarm, options.wake,
                {options.most_strays, options.most_accounts, options.needs_ledger,
-                [this] { return events.makes_way(); },
-                options.named_account_bytes / store::AccountCache::kBytesForANamed}) {
+                [this] { return events.makes_way(); }, options.account_bytes / store::kBytesForAnAccount}) {
     ledger.restore_pool();
     if (options.pool_is_shown) pool.drop_own_too();
     if (options.makes_blocks) {

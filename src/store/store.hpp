@@ -51,10 +51,10 @@ struct StoreOptions {
   std::size_t most_expired = SIZE_MAX;
   // Confirmed ids that the pool lacks, and that the ledger keeps in memory.
   std::size_t most_strays = std::size_t{1} << 21;
-  // Memory holds all accounts, unless they are more than this: account_cache.hpp.
+  // A start reads all accounts, unless they are more than this: account_cache.hpp.
   std::size_t most_accounts = std::size_t{1} << 20;
-  // Of a larger ledger, memory for the accounts that blocks have lately named. Their payments need no read.
-  std::size_t named_account_bytes = std::size_t{128} << 20;
+  // Memory for a larger ledger: all of it, or else the accounts that blocks have lately named.
+  std::size_t account_bytes = std::size_t{128} << 20;
   // Of the shops' events, beyond which old ones are deleted: events/event_log.hpp.
   std::size_t kept_event_bytes = std::size_t{512} << 20;
   // Of one of the pool's files. Only tests want them smaller.

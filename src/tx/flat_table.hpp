@@ -24,13 +24,14 @@ class FlatTable {
 
  public:
   FlatTable() = default;
-  // For one that will be filled with this many, and then grow little. If they are many, it has few shards,
-  // which are large enough for huge pages.
+  // For one that will be filled with this many, and then grow little. If they are many, its shards are just
+  // large enough for huge pages.
   explicit FlatTable(std::size_t expected) {
     constexpr std::size_t kFewShards = 8;
-    if (expected * sizeof(Slot) < kFewShards * kHugePage) return;
-    shards_.resize(kFewShards);
-    for (Shard& shard : shards_) resize(shard, expected / kFewShards);
+    const std::size_t pages = expected * sizeof(Slot) / kHugePage;
+    if (pages < kFewShards) return;
+    shards_.resize(std::clamp(std::bit_floor(pages / 4), kFewShards, kShards));
+    for (Shard& shard : shards_) resize(shard, expected / shards_.size());
   }
 
   std::size_t size() const { return size_; }
@@ -81,6 +82,9 @@ class FlatTable {
   }
   void set(const Key& key, Value value) {
     update(key, [&](Value& kept) { kept = std::move(value); });
+  }
+  void erase(const Key& key) {
+    if (find(key) != nullptr) set(key, {});
   }
 
   // It keeps its memory.

@@ -17,4 +17,5 @@ add_test(NAME StoreModelSwarm.SoIsEveryAnswerThroughWipesRestoresAndBadPosts COM
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughFilesAreRuined COMMAND store-model --seeds 400000000..400000400)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughSnapshotsReplaceOldLedgers COMMAND store-model --seeds 500000000..500000200)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughThePoolAndTheTablesAreRuined COMMAND store-model --seeds 600000000..600000200)
+add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfALargeLedger COMMAND store-model --seeds 1000300000000..1000300000400)
 add_test(NAME StoreModel.TheStoriesThatOnceWentWrongAreRight COMMAND store-model --stories ${CMAKE_CURRENT_SOURCE_DIR}/stories.txt)

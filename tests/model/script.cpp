@@ -40,6 +40,8 @@ std::array<double, kActs> choose_weights(std::mt19937_64& random) {
 
 Script script_of(std::uint64_t seed) {
   std::mt19937_64 random(seed);
+  const bool is_large = seed >= kFirstSeedWithALargeLedger;
+  seed %= kFirstSeedWithALargeLedger;
   const auto weights = choose_weights(random);
   std::discrete_distribution<int> acts(weights.begin(), weights.end());
   const std::uint64_t deaths_in_100 = std::array{0, 5, 25}[random() % 3];
@@ -52,6 +54,7 @@ Script script_of(std::uint64_t seed) {
                 .has_damage = seed >= kFirstSeedWithDamage,
                 .starts_from_zeros = seed >= kFirstSeedFromZeros,
                 .ruins_all = seed >= kFirstSeedThatRuinsAll};
+  if (is_large) script.accounts_held = std::array{0, 3, 100'000}[random() % 3];
   // A node keeps an own payment's verdict until that is final.
   if (script.tries_the_disk) script.final_depth = std::min<std::uint64_t>(script.final_depth, 6);
   if (random() % 8 != 0) script.steps.push_back({Act::kBlock, random()});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -57,6 +58,7 @@ struct Script {
   bool has_damage = false;
   bool starts_from_zeros = false;
   bool ruins_all = false;
+  std::optional<std::size_t> accounts_held{};  // as in `TestedNode::Start`
 };
 
 // From here on, shop 0 reads a watch, and a processor has another.
@@ -74,6 +76,9 @@ inline constexpr std::uint64_t kFirstSeedFromZeros = 500'000'000;
 // From here on, half of the orderly stops also ruin a file of the pool, and each reset is damage to the
 // tables.
 inline constexpr std::uint64_t kFirstSeedThatRuinsAll = 600'000'000;
+// From here on the bands begin again, with a ledger that a start does not wait for, or that memory can't
+// hold.
+inline constexpr std::uint64_t kFirstSeedWithALargeLedger = 1'000'000'000'000;
 
 // Each seed leaves out some kinds of step and favours others, which finds more than one mixture would.
 Script script_of(std::uint64_t seed);

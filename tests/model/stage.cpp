@@ -38,6 +38,7 @@ Stage::Stage(Transcript& transcript, const Script& script, Disk& disk)
       chain_(script.final_depth),
       software_(model_, shops_, chain_, disk_, script) {
   model_.payments.reserve(kMostPayments);
+  accounts_held_ = script.accounts_held;
   if (!script.has_watches) return;
   shops_[0].use_a_watch();
   processor_.emplace(model_, shops_);

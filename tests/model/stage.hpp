@@ -27,7 +27,7 @@ class Stage {
   Stage(Transcript& transcript, const Script& script, Disk& disk);
 
   Network& network() { return model_.peers; }
-  TestedNode::Start next_start() const { return {boot_}; }
+  TestedNode::Start next_start() const { return {boot_, accounts_held_}; }
   // These three throw `Died` if the node does.
   void started(TestedNode& node);
   std::optional<Stop> perform(TestedNode& node, const Step& step);
@@ -79,6 +79,7 @@ class Stage {
   bool ruins_all_;
   bool starts_from_zeros_;
   std::uint64_t boot_ = 1;
+  std::optional<std::size_t> accounts_held_;
   Model model_;
   PoolReader pool_reader_{model_};
   Wallet wallet_{model_};

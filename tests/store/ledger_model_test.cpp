@@ -273,6 +273,84 @@ TEST(AccountCache, IsRightThroughStepsAndFetchesAndHoldsFewAccountsOfALargeLedge
   EXPECT_TRUE(eventually([&] { return fetching == 0; }));
 }
 
+// Its scans hang until it is opened.
+struct HeldScans final : TableView {
+  explicit HeldScans(std::shared_ptr<const TableView> tables) : real(std::move(tables)) {}
+  std::optional<Bytes> get(Table table, ByteView key) const override { return real->get(table, key); }
+  void scan_from(Table table, ByteView prefix, ByteView from, const Visitor& visit) const override {
+    is_open.wait(false);
+    real->scan_from(table, prefix, from, visit);
+  }
+
+  std::shared_ptr<const TableView> real;
+  std::atomic<bool> is_open = false;
+};
+
+struct LargeLedger : testing::Test {
+  static constexpr std::size_t kHeld = 400'000;
+
+  // Their first bytes take every value.
+  static Sender key_of(std::uint64_t number) {
+    Sender key{};
+    std::memcpy(key.data(), &number, sizeof number);
+    return key;
+  }
+  void take_snapshot(std::size_t accounts) {
+    truth.clear();
+    while (truth.size() < accounts) truth[key_of(truth.size())] = {1 + (random() % 9), 0};
+    LedgerTables::Snapshot snapshot(tables, {});
+    for (const auto& [key, account] : truth) ASSERT_TRUE(snapshot.add_accounts({{{key, account}}}));
+    ASSERT_TRUE(tables.take(snapshot, {}));
+  }
+  // A third become zeros.
+  void step(AccountCache& cache, std::size_t first, std::size_t count) {
+    std::vector<AccountUpdate> changes;
+    for (std::size_t number = first; number < first + count; ++number)
+      changes.push_back({key_of(number), truth[key_of(number)] = {random() % 3, 0}});
+    ASSERT_TRUE(tables.take({.accounts = changes}, {}, {}));
+    cache.show(tables.state(), changes);
+  }
+  bool is_right(const AccountCache& cache) const {
+    return std::ranges::all_of(truth, [&](const auto& each) { return cache.get(each.first) == each.second; });
+  }
+
+  FragileFolder folder;
+  LedgerTables tables{folder};
+  std::mt19937_64 random{1};
+  std::map<Sender, PolicyData> truth;
+};
+
+TEST_F(LargeLedger, IsLoadedAfterAStartWithTheStepsThatCameMeanwhileUntilItOutgrowsMemory) {
+  take_snapshot(300'000);
+  const auto scans = std::make_shared<HeldScans>(tables.state()->view);
+  AccountCache cache(std::make_shared<LedgerState>(LedgerState{.head = tables.state()->head, .view = scans}),
+                     100, kHeld, [] { FAIL(); });
+  for (std::size_t first = 0; first < 500; first += 100) step(cache, first, 200);
+  EXPECT_FALSE(cache.is_resident());
+  scans->is_open = true;
+  scans->is_open.notify_all();
+  std::size_t next = 0;
+  ASSERT_TRUE(eventually([&] { return step(cache, next++, 3), cache.is_resident(); }));
+  EXPECT_TRUE(is_right(cache));
+  for (std::size_t first = 300'000; first < 600'000; first += 100'000) {
+    step(cache, first, 100'000);
+    EXPECT_LE(cache.size(), kHeld);
+  }
+  EXPECT_FALSE(cache.is_resident());
+  EXPECT_TRUE(is_right(cache));
+}
+
+TEST_F(LargeLedger, IsResidentAtOnceAfterASnapshotUnlessTheOldOneTakesItsRoom) {
+  AccountCache cache(tables.state(), 10, 1000, [] { FAIL(); });
+  for (const bool has_room : {true, false}) {
+    take_snapshot(600);
+    cache.show_all(tables.state(), cache.read_beside(*tables.state()));
+    EXPECT_EQ(cache.is_resident(), has_room);
+    EXPECT_TRUE(eventually([&] { return step(cache, 0, 5), cache.is_resident(); }));
+    EXPECT_TRUE(is_right(cache));
+  }
+}
+
 // It has no accounts, and reads of any key but zeros hang until it is opened.
 struct SlowTables final : TableView {
   std::optional<Bytes> get(Table /*table*/, ByteView key) const override {

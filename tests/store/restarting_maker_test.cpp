@@ -9,6 +9,7 @@ TEST(RestartingMaker, FindsTheAccountsOfItsMarksInMemory) {
   FragileFolder folder;
   StoreOptions options;
   options.most_accounts = 10;
+  options.account_bytes = 10 * kBytesForAnAccount;
   options.makes_blocks = true;
   MarksToSave save;
   save.save = 1;

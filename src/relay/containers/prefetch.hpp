@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
-#include <vector>
+#include <ranges>
 
 namespace larkspur {
 
@@ -22,7 +22,7 @@ void prefetch_one(const auto& object) { prefetch_bytes(&object, sizeof object); 
 
 // The element that a loop over `all` should prefetch for, while it is at `one`.
 template <typename T>
-const T& some_way_after(const T& one, const std::vector<T>& all) {
+const T& some_way_after(const T& one, const std::ranges::contiguous_range auto& all) {
   constexpr std::ptrdiff_t kAhead = 8;  // about as many misses as a core can have under way
   return (&one)[std::min(kAhead, &all.back() - &one)];
 }

@@ -123,6 +123,9 @@ class RocksEngine final : public Engine {
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
+    // No view has this family yet. Its rows then get no sequence number, which RocksDB would rewrite them all
+    // to clear.
+    options.snapshot_consistency = false;
     check(db_->IngestExternalFile(made, files, options));
     write(batch, families, stamp_.accounts + 1);
     // Its files go with the last view that has it.

@@ -95,7 +95,9 @@ rocksdb::ColumnFamilyOptions rocks_options_of_spends() {
 }
 
 rocksdb::ColumnFamilyOptions rocks_options_of_accounts() {
-  rocksdb::ColumnFamilyOptions options = compacted_seldom(rocks_options_of_table(rocks_files_with_filters()));
+  rocksdb::BlockBasedTableOptions files = rocks_files_with_filters();
+  files.max_auto_readahead_size = std::size_t{1} << 20;  // for the scan of a whole ledger
+  rocksdb::ColumnFamilyOptions options = compacted_seldom(rocks_options_of_table(files));
   options.optimize_filters_for_hits = true;  // filters for all 200 million would take 250 MB
   return options;
 }

@@ -1,108 +1,125 @@
 #include "store/ledger/account_cache.hpp"
 
-#include <boost/asio/post.hpp>
-#include <deque>
-#include <future>
+#include <condition_variable>
+
+#include "relay/containers/prefetch.hpp"
 
 namespace larkspur::store {
-namespace {
 
-constexpr std::size_t kAccountsAhead = 16;  // are prefetched
-
-}  // namespace
-
-std::optional<AccountCache::Accounts> AccountCache::read_all(const LedgerState& state, std::size_t most) {
-  if (state.head.snapshot_accounts > most) return std::nullopt;
-  Accounts all(state.head.snapshot_accounts);
-  std::deque<AccountUpdate> announced;
-  const auto set_all_but = [&](std::size_t left) {
-    for (; announced.size() > left; announced.pop_front())
-      all.set(announced.front().key, {announced.front().account, true});
-  };
-  state.visit_accounts([&](const AccountUpdate& each) {
-    all.prefetch(announced.emplace_back(each).key);
-    set_all_but(kAccountsAhead);
-    return all.size() <= most;
-  });
-  set_all_but(0);
-  return all.size() <= most ? std::optional(std::move(all)) : std::nullopt;
+template <typename Value>
+const Value* AccountCache::Recent<Value>::find(const Sender& key) const {
+  const Value* found = newer.find(key);
+  return found != nullptr ? found : older.find(key);
 }
 
-const AccountCache::Known* AccountCache::Recent::find(const Sender& key) const {
-  const Known* known = newer.find(key);
-  return known != nullptr ? known : older.find(key);
+template <typename Value>
+void AccountCache::Recent<Value>::remember(const Sender& key, const Value& value) {
+  if (value == Value{}) return newer.erase(key), older.erase(key);
+  if (2 * newer.size() >= most || size() >= most) older = std::exchange(newer, {});
+  newer.set(key, value);
 }
 
-void AccountCache::Recent::remember(const Sender& key, const PolicyData& account) {
-  if (newer.size() >= most) older = std::exchange(newer, {});
-  newer.set(key, {account, true});
-}
-
-void AccountCache::Recent::forget(const Sender& key) {
-  for (Accounts* table : {&newer, &older}) {
-    if (table->find(key) != nullptr) table->set(key, {});
-  }
-}
-
-AccountCache::AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, std::size_t most_named,
+AccountCache::AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, std::size_t most_held,
                            Failed failed)
-    : failed_(std::move(failed)), named_{most_named}, read_{most} {
-  auto all = read_all(*state, most);
+    : most_(most), failed_(std::move(failed)), named_{most_held}, read_{2 * most} {
+  auto all = read_all_accounts(*state, most);
   show_all(std::move(state), std::move(all));
 }
 
 PolicyData AccountCache::get(const Sender& key) const {
-  if (is_resident_) return named_.newer.get(key).account;
+  if (is_resident_) return all_.get(key).account;
   std::unique_lock lock(mutex_);
-  if (const Known* known = named_.find(key)) return known->account;
-  if (const Known* known = read_.newer.find(key)) return known->account;
-  Known known = read_.older.get(key);
-  if (!known.is_known) {
+  if (const HeldAccount* held = named_.find(key)) return held->account;
+  if (const auto account = read_.newer.get(key)) return *account;
+  std::optional<PolicyData> account = read_.older.get(key);
+  if (!account) {
     lock.unlock();
     try {
-      known.account = state_->account(key);
+      account = state_->account(key);
     } catch (const DiskError&) {
       failed_();
       throw;
     }
     lock.lock();
   }
-  read_.remember(key, known.account);
-  return known.account;
+  read_.remember(key, account);
+  return *account;
 }
 
 // Only this thread changes the named.
-void AccountCache::prefetch(const Sender& key) const { named_.prefetch(key); }
+void AccountCache::prefetch(const Sender& key) const {
+  is_resident_ ? all_.prefetch(key) : named_.prefetch(key);
+}
 
 std::size_t AccountCache::size() const {
   const std::lock_guard lock(mutex_);
-  return named_.newer.size() + named_.older.size() + read_.newer.size() + read_.older.size();
+  return all_.size() + named_.size() + read_.size();
+}
+
+std::optional<AccountTable> AccountCache::read_beside(const LedgerState& state) const {
+  return read_all_accounts(state, std::max(most_, most_resident() - std::min(most_resident(), size())));
 }
 
 void AccountCache::show(std::shared_ptr<const LedgerState> state, std::span<const AccountUpdate> changes) {
   const std::lock_guard lock(mutex_);
   std::swap(state_, state);
-  for (std::size_t index = 0; index < changes.size(); ++index) {
-    const auto& [key, account] = changes[index];
-    const Sender& next = changes[std::min(index + kAccountsAhead, changes.size() - 1)].key;
-    named_.newer.prefetch(next);
-    if (is_resident_) {
-      named_.newer.set(key, {account, account != PolicyData{}});
-    } else {
-      read_.prefetch(next);
-      read_.forget(key);
-      named_.remember(key, account);
-    }
+  if (is_resident_) {
+    set_accounts(all_, changes);
+    named_ = {named_.most};
+    read_ = {read_.most};
+    is_resident_ = all_.size() <= most_resident();
+    if (!is_resident_) named_.older = std::exchange(all_, {});
+    return;
   }
-  if (named_.newer.size() > read_.most) is_resident_ = false;
+  if (load_) load_->changes.insert(load_->changes.end(), changes.begin(), changes.end());
+  for (const AccountUpdate& change : changes) {
+    const Sender& next = some_way_after(some_way_after(change, changes), changes).key;
+    named_.newer.prefetch(next);
+    read_.prefetch(next);
+    read_.remember(change.key, std::nullopt);
+    named_.remember(change.key, {change.account});
+  }
 }
 
-void AccountCache::show_all(std::shared_ptr<const LedgerState> state, std::optional<Accounts> all) {
-  const std::lock_guard lock(mutex_);
-  std::swap(state_, state);
+void AccountCache::show_all(std::shared_ptr<const LedgerState> state, std::optional<AccountTable> all) {
+  give_up_load();
+  std::unique_lock lock(mutex_);
+  state_ = state;
   is_resident_ = all.has_value();
-  named_ = {named_.most, all ? std::move(*all) : Accounts()};
+  all_ = std::move(all).value_or(AccountTable());
+  named_ = {named_.most};
   read_ = {read_.most};
+  if (is_resident_ || most_resident() == most_ || state->head.snapshot_accounts > most_resident()) return;
+  const std::shared_ptr<Load> begun = load_ = std::make_shared<Load>();
+  lock.unlock();
+  loader_.run(1, [this, state = std::move(state), begun] { load(*state, *begun); });
+}
+
+void AccountCache::load(const LedgerState& state, Load& load) {
+  std::optional<AccountTable> all;
+  try {
+    all = read_all_accounts(state, most_resident(), load.is_given_up);
+  } catch (const DiskError&) {
+    failed_();
+  }
+  std::unique_lock lock(mutex_);
+  // Adding changes is far quicker than committing them, so this ends.
+  while (all && !load.changes.empty()) {
+    const std::vector<AccountUpdate> changes = std::exchange(load.changes, {});
+    lock.unlock();
+    set_accounts(*all, changes);
+    lock.lock();
+  }
+  if (load.is_given_up) return;
+  load_.reset();
+  if (!all) return;
+  all_ = std::move(*all);
+  is_resident_ = true;
+}
+
+void AccountCache::give_up_load() {
+  const std::lock_guard lock(mutex_);
+  if (load_) std::exchange(load_, nullptr)->is_given_up = true;
 }
 
 void AccountCache::read(const Sender& key) const {
@@ -148,9 +165,17 @@ void AccountCache::fetch(std::vector<Sender> keys, bool for_stranger, std::funct
 
 void AccountCache::fetch_now(std::vector<Sender> keys) const {
   if (is_resident_ || keys.empty()) return;
-  const auto done = std::make_shared<std::promise<void>>();
-  fetch(std::move(keys), /*for_stranger=*/false, [done] { done->set_value(); });
-  done->get_future().wait();
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  bool is_done = false;
+  std::condition_variable done;  // the store's model can't wait for a future
+  fetch(std::move(keys), /*for_stranger=*/false, [&] {
+    const std::lock_guard lock(mutex_);
+    is_done = true;
+    done.notify_one();
+  });
+  std::unique_lock lock(mutex_);
+  done.wait(lock, [&] { return is_done; });
 }
 
 }  // namespace larkspur::store

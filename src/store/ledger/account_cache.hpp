@@ -1,7 +1,8 @@
 // The accounts that the deciding thread reads.
 //
-// A ledger of up to `most` accounts is *resident*: memory holds them all, and nothing here reads the disk. Of
-// a larger one it holds two kinds. Those that steps have lately *named* are twice `most_named` at worst, and
+// A ledger that fits is *resident*: memory holds it all, and nothing here reads the disk. A start waits only
+// for one of up to `most` accounts. A larger one is loaded while the node runs.
+// Of any other, memory holds two kinds. Those that steps have lately *named* are `most_held` at worst, and
 // those that were lately fetched or read are twice `most`. An account that is not in memory is read at once,
 // so the answer is always right, and only slow if nobody has fetched it.
 //
@@ -14,9 +15,7 @@
 #include <mutex>
 
 #include "program/lazy_threads.hpp"
-#include "store/disk/fresh_hasher.hpp"
-#include "store/ledger/ledger_state.hpp"
-#include "tx/flat_table.hpp"
+#include "store/ledger/account_table.hpp"
 
 namespace larkspur::store {
 
@@ -27,41 +26,28 @@ class AccountCache {
   // These are apart from the others, so that strangers can take no more of the disk than this.
   static constexpr std::size_t kStrangersReaders = 8;
 
-  // Of memory, for each of `most_named`: a slot in both tables, which are about two thirds full.
-  static constexpr std::size_t kBytesForANamed = 176;
-
-  struct Known {
-    PolicyData account{};
-    bool is_known = false;
-
-    // By words, since comparing the arrays is a call.
-    bool operator==(const Known& other) const {
-      return is_known == other.is_known && account[0] == other.account[0] && account[1] == other.account[1];
-    }
-  };
-  using Accounts = FlatTable<Sender, Known, FreshHasher>;
   // It is called on any thread, while a `DiskError` of a read is being handled.
   using Failed = std::function<void()>;
 
-  // All of them, unless they are over `most`. It reads the disk.
-  static std::optional<Accounts> read_all(const LedgerState& state, std::size_t most);
-
-  AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, std::size_t most_named,
+  AccountCache(std::shared_ptr<const LedgerState> state, std::size_t most, std::size_t most_held,
                Failed failed);
+  ~AccountCache() { give_up_load(); }
 
   // These are for the deciding thread. `get` may throw a `DiskError`.
   PolicyData get(const Sender& key) const;
   void prefetch(const Sender& key) const;
   // From now on it answers as this state does, in which only these accounts differ.
   void show(std::shared_ptr<const LedgerState> state, std::span<const AccountUpdate> changes);
-  // The same after a snapshot, with what `read_all` gave.
-  void show_all(std::shared_ptr<const LedgerState> state, std::optional<Accounts> all);
+  // The same after a snapshot, with what `read_beside` gave.
+  void show_all(std::shared_ptr<const LedgerState> state, std::optional<AccountTable> all);
   // Null unless the ledger is resident. Another thread may read it until the next `show`.
-  const Accounts* all() const { return is_resident_ ? &named_.newer : nullptr; }
-  std::size_t size() const;
+  const AccountTable* all() const { return is_resident_ ? &all_ : nullptr; }
 
   // Any thread may call these.
   bool is_resident() const { return is_resident_; }
+  std::size_t size() const;
+  // All of a snapshot's accounts, if they fit beside those that it holds. It reads the disk.
+  std::optional<AccountTable> read_beside(const LedgerState& state) const;
   // Has the readers bring these into memory. One of them then calls `done`, unless the cache has been
   // destroyed. If there is nothing to read, this calls it.
   void fetch(std::vector<Sender> keys, bool for_stranger, std::function<void()> done) const;
@@ -69,25 +55,40 @@ class AccountCache {
   void fetch_now(std::vector<Sender> keys) const;
 
  private:
+  // The older goes whole, to make room.
+  template <typename Value>
   struct Recent {
-    const Known* find(const Sender& key) const;
-    void remember(const Sender& key, const PolicyData& account);
-    void forget(const Sender& key);
+    const Value* find(const Sender& key) const;
+    // A vacant value forgets it.
+    void remember(const Sender& key, const Value& value);
     void prefetch(const Sender& key) const { newer.prefetch(key), older.prefetch(key); }
+    std::size_t size() const { return newer.size() + older.size(); }
 
-    std::size_t most;  // in each
-    Accounts newer{};
-    Accounts older{};
+    std::size_t most;  // in both
+    FlatTable<Sender, Value, FreshHasher> newer{};
+    FlatTable<Sender, Value, FreshHasher> older{};
+  };
+  struct Load {
+    std::atomic<bool> is_given_up = false;
+    std::vector<AccountUpdate> changes;  // since the state that it reads
   };
 
+  // It leaves room for the first that are named after the ledger has outgrown it.
+  std::size_t most_resident() const { return std::max(most_, named_.most - (named_.most / 8)); }
+  void load(const LedgerState& state, Load& load);
+  void give_up_load();
   void read(const Sender& key) const;
 
+  std::size_t most_;
   Failed failed_;
   std::atomic<bool> is_resident_ = false;
   mutable std::mutex mutex_;  // for all that follows, unless the ledger is resident
   std::shared_ptr<const LedgerState> state_;
-  Recent named_;  // its newer table has all of a resident ledger
-  mutable Recent read_;
+  AccountTable all_;  // empty unless it is resident
+  Recent<HeldAccount> named_;
+  mutable Recent<std::optional<PolicyData>> read_;
+  std::shared_ptr<Load> load_;
+  LazyThreads loader_;
   mutable LazyThreads readers_;
   mutable LazyThreads strangers_readers_;
 };

@@ -42,13 +42,12 @@ void check_signatures(const Chain& chain, std::span<const RawTx> transactions) {
   in_parallel(transactions.size(), kShare, work, /*is_long=*/true);
 }
 
-std::vector<AccountUpdate> differences(const AccountCache::Accounts& before,
-                                       const AccountCache::Accounts& after) {
+std::vector<AccountUpdate> differences(const AccountTable& before, const AccountTable& after) {
   std::vector<AccountUpdate> changes;
-  after.for_each([&](const Sender& key, const AccountCache::Known& known) {
-    if (before.get(key) != known) changes.push_back({key, known.account});
+  after.for_each([&](const Sender& key, const HeldAccount& held) {
+    if (before.get(key) != held) changes.push_back({key, held.account});
   });
-  before.for_each([&](const Sender& key, const AccountCache::Known&) {
+  before.for_each([&](const Sender& key, const HeldAccount&) {
     if (after.find(key) == nullptr) changes.push_back({key});
   });
   return changes;
@@ -103,7 +102,8 @@ struct DurableLedger::Taking {
   std::optional<std::uint64_t> awaited{};
   StepOutcome outcome{};
   std::shared_ptr<const LedgerState> after{};
-  std::optional<AccountCache::Accounts> all{};
+  std::optional<AccountTable> all{};
+  bool has_differences = false;
   bool is_shown = false;
   bool awaits_review = false;  // of its rollback
   bool is_played = false;
@@ -119,7 +119,7 @@ DurableLedger::DurableLedger(LedgerTables& tables, DurablePool& pool, Alarm& ala
       options_(std::move(options)),
       damage_(wake_),
       tables_(tables),
-      accounts_(tables_.state(), options_.most_accounts, options_.most_named, [this] { fail(); }),
+      accounts_(tables_.state(), options_.most_accounts, options_.most_held, [this] { fail(); }),
       version_(drawn_version()),
       writer_(alarm, {std::bind_front(&DurableLedger::perform, this), [](auto) { return Duration(); }}) {
   show(tables_.state());
@@ -398,9 +398,10 @@ void DurableLedger::commit(Taking& taking, const LedgerHorizon& horizon) {
                                : tables_.take(taking.step, taking.keeps_body, horizon);
   taking.after = tables_.state();
   if (!taking.outcome || !taking.sink) return;
-  taking.all = AccountCache::read_all(*taking.after, options_.most_accounts);
-  if (taking.all && accounts_.all() != nullptr)
-    taking.step.accounts = differences(*accounts_.all(), *taking.all);
+  taking.all = accounts_.read_beside(*taking.after);
+  taking.has_differences = taking.all && accounts_.all() != nullptr &&
+                           std::max(taking.all->size(), accounts_.size()) <= options_.most_accounts;
+  if (taking.has_differences) taking.step.accounts = differences(*accounts_.all(), *taking.all);
 }
 
 DurableLedger::News DurableLedger::poll(bool fates_are_right) {
@@ -455,7 +456,7 @@ void DurableLedger::begin_playback(Taking& taking) {
   const Step& step = taking.step;
   const bool drops = step.keep.height < height();
   // A snapshot that brings skipped blocks may settle an entry whose sender's account stays as it was.
-  const bool lists_all = !taking.all || !accounts_.is_resident() || skipped_through_ != 0;
+  const bool lists_all = !taking.has_differences || skipped_through_ != 0;
   if (taking.sink && lists_all && !list_changes(taking)) return;
   version_ = drawn_version();
   if (!taking.sink && !drops && step.blocks.empty() && step.accounts.empty()) {
@@ -465,8 +466,9 @@ void DurableLedger::begin_playback(Taking& taking) {
     return wake_();
   }
   heard_through_ = std::min(heard_through_, step.keep.height);
-  // A snapshot may take back spends that no block of its own had made.
-  taking.awaits_review = drops || (taking.sink && height() > 0);
+  // A snapshot may take back spends that no block of its own had made. And a list of the pool's senders
+  // holds only if their accounts show before the pool takes more.
+  taking.awaits_review = drops || (taking.sink && (height() > 0 || !taking.has_differences));
   playback_.emplace(chain_, state_, taking.after, std::move(taking.step), taking.awaits_review);
   if (!taking.awaits_review) return;
   show(taking);

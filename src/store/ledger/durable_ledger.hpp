@@ -31,7 +31,7 @@ struct LedgerOptions {
   bool is_needed = false;                            // as `StoreOptions::needs_ledger`
   // Asked at each poll, until a step that has come may go to the writer.
   std::function<bool()> may_commit = [] { return true; };
-  std::size_t most_named = most_accounts;  // as in `AccountCache`
+  std::size_t most_held = most_accounts;  // as in `AccountCache`
 };
 
 class DurableLedger final : public Ledger, public StepTaker {

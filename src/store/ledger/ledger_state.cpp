@@ -69,9 +69,10 @@ PolicyData LedgerState::account(const Sender& key) const {
   return row ? decode_row<PolicyData>(row) : PolicyData{};
 }
 
-void LedgerState::visit_accounts(const std::function<bool(const AccountUpdate&)>& visit) const {
+void LedgerState::visit_accounts(const std::function<bool(const AccountUpdate&)>& visit,
+                                 const Sender& from) const {
   if (!view) return;
-  view->scan(Table::kAccounts, {}, [&](ByteView key, ByteView value) {
+  view->scan_from(Table::kAccounts, {}, from, [&](ByteView key, ByteView value) {
     return visit({decode_row<Sender>(key), decode_row<PolicyData>(value)});
   });
 }

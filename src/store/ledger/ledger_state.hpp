@@ -34,8 +34,8 @@ struct LedgerState {
   const KeptBlock* older_than(std::chrono::minutes age) const;
 
   PolicyData account(const Sender& key) const;
-  // Visits those that are not zeros, for as long as that returns true.
-  void visit_accounts(const std::function<bool(const AccountUpdate&)>& visit) const;
+  // Visits those that are not zeros, by rising key, for as long as that returns true.
+  void visit_accounts(const std::function<bool(const AccountUpdate&)>& visit, const Sender& from = {}) const;
   // What a block that stands has spent this conflict key on. It is forgotten with the block's contents.
   std::optional<SpendRow> spend_of(const Header& header) const;
 

@@ -8,6 +8,7 @@
 #include "node/contact_files.hpp"
 #include "node/http/message_heads.hpp"
 #include "node/node.hpp"
+#include "store/ledger/account_table.hpp"
 
 namespace larkspur::model {
 namespace {
@@ -53,10 +54,16 @@ std::optional<std::string> TestedNode::run(Disk& disk, Network& network, Start s
   NodeConfig its_config = config();
   its_config.settings.dated_blocks = true;
   its_config.settings.boot = start.boot;
-  const auto outcome = serve_without_sockets(larkspur_node(), its_config, [&](const NodeDoors& doors) {
-    TestedNode node(doors, disk, network);
-    live(node);
-  });
+  StoreOptions options;
+  if (start.accounts_held) {
+    options.most_accounts = 1;
+    options.account_bytes = *start.accounts_held * store::kBytesForAnAccount;
+  }
+  const auto outcome =
+      serve_without_sockets(larkspur_node(), its_config, options, [&](const NodeDoors& doors) {
+        TestedNode node(doors, disk, network);
+        live(node);
+      });
   return outcome ? std::nullopt : std::optional(outcome.error());
 }
 

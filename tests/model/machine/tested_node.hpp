@@ -37,6 +37,8 @@ class TestedNode {
  public:
   struct Start {
     std::uint64_t boot = 1;  // of the machine
+    // If set, the ledger counts as large, and memory may hold this many accounts.
+    std::optional<std::size_t> accounts_held{};
   };
   // Starts a node on the disk, and stops it when `live` returns. The error is why it would not start.
   static std::optional<std::string> run(Disk& disk, Network& network, Start start,
