@@ -7,6 +7,7 @@ Each was written before its run. One machine can't delay the kernel's TCP at the
 1. Do real nodes now carry 10,000 payments a second for minutes, on a country's delays and some loss, while two machines lose power in silence? `96436352` did not.
 2. What happens in a step to 30,000 a second?
 3. Does that hold for half an hour, with 20 million accounts, makers, shops and three power cuts? Do memory and disk level off?
+4. Is the spike's miss the design's, or that of four cores? By the costs below, 30,000 a second need 2.9 cores for a public node, 0.9 for its lab, and more for the network. So the later runs have eight.
 
 All runs have 8 public and 12 home nodes, each on a virtual machine of four cores, with `cluster --direct`. Three sites have round trips of 30, 50 and 70 ms, and lose 0.05% each way.
 The machines' network runs on those cores too, and takes about 0.7 of one at a public node. Their hosts took up to 1.9 cores away from some. Their processors differed from one cluster to the next.

@@ -72,12 +72,12 @@ bool LedgerRefusals::stops_soon(const Answer& answer) const {
   return any_touches(evidence_.cohorts.of(node_).stopped, answer.sent, answer.answered + kAnswerLimit);
 }
 
-std::size_t LedgerRefusals::bytes_out(Payer payer, Duration at) const {
+std::size_t LedgerRefusals::bytes_out(Payer payer, Duration at) {
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(at);
   std::size_t bytes = 0;
-  for (TxIndex tx = 0; tx < evidence_.catalogue.size(); ++tx) {
+  for (const auto& [same, tx] : sent_by(payer)) {
     const Answer& answer = evidence_.record.answers[tx];
-    if (answer.sent <= at && answer.refusal.empty() && spend_of(evidence_.plan, tx).payer == payer &&
+    if (answer.sent <= at && answer.refusal.empty() &&
         at < evidence_.record.settlements.heard_settled(node_, disk, tx).end) {
       bytes += evidence_.catalogue[tx].size;
     }
@@ -122,8 +122,7 @@ Span LedgerRefusals::held(TxIndex tx, std::size_t disk) {
           evidence_.record.settlements.heard_settled(node_, disk, tx).end};
 }
 
-const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
-  if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
+std::span<const std::pair<Payer, TxIndex>> LedgerRefusals::sent_by(Payer payer) {
   const Plan& plan = evidence_.plan;
   if (by_payer_.empty()) {
     for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
@@ -131,9 +130,13 @@ const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) 
     }
     std::ranges::sort(by_payer_);
   }
+  return std::ranges::equal_range(by_payer_, payer, {}, &std::pair<Payer, TxIndex>::first);
+}
+
+const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
+  if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
   std::vector<std::pair<Span, std::size_t>> entries;
-  for (const auto& [same, tx] :
-       std::ranges::equal_range(by_payer_, payer, {}, &std::pair<Payer, TxIndex>::first))
+  for (const auto& [same, tx] : sent_by(payer))
     entries.emplace_back(held(tx, disk), evidence_.catalogue[tx].size);
   return unsettled_.emplace(std::pair(payer, disk), Occupancy(entries)).first->second;
 }

@@ -26,7 +26,8 @@ class LedgerRefusals {
   bool was_sent(TxIndex tx, Duration by) const;
   bool stops_soon(const Answer& answer) const;
   // What any node had taken from this payer by then, and this node did not know to be settled.
-  std::size_t bytes_out(Payer payer, Duration at) const;
+  std::size_t bytes_out(Payer payer, Duration at);
+  std::span<const std::pair<Payer, TxIndex>> sent_by(Payer payer);
   // While it counts towards its payer's cap on this disk of the node's.
   Span held(TxIndex tx, std::size_t disk);
   const Occupancy& unsettled_bytes(Payer payer, std::size_t disk);

@@ -1,23 +1,29 @@
 #include "lab/judge/deadlines/occupancy.hpp"
 
 #include <algorithm>
-#include <utility>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace larkspur::lab {
 
-Occupancy::Occupancy(const std::vector<std::pair<Span, std::size_t>>& entries) : from_{{Duration::min(), 0}} {
+// A long run has far more entries than moments, since a block ends thousands at once.
+Occupancy::Occupancy(const std::vector<std::pair<Span, std::size_t>>& entries) {
+  boost::unordered_flat_map<Duration::rep, std::int64_t> changes{{Duration::min().count(), 0}};
   for (const auto& [span, bytes] : entries) {
     if (span.begin >= span.end) continue;
-    from_[span.begin] += static_cast<std::int64_t>(bytes);
-    from_[span.end] -= static_cast<std::int64_t>(bytes);
+    changes[span.begin.count()] += static_cast<std::int64_t>(bytes);
+    changes[span.end.count()] -= static_cast<std::int64_t>(bytes);
   }
+  from_.reserve(changes.size());
+  for (const auto& [at, change] : changes) from_.emplace_back(Duration(at), change);
+  std::ranges::sort(from_);
   std::int64_t level = 0;
   for (auto& [at, change] : from_) change = level += change;
 }
 
 std::size_t Occupancy::most(Duration first, Duration last) const {
   std::int64_t most = 0;
-  for (auto step = std::prev(from_.upper_bound(first)); step != from_.end() && step->first <= last; ++step) {
+  const auto later = std::ranges::upper_bound(from_, first, {}, &Level::first);
+  for (auto step = std::prev(later); step != from_.end() && step->first <= last; ++step) {
     most = std::max(most, step->second);
   }
   return most;

@@ -1,7 +1,7 @@
 // How much of something is held over time, such as the bytes in a pool.
 #pragma once
 
-#include <map>
+#include <utility>
 #include <vector>
 
 #include "lab/scenario/format/units.hpp"
@@ -17,7 +17,9 @@ class Occupancy {
   std::vector<Span> above(std::size_t bytes) const;
 
  private:
-  std::map<Duration, std::int64_t> from_;
+  using Level = std::pair<Duration, std::int64_t>;  // from then on
+
+  std::vector<Level> from_;
 };
 
 }  // namespace larkspur::lab

@@ -1,6 +1,8 @@
 #include "lab/judge/deadlines/streams.hpp"
 
 #include <fmt/format.h>
+#include <oneapi/tbb/enumerable_thread_specific.h>
+#include <oneapi/tbb/parallel_for.h>
 
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
@@ -52,16 +54,16 @@ Duration room_everywhere_from(const Evidence& evidence) {
   std::size_t bytes = 0;
   for (TxIndex tx = 0; tx < plan.transactions(); ++tx) bytes += plan.submission(tx).size;
   if (bytes + plan.scenario.size_limit() <= plan.scenario.pool_bytes()) return kForever;
-  std::optional<Duration> last;
-  Stream stream(evidence);
-  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
-    if (!plan.nodes[node].honest()) continue;
+  std::vector<std::optional<Duration>> last(plan.nodes.size());
+  tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
+  tbb::parallel_for(NodeIndex{0}, static_cast<NodeIndex>(last.size()), [&](NodeIndex node) {
+    if (!plan.nodes[node].honest()) return;
+    Stream& stream = streams.local();
     Violations reported_elsewhere;
     stream.read(node, reported_elsewhere);
-    for (const Span& full : stream.overflows({{Duration::min(), kForever}}))
-      last = std::max(last, std::optional(full.end));
-  }
-  return last.value_or(kForever);
+    for (const Span& full : stream.overflows({{Duration::min(), kForever}})) last[node] = full.end;
+  });
+  return std::ranges::max(last).value_or(kForever);
 }
 
 std::vector<Span> Stream::overflows(const std::vector<Span>& backlogs) const {
@@ -134,6 +136,7 @@ void Stream::add_what_blocks_brought() {
 Occupancy Stream::occupancy() const {
   const Cohort& cohort = evidence_.cohorts.of(node_);
   std::vector<std::pair<Span, std::size_t>> entries;
+  entries.reserve(deliveries_.size() + evidence_.catalogue.submitted_to(node_).size());
   const auto leaves = [&](std::size_t disk, TxIndex tx) {
     return std::min(disk < cohort.wipes.size() ? cohort.wipes[disk] : kForever,
                     evidence_.record.settlements.heard_settled(node_, disk, tx).end);
