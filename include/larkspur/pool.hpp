@@ -109,6 +109,7 @@ class Pool {
   // Hints that `read`, `find`, `body` or `conflicts` will be asked for this soon.
   virtual void prefetch(Position /*position*/) const {}
   virtual void prefetch(const TxId& /*id*/) const {}
+  virtual void prefetch_match(ShortId /*id*/) const {}
   virtual void prefetch_body(Position /*position*/) const {}
   virtual void prefetch_conflicts(const Header& /*header*/) const {}
 

@@ -45,19 +45,18 @@ void StandInChain::enrol_payers() {
       if (const Spend spend = spend_of(plan_, tx); spend.payer.kind != Payer::Kind::kPauper) take(tx, spend);
     }
   };
-  boost::unordered_flat_map<std::pair<Payer::Kind, std::uint32_t>, std::uint32_t> places;
+  boost::unordered_flat_map<Payer, std::uint32_t> places;
   each_spend([&](TxIndex tx, const Spend& spend) {
     if (spend.payer.kind == Payer::Kind::kHandToMouth)
       transfers_.emplace(timetable_.awaited_by(tx), Transfer{spend.payer, spend.cost()});
-    if (!places.try_emplace({spend.payer.kind, spend.payer.number}).second) return;
+    if (!places.try_emplace(spend.payer).second) return;
     holders_.push_back({.payer = spend.payer});
     fund(spend);
   });
   std::ranges::sort(holders_, {}, &Holder::payer);
-  for (std::uint32_t place = 0; const Holder& holder : holders_)
-    places.at({holder.payer.kind, holder.payer.number}) = place++;
+  for (std::uint32_t place = 0; const Holder& holder : holders_) places.at(holder.payer) = place++;
   each_spend([&](TxIndex tx, const Spend& spend) {
-    holder_of_[tx] = places.at({spend.payer.kind, spend.payer.number});
+    holder_of_[tx] = places.at(spend.payer);
     holders_[holder_of_[tx]].spends.emplace_back(spend.nonce, tx);
   });
   on_all_cores(

@@ -69,7 +69,8 @@ void judge_answers(const Evidence& evidence, Result& result) {
     if (const Answer& slow = earlier != answer.earlier.end() ? *earlier : answer; was_left_waiting(slow)) {
       report(Broken::kUnanswered, slow.answered == kForever
                                       ? "never answered"
-                                      : fmt::format("answered only at {:.3f} s", to_seconds(slow.answered)));
+                                      : fmt::format("a try at {:.3f} s was answered only at {:.3f} s",
+                                                    to_seconds(slow.sent), to_seconds(slow.answered)));
     }
   }
   if (!waits.empty()) result.ack_seconds = Percentiles::of(std::move(waits));

@@ -24,6 +24,7 @@ class FlatTable {
 
  public:
   FlatTable() = default;
+  explicit FlatTable(Hasher hasher) : hasher_(hasher) {}
   // For one that will be filled with this many, and then grow little. If they are many, it has few shards,
   // which are large enough for huge pages.
   explicit FlatTable(std::size_t expected) {

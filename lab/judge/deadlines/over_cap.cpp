@@ -1,5 +1,7 @@
 #include "lab/judge/deadlines/over_cap.hpp"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "lab/judge/deadlines/overload.hpp"
 
 namespace larkspur::lab {
@@ -13,7 +15,7 @@ OverCap::OverCap(const Evidence& evidence) : plan_(evidence.plan) {
     Duration& first = taken[plan_.submissions[index].tx];
     if (answer.refusal.empty()) first = std::min(first, answer.sent);
   }
-  std::map<Payer, std::vector<Nonce>> payers;
+  boost::unordered_flat_map<Payer, std::vector<Nonce>> payers;
   for (TxIndex tx = 0; tx < taken.size(); ++tx) {
     if (plan_.submissions[tx].tx != tx || !plan_.submissions[tx].valid()) continue;
     const TxFacts::Entry entry = evidence.catalogue[tx];

@@ -1,5 +1,7 @@
 #include "lab/judge/shops/shop_log.hpp"
 
+#include <boost/unordered/unordered_flat_map.hpp>
+
 #include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
@@ -38,7 +40,7 @@ bool is_watched(const Evidence& evidence, TxIndex tx) {
 std::vector<TxIndex> honest_sales(const Evidence& evidence) {
   const Plan& plan = evidence.plan;
   std::vector<TxIndex> sales;
-  std::map<Payer, Duration> gap_until;
+  boost::unordered_flat_map<Payer, Duration> gap_until;
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     const Payer payer = spend_of(plan, tx).payer;

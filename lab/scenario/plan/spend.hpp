@@ -21,6 +21,10 @@ struct Payer {
   bool honest() const { return kind == Kind::kWallet || kind == Kind::kHandToMouth; }
   bool cheats_shops() const { return kind == Kind::kDoubleSpender || kind == Kind::kOverspender; }
   auto operator<=>(const Payer&) const = default;
+  // For Boost's tables.
+  friend std::size_t hash_value(Payer payer) {
+    return (std::size_t{payer.number} << 8) | std::size_t(payer.kind);
+  }
 };
 
 struct Spend {

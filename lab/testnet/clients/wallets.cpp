@@ -30,10 +30,13 @@ Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions&
 }
 
 void Wallets::lay_in_stock(const std::filesystem::path& file) {
+  std::vector<std::pair<TxId, TxIndex>> ids;
+  ids.reserve(plan_.submissions.size());
   stock_.emplace(
       plan_, file, share_.placement.run,
       [&](TxIndex tx) { return sign_planned(plan_, tx, minute_of(tx, stopwatch_.unix_time_at_start())); },
-      std::bind_front(&SentTransactions::add, &sent_));
+      [&](const TxId& id, TxIndex tx) { ids.emplace_back(id, tx); });
+  sent_.add_all(std::move(ids));
 }
 
 void Wallets::sign_ahead() {

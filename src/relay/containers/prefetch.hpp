@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace larkspur {
@@ -19,6 +20,16 @@ inline constexpr std::size_t kCacheLine = 64;
 }
 
 void prefetch_one(const auto& object) { prefetch_bytes(&object, sizeof object); }
+
+// Runs each pass over a few elements before the next, so that the misses of a pass of hints overlap.
+template <typename T>
+void in_passes(const std::vector<T>& all, const auto&... passes) {
+  constexpr std::size_t kAtOnce = 16;
+  for (std::size_t first = 0; first < all.size(); first += kAtOnce) {
+    const auto few = std::span(all).subspan(first, std::min(kAtOnce, all.size() - first));
+    (std::ranges::for_each(few, passes), ...);
+  }
+}
 
 // The element that a loop over `all` should prefetch for, while it is at `one`.
 template <typename T>

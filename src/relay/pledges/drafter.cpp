@@ -32,7 +32,7 @@ BlockDraft Drafter::fill(Time now) && {
 
 std::optional<Transaction> Drafter::unmarked_for(const Slot& slot, const Transaction& last) const {
   if (!marks_.has_room()) return std::nullopt;
-  if (slot.second == last.conflict_key()) return last;
+  if (slot.key == last.conflict_key()) return last;
   return spendable_.best_in(slot, [&](const Header& header) {
     return has_expired(header.expiry, time_) ? std::nullopt : std::optional(spendable_.policy.bid(header));
   });

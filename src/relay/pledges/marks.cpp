@@ -4,7 +4,7 @@ namespace larkspur {
 
 // The recovered marks count as one save, 0, so the disk keeps all its saves until those have left the log.
 Marks::Marks(MakerMemory memory, std::size_t spare, std::uint64_t salt)
-    : spare_(spare), entries_(SlotHasher{{salt}}) {
+    : spare_(spare), entries_(SaltedHasher{salt}) {
   next_.secret = memory.secret;
   next_.save = memory.save + 1;
   next_.sheet = memory.sheet;
@@ -20,9 +20,12 @@ Marks::Marks(MakerMemory memory, std::size_t spare, std::uint64_t salt)
 }
 
 Marks::Entry& Marks::put(const Mark& mark) {
-  std::unique_ptr<Entry>& entry = entries_.insert(slot_of(mark.payment.header()), nullptr);
-  if (entry) return *entry = Entry{mark, State::kUnsettled, 0, entry->save};
-  return *(entry = std::make_unique<Entry>(Entry{mark}));
+  const Slot slot = slot_of(mark.payment.header());
+  if (Entry* known = find_stored(slot)) return *known = Entry{mark, State::kUnsettled, 0, known->save};
+  auto fresh = std::make_unique<Entry>(Entry{mark});
+  Entry& entry = *fresh;
+  entries_.set(slot, std::move(fresh));
+  return entry;
 }
 
 Marks::Entry* Marks::find_stored(const Slot& slot) {
@@ -74,7 +77,7 @@ void Marks::forget_ended() {
     const Entry& entry = *log_.front().entry;
     if (entry.save != log_.front().save) continue;
     if (entry.state == State::kUnsettled || !has_expired(entry.payment.expiry(), final_time_)) break;
-    entries_.erase(slot_of(entry.payment.header()));
+    entries_.set(slot_of(entry.payment.header()), nullptr);
   }
   changed_ |= std::erase_if(next_.shelves, [&](const Shelf& shelf) {
                 return has_expired(static_cast<Minute>(shelf.expiry), final_time_);
@@ -100,7 +103,7 @@ bool Marks::shelve(std::uint64_t final_height) {
       shelf.settled_by = std::max(shelf.settled_by, entry.settled_by);
       shelf.expiry = std::max<std::uint64_t>(shelf.expiry, entry.payment.expiry());
       next_.shelved.push_back(entry);
-      entries_.erase(slot_of(entry.payment.header()));
+      entries_.set(slot_of(entry.payment.header()), nullptr);
     } else if (entry.save == log_.front().save) {
       note_change(entry);
     }

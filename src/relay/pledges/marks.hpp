@@ -17,12 +17,17 @@
 #include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/salted_hash.hpp"
-#include "tx/sharded_map.hpp"
+#include "tx/flat_table.hpp"
 
 namespace larkspur {
 
 // What rivals have in common.
-using Slot = std::pair<Sender, std::uint64_t>;
+struct Slot {
+  Sender sender{};
+  std::uint64_t key = 0;  // the conflict key
+
+  auto operator<=>(const Slot&) const = default;
+};
 inline Slot slot_of(const Header& header) { return {header.sender, header.conflict_key}; }
 
 inline bool has_expired(Minute expiry, std::optional<std::chrono::sys_seconds> time) {
@@ -50,6 +55,7 @@ class Marks {
 
   // Null if there is none, or it has ended.
   Entry* find(const Slot& slot);
+  void prefetch(const Slot& slot) const { entries_.prefetch(slot); }
   bool has_room() const { return entries_.size() < tuning::kMostMarks; }
   // Its slot has no mark.
   Entry& add(const Transaction& payment);
@@ -83,12 +89,6 @@ class Marks {
     std::uint64_t save;  // if the entry's is another, a later one of these stands for it
   };
 
-  struct SlotHasher : SaltedHasher {
-    std::size_t operator()(const Slot& slot) const {
-      return SaltedHasher::operator()(std::array{SaltedHasher::operator()(slot.first), slot.second});
-    }
-  };
-
   Entry* find_stored(const Slot& slot);
   Entry& put(const Mark& mark);
   void note_change(Entry& entry);
@@ -97,7 +97,7 @@ class Marks {
   void count_pledges();
 
   std::size_t spare_;
-  ShardedMap<Slot, std::unique_ptr<Entry>, SlotHasher> entries_;
+  FlatTable<Slot, std::unique_ptr<Entry>, SaltedHasher> entries_;
   std::deque<Saved> log_;
   std::vector<Entry*> unsettled_;
   std::size_t pledged_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "relay/pledges/pledge_book.hpp"
 
+#include "relay/containers/prefetch.hpp"
+
 namespace larkspur {
 
 std::optional<Position> find_entry(const Pool& pool, Fingerprint id) {
@@ -30,11 +32,13 @@ void PledgeBook::add(Time now, MakerIndex maker, const wire::Sheet& sheet) {
   const std::uint64_t number = sheet.name.number;
   own.numbers.add(number);
   own.sheets[number] = {sheet.contents, std::vector<bool>(contents.followers.size())};
-  for (const Fingerprint id : contents.outright) {
+  in_passes(contents.outright, std::bind_front(&PledgeBook::prefetch, this), [&](Fingerprint id) {
     name(maker, id);
     sign(now, maker, id);
-  }
-  for (const wire::Sheet::Follower& follower : contents.followers) name(maker, follower.id);
+  });
+  in_passes(
+      contents.followers, [&](const auto& follower) { prefetch(follower.id); },
+      [&](const auto& follower) { name(maker, follower.id); });
   if (const auto waited = own.lacking.extract(number))
     std::ranges::copy(waited.mapped(), std::back_inserter(to_try_));
   for (std::size_t index = contents.followers.size(); index-- > 0;)
@@ -47,21 +51,24 @@ void PledgeBook::add(Time now, MakerIndex maker, const wire::Sheet& sheet) {
 }
 
 void PledgeBook::name(MakerIndex maker, Fingerprint id) {
-  Payment& payment = payments_.insert(id, {});
-  ++payment.uses;
-  const bool is_first = payment.named_by == 0;
-  payment.named_by |= 1U << maker;
+  bool is_first = false;
+  payments_.update(id, [&](Payment& payment) {
+    ++payment.uses;
+    is_first = payment.named_by == 0;
+    payment.named_by |= 1U << maker;
+  });
   if (is_first) listener_.named(id);
 }
 
 void PledgeBook::sign(Time now, MakerIndex maker, Fingerprint id) {
-  Payment& payment = *payments_.find(id);
-  payment.signed_by |= 1U << maker;
-  if (payment.pledged_at == kNever) {
-    if (std::popcount(payment.signed_by) < std::ssize(makers_)) return;
-    payment.pledged_at = now;
-    listener_.pledged(id);
-  }
+  bool is_news = false;
+  payments_.update(id, [&](Payment& payment) {
+    payment.signed_by |= 1U << maker;
+    is_news = payment.pledged_at == kNever && std::popcount(payment.signed_by) >= std::ssize(makers_);
+    if (is_news) payment.pledged_at = now;
+  });
+  if (is_news) listener_.pledged(id);
+  if (!is_pledged(id)) return;
   for (OfMaker& each : makers_) {
     const auto found = each.waiting.empty() ? each.waiting.end() : each.waiting.find(id);
     if (found == each.waiting.end()) continue;
@@ -106,30 +113,45 @@ void PledgeBook::drop_old(OfMaker& maker) {
 }
 
 void PledgeBook::drop(const ReadSheet& sheet) {
-  for (const Fingerprint id : sheet.contents->outright) release(id);
-  for (const wire::Sheet::Follower& follower : sheet.contents->followers) release(follower.id);
+  std::vector<Fingerprint> ids = sheet.contents->outright;
+  for (const wire::Sheet::Follower& follower : sheet.contents->followers) ids.push_back(follower.id);
+  release(ids);
+}
+
+void PledgeBook::release(const std::vector<Fingerprint>& ids) {
+  in_passes(
+      ids, std::bind_front(&PledgeBook::prefetch, this),
+      [&](Fingerprint id) {
+        if (payments_.get(id).uses == 1) pool_.prefetch_match(id.short_id());
+      },
+      [&](Fingerprint id) { release(id); });
 }
 
 void PledgeBook::release(Fingerprint id) {
-  Payment& payment = *payments_.find(id);
-  if (--payment.uses > 0) return;
-  const auto position = payment.pledged_at != kNever ? find_entry(pool_, id) : std::nullopt;
-  if (!position || is_settled(entry_at(pool_, *position).fate)) return payments_.erase(id);
-  payment.uses = 1;
-  outlasting_.push(id);
+  payments_.update(id, [&](Payment& payment) {
+    if (--payment.uses > 0) return;
+    const auto position = payment.pledged_at != kNever ? find_entry(pool_, id) : std::nullopt;
+    if (position && !is_settled(entry_at(pool_, *position).fate)) {
+      payment.uses = 1;
+      outlasting_.push(id);
+    } else {
+      payment = {};
+    }
+  });
 }
 
 void PledgeBook::start_over() {
   for (const OfMaker& maker : std::exchange(makers_, {})) {
     for (const auto& [number, sheet] : maker.sheets) drop(sheet);
   }
-  for (const Fingerprint id : outlasting_) payments_.find(id)->named_by = 0;
+  for (const Fingerprint id : outlasting_) payments_.update(id, [](Payment& each) { each.named_by = 0; });
 }
 
 void PledgeBook::review() {
   const auto reviews = static_cast<std::size_t>(tuning::kPromisedSpread / tuning::kReviewInterval);
-  for (std::size_t count = (outlasting_.size() + reviews - 1) / reviews; count > 0; --count)
-    release(outlasting_.pop().value());
+  std::vector<Fingerprint> ids((outlasting_.size() + reviews - 1) / reviews);
+  for (Fingerprint& id : ids) id = outlasting_.pop().value();
+  release(ids);
 }
 
 Time PledgeBook::pledged_since(Fingerprint id) const {

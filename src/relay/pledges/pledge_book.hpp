@@ -9,12 +9,13 @@
 // name one.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
 
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/pledges/sheets.hpp"
-#include "tx/sharded_map.hpp"
+#include "tx/flat_table.hpp"
 
 namespace larkspur {
 
@@ -45,6 +46,7 @@ class PledgeBook {
   // A bit for each maker that has named it in either way.
   unsigned named_by(Fingerprint id) const;
   bool has_named(MakerIndex maker, Fingerprint id) const { return (named_by(id) >> maker & 1U) != 0; }
+  void prefetch(Fingerprint id) const { payments_.prefetch(id); }
 
  private:
   struct Payment {
@@ -52,6 +54,8 @@ class PledgeBook {
     std::uint32_t uses = 0;  // by sheets, and by `outlasting_`
     std::uint8_t named_by = 0;
     std::uint8_t signed_by = 0;
+
+    bool operator==(const Payment&) const = default;
   };
   struct Follower {
     MakerIndex maker = 0;
@@ -77,12 +81,13 @@ class PledgeBook {
   void try_follower(Time now, Follower follower);
   void drop_old(OfMaker& maker);
   void drop(const ReadSheet& sheet);
+  void release(const std::vector<Fingerprint>& ids);
   void release(Fingerprint id);
 
   const Pool& pool_;
   SaltedHasher hasher_;
   Listener listener_;
-  ShardedMap<Fingerprint, Payment, SaltedHasher> payments_;
+  FlatTable<Fingerprint, Payment, SaltedHasher> payments_;
   std::vector<OfMaker> makers_;
   std::vector<Follower> to_try_;
   Fifo<Fingerprint> outlasting_;  // pledged, and kept for the pool's sake

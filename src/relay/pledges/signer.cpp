@@ -1,6 +1,13 @@
 #include "relay/pledges/signer.hpp"
 
+#include "relay/containers/prefetch.hpp"
+
 namespace larkspur {
+namespace {
+
+Slot slot_after(const Slot& slot) { return {slot.sender, slot.key + 1}; }
+
+}  // namespace
 
 bool expires_late_enough(Minute expiry, std::optional<std::chrono::sys_seconds> time) {
   return time && std::chrono::sys_seconds(std::chrono::minutes(expiry)) - *time >= tuning::kPledgeMargin;
@@ -8,7 +15,7 @@ bool expires_late_enough(Minute expiry, std::optional<std::chrono::sys_seconds> 
 
 void Signer::review(const ChainHead& head, bool current) {
   std::vector<std::pair<Marks::Entry*, PolicyData>> firsts;  // of each sender's run, with its account
-  for (Marks::Entry* entry : marks_.unsettled()) {
+  const auto hold_against_ledger = [&](Marks::Entry* entry) {
     const PolicyData account = spendable_.account(entry->payment.sender());
     entry->after.reset();
     if (entry->payment.conflict_key() < spendable_.next_key(account)) {
@@ -18,9 +25,18 @@ void Signer::review(const ChainHead& head, bool current) {
     } else if (entry->payment.conflict_key() == spendable_.next_key(account)) {
       firsts.emplace_back(entry, account);
     }
-  }
+  };
+  in_passes(
+      marks_.unsettled(), [](const Marks::Entry* entry) { prefetch_one(*entry); },
+      [](const Marks::Entry* entry) { prefetch_one(entry->payment.header()); },
+      [&](const Marks::Entry* entry) { spendable_.ledger.prefetch(entry->payment.sender()); },
+      hold_against_ledger);
   again_.clear();
-  for (const auto& [entry, account] : firsts) follow_run(*entry, account);
+  in_passes(
+      firsts, [](const auto& each) { prefetch_one(*each.first); },
+      [](const auto& each) { prefetch_one(each.first->payment.header()); },
+      [&](const auto& each) { marks_.prefetch(slot_after(slot_of(each.first->payment.header()))); },
+      [&](const auto& each) { follow_run(*each.first, each.second); });
   marks_.settle(head);
   const bool needs_room = current && marks_.pledged_bytes() > spendable_.settings.block_bytes / 2;
   for (Marks::Entry* entry : marks_.unsettled()) {
@@ -81,11 +97,15 @@ void Signer::follow_going_rate(Time now) {
 }
 
 void Signer::queue_heard(MakerIndex own) {
-  for (const Fingerprint id : std::exchange(heard_, {})) {
+  const auto prefetch = [&](Fingerprint id) {
+    book_.prefetch(id);
+    spendable_.pool.prefetch_match(id.short_id());
+  };
+  in_passes(std::exchange(heard_, {}), prefetch, [&](Fingerprint id) {
     const auto position = !book_.has_named(own, id) ? find_entry(spendable_.pool, id) : std::nullopt;
     const auto raw = position ? spendable_.pool.body(*position) : std::nullopt;
     if (raw && of_others_.size() < tuning::kMostAwaitedSlots) of_others_.push_back(slot_of(raw->header()));
-  }
+  });
 }
 
 void Signer::queue_fresh() {
@@ -107,25 +127,39 @@ void Signer::queue_passed_over(MakerIndex own) {
   const Pool& pool = spendable_.pool;
   const std::size_t most = spendable_.settings.block_bytes;
   std::size_t bytes = marks_.pledged_bytes();
-  for (const Position position : spendable_.policy.best(most).value_or(std::vector<Position>{})) {
+  const auto queue = [&](Position position) {
     if (bytes >= most) return;
     const Fingerprint id = entry_at(pool, position).id;
     const auto raw = book_.has_named(own, id) ? std::nullopt : pool.body(position);
     const Marks::Entry* mark = raw ? marks_.find(slot_of(raw->header())) : nullptr;
-    if (!raw || (mark != nullptr && mark->pledged)) continue;
+    if (!raw || (mark != nullptr && mark->pledged)) return;
     again_.push_back(slot_of(raw->header()));
     bytes += raw->size();
-  }
+  };
+  in_passes(
+      spendable_.policy.best(most).value_or(std::vector<Position>{}),
+      [&](Position each) { pool.prefetch(each); },
+      [&](Position each) { book_.prefetch(entry_at(pool, each).id); }, queue);
 }
 
 // Later payments of the sender may have waited for the one that is signed.
 void Signer::sign_all(std::deque<Slot>& slots, const ChainHead& head, wire::Sheet::Contents& sheet) {
+  constexpr std::size_t kAhead = 3;
   while (!slots.empty() && !is_full(sheet)) {
     if (sign(slots.front(), head, sheet)) {
-      ++slots.front().second;
+      ++slots.front().key;
     } else {
       slots.pop_front();
+      if (slots.size() > kAhead) prefetch(slots[kAhead]);
     }
+  }
+}
+
+void Signer::prefetch(const Slot& slot) const {
+  spendable_.ledger.prefetch(slot.sender);
+  for (const Slot& each : {slot, slot_after(slot)}) {
+    marks_.prefetch(each);
+    spendable_.pool.prefetch_conflicts({.sender = each.sender, .conflict_key = each.key});
   }
 }
 
@@ -134,10 +168,10 @@ bool Signer::sign(const Slot& slot, const ChainHead& head, wire::Sheet::Contents
   if (mark != nullptr && (mark->naming || mark->state != Marks::State::kUnsettled)) return false;
   if (mark == nullptr && (!marks_.has_room() || spendable_.entries_in(slot).empty())) return false;
 
-  PolicyData account = spendable_.account(slot.first);
+  PolicyData account = spendable_.account(slot.sender);
   const Marks::Naming* leader = nullptr;
-  if (slot.second > spendable_.next_key(account)) {
-    const Marks::Entry* earlier = marks_.find({slot.first, slot.second - 1});
+  if (slot.key > spendable_.next_key(account)) {
+    const Marks::Entry* earlier = marks_.find({slot.sender, slot.key - 1});
     if (earlier == nullptr || !earlier->after) return false;
     account = *earlier->after;
     if (!book_.is_pledged(earlier->payment.id().fingerprint())) {

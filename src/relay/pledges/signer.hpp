@@ -48,6 +48,7 @@ class Signer {
   void queue_fresh();
   void queue_passed_over(MakerIndex own);
   void sign_all(std::deque<Slot>& slots, const ChainHead& head, wire::Sheet::Contents& sheet);
+  void prefetch(const Slot& slot) const;
   bool sign(const Slot& slot, const ChainHead& head, wire::Sheet::Contents& sheet);
   std::optional<Transaction> choose(const Slot& slot, const ChainHead& head, const PolicyData& account) const;
 

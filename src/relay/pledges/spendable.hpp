@@ -14,7 +14,7 @@ struct Spendable {
 
   // The pool's entries for this slot, whatever their fates.
   std::vector<Position> entries_in(const Slot& slot) const {
-    return pool.conflicts({.sender = slot.first, .conflict_key = slot.second});
+    return pool.conflicts({.sender = slot.sender, .conflict_key = slot.key});
   }
 
   // The open one that ranks highest, among those that `rank` gives a rank.

@@ -81,6 +81,7 @@ class DurablePool final : public Pool {
   Position skip_confirmed(Position from) const override { return std::min(index_.next_warm(from), end()); }
   void prefetch(Position position) const override { index_.prefetch(position); }
   void prefetch(const TxId& id) const override { index_.prefetch(id.fingerprint()); }
+  void prefetch_match(ShortId id) const override { index_.prefetch(id); }
   void prefetch_body(Position position) const override { log_.prefetch(position); }
   void prefetch_conflicts(const Header& header) const override { index_.prefetch_spends(header); }
   void settle(Position position, Fate fate) override;

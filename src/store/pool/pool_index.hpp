@@ -117,6 +117,7 @@ class PoolIndex {
     by_id_.prefetch(hash(id));
     if (!guesses_.empty()) prefetch_one(guesses_[id.low % kGuesses]);
   }
+  void prefetch(ShortId id) const { by_id_.prefetch(hash(id)); }
   void prefetch(Position position) const {
     const Chunk* chunk = chunk_of(position);
     if (chunk != nullptr && chunk->rows.size() == kChunkSize)
