@@ -1,6 +1,8 @@
-// The memory that the program may use: the machine's, or less in a container or a service that has a limit.
+// The memory that the program may use: the machine's, or less under a container's, service's or shell's
+// limit.
 #pragma once
 
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -14,6 +16,10 @@ namespace larkspur {
 inline std::size_t usable_memory(const std::filesystem::path& groups = "/proc/self/cgroup",
                                  const std::filesystem::path& mounted = "/sys/fs/cgroup") {
   auto bytes = static_cast<std::size_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
+  for (const auto resource : {RLIMIT_DATA, RLIMIT_AS}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0)
+      bytes = std::min<std::size_t>(bytes, limit.rlim_cur);
+  }
   std::ifstream lines(groups);
   for (std::string line; std::getline(lines, line);) {
     const bool is_first_version = line.find(":memory:") != std::string::npos;

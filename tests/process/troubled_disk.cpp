@@ -5,7 +5,7 @@
 // troubled, and those in a folder whose name does.
 //
 // Reads hang while $TROUBLED_DISK.stalls exists, and asking for the free space while .vanishes does. With
-// $TROUBLED_FREE_MB, the disk shows that many MiB as free.
+// $TROUBLED_FREE_MB, the disk shows that many MiB as free. $TROUBLED_MEMORY_MB is the machine's memory.
 //
 // A call that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
 #include <dlfcn.h>
@@ -98,4 +98,10 @@ extern "C" int statvfs(const char* path, struct statvfs* disk) {
   if (const char* free_mb = std::getenv("TROUBLED_FREE_MB"); result == 0 && free_mb != nullptr)
     disk->f_bavail = (std::stoull(free_mb) << 20) / disk->f_frsize;
   return result;
+}
+
+extern "C" long sysconf(int name) noexcept {
+  static const auto real = reinterpret_cast<decltype(&sysconf)>(dlsym(RTLD_NEXT, "sysconf"));
+  const char* memory_mb = name == _SC_PHYS_PAGES ? std::getenv("TROUBLED_MEMORY_MB") : nullptr;
+  return memory_mb != nullptr ? (std::stol(memory_mb) << 20) / real(_SC_PAGESIZE) : real(name);
 }
