@@ -37,13 +37,13 @@ Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::opti
 }
 
 // The relay waits to meet half of them. A second peer in one group must bring it no nearer to that.
-void Discovery::expect_peers() {
+void Discovery::tell_of_expected_peers() {
   if (!options_.discovers) return;
   relay_.expect_peers(book().groups_known(options_.peers()) + 2 * selector_.table().repeated_groups());
 }
 
 void Discovery::tell_of_known_nodes() {
-  expect_peers();
+  tell_of_expected_peers();
   if (options_.hops > 0) relay_.expect_hops(hops_.expected());
 }
 
@@ -364,7 +364,7 @@ void Discovery::forget(Now now, PeerId peer, bool misbehaved) {
   }
   if (link.ticket && gone.stage == Stage::kRelaying && !link.quiet) {
     selector_.lost(now.time, *link.ticket, misbehaved);
-    expect_peers();
+    tell_of_expected_peers();
   } else if (link.ticket) {
     dial_failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
   }

@@ -144,7 +144,7 @@ class Discovery final : public Endpoint {
   std::vector<PeerId> found_and_replaceable() const;
   void send(PeerId peer, wire::Message message);
   void introduce(Time now, PeerId peer);
-  void expect_peers();
+  void tell_of_expected_peers();
   void tell_of_known_nodes();
   void answer(Now now, PeerId peer, const wire::Introduce& introduction);
   bool admit(Now now, PeerId peer, bool urgent);
