@@ -227,6 +227,29 @@ TEST(Outbox, ADiskThatLosesTheLastSyncedWriteOfOneFileLosesNoPayment) {
   }
 }
 
+// A wallet's repeat is then acknowledged at once. The payment before it may be torn in both files.
+TEST(Outbox, WhatAPowerCutLeftInOneFileOutlastsTheLossOfThatFileAfterAStart) {
+  for (const auto& [longer, has_hole] : {std::pair(0, false), {1, false}, {0, true}, {1, true}}) {
+    FragileFolder folder;
+    std::array<Bytes, 2> before;
+    {
+      RunningOutbox node(folder);
+      node.save_three();
+      for (const int each : {0, 1}) before.at(each) = folder.open(kBothFiles.at(each))->read(0, 10'000);
+      for (const std::uint64_t serial : {3, 4}) node.store.save(make({serial}));
+      ASSERT_TRUE(node.await(make({4})));
+    }
+    folder.tamper(kBothFiles.at(1 - longer), [&](Bytes& bytes) { bytes = before.at(1 - longer); });
+    folder.tamper(kBothFiles.at(longer), [&](Bytes& bytes) {
+      std::ranges::copy(before.at(longer), bytes.begin());  // with the marks of that time
+      if (has_hole) bytes.at(before.at(longer).size() + kBeforeBody) ^= 1;
+    });
+    ASSERT_TRUE(RunningOutbox(folder).ids().contains(make({4}).id()));
+    folder.remove(kBothFiles.at(longer));
+    EXPECT_EQ(RunningOutbox(folder).ids().size(), has_hole ? 4U : 5U) << longer;
+  }
+}
+
 TEST(Outbox, AnIdleOneSyncsItsMarksSoThatALastBatchThatBothFilesLoseIsKnownAfterAPowerFailure) {
   for (std::uint64_t seed = 0; seed < 3; ++seed) {
     FragileFolder folder;

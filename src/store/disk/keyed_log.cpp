@@ -40,8 +40,8 @@ void demand_one_readable(Folder& folder, const std::string& name, const std::str
   }
 }
 
-// Writes a damaged file anew, with the records of both, so that damage to its twin will cost nothing either.
-// It leaves the file alone if the two lack a record, or the disk has no room.
+// Writes a file anew, with the records of both, so that damage to its twin will cost nothing either.
+// It leaves the file alone if the two lack a synced record, or the disk has no room.
 bool mend_from_twin(Folder& folder, const std::string& damaged, const std::string& twin,
                     std::size_t largest) {
   std::map<std::size_t, Bytes> records;
@@ -58,12 +58,16 @@ bool mend_from_twin(Folder& folder, const std::string& damaged, const std::strin
   }
   std::size_t end = RecordFile::kHeaderSize;
   for (const auto& [offset, record] : records) {
-    if (offset != end) return false;
-    end += RecordFile::kRecordOverhead + record.size();
+    if (offset != end && (end < synced || offset < end + RecordFile::kRecordOverhead)) return false;
+    end = offset + RecordFile::kRecordOverhead + record.size();
   }
   if (records.empty() || end < synced || !folder.space().has_room_for(end)) return false;
   RecordFile mended = RecordFile::draft(folder, damaged);
-  for (const auto& [offset, record] : records) mended.add(record, {});
+  for (const auto& [offset, record] : records) {
+    // Zeros, which are no item, stand for what a power cut has torn in both.
+    if (offset > mended.size()) mended.add(Bytes(offset - mended.size() - RecordFile::kRecordOverhead), {});
+    mended.add(record, {});
+  }
   mended.sync();
   return true;
 }
@@ -129,10 +133,15 @@ void KeyedLog::scan(std::uint32_t number) {
   std::size_t readable_to = RecordFile::kHeaderSize;
   std::size_t longest = 0;
   const std::size_t largest = sizeof(ItemHead) + options_.largest_value;
-  std::vector<std::string> damaged;
-  std::vector<std::string> sound;
+  struct Twin {
+    std::string name;
+    std::vector<std::size_t> items{};  // their offsets
+    bool is_damaged = false;
+  };
+  std::vector<Twin> twins;
   for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
-    const std::string name = series.of(number);
+    Twin& twin = twins.emplace_back(Twin{series.of(number)});
+    const std::string& name = twin.name;
     const auto file = folder_.open(name);
     const Bytes contents = file ? read_what_remains(*file) : Bytes();
     longest = std::max(longest, contents.size());
@@ -143,10 +152,12 @@ void KeyedLog::scan(std::uint32_t number) {
           if (intact.empty() || intact.back().second != offset) intact.emplace_back(offset, offset);
           intact.back().second += RecordFile::kRecordOverhead + item.size();
           readable_to = std::max(readable_to, intact.back().second);
-          if (is_item(item)) note(number, offset, item);
+          if (!is_item(item)) return;
+          twin.items.push_back(offset);
+          note(number, offset, item);
         },
         [] {}, [](ByteView) { return false; });
-    (found.damaged ? damaged : sound).push_back(name);
+    twin.is_damaged = found.damaged;
     // A crash may come between the making of the two.
     if (found.damaged && file)
       note_damage(summed, fmt::format("{} is damaged: {} bytes are unreadable", name, found.lost_bytes));
@@ -162,7 +173,12 @@ void KeyedLog::scan(std::uint32_t number) {
   if (readable_to < longest && !summed.is_known_damaged)
     torn_tail_ =
         fmt::format("{} ends in {} unreadable bytes", names_.front().of(number), longest - readable_to);
-  if (!damaged.empty() && !sound.empty()) mend_from_twin(folder_, damaged.front(), sound.front(), largest);
+  if (twins.size() == 1 || std::ranges::all_of(twins, &Twin::is_damaged)) return;
+  // A crash may have left an item in only one. It counts as synced from now on, so it needs its second copy.
+  for (const auto& [twin, other] : {std::tie(twins[0], twins[1]), std::tie(twins[1], twins[0])}) {
+    if (twin.is_damaged || !std::ranges::includes(twin.items, other.items))
+      mend_from_twin(folder_, twin.name, other.name, largest);
+  }
 }
 
 void KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {

@@ -7,8 +7,8 @@
 // for the items that are merely kept. A lookup searches the files' indexes, the newest first.
 //
 // It is *mirrored*, since nobody else may have what it holds. It writes each file twice. It takes whatever
-// can be read in either, and damage costs only the items that it hits in both. Once damage has been met, a
-// start writes that file anew from its twin.
+// can be read in either, and damage costs only the items that it hits in both. A start writes a file anew
+// from its twin if it is known to be damaged, or a crash has left it with less.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
