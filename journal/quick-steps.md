@@ -116,6 +116,6 @@ The loop still reads during a step, for a replaced payment, and for the account 
 | 573000357 | 735 blocks aged with one step, which then did not fit. | Forgetting may use the reserve. |
 | 572003283 | A spent nonce got `ledger-behind`, since its rival in the pool might expire. | The account is asked first. |
 | 555002933 | A snapshot brought back skipped blocks and changed no account, so the pool kept a replaced entry as `seen`. | After a gap, a snapshot has all the pool's senders reviewed. |
-| 55002253, 652000770 | A block comes hours late and is soon forgotten, while the pool holds a payment that it replaced. That is then never called `final`. | Open. The pool's height would do, but a deep fork can leave that too low. |
+| 55002253, 652000770 | A block comes hours late and is soon forgotten, while the pool holds a payment that it replaced. That is then never called `final`. | [Such a block is kept](many-seeds.md#a-replaced-payment-that-was-never-final). |
 
 The outbox still grows while `final` stands still, since a verdict is promised until an hour after that. Keeping verdicts without their bodies would make it grow about ten times as slowly, and was not built.

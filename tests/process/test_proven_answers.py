@@ -216,3 +216,15 @@ def test_a_strangers_confirmed_payment_has_its_height_and_turns_final_after_its_
         node.beat(final=final)
         answer = node.get(path)
         assert (answer["state"], answer["height"], answer["final"]) == ("confirmed", height, final == height)
+
+
+def test_a_nonce_that_only_an_account_shows_as_spent_is_final_with_that_block(network):
+    node, wallet = network.public(flags=CHAIN), Wallet()
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    [payment] = plant(node, [wallet.pay()])
+    path = "/v1/transactions/" + tx_id(payment)
+    node.take_block(2, accounts=[wallet.account(10**5, 1)], final=1)
+    for final in (1, 2):
+        node.take_block(final + 2, accounts=[wallet.account(10**5 + final, 1)], final=final)
+        answer = node.get(path)
+        assert (answer["state"], answer["final"]) == ("replaced", final == 2)

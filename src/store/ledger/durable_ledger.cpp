@@ -194,7 +194,7 @@ void DurableLedger::restore(const KeptBlock& block, const BlockIds& ids) {
     if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) strays_.add(id, block.height);
   }
   for (const FateRecord& one : ids.replaced) {
-    if (pool_.restore(one)) note_replaced(one.id, block.height);
+    if (pool_.restore(one)) note_replaced(one, block.height);
   }
   limit_strays();
   while (sweep_strays()) continue;
@@ -236,7 +236,7 @@ void DurableLedger::restore_replaced() {
     const Fingerprint id = header.id.fingerprint();
     if (const auto spend = spend_of(header);
         spend && !spend->confirms(header.id) && pool_.restore({id, header.expiry, Fate::kReplaced}))
-      note_replaced(id, spend->height);
+      note_replaced({id, header.expiry, Fate::kReplaced}, spend->height);
   }
 }
 
@@ -255,9 +255,11 @@ LedgerVerdict DurableLedger::verdict(const Header& header, std::optional<LedgerV
                  : verdict_of(state, chain_, header, sender, trusts_accounts());
     };
     const LedgerVerdict found = read ? *read : by_rows();
-    if (found.is_settled() || (found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts()))
+    if (found.is_settled() ? !found.is_by_account
+                           : found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts())
       return found;
     const LedgerVerdict pooled = verdict(header.id);
+    if (found.is_settled()) return pooled.kind == found.kind ? pooled : found;
     return pooled.is_settled() ? pooled : found;
   } catch (const DiskError&) {
     fail();
@@ -412,7 +414,8 @@ DurableLedger::News DurableLedger::poll(bool fates_are_right) {
   if (!taking.awaited && !choose_bodies(taking)) return wake_(), News{};
   if (!taking.awaited) {
     if (!options_.may_commit()) return {};
-    const LedgerHorizon horizon{heard_through_, pool_.synced_final_minute(), pool_.minute()};
+    const LedgerHorizon horizon{heard_through_, pool_.synced_final_minute(), pool_.minute(),
+                                replaced_through_};
     taking.awaited = enqueue([this, &taking, horizon] { commit(taking, horizon); });
   }
   if (done_ < *taking.awaited) return {};
@@ -511,7 +514,7 @@ void DurableLedger::end_rollback(Rollback& last) {
     const auto raw = position ? pool_.body(*position) : std::nullopt;
     if (const auto spend = raw ? spend_of(raw->header()) : std::nullopt;
         spend && !spend->confirms(raw->id())) {
-      note_replaced(id, spend->height);
+      note_replaced({id, raw->header().expiry, Fate::kReplaced}, spend->height);
     } else {
       last.replaced.push_back(id);
       taking_->undone.push_back(id);
@@ -557,14 +560,15 @@ void DurableLedger::sweep_soon() {
 }
 
 void DurableLedger::note_fate(const FateRecord& settled) {
-  if (settled.fate == Fate::kReplaced) note_replaced(settled.id, piece_height_);
+  if (settled.fate == Fate::kReplaced) note_replaced(settled, piece_height_);
   const std::uint64_t height = settled.fate == Fate::kConfirmed ? strays_.erase(settled.id) : 0;
   if (height != 0) pool_.note_height(settled.id, height);
 }
 
-void DurableLedger::note_replaced(Fingerprint id, std::uint64_t height) {
-  replaced_.emplace(height, id);
-  pool_.note_replaced(id, height);
+void DurableLedger::note_replaced(const FateRecord& entry, std::uint64_t height) {
+  replaced_.emplace(height, entry.id);
+  replaced_through_ = std::max(replaced_through_, entry.expiry);
+  pool_.note_replaced(entry.id, height);
 }
 
 void DurableLedger::limit_strays() {

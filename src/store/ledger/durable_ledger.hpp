@@ -156,7 +156,7 @@ class DurableLedger final : public Ledger, public StepTaker {
   void restore_bodies();
   void restore_replaced();
   void note_fate(const FateRecord& settled);
-  void note_replaced(Fingerprint id, std::uint64_t height);
+  void note_replaced(const FateRecord& entry, std::uint64_t height);
   void limit_strays();
   bool sweep_strays();
   // It is done once `done_` reaches what this returns.
@@ -180,6 +180,7 @@ class DurableLedger final : public Ledger, public StepTaker {
   Strays strays_;
   // The pool's entries that are replaced, by the height of a block at or above the one that did that.
   std::multimap<std::uint64_t, Fingerprint> replaced_;
+  Minute replaced_through_ = 0;  // as in `LedgerHorizon`
   std::uint64_t piece_height_ = 0;
   std::unique_ptr<Taking> taking_;
   std::optional<Playback> playback_;

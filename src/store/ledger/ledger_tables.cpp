@@ -94,9 +94,12 @@ class LedgerTables::Change {
         std::max(state.head.heard_through, horizon.heard_through);
     // One wrong date neither ages a block, nor keeps those after it.
     const auto is_old = [&](Minute minute) { return minute + kKeptMinutes < horizon.minute; };
+    // A block that came late may have replaced a live entry, which needs its height.
+    const bool may_hurry = horizon.replaced_through < horizon.minute;
     std::uint64_t old_through = 0;
     for (auto block = state.blocks.begin(); block != state.blocks.end() && block->height < keep; ++block) {
-      if (is_old(block->minute()) && (is_old(block->taken_at) || is_old(std::next(block)->minute())))
+      if (is_old(block->minute()) &&
+          (is_old(block->taken_at) || (may_hurry && is_old(std::next(block)->minute()))))
         old_through = block->height;
     }
     bool all_old = true;

@@ -4,8 +4,9 @@
 // step's accounts with that step's last block.
 //
 // A block's ids, spends and keys go once it is `kKeptMinutes` old by the chain's time, its transactions have
-// expired, and the rest of the store has on disk what it brought. Its row of the branch stays while it is
-// among the newest `kLeastRows`, or no later block is final. Beyond `kMostRows` the oldest of those go too.
+// expired, and the rest of the store has on disk what it brought. One that came late also stays while the
+// pool has a replaced entry, for up to as long. Its row of the branch stays while it is among the newest
+// `kLeastRows`, or no later block is final. Beyond `kMostRows` the oldest of those go too.
 //
 // Every call may wait for the disk, and throws a `DiskError`. One thread makes them, but another may fill a
 // `Snapshot` meanwhile. There is no file before the first commit.
@@ -24,6 +25,7 @@ struct LedgerHorizon {
   std::uint64_t heard_through = 0;  // as in `LedgerHead`
   Minute minute = 0;                // what expires before this has left the pool for good
   Minute now = 0;
+  Minute replaced_through = 0;  // the latest expiry of the pool's replaced entries
 };
 
 class LedgerTables {

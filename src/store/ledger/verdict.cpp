@@ -12,7 +12,8 @@ LedgerVerdict verdict_of(const LedgerState& state, const Chain& chain, const Hea
   const bool may_be_forgotten = header.expiry <= state.head.forgotten_through;
   const bool may_be_skipped = header.expiry <= state.skipped_through();
   if (is_spent)
-    return may_be_forgotten || may_be_skipped ? LedgerVerdict{} : LedgerVerdict{kReplaced, state.height()};
+    return may_be_forgotten || may_be_skipped ? LedgerVerdict{}
+                                              : LedgerVerdict{kReplaced, state.height(), true};
   if (may_be_skipped && !chain.accounts_show_spends()) return {kUnknown};
   return {may_be_forgotten ? kUnspentOrForgotten : kUnspent};
 }

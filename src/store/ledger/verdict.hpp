@@ -23,8 +23,8 @@ struct LedgerVerdict {
   bool is_settled() const { return kind >= Kind::kReplaced; }
 
   Kind kind = Kind::kUnknown;
-  // Of the block that settled it. If only the account shows that, it is the newest block's.
-  std::uint64_t height = 0;
+  std::uint64_t height = 0;    // of the block that settled it
+  bool is_by_account = false;  // nothing else shows that, so the height is the newest block's
 };
 
 // `account` is the sender's in that state. It `trusts_accounts` if one that shows a conflict key as unused
