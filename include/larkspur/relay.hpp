@@ -39,7 +39,7 @@ struct PeerStatus {
 };
 
 struct RelayStatus {
-  bool ready = false;   // as `Relay::ready` says, and it has what it declined before its first block
+  bool ready = false;   // as `Relay::ready` says
   bool behind = false;  // has peers, and is over 5 s behind most of them
   // It has shown that it holds all that half of its peers held this long ago. Or it started then.
   Duration behind_by{};
@@ -132,8 +132,9 @@ class Relay final : public Endpoint {
   // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has
   // yet to expire. It can't take anything that expires within this many minutes, lest that be a repeat.
   Minute closed_minutes(Now now) const;
-  // Whether it has peers, hears most of them, has caught up, has room in its pool, and has no
-  // `closed_minutes`. This and the next are cheap, and are right even as the first call after a freeze.
+  // Whether it has peers, hears most of them, has caught up, has fetched what it declined before its first
+  // block, has room in its pool, and has no `closed_minutes`. This and the next are cheap, and are right even
+  // as the first call after a freeze.
   bool ready(Now now) const;
   // Whether it is ready, and is at most 5 s behind most of its outbound peers. If it was
   // told to dial several, it must once have had half of them. `ready` waits ten seconds for that.

@@ -52,7 +52,7 @@ So did `processor 881011` at `cae8f672`, and `pledge_soak.py` on seed 881013 at 
 
 ## Finds
 
-1. **A wiped node says `watching` as soon as it is `ready`, with no step in between.** [The contract](../../docs/interfaces.md) demands such a step. Its ledger was current all the same. Not cured.
+1. **A wiped node says `watching` as soon as it is `ready`, with no step in between.** [The contract](../../docs/interfaces.md) demands such a step. Its ledger was current all the same. [Cured since](../wrong-answers.md), as W62.
    `python3 -m tests.promises shops-mayhem --seed 881010 --public 5 --home 4 --rate 200` gave `watching-unduly` in three of three runs, at `c81a380e` and `bc209404`, and not in one at `c800241b`.
    By reading, it is older than both: since `01910d5b` the status hides `ready` during a refetch, and the relay's own `ready` does not.
 2. **Payments took up to 12.0 s at 3,500 a second**, with four public nodes of which two or more had faults. At `cae8f672`, on busy cores, 3,136 of 186,446 timed deliveries took over 10 s.

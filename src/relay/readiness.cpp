@@ -15,7 +15,7 @@ bool Readiness::ready(Now now) {
   // Peers that have yet to answer count as silent ones do.
   const bool awaits_peers =
       !context_.links.has_met_expected_peers() && now.time - started_at_ < tuning::kPromisedSpread;
-  if (!can_take(now) || awaits_peers) return false;
+  if (!can_take(now) || awaits_peers || fluff_.refetches()) return false;
   return (!context_.links.most_sources_silent(now.time) &&
           fluff_.checker().level(now.time, tuning::kPromisedSpread)) ||
          level_with_a_stranger(now.time);
@@ -35,7 +35,7 @@ bool Readiness::level_with_a_stranger(Time now) {
 
 RelayStatus Readiness::status(Now now) {
   RelayStatus status{
-      .ready = ready(now) && !fluff_.refetches(),
+      .ready = ready(now),
       .behind = !context_.links.sources().empty() && !fluff_.checker().complete(now.time, tuning::kKeepingUp),
       .behind_by = now.time - std::max(fluff_.checker().level_at(), started_at_),
       .unheard_for = now.time - std::max(fluff_.heard_through(now.time), started_at_),
@@ -51,7 +51,7 @@ RelayStatus Readiness::status(Now now) {
 
 bool Readiness::keeps_up(Now now) {
   return ready(now) && !context_.links.most_sources_silent(now.time) &&
-         context_.links.has_met_expected_peers() && !fluff_.line_too_thin() && !fluff_.refetches() &&
+         context_.links.has_met_expected_peers() && !fluff_.line_too_thin() &&
          fluff_.checker().complete(now.time, tuning::kKeepingUp);
 }
 

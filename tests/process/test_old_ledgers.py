@@ -141,6 +141,10 @@ def test_a_first_block_makes_no_node_ready_before_it_has_what_it_declined(networ
         hub.process.send_signal(signal.SIGCONT)
     assert status["pool"]["transactions"] == 2400 or not (status["ready"] or status["watching"])
     assert node.wait_ready().status()["pool"]["transactions"] == 2400
+    wait_for(lambda: not node.status()["behind"], "the node to keep up")
+    assert not node.status()["watching"]  # Its only step came before it was ready.
+    node.beat()
+    assert node.status()["watching"]
 
 
 def test_a_node_with_no_ledger_is_not_ready_while_it_lacks_its_peers_payments(network, wallet):
