@@ -41,13 +41,31 @@ It then acknowledged payments that had expired. That takes no coincidence, since
 
 We first gave the block of unknown age no say at all. Then a fast clock needed a fourth block, and peers' payments waited for that. So it still tells the time for peers, and only wallets wait.
 
-A node that has never had a block is the exception.
-Take any run with a right clock, in which a new node gets a block that was made a moment ago. Now play it again an hour later, with the chain halted since that block and the node's clock an hour slow.
-The disk is empty in both, and the step, the payment and every reading of both clocks are the same. Only peers differ, and they have no say. So the node answers the same, and is wrong in one of them.
-To refuse both would mean that no chain can start a node, post one step and pay. So it still takes that block for new, and this is a known issue.
-
 Swarm seeds 91431082 and 91432081 showed the opposite mistake. A restart remembered a block only if the wall clock or two more blocks had borne it out. So a node with a wrong clock that crashed after its first block waited for another.
 It now remembers that one block's word.
+
+## A new disk
+
+A node that has never had a block is the exception. Take two runs, on a machine that booted long ago.
+
+1. The clock is right. A node starts on an empty disk, and gets a block that was made a moment ago. A wallet pays. The fourth promise demands `202`: its one exception for the time is for a boot.
+2. The same happens an hour later. The chain has halted since that block, and the clock is an hour slow. The payment is out of date, so `202` is wrong.
+
+The disk, the step, the payment, the machine's uptime and every reading of both clocks are the same. Only peers differ, and the interface gives them no say in the time.
+So every node that keeps the interface answers both alike, and is wrong in the second. That holds for any date that both the block and the clock allow.
+
+It does not hold for a date that only the block allows, since the interface gives that `ledger-behind`. We had missed this, and it was the likely case: a machine with no battery starts years slow, which takes no coincidence.
+One block of unknown age then had any payment of its hour acknowledged. Now a slow clock is overruled for wallets only by a new block, or by three. That costs a new node with such a clock one block's wait.
+
+| way to end the rest | why not |
+| --- | --- |
+| Wait for a new block, as after a boot | It refuses the first run, for up to 90 s after each wipe. No chain could start a node, post one step and pay, as the tutorial does. |
+| Wait only if the machine has just booted | That is allowed, but leaves the two runs above. And a first step would then work or not by the age of a container. |
+| Ask the kernel whether the clock is synchronised | Many containers and virtual machines never say so, and it is the first way there. |
+| Let peers say how long they have had the block | That is a say in the time, and a node with no peer yet is left. |
+| Have every pool admit by the block's time alone | The payment would spread, so `202` would be true. But the interface admits by the clock, and nodes of `96436352` would drop it. |
+
+What is left needs a halt, a new disk, and a clock that is slow by about the length of the halt. The wallet is told `expired` at the next block, and its order can be signed again.
 
 ## Wrong guesses
 

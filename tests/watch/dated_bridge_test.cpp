@@ -416,6 +416,27 @@ TEST(DatedBridge, ARestartForgetsNoBlockThatAWrongClockDisputes) {
   }
 }
 
+// As on a machine with no battery for its clock. The chain has halted for half an hour.
+TEST(DatedBridge, ANewDisksFirstBlockAloneGetsNothingAcknowledged) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  const auto told = [&](Minute expiry) {
+    return answer(network, node, sized(kCheat, 0, 300, 1000, 0, expiry));
+  };
+  node.settings.boot = 1;
+  node.clock_error = -600;
+  network.restart(node);
+  network.settle(node, network.dated(funding(kCheat, 5000), -30min));
+  for (const bool restarts : {false, true, false}) {
+    restarts ? network.restart(node) : network.heartbeat(node);
+    network.run(1s);
+    EXPECT_EQ(told(kToday - 10), "ledger-behind");
+  }
+  network.settle(node, network.dated());
+  EXPECT_EQ(told(kToday - 10), "ledger-behind");
+  EXPECT_EQ(told(kToday + 30), "after-sync");
+}
+
 TEST(KnownIssue, ANewDisksFirstBlockIsNotTakenForNewThoughASlowClockAgreesWithIt) {
   SlowNewcomer town(30min);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer(town.network, town.node, town.expired), "ledger-behind"),

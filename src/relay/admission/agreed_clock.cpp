@@ -40,6 +40,7 @@ void AgreedClock::hear(Now wall, BlockTime newest, Step step) {
   const bool fresh = step.newest && std::exchange(has_untimed_block_, false);
   const bool is_new = fresh && has_heard_newest_;
   has_heard_newest_ |= step.newest;
+  has_new_block_ |= is_new;
   if (!newest) return;
   is_on_a_chain_ = true;
   const auto time = *newest + std::chrono::floor<std::chrono::seconds>(step.waited);
@@ -85,7 +86,8 @@ AgreedClock::ForWallets AgreedClock::for_wallets(Now wall) const {
   if (!overruled) return {from_either, by_both};
   // Otherwise only the memory of an earlier run calls the wall clock fast.
   const bool is_slow = by_wall.earliest <= by_chain.earliest;
-  return is_slow ? ForWallets{from_either, by_chain} : ForWallets{by_either, by_both};
+  if (!is_slow) return {by_either, by_both};
+  return {from_either, {by_chain.earliest, has_new_block_ ? by_chain.latest : by_wall.latest}};
 }
 
 ClockStatus AgreedClock::status(Now wall) const {

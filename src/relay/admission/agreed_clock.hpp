@@ -10,7 +10,8 @@
 //
 // The chain's newest block may be of any age. So a block is *new* only if the chain had called an earlier one
 // its newest since the start: it must have been made after that. A node that has never had a block takes its
-// first for new, or a chain could not begin with one.
+// first for new, but only for the dates that its wall clock allows too. Otherwise a chain could not begin
+// with one.
 #pragma once
 
 #include "relay/admission/chain_time.hpp"
@@ -63,6 +64,7 @@ class AgreedClock {
   bool has_block_;
   bool has_untimed_block_ = false;  // which no step has called the newest yet
   bool has_heard_newest_ = false;
+  bool has_new_block_ = false;
   bool awaits_new_block_;
   bool stands_ = false;
   Minute expired_ = 0;
