@@ -98,6 +98,20 @@ TEST(UnpaidSale, AForkIsNoExcuseIfTheEarlierNonceCameBackOrTheMakersKnewOfItBefo
   }
 }
 
+// A second fork, just before the end of a run, can leave the earlier nonce's rival drafted but unconfirmed.
+TEST(UnpaidSale, ADroppedSpendIsAnExcuseIfTheLastDraftTurnedItDownToo) {
+  for (const bool turned_down : {false, true}) {
+    Purchase run(/*follows=*/true);
+    const TxIndex first = run.rival + 1;
+    run.block(10, {first});
+    run.tell(5, 12, run.payment, Purchase::kPledged);
+    run.drop(20, {first});
+    run.record.settlements.turned_down[run.payment] = 29s;
+    if (turned_down) run.record.settlements.turned_down[first] = 29s;
+    EXPECT_EQ(run.unpaid(), turned_down ? 0 : 1);
+  }
+}
+
 TEST(UnpaidSale, ADroppedSpendThatStillWaitsIsAnExcuseOnlyOnceItHasExpired) {
   for (const auto& [last_block, unpaid] : {std::pair(179.9, 1), {180.0, 0}}) {
     Purchase run(/*follows=*/true);

@@ -37,15 +37,25 @@ bool has_expired_on_the_chain(const Evidence& evidence, TxIndex tx) {
   return !made.empty() && expiry_of(evidence, tx) <= made.back();
 }
 
+std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Duration pledged_at) {
+  const Settlements& settlements = evidence.record.settlements;
+  if (settlements.confirmed[tx]) return std::nullopt;
+  if (settlements.settled_in[tx] != 0) return fmt::format("block {} replaced it", settlements.settled_in[tx]);
+  if (const auto found = settlements.turned_down.find(tx);
+      found != settlements.turned_down.end() && found->second > pledged_at)
+    return fmt::format("the block that was drafted at {:.3f} s could not take it", to_seconds(found->second));
+  if (has_expired_on_the_chain(evidence, tx))
+    return fmt::format("it expired at {:.3f} s", to_seconds(expiry_of(evidence, tx)));
+  return std::nullopt;
+}
+
 bool lost_an_earlier_nonce(const Evidence& evidence, const Spend& sale, Duration pledged_at) {
   const Settlements& settlements = evidence.record.settlements;
   return std::ranges::any_of(settlements.undone, [&](const auto& each) {
     const auto& [tx, settling] = each;
     const Spend earlier = spend_of(evidence.plan, tx);
     return settling.confirmed && earlier.payer == sale.payer && earlier.nonce < sale.nonce &&
-           !settlements.confirmed[tx] &&
-           (settlements.settled_in[tx] != 0 || has_expired_on_the_chain(evidence, tx)) &&
-           is_news_after(evidence, settling.dropped_by, pledged_at);
+           why_unpaid(evidence, tx, pledged_at) && is_news_after(evidence, settling.dropped_by, pledged_at);
   });
 }
 
@@ -62,18 +72,6 @@ bool lost_every_maker(const Evidence& evidence, TxIndex tx, const Spend& sale) {
       return false;
   }
   return true;
-}
-
-std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Duration pledged_at) {
-  const Settlements& settlements = evidence.record.settlements;
-  if (settlements.confirmed[tx]) return std::nullopt;
-  if (settlements.settled_in[tx] != 0) return fmt::format("block {} replaced it", settlements.settled_in[tx]);
-  if (const auto found = settlements.turned_down.find(tx);
-      found != settlements.turned_down.end() && found->second > pledged_at)
-    return fmt::format("the block that was drafted at {:.3f} s could not take it", to_seconds(found->second));
-  if (has_expired_on_the_chain(evidence, tx))
-    return fmt::format("it expired at {:.3f} s", to_seconds(expiry_of(evidence, tx)));
-  return std::nullopt;
 }
 
 }  // namespace
