@@ -106,8 +106,8 @@ SpendVerdict AccountPolicy::verdict_for_peers(const PendingSpends& pending, cons
 
 SpendVerdict AccountPolicy::affords(const Terms& terms) const {
   const Payer* payer = find(terms.payer);
-  if (payer != nullptr && payer->queued && terms.nonce < account(terms.payer).next_nonce)
-    return SpendVerdict::kSpent;
+  // The ledger shows all of a block's accounts before the last of its pieces has come.
+  if (payer != nullptr && terms.nonce < account(terms.payer).next_nonce) return SpendVerdict::kSpent;
   return payer != nullptr ? verdict_for_peers(payer->pending, terms)
                           : nothing_pending(terms.payer).verdict(terms);
 }
@@ -428,7 +428,11 @@ void AccountPolicy::appended(Position position, const Header& header) {
   Terms terms = Terms::of(header);
   terms.settled = is_settled(fate_of(position));
   heard_.remove(header);  // even if it is settled, since its block may be dropped
-  if (terms.nonce < account(terms.payer).next_nonce) return;
+  if (terms.nonce < account(terms.payer).next_nonce) {
+    if (terms.settled) return;
+    enrol(terms.payer).add_other(terms, position);
+    return loading_.done() ? review(terms.payer) : review_later(terms.payer);
+  }
   // A review now would miss the payer's spends that have yet to be loaded.
   if (settings().chain_ledger && !loading_.done()) {
     if (fate_of(position) == Fate::kOpen) change_fate(position, Fate::kDeferred);

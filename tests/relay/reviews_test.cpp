@@ -58,6 +58,18 @@ TEST_F(Reviews, OfALargeBlockComeAFewAtATime) {
   EXPECT_EQ(node.pool.count(), 0U);
 }
 
+TEST_F(Reviews, ASpentNonceThatComesBetweenTwoPiecesOfItsBlockIsRefused) {
+  fund_and_fill(of_all(5));
+  const Block block = funding_all(kRich, /*next_nonce=*/2);
+  node.ledger.take(block);
+  node.relay->settle(network.now(node), {.accounts = {block.accounts.front()}, .partial = true});
+  network.inject(node, {spend(kPayers, 0)});
+  node.relay->settle(network.now(node), {.accounts = {block.accounts.begin() + 1, block.accounts.end()}});
+  finish(node);
+  EXPECT_FALSE(node.has(spend(kPayers, 0)));
+  EXPECT_EQ(node.pool.count(), kPayers);
+}
+
 TEST_F(Reviews, AFirstBlockOnAnOpenLedgerReadsThePoolALittleAtATime) {
   TestNode& open = network.add(in_steps(listening()));
   network.inject(open, of_all(0));
