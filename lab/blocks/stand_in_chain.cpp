@@ -175,7 +175,7 @@ MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start, bo
   const Scenario::Chain& chain = plan_.scenario.chain;
   settlements_.made.push_back(now);
   update_roster(now);
-  if (dice_.chance(chain.reorg_chance)) reorganise(now);
+  if (dice_.chance(chain.reorg_chance)) reorganise(now, std::chrono::sys_time(unix_time_at_start + now));
   MadeBlock block{
       .height = standing_.size() + 1,
       .hash = hash_of(blocks()),
@@ -225,11 +225,29 @@ void StandInChain::update_roster(Duration now) {
   if (before && roster_.roster() != before) settlements_.roster_changes.push_back(now);
 }
 
-void StandInChain::reorganise(Duration now) {
+void StandInChain::reorganise(Duration now, std::chrono::sys_time<Duration> date) {
   if (standing_.size() <= final_height_) return;
+  const std::size_t kept = standing_.size() - 1 - dice_.below(standing_.size() - final_height_);
+  const Duration gap = std::min<Duration>(from_seconds(plan_.scenario.chain.interval), kLongestBetweenBlocks);
+  if (lets_a_pledge_expire(standing_[kept - 1], date + gap)) return;
   settlements_.reorganisations.push_back(now);
   draft_.reset();
-  for (auto left = 1 + dice_.below(standing_.size() - final_height_); left > 0; --left) drop_block(now);
+  while (standing_.size() > kept) drop_block(now);
+}
+
+bool StandInChain::lets_a_pledge_expire(const Undo& parent,
+                                        std::chrono::sys_time<Duration> next_draft) const {
+  const auto would_expire = [&](Place spend) {
+    const TxIndex tx = spend.second;
+    const BlockNumber settled_in = settlements_.settled_in[tx];
+    if (!has_seen(tx) || (settled_in != 0 && settled_in <= parent.block)) return false;
+    const Seen& seen = seen_.at(tx);
+    return is_last_call(seen.expiry, seen.newest_block, seen.expiry) && parent.time < seen.expiry &&
+           seen.expiry <= next_draft;
+  };
+  return !plan_.makers.empty() && std::ranges::any_of(holders_, [&](const Holder& holder) {
+    return holder.payer.cheats_shops() && std::ranges::any_of(holder.spends, would_expire);
+  });
 }
 
 void StandInChain::drop_block(Duration now) {

@@ -14,7 +14,8 @@
 // A reorganisation is one block that takes the place of the last few, and has no draft. Half of the payments
 // that those confirmed, drawn at random, count as seen only `reorg_wait` later. They are confirmed later, and
 // a rival gets ahead of them. Money that the dropped blocks paid in is paid in again at once, so that no
-// honest payer overspends.
+// honest payer overspends. Makers keep their pledges on every branch, so none is made that would let one
+// expire.
 #pragma once
 
 #include <boost/dynamic_bitset.hpp>
@@ -112,7 +113,8 @@ class StandInChain {
   void fund(const Spend& spend);
   std::size_t place_of(Payer payer) const;
   void keep_waiting(Place place);
-  void reorganise(Duration now);
+  void reorganise(Duration now, std::chrono::sys_time<Duration> date);
+  bool lets_a_pledge_expire(const Undo& parent, std::chrono::sys_time<Duration> next_draft) const;
   void drop_block(Duration now);
   void update_roster(Duration now);
   Holder& change(std::size_t place);
@@ -131,7 +133,7 @@ class StandInChain {
   Bodies bodies_;
   Expiries expiries_;
   Timetable timetable_;
-  Dice dice_;  // for the shape of the chain, which does not depend on what its blocks hold
+  Dice dice_;  // for the shape of the chain, which all but never depends on what its blocks hold
   Dice delay_dice_;
   std::vector<Holder> holders_;                     // by payer
   std::vector<std::uint32_t> holder_of_;            // by transaction

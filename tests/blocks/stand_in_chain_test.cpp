@@ -231,6 +231,25 @@ TEST(StandInChain, AForkIsNeverDeeperThanTheScenarioSaysAndDropsNoFinalBlock) {
   EXPECT_EQ(deepest, 4);
 }
 
+TEST(StandInChain, NoForkLetsAPaymentExpireThatEveryDraftHasHad) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    const Plan plan = plan_with({"seed=" + std::to_string(seed), "chain.makers=1", "chain.reorg_chance=0.5",
+                                 "chain.reorg_depth=20", "overspender.accounts=1"});
+    StandInChain chain(
+        plan, [&](TxIndex tx) { return sign_planned(plan, tx, 0); },
+        [](TxIndex) { return std::chrono::sys_seconds(std::chrono::minutes(4)); });
+    TxIndex first = 0;
+    while (spend_of(plan, first).nonce != plan.overspenders[0].next_nonce) ++first;
+    for (Duration now{}; (now = chain.next_block_at()) < std::chrono::minutes(5);) {
+      chain.maker_has_key(plan.makers[0], {1}, now);
+      chain.drafted(plan.makers[0], std::array{first}, /*complete=*/true, now);
+      chain.make_block(now);
+    }
+    EXPECT_TRUE(chain.settlements().confirmed[first]) << seed;
+    EXPECT_GT(chain.settlements().reorganisations.back(), std::chrono::minutes(4));
+  }
+}
+
 TEST(StandInChain, APoolFillerPromisesAllItsCoinsInEachBlockAndNeverOwnsMore) {
   ChainRun run(plan_with({"network.pool_mb=16", "protocol.sender_cap=50000", "spam.kind=pool-filler",
                           "spam.rate=1000", "chain.spread=0"}));
