@@ -12,6 +12,8 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | --- | --- |
 | [Each kind of wrong answer gets one rule](wrong-answers.md) | One table of every known loss and wrong answer, with its rule and its test. |
 | [The chain tells a node everything, in one step](steps.md) | The node no longer guesses what a post means, or asks strangers for what its chain has. |
+| [Many seeds of the store's model and the shops' swarm](many-seeds.md) | What a seed costs, how many ran, and the wrong answers that they found. |
+| [Why each limit stands](limits.md) | A proof or a reason for each line of the limits. |
 | [Only a block's time expires a payment](block-time.md) | Peers have no say in the clock, and a lookup no longer depends on it. |
 | [The clients feed a node for any chain](feeder.md) | A chain's software writes four functions that read it, where it had to follow 25 rules. |
 | [A fleet is drained, reloaded and kept from known spies](operating-a-fleet.md) | No wallet behind a load balancer notices a restart, and a ban list holds for every kind of link. |

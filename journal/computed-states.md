@@ -30,7 +30,7 @@ Only the first two were stored states. The guess that all five kinds were was wr
 | A confirmed own payment that damage took from the pool was not served. | The outbox returns only what is unsettled. | None: the check was too strict. A block brings the payment to every node, and a story shows that a fork has it sent again. |
 
 Calling every bad mark with a bad tail damage was weighed. But a power cut may tear both, and would then begin a new log for nothing.
-So one case stays silent: two separate faults, one in the newer mark and one in the last sync's records, that leave no bad record just past the older mark.
+So one case stays silent: two separate faults, one in the newer mark and one in the last sync's records, that leave no bad record just past the older mark. Readers [are told even so](limits.md#what-was-no-limit).
 
 ## A stranger's expired payment
 

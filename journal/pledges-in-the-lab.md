@@ -91,7 +91,7 @@ So a shop moves 21% more than a node without one, or 22% with headers. Against `
 **Privacy.** On spies.toml with 1,170 nodes, a chain and a shop at every fifth node, the best estimator named 10.3% of senders (seed 213).
 
 **The swarm.** 780 fresh seeds of `swarm --shops --edges` had no unpaid sale among 221,596 pledged payments, of which 42,696 were cheats'. Twenty were excused, since a fork had taken back an earlier nonce.
-The first 500 ran before evidence and the old rules for time were deleted, and before the cheat that cancels was added. One of those, 7300464, had late and lost payments in full pools, as it has at `96436352`. The aim of 20,000 seeds is not met: a seed takes about 3 CPU seconds.
+The first 500 ran before evidence and the old rules for time were deleted, and before the cheat that cancels was added. One of those, 7300464, had late and lost payments in full pools, as it has at `96436352`. [Many more have run since](many-seeds.md).
 
 **A wiped maker.** Seed 91441115 wipes every node at once. Its only maker did notice: it returned with a new key, and signed and drafted nothing. But two honest payments had lost their every copy, and the chain passed over them.
 No design can confirm those. So the judge knows that assumption of the promise, and counts such sales. It excuses none whose rival was built.

@@ -249,6 +249,19 @@ def test_a_torn_tail_is_cut_off_and_the_log_goes_on_from_there(lone, wallet, nam
     assert None not in {lone.state(payment) for payment in own}
 
 
+def test_a_reader_is_told_of_damage_that_passes_for_a_torn_tail(lone, wallet):
+    plant(lone, wallet.pay_many(5))
+    cursor, synced = lone.after(5), (lone.data / FIRST_SEGMENT).read_bytes()
+    plant(lone, wallet.pay_many(1))
+    beyond = lone.after(6)
+    lone.kill()
+    (lone.data / FIRST_SEGMENT).write_bytes(synced + bytes(200))
+
+    plant(lone.start(), wallet.pay_many(2))
+    assert lone.request("GET", f"/v1/pool?{beyond}").body["code"] == "unknown-cursor"
+    assert [entry["seq"] for entry in lone.get(f"/v1/pool?{cursor}")["entries"]] == [6, 7]
+
+
 @DAMAGES
 def test_a_record_damaged_under_a_running_node_reaches_no_reader_and_no_peer(network, lone, wallet, damage):
     payments = plant(lone, wallet.pay_many(100))
