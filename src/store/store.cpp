@@ -156,9 +156,6 @@ std::optional<std::string> Store::torn_tail() const { return parts_->records.own
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
-bool Store::has_confirmed(Fingerprint id) const {
-  return parts_->pool.has_confirmed(id) || parts_->ledger.height_of(id) != 0;
-}
 Recovered Store::recovered() {
   return {.outbox = parts_->outbox->payments(/*proxied=*/false),
           .routes = parts_->records.notes().routes,

@@ -106,8 +106,6 @@ class Store {
   const Chain& chain() const;
   Pool& pool();
   const Ledger& ledger() const;
-  // Whether a block has confirmed it. It may forget one that has expired.
-  bool has_confirmed(Fingerprint id) const;
   // The outbox and first hops as they are now, for the relay's constructor.
   Recovered recovered();
   // The payments that may leave only through a send proxy. `recovered` leaves them out, and the pool treats

@@ -106,22 +106,6 @@ TEST(ShortDisk, AStepThatDoesNotFitIsRefusedUntilOldBlocksHaveMadeRoom) {
   EXPECT_TRUE(eventually([&] { return node.take(next); }));
 }
 
-TEST(ShortDisk, AFileThatIsCutKeepsItsFirstRecordsWhereverThePowerFails) {
-  std::mt19937_64 random(1);
-  for (std::size_t round = 0; round < 2000; ++round) {
-    FragileFolder folder;
-    RecordFile file = RecordFile::draft(folder, "file");
-    for (std::uint8_t record = 0; record < 4; ++record, file.sync()) file.add(Bytes{record}, {});
-    const std::size_t third = RecordFile::kHeaderSize + 2 * (RecordFile::kRecordOverhead + 1);
-    const bool is_cut = survives(folder, round % 10, [&](Folder&) { file.cut_at(third); });
-    folder.lose_power(random);
-    Bytes found;
-    RecordFile::recover(folder, "file", [&](std::size_t, ByteView record) { found.push_back(record[0]); });
-    if (!is_cut && found.size() > 2) found.resize(2);
-    ASSERT_EQ(found, (Bytes{0, 1}));
-  }
-}
-
 TEST(ShortDisk, NoDroppedBlockReturnsAfterAKillDuringTheForkAndALaterPowerCut) {
   const TxId dropped = make({1}).id();
   for (std::size_t point = 0; point < 20; ++point) {

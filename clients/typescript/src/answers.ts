@@ -112,3 +112,6 @@ export interface Fees {
   /** The bytes that wait at each fee, the highest first. */
   histogram: { fee_per_byte: number; bytes: number }[];
 }
+
+/** In a watch, each event about a payment has its `payee`. */
+export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: string });

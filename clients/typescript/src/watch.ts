@@ -1,9 +1,10 @@
 // Many keys' payments as one stream, from whichever of your nodes is well.
+import type { WatchEvent } from "./answers.js";
 import { LarkspurError, Refused, TimedOut } from "./errors.js";
 import type { LarkspurNode, Resuming } from "./node.js";
 import { sleep } from "./transport.js";
 import { Changes, Copy, isNotFound } from "./watch_copy.js";
-import { type NodePage, Place, type Progress, type WatchEvent } from "./watch_place.js";
+import { type NodePage, Place, type Progress } from "./watch_place.js";
 
 export type { WatchEvent };
 

@@ -1,9 +1,6 @@
 // How far a watch has been read, in terms that hold at each of its nodes. It makes no request.
-import type { ShopEvent, Status } from "./answers.js";
+import type { Status, WatchEvent } from "./answers.js";
 import { Sales } from "./watch_sales.js";
-
-/** Each event about a payment has its `payee`. */
-export type WatchEvent = ShopEvent & ({ type: "start" | "gap" } | { payee: string });
 
 /** As a node gives it. */
 export type NodePage = { events: WatchEvent[]; next_after: string; run: string; height: number; hash?: string } & (Standing | { caught_up: false });

@@ -3,7 +3,7 @@
 // A node follows a sale after its key is removed, but another node may never have had that key. So after a change of nodes each such sale
 // must be told again, or the node is given its key. A cursor has room only for the first digits of a few keys. After a restart those can
 // show that nothing is missing. If they can't, the reader gets a gap.
-import type { WatchEvent } from "./watch_place.js";
+import type { WatchEvent } from "./answers.js";
 
 const [MARK_DIGITS, MOST_MARKS, TOO_MANY] = [8, 32, "many"];
 const UNCHECKED = "_"; // before them, if the cursor's node may lack some

@@ -9,7 +9,6 @@ inline constexpr Duration kReach99Limit = std::chrono::seconds(10);
 inline constexpr Duration kReachAllLimit = std::chrono::seconds(30);
 inline constexpr Duration kNearPartition = std::chrono::seconds(10);
 inline constexpr Duration kAnswerLimit = std::chrono::seconds(1);
-inline constexpr Duration kFurthestExpiry = std::chrono::minutes(70);  // of a peer's transaction
 inline constexpr double kPeakRate = 3000;
 // Without attacks, and where every line and processor can carry `kSpare` times the load.
 inline constexpr double kNationalRate = 10'000;

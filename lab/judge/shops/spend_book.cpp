@@ -32,11 +32,6 @@ std::span<const TxIndex> SpendBook::up_to(TxIndex payment) const {
                                                           std::bind_front(&SpendBook::nonce_of, this))};
 }
 
-std::span<const TxIndex> SpendBook::alike(TxIndex spend) const {
-  return std::ranges::equal_range(up_to(spend), nonce_of(spend), {},
-                                  std::bind_front(&SpendBook::nonce_of, this));
-}
-
 Duration SpendBook::arrival(NodeIndex node, TxIndex spend, Duration at) const {
   const std::size_t disk = evidence_.cohorts.of(node).disk_at(at);
   for (const Delivery& delivery : std::ranges::equal_range(arrivals_[node], spend, {}, &Delivery::tx)) {

@@ -16,8 +16,6 @@ class SpendBook {
 
   // Those of this payment's payer, up to and with its nonce, in order of nonce.
   std::span<const TxIndex> up_to(TxIndex payment) const;
-  // Those of its payer and nonce, itself included.
-  std::span<const TxIndex> alike(TxIndex spend) const;
 
   // When the node's pool took it, on the disk that it had at `at`. kForever if it never did.
   Duration arrival(NodeIndex node, TxIndex spend, Duration at) const;

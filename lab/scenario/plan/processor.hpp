@@ -13,8 +13,6 @@ inline constexpr Duration kStoreTime = std::chrono::microseconds(4);  // a new e
 inline constexpr Duration kPaymentTime = kCopyTime + kCheckTime + kStoreTime;
 // Ids that are offered or listed cost as much as one copy, in this number.
 inline constexpr std::size_t kIdsPerCopy = 32;
-// For one signature on that thread, as evidence needs.
-inline constexpr Duration kSignatureTime = std::chrono::microseconds(52);
 // System calls and encryption, for a frame in or out.
 inline constexpr Duration kFrameTime = std::chrono::microseconds(8);
 

@@ -21,15 +21,6 @@ class PositionSet {
     if (contains(position)) words_[position / 64 - first_word_] &= ~bit(position);
   }
 
-  PositionSet without(const PositionSet& others) const {
-    PositionSet rest;
-    for (Position number = first_word_; number < first_word_ + words_.size(); ++number) {
-      if (const std::uint64_t left = word(number) & ~others.word(number)) rest.make_word(number) = left;
-    }
-    return rest;
-  }
-
-  PositionSet common_with(const PositionSet& others) const { return without(without(others)); }
   void for_each(const auto& visit) const {
     for (Position number = first_word_; number < first_word_ + words_.size(); ++number) {
       for (std::uint64_t left = word(number); left != 0; left &= left - 1)

@@ -275,33 +275,31 @@ bool RecordFile::correct(Folder& folder, const std::string& name) {
   return corrected;
 }
 
-std::optional<RecordFile::Merged> RecordFile::merge(const std::string& name, ByteView file, ByteView spare) {
+std::optional<Bytes> RecordFile::merge(const std::string& name, ByteView file, ByteView spare) {
   const std::uint64_t stamp = stamp_of(name);
   const bool has_header = newest_mark(file, stamp) >= kHeaderSize;
   const ByteView headed = has_header ? file : spare;
   const std::size_t synced = newest_mark(headed, stamp);
   if (synced < kHeaderSize) return std::nullopt;
-  const std::size_t synced_by_either = std::max(synced, newest_mark(spare, stamp));
   const auto record_in = [&](ByteView bytes, std::size_t at) {
     const auto payload = open_record(bytes.subspan(std::min(at, bytes.size())), stamp + at);
     return payload ? bytes.subspan(at, kRecordOverhead + payload->size()) : ByteView();
   };
 
-  Merged merged{Bytes(headed.begin(), headed.begin() + kHeaderSize), !has_header};
+  Bytes merged(headed.begin(), headed.begin() + kHeaderSize);
   bool spare_adds = !has_header;
   while (true) {
-    const std::size_t at = merged.contents.size();
+    const std::size_t at = merged.size();
     const ByteView own = record_in(file, at);
     const ByteView other = record_in(spare, at);
     const ByteView record = own.empty() ? other : own;
     if (record.empty()) break;
     if (!other.empty() && !std::ranges::equal(record, other)) return std::nullopt;
     spare_adds |= own.empty();
-    merged.was_damaged |= own.empty() && at < synced_by_either;
-    merged.contents.insert(merged.contents.end(), record.begin(), record.end());
+    merged.insert(merged.end(), record.begin(), record.end());
   }
-  if (merged.contents.size() < synced) return std::nullopt;
-  return spare_adds ? std::move(merged) : Merged{};
+  if (merged.size() < synced) return std::nullopt;
+  return spare_adds ? std::move(merged) : Bytes{};
 }
 
 Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {
@@ -369,23 +367,6 @@ void RecordFile::sync_at_once() {
   is_draft_ = name_is_synced_ = false;
   sync();
   take_name();
-}
-
-// One mark is on disk, intact, whenever the other is written.
-void RecordFile::cut_at(std::size_t offset) {
-  if (std::exchange(newer_mark_in_doubt_, false)) write_mark(older_mark_ ^ 1, synced_);
-  file_->sync();
-  for (const std::size_t which : {older_mark_, older_mark_ ^ 1}) {
-    write_mark(which, offset);
-    file_->sync();
-  }
-  written_ = synced_ = offset;
-  sync_end();
-}
-
-void RecordFile::sync_end() {
-  file_->truncate(written_);
-  file_->sync();
 }
 
 void RecordFile::sync_file() {

@@ -50,10 +50,6 @@ class RecordFile {
     std::vector<Bytes> strays;     // found between them; any may be a forgery inside a lost payload
     bool one_record_lost = false;  // and no more lay between them
   };
-  struct Merged {
-    Bytes contents;            // to the end of the last intact record; empty if the spare adds nothing
-    bool was_damaged = false;  // the file lacked something that was synced
-  };
 
   // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
   static RecordFile draft(Folder& folder, const std::string& name);
@@ -76,8 +72,8 @@ class RecordFile {
   // there were any.
   static bool correct(Folder& folder, const std::string& name);
   // A file's records, with those that only its spare has intact. Nothing if both lack one that was synced, or
-  // if they are not of one history.
-  static std::optional<Merged> merge(const std::string& name, ByteView file, ByteView spare);
+  // if they are not of one history. Empty if the spare adds nothing.
+  static std::optional<Bytes> merge(const std::string& name, ByteView file, ByteView spare);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
   // The same, whatever its size. Nothing unless an intact record begins there.
@@ -96,10 +92,6 @@ class RecordFile {
   void sync_at_once();
   // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
   void sync_mark();
-  // Removes the records from this offset on. It needs no room, and a crash may leave any first part of them.
-  void cut_at(std::size_t offset);
-  // Finishes a cut that a killed process may have left in the page cache only.
-  void sync_end();
   std::size_t size() const { return written_ + unwritten_.size(); }
 
  private:

@@ -25,7 +25,7 @@ void mend_from_spare(Folder& folder, const std::string& name, File& spare) {
   const auto file = folder.open(name);
   const auto merged =
       RecordFile::merge(name, file ? read_what_remains(*file) : Bytes(), read_what_remains(spare));
-  if (merged && !merged->contents.empty()) folder.create(name)->write(0, merged->contents);
+  if (merged && !merged->empty()) folder.create(name)->write(0, *merged);
 }
 
 }  // namespace

@@ -21,8 +21,6 @@ class RequestWindow {
                ? 0
                : std::min(size_ / 2, tuning::kMostInARequest);
   }
-  // Whether late answers have left it next to no room to shrink.
-  bool narrow() const { return size_ <= 2 * tuning::kLeastRequestWindow; }
   // The ids that are owed beyond the most that the narrowest window allows, with its last request.
   std::size_t load() const {
     return outstanding_ - std::min(outstanding_, tuning::kLeastRequestWindow * 3 / 2);
