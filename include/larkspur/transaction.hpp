@@ -91,6 +91,18 @@ class RawTx {
   ByteView bytes() const { return {reinterpret_cast<const std::uint8_t*>(body_ + 1), size_}; }
   std::size_t size() const { return size_; }
 
+  // A hint that this thread will soon read the header and the first bytes, and copy it or let it go. Counting
+  // a reference otherwise waits, with nothing else under way, for the core that last had the count.
+  void prefetch() const {
+    const auto* first = reinterpret_cast<const char*>(body_);
+#ifdef __x86_64__
+    asm volatile("prefetchw %a0" : : "p"(&body_->references));  // which g++ uses only if it is given a flag
+#else
+    __builtin_prefetch(&body_->references, /*rw=*/1);
+#endif
+    for (const std::size_t offset : {0, 48, 160}) __builtin_prefetch(first + offset);
+  }
+
   // A copy that counts no references, so threads can pass it around for free. It must not outlive this one.
   RawTx borrow() const { return {body_, size_, readable_}; }
 
@@ -104,14 +116,11 @@ class RawTx {
  private:
   friend class CheckGroup;
   enum class Signature : int { kUnchecked, kBeingChecked, kGood, kBad };
-  // The bytes follow it, in the same allocation. The deciding thread counts a reference for each peer that is
-  // sent them, while other threads read them. So the count has a cache line with no transaction's bytes in
-  // it, which a `std::shared_ptr` can't arrange. journal/worker-pool.md
+  // The bytes follow it, in the same allocation.
   struct Body {
     Header header;
     std::atomic<std::uint32_t> references = 1;
     std::atomic<Signature> signature = Signature::kUnchecked;
-    std::array<std::byte, 56> rest_of_line{};
   };
   RawTx(Body* body, std::uint32_t size, bool readable)
       : body_(body), size_(size), readable_(readable), counted_(false) {}

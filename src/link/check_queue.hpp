@@ -63,6 +63,7 @@ class CheckQueue {
   std::optional<Item> pop() {
     if (!ready()) return std::nullopt;
     bytes_ -= entries_.front().bytes;
+    if (const auto& job = entries_.front().job) std::ranges::for_each(job->transactions, &RawTx::prefetch);
     return std::move(entries_.pop()->item);
   }
 

@@ -1,7 +1,10 @@
 #include "link/frame_output.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include "larkspur/protocol/tuning.hpp"
 #include "link/clock.hpp"
 
 namespace larkspur {
@@ -11,6 +14,7 @@ std::size_t FrameOutput::pull(const Source& source, std::size_t enough) {
   while (size < enough) {
     auto message = source();
     if (!message) break;
+    if (messages_.empty()) messages_.reserve(1 + (enough / tuning::kBodyBatchBytes));
     size += wire::encoded_size(messages_.emplace_back(std::move(*message))) + wire::kFrameOverhead;
   }
   return size;
@@ -27,6 +31,8 @@ void FrameOutput::write(int socket, SecureChannel& channel, wire::LinkCodec& cod
       if (plain.size() > wire::kMaxMessageSize) return void(written_.failure = CloseReason::kOversizedOutput);
       channel.seal(plain, frames);
     }
+    if (std::exchange(kernel_holds_, wanted_hold_) != wanted_hold_)
+      ::setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kernel_holds_, sizeof kernel_holds_);
     const ByteView bytes = messages_.empty() ? unsent_ : frames;
     const ssize_t size = ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     if (size < 0 && errno != EAGAIN) written_.failure = CloseReason::kHungUp;

@@ -24,6 +24,8 @@ class FrameOutput {
   bool empty() const { return messages_.empty() && unsent_.empty() && !written_.failure; }
   // Takes messages until they have `enough` bytes, and returns how many they have. It must be `empty`.
   std::size_t pull(const Source& source, std::size_t enough);
+  // From the next `write` on, the kernel takes no more while it has this many bytes unsent.
+  void have_kernel_hold(std::size_t bytes) { wanted_hold_ = static_cast<int>(bytes); }
   // What the kernel has yet to take. A handshake appends to it.
   Bytes& unsent() { return unsent_; }
 
@@ -38,6 +40,8 @@ class FrameOutput {
   std::vector<wire::Message> messages_;
   Bytes unsent_;
   Written written_;
+  int wanted_hold_ = 0;
+  int kernel_holds_ = 0;
 };
 
 }  // namespace larkspur

@@ -39,8 +39,11 @@ void Inbox::push(Now now, wire::Message message) {
 std::vector<RawTx> Inbox::choose(Now now, Letter& letter) {
   const bool stem = std::holds_alternative<wire::Stem>(letter.message);
   std::vector<RawTx> to_check;
-  for (RawTx& raw : transactions_in(letter.message)) {
+  const std::span<RawTx> transactions = transactions_in(letter.message);
+  for (RawTx& raw : transactions) {
     if (!shared_.would_check(now, peer_, raw, stem)) continue;
+    to_check.reserve(transactions.size());
+    letter.first_copies.reserve(stem ? 0 : transactions.size());
     if (!stem) share_check(raw, letter);
     to_check.push_back(raw);
   }
@@ -49,9 +52,9 @@ std::vector<RawTx> Inbox::choose(Now now, Letter& letter) {
 
 // On some chains a forgery can have a real transaction's id, so the bytes are compared.
 void Inbox::share_check(RawTx& raw, Letter& letter) {
-  const auto [first, is_new] = shared_.first_copies.try_emplace(raw.id(), raw);
+  const auto [first, is_new] = shared_.first_copies.try_emplace(raw.id(), &raw);
   if (is_new) return letter.first_copies.push_back(raw.id());
-  if (std::ranges::equal(first->second.bytes(), raw.bytes())) raw = first->second;
+  if (std::ranges::equal(first->second->bytes(), raw.bytes())) raw = *first->second;
 }
 
 std::optional<wire::Message> Inbox::pop() {

@@ -39,7 +39,8 @@ class Inbox {
     WorkerPool& workers;
     WouldCheck would_check;
     Prefetch prefetch;
-    boost::unordered_flat_map<TxId, RawTx, SaltedHasher> first_copies;  // of the fluff that is waiting
+    // Of the fluff that is waiting. Each is in the message of its letter.
+    boost::unordered_flat_map<TxId, const RawTx*, SaltedHasher> first_copies;
   };
 
   // `progress` is called from the event loop when it may have become `ready`.
@@ -60,6 +61,8 @@ class Inbox {
     wire::Message message;
     std::vector<TxId> first_copies;  // those of `Shared` that came in it
   };
+  static_assert(std::is_nothrow_move_constructible_v<Letter>,
+                "or a queue that grows would copy the transactions");
 
   std::vector<RawTx> choose(Now now, Letter& letter);
   void share_check(RawTx& raw, Letter& letter);

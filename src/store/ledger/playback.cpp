@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "relay/containers/prefetch.hpp"
 #include "store/ledger/block_rows.hpp"
 
 namespace larkspur::store {
@@ -88,7 +87,7 @@ Block Playback::next_taken() {
   // Each copy counts a reference, which would wait for its miss alone.
   for (const RawTx& raw :
        block.transactions | std::views::drop(transactions_given_) | std::views::take(kPieceSize))
-    prefetch_bytes(&raw.header(), sizeof(Header) + sizeof(std::uint32_t));
+    raw.prefetch();
   piece.transactions = next_of(block.transactions, transactions_given_, kPieceSize);
   piece.failed = next_of(block.failed, failed_given_, kPieceSize - piece.transactions.size());
   piece.confirmed.reserve(piece.transactions.size());
