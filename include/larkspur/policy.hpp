@@ -92,6 +92,8 @@ class Policy {
   virtual Verdict judge(const Header& header) const;
   // A hint that it will soon be asked that.
   virtual void prefetch(const Header& header) const { pool().prefetch_conflicts(header); }
+  // A second one, by which time what the first has fetched is there.
+  virtual void prefetch_further(const Header& /*header*/) const {}
   // As `judge`, for a wallet's transaction, and at least as strict. A conflict with one that is `in_flight`
   // must not be refused, or the answer would reveal a stem.
   virtual std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const;

@@ -88,7 +88,12 @@ PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
 
 AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
   Payer* payer = payers_.find(key);
-  return payer != nullptr ? *payer : payers_.insert(key, nothing_pending(key));
+  if (payer != nullptr) return *payer;
+  if (const auto place = payers_.soon_taken()) {
+    payers_.prefetch(*place);
+    market_.prefetch(*place);
+  }
+  return payers_.insert(key, nothing_pending(key));
 }
 
 void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
@@ -136,6 +141,13 @@ void AccountPolicy::prefetch(const Header& header) const {
   if (!started_) return;
   ledger().prefetch(header.sender);
   payers_.prefetch_place(header.sender);
+}
+
+void AccountPolicy::prefetch_payer(const PublicKey& key) const {
+  payers_.likely_places(key, [this](PayerTable::Place place) {
+    payers_.prefetch(place);
+    market_.prefetch(place);
+  });
 }
 
 SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_flight,
@@ -548,7 +560,7 @@ void AccountPolicy::block_added(const Block& block) {
     const AccountUpdate& soon = some_way_after(update, block.accounts);
     const AccountUpdate& next = some_way_after(soon, block.accounts);
     payers_.prefetch_place(some_way_after(next, block.accounts).key);
-    payers_.prefetch(next.key);
+    prefetch_payer(next.key);
     if (const Payer* coming = find(soon.key);
         coming != nullptr && !coming->pending.spends().entries().empty())
       pool().prefetch(coming->pending.spends().entries().begin()->second.handle);

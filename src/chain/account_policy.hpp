@@ -101,6 +101,7 @@ class AccountPolicy final : public Policy {
 
   Verdict judge(const Header& header) const override;
   void prefetch(const Header& header) const override;
+  void prefetch_further(const Header& header) const override { prefetch_payer(header.sender); }
   // It must fit its payer's limits together with the pool's spends and those in flight. A nonce that the
   // chain has spent is a conflict, and a payer at its cap finds the queue full. So does one that lacks
   // money only for its higher nonces: it may have signed those on a block that the ledger has yet to get.
@@ -143,6 +144,7 @@ class AccountPolicy final : public Policy {
   void start();
   PendingSpends nothing_pending(const PublicKey& key) const;
   const Payer* find(const PublicKey& key) const { return payers_.find(key); }
+  void prefetch_payer(const PublicKey& key) const;
   Payer& enrol(const PublicKey& key);
   // A rival counts until the blocks and the node's own clock have both left it behind.
   Minute by_both_clocks() const { return std::min(expired_through_, now().minute); }

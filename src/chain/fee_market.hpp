@@ -25,6 +25,10 @@ class FeeMarket {
   // Any other change to them goes between these two.
   void withdraw(Payer& payer) { recount(payer, -1); }
   void enter(Payer& payer) { recount(payer, 1); }
+  // A hint that one of those will be called for the payer in this place.
+  void prefetch(PayerTable::Place place) const {
+    if (place < openings_.size()) prefetch_one(openings_[place]);
+  }
   // The payers of a block that confirmed this many have been reviewed.
   void block_ended(std::size_t confirmed);
 

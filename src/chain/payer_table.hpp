@@ -45,7 +45,6 @@ class PayerTable {
     }
     const Place place = vacant_.back();
     vacant_.pop_back();
-    if (vacant_.size() > 1) prefetch(vacant_[vacant_.size() - 2]);
     by_key_.insert(hash(key), place, [](Place) { return true; });
     return slot(place).emplace(key, place, std::move(nothing));
   }
@@ -58,10 +57,13 @@ class PayerTable {
 
   // The two steps of a lookup, as hints.
   void prefetch_place(const PublicKey& key) const { by_key_.prefetch(hash(key)); }
-  void prefetch(const PublicKey& key) const {
-    by_key_.candidates(hash(key), [this](Place place) { prefetch(place); });
-  }
+  void likely_places(const PublicKey& key, const auto& visit) const { by_key_.candidates(hash(key), visit); }
   void prefetch(Place place) const { prefetch_one(slot(place)); }
+  // The place that a new payer will get, after a few others.
+  std::optional<Place> soon_taken() const {
+    constexpr std::size_t kOthers = 3;
+    return vacant_.size() > kOthers ? std::optional(vacant_.rbegin()[kOthers]) : std::nullopt;
+  }
 
  private:
   std::uint64_t hash(const PublicKey& key) const { return hasher_(key); }
@@ -71,7 +73,7 @@ class PayerTable {
   }
 
   SaltedHasher hasher_;
-  PositionTable<4> by_key_;
+  PositionTable<4, 65> by_key_;
   mutable std::vector<std::vector<std::optional<Payer>>> slabs_;  // each twice the last, so no payer moves
   Place places_ = 0;
   std::vector<Place> vacant_;

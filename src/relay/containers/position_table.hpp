@@ -15,7 +15,8 @@
 
 namespace larkspur {
 
-template <unsigned kShardBits>
+// One whose values come and go all the time should be less full, since each change moves the rest of a run.
+template <unsigned kShardBits, std::size_t kMostPercent = 90>
 class PositionTable {
  public:
   static constexpr std::size_t kShards = std::size_t{1} << kShardBits;
@@ -108,8 +109,7 @@ class PositionTable {
   using Slot = std::uint64_t;  // 32 bits of the hash, and then the value
   static constexpr Slot kEmpty = ~Slot{0};
   static constexpr std::size_t kLeastHomes = 4;
-  static constexpr std::size_t kMostPercent = 90;
-  static constexpr std::size_t kRebuiltPercent = 70;
+  static constexpr std::size_t kRebuiltPercent = kMostPercent - 20;
 
   struct Shard {
     std::vector<Slot> slots;  // the last is empty, which ends every run
