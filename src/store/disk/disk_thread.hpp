@@ -58,6 +58,8 @@ class DiskThread {
   }
 
  private:
+  static constexpr std::size_t kMostReserved = 8192;
+
   void run() {
     const SignalStack spare;
     try {
@@ -86,6 +88,8 @@ class DiskThread {
     changed_.wait_until(lock, next_group_, [&] { return stopping_; });
     if (jobs_.empty() || alarm_.raised()) return false;
     std::vector<Job> group = std::exchange(jobs_, {});
+    jobs_.reserve(
+        std::min(group.size() * 5 / 4, kMostReserved));  // or the caller would move them as it grows
     hurried_ = false;
     working_ = true;
     lock.unlock();

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "larkspur/protocol/tuning.hpp"
-#include "relay/containers/prefetch.hpp"
 #include "store/pool/pool_repair.hpp"
 
 namespace larkspur::store {
@@ -13,6 +12,8 @@ namespace {
 
 constexpr std::size_t kTimeSize = sizeof(Stamp);
 constexpr std::size_t kMostReaders = 8;
+// An old body is no longer in the cache, so freeing it costs more than adding a new one. The writer does it.
+constexpr std::size_t kFreedAtOnce = std::size_t{64} << 10;
 
 // The memory that a body takes, with its id, its count of references and the allocator's share.
 std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
@@ -133,21 +134,27 @@ void PoolLog::start_segment() {
 // a little short of time would become several times as slow.
 void PoolLog::forget_old_bodies() {
   while (recent_bytes_ > options_.recent_bytes && (recent_.front().seq <= synced() || alarm_.raised())) {
-    const Delivery& oldest = recent_.front();
+    Delivery& oldest = recent_.front();
     const std::chrono::milliseconds age(std::abs(recent_.back().at_ms - oldest.at_ms));
     if (age < tuning::kKeepingUp && backlog_bytes_ <= options_.recent_bytes &&
         recent_bytes_ - options_.recent_bytes <= options_.fresh_bytes)
       return;
     recent_bytes_ -= footprint(oldest.raw);
     backlog_bytes_ -= oldest.backlog ? footprint(oldest.raw) : 0;
+    forgotten_bytes_ += footprint(oldest.raw);
+    forgotten_.push_back(std::move(oldest.raw));
     recent_.pop_front();
+    if (forgotten_bytes_ < kFreedAtOnce) continue;
+    const std::size_t usual = forgotten_.size();
+    writer_->enqueue(std::exchange(forgotten_, {}));
+    forgotten_.reserve(usual);
+    forgotten_bytes_ = 0;
   }
 }
 
 void PoolLog::prefetch(Position position) const {
-  // The count of references follows the header.
   if (const std::size_t age = end() - position; age <= recent_.size())
-    prefetch_bytes(&recent_[recent_.size() - age].raw.header(), sizeof(Header) + 1);
+    recent_[recent_.size() - age].raw.prefetch();
 }
 
 std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std::size_t size) const {

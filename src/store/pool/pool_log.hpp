@@ -138,6 +138,8 @@ class PoolLog {
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;
   std::size_t backlog_bytes_ = 0;  // of those
+  std::vector<RawTx> forgotten_;   // that have left `recent_`, and are yet to be freed
+  std::size_t forgotten_bytes_ = 0;
   mutable std::map<Position, std::unique_ptr<File>> readers_;
   std::map<Position, Minute> latest_expiry_;  // by segment, while any of its entries counts as a rival
   std::map<Position, SegmentUse> use_;        // by segment

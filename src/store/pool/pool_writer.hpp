@@ -32,8 +32,9 @@ class PoolWriter {
   PoolWriter(Folder& folder, RecordFile file, Segment open, Alarm& alarm, std::function<void()> wake);
 
   // A delivery goes to the open segment. A manifest whose open segment is a new one starts it. A file is
-  // closed: if it has been replaced, that frees its blocks, and may wait for the disk.
-  using Job = std::variant<Delivery, PoolManifest, std::function<void()>, std::unique_ptr<File>>;
+  // closed: if it has been replaced, that frees its blocks, and may wait for the disk. Bodies are let go.
+  using Job =
+      std::variant<Delivery, PoolManifest, std::function<void()>, std::unique_ptr<File>, std::vector<RawTx>>;
   void enqueue(Job job);
   // Somebody waits for what has been enqueued so far.
   void hurry() { thread_.hurry(); }
@@ -58,6 +59,7 @@ class PoolWriter {
   void perform(const PoolManifest& manifest);
   void perform(const std::function<void()>& chore);
   void perform(std::unique_ptr<File>& file) { file.reset(); }
+  void perform(std::vector<RawTx>& bodies) { bodies.clear(); }
   void sync();
   void measure_space() { available_ = folder_.space().available; }
 
