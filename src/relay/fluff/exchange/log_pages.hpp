@@ -21,14 +21,21 @@ class LogPages {
 
   class Page {
    public:
-    Page(const Pool& pool, Position first) : pool_(pool), first_(first) { slices_.fill(wire::kSliceCount); }
+    Page(const Pool& pool, Position first) : pool_(pool), first_(first) {}
+    Page(const Page&) = delete;
+    Page& operator=(const Page&) = delete;
+    ~Page() {
+      for (std::uint64_t left = loaded_; left != 0; left &= left - 1)
+        bodies_[std::countr_zero(left)]->prefetch();
+    }
 
     // A bit for each of these places whose entry is present, is no backlog, and lies in one of the slices.
     std::uint64_t in(wire::Slices slices, unsigned from, unsigned to) const {
-      if ((slices &= wire::kAllSlices) == 0 || from >= to) return 0;
+      if (from >= to) return 0;
       std::uint64_t places = 0;
-      for (unsigned place = to; place-- > from;) places = places << 1 | (slices >> slices_[place] & 1);
-      return places << from;
+      for (slices &= slices_; slices != 0; slices &= slices - 1)
+        places |= by_slice_[std::countr_zero(slices)];
+      return places & UINT64_MAX >> (kPageSize - (to - from)) << from;
     }
     // The first half of its fingerprint.
     std::uint64_t low_id(unsigned place) const { return low_ids_[place]; }
@@ -39,11 +46,14 @@ class LogPages {
         pool_.prefetch_body(first_ + std::countr_zero(left));
       for (std::uint64_t left = lacking; left != 0; left &= left - 1) {
         const int place = std::countr_zero(left);
-        if ((bodies_[place] = pool_.body(first_ + place))) loaded_ |= std::uint64_t{1} << place;
+        if (!(bodies_[place] = pool_.body(first_ + place))) continue;
+        loaded_ |= std::uint64_t{1} << place;
+        sizes_[place] = static_cast<std::uint32_t>(body(place).size());
       }
       return places & loaded_;
     }
     const RawTx& body(unsigned place) const { return bodies_[place].value(); }
+    std::size_t size(unsigned place) const { return sizes_[place]; }
 
    private:
     friend LogPages;
@@ -52,7 +62,9 @@ class LogPages {
       const Position from = first_ + std::exchange(filled_, count);
       scan(pool_, from, first_ + count, [&](Position position, const PoolEntry& entry) {
         low_ids_[position % kPageSize] = entry.id.low;
-        if (!entry.backlog) slices_[position % kPageSize] = wire::slice_index(entry.id.short_id());
+        if (entry.backlog) return true;
+        slices_ |= wire::slice_of(entry.id.short_id());
+        by_slice_[wire::slice_index(entry.id.short_id())] |= std::uint64_t{1} << position % kPageSize;
         return true;
       });
     }
@@ -61,7 +73,9 @@ class LogPages {
     Position first_;
     unsigned filled_ = 0;
     std::uint64_t loaded_ = 0;
-    std::array<std::uint8_t, kPageSize> slices_{};  // `kSliceCount` is in none
+    wire::Slices slices_ = 0;  // that have any place
+    std::array<std::uint64_t, wire::kSliceCount> by_slice_{};
+    std::array<std::uint32_t, kPageSize> sizes_{};  // of the bodies, in a few cache lines
     std::array<std::uint64_t, kPageSize> low_ids_{};
     std::array<std::optional<RawTx>, kPageSize> bodies_;
   };

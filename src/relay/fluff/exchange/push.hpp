@@ -20,7 +20,7 @@ class Push final : public wire::LentBodies {
     unsigned end = LogPages::kPageSize;
     for (; places != 0 && !full(); places &= places - 1, ++count_) {
       end = static_cast<unsigned>(std::countr_zero(places)) + 1;
-      bytes_ += page->body(end - 1).size();
+      bytes_ += page->size(end - 1);
     }
     if (all != places) parts_.push_back({page, all & ~places});
     return full() ? end : LogPages::kPageSize;
