@@ -47,6 +47,17 @@ struct PoolMatch {
   std::size_t count = 1;  // of the entries with its short id
 };
 
+// The ids of consecutive entries, where the pool keeps them. It is good until the pool changes.
+struct IdRun {
+  const std::byte* first = nullptr;
+  std::size_t stride = 0;
+  std::size_t size = 0;
+
+  const Fingerprint& operator[](std::size_t index) const {
+    return *reinterpret_cast<const Fingerprint*>(first + (index * stride));
+  }
+};
+
 // All that a pool remembers of the entries of one sender that it has dropped to save disk.
 struct DroppedRange {
   std::uint64_t lowest = UINT64_MAX;  // conflict key
@@ -106,12 +117,16 @@ class Pool {
   virtual bool contested(Position /*position*/) const { return true; }
   // Each present entry from `from` up to the position that it returns is confirmed.
   virtual Position skip_confirmed(Position from) const { return from; }
+  // Any number of entries from `from` on, if they are all present and no backlog.
+  virtual IdRun plain_run(Position /*from*/) const { return {}; }
   // Hints that `read`, `find`, `body` or `conflicts` will be asked for this soon.
   virtual void prefetch(Position /*position*/) const {}
   virtual void prefetch(const TxId& /*id*/) const {}
   virtual void prefetch_match(ShortId /*id*/) const {}
   virtual void prefetch_body(Position /*position*/) const {}
   virtual void prefetch_conflicts(const Header& /*header*/) const {}
+  // For some time after `prefetch_match`.
+  virtual void prefetch_match_further(ShortId /*id*/) const {}
 
   // Delivers a transaction that is not present and that expires after `expired_through`.
   virtual void append(const Transaction& transaction, bool backlog) = 0;

@@ -59,6 +59,35 @@ TEST(CatchUp, BetweenLargePoolsReadsOnlyTheMinutesInWhichTheyDiffer) {
   EXPECT_LT(link.out.bytes + link.back.bytes, 6000U);  // a tally of it all would take 13,000
 }
 
+TEST(CatchUp, OnAChainHasDigestsOnlyOfWhatHasWaitedForSomeSeconds) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(listening({.scanned_at_once = 100})));
+  network.settle(node, funding(1, kRich));
+  network.inject(node, spends(1, 0, 200));
+  const auto digests_after = [&](Duration wait) {
+    network.run(wait);
+    const TestLink& link = network.dial(node, network.add(chained()));
+    network.run(200ms);
+    return link.out.all<wire::GetTally>().at(0).digests.size();
+  };
+  EXPECT_EQ(digests_after(2s), 0U);
+  EXPECT_EQ(digests_after(tuning::kKeepingUp), 1U);
+}
+
+TEST(CatchUp, FindsNothingAmissInTalliesThatWereAddedUpFromRunsOfIds) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  peer.pool.gives_runs = true;
+  const TestLink& link = network.dial(network.add(home()), peer);
+  for (std::uint64_t round = 0; round < 8; ++round) {
+    network.run(1s);
+    network.inject(peer, payments(700 * round, 700));
+  }
+  network.run(5s);
+  EXPECT_GT(link.out.all<wire::GetTally>().size(), 4U);
+  EXPECT_TRUE(link.out.all<wire::Itemize>().empty());
+}
+
 TEST(CatchUp, ReadsNothingThatIsSettled) {
   const auto all = payments(0, 10'000);
   TestNetwork network;

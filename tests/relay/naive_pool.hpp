@@ -71,6 +71,15 @@ class NaivePool final : public Pool {
     entries_read += out.size();
     for (PoolEntry& entry : out) entry = log_.at(from++).entry;
   }
+  // Some are cut short, and some left out, so that a tally takes both ways.
+  IdRun plain_run(Position from) const override {
+    std::size_t size = 0;
+    while (gives_runs && from % 3 != 0 && size < 100 && from + size < end() &&
+           log_[from + size].entry.present && !log_[from + size].entry.backlog)
+      ++size;
+    return size > 0 ? IdRun{reinterpret_cast<const std::byte*>(&log_[from].entry.id), sizeof(Record), size}
+                    : IdRun{};
+  }
   std::optional<Position> find(const TxId& id) const override {
     for (const Position position : find_all(id.short_id())) {
       if (log_[position].transaction.id() == id) return position;
@@ -196,6 +205,8 @@ class NaivePool final : public Pool {
   const DroppedRange* dropped(const Sender& sender) const override {
     return dropped_.contains(sender) ? &dropped_.at(sender) : nullptr;
   }
+
+  bool gives_runs = false;  // which `entries_read` would miss
 
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;

@@ -57,6 +57,17 @@ struct NaivePool {
   Minute expired_through = 0;
 };
 
+// Returns the length of the run.
+std::size_t expect_plain(const DurablePool& pool, Position from) {
+  const IdRun run = pool.plain_run(from);
+  EXPECT_LE(from + run.size, pool.end());
+  for (std::size_t index = 0; index < run.size; ++index) {
+    const PoolEntry entry = entry_at(pool, from + index);
+    EXPECT_TRUE(entry.present && !entry.backlog && entry.id == run[index]) << from + index;
+  }
+  return run.size;
+}
+
 void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position position) {
   const auto& [transaction, at_ms, present, fate] = model.log[position];
   std::array<PoolEntry, 1> entry;
@@ -68,6 +79,7 @@ void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position
   const ShortId short_id = transaction.id().short_id();
   EXPECT_EQ(pool.find_all(short_id),
             model.where([&](const Transaction& other) { return other.id().short_id() == short_id; }));
+  expect_plain(pool, position);
   if (!present) return;
   EXPECT_EQ(entry[0].id, transaction.id().fingerprint());
   EXPECT_EQ(entry[0].fate, fate);
@@ -135,6 +147,25 @@ void settle_some(RunningPool& node, NaivePool& model, std::mt19937_64& random, M
       node.pool.settle(position, entry.fate = Fate::kReplaced);
   }
   ASSERT_TRUE(node.take(block));
+}
+
+TEST(PlainRuns, HaveNothingThatIsABacklogOrHiddenOrDropped) {
+  FragileFolder folder;
+  RunningPool node(folder, PoolLogOptions::kMostSegmentBytes, /*most_set_aside=*/0);
+  for (std::uint64_t serial = 0; serial < 4500; ++serial) {
+    node.pool.append(make({.serial = serial, .expiry = serial == 2500 ? 101U : 150U}),
+                     /*backlog=*/serial == 1500);
+  }
+  node.pool.settle(3500, Fate::kDeferred);
+  node.pool.set_aside(101);
+  EXPECT_TRUE(eventually([&] { return node.pool.limit_set_aside(), !entry_at(node.pool, 3500).present; }));
+  std::size_t in_runs = 0;
+  for (Position from = 0; from < node.pool.end();) {
+    const std::size_t size = expect_plain(node.pool, from);
+    in_runs += size;
+    from += std::max<std::size_t>(size, 1);
+  }
+  EXPECT_GT(in_runs, 1000U);
 }
 
 class PoolModel : public testing::TestWithParam<int> {};

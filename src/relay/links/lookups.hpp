@@ -22,6 +22,15 @@ class Lookups {
         flow_(flow),
         salt_(flow == Flow::kGiven ? context.links[peer].their_salt : context.links[peer].our_salt) {}
 
+  // A hint for a loop that is about to look up the first of these, and then the rest.
+  template <typename Iterator>
+  void prefetch(Iterator first, Iterator end) const {
+    constexpr std::ptrdiff_t kAhead = 6;
+    if (end - first <= kAhead) return;
+    context_.pool.prefetch_match(short_form(first[std::min(2 * kAhead, end - first - 1)]));
+    context_.pool.prefetch_match_further(short_form(first[kAhead]));
+  }
+
   // The oldest entry with this short id.
   std::optional<Position> find(ShortId id) {
     const auto match = oldest(id);
@@ -49,6 +58,9 @@ class Lookups {
     PoolMatch oldest;
     std::vector<Member> members;  // in order, once a long id has needed them
   };
+
+  static ShortId short_form(ShortId id) { return id; }
+  static ShortId short_form(wire::LongId id) { return wire::short_id(id); }
 
   std::optional<PoolMatch> oldest(ShortId id) {
     if (const auto group = groups_.find(id); group != groups_.end()) return group->second.oldest;

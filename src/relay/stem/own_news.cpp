@@ -13,7 +13,11 @@ void OwnNews::look_for_own(Time now, PeerId peer, const wire::Message& message, 
   boost::container::small_vector<TxId, 16> brought;
   if (bodies != nullptr) {
     for (const RawTx& raw : bodies->transactions) brought.push_back(raw.id());
-    std::ranges::sort(brought);
+    // In the order of the ids, but nearly always without a call to compare their bytes.
+    std::ranges::sort(brought, [](const TxId& one, const TxId& other) {
+      const auto head = [](const TxId& id) { return __builtin_bswap64(id.fingerprint().low); };
+      return head(one) != head(other) ? head(one) < head(other) : one < other;
+    });
     brought.erase(std::ranges::unique(brought).begin(), brought.end());
   }
   if (pool_grew) {

@@ -52,6 +52,8 @@ class PoolOwner {
 
   // Whether the transaction that is being appended must never be dropped.
   virtual bool is_own(const TxId& id) const = 0;
+  // A hint that it will be asked that.
+  virtual void prefetch_own(const TxId& /*id*/) const {}
   // This entry is about to be dropped.
   virtual void dropping(const RawTx& /*raw*/) {}
   // Entries are about to be removed or set aside, as in every minute. The wall clock shows `now`.
@@ -79,9 +81,14 @@ class DurablePool final : public Pool {
   std::vector<Position> conflicts(const Header& header) const override;
   bool contested(Position position) const override { return index_.stored_at(position).contested(); }
   Position skip_confirmed(Position from) const override { return std::min(index_.next_warm(from), end()); }
+  IdRun plain_run(Position from) const override { return index_.plain_run(from); }
   void prefetch(Position position) const override { index_.prefetch(position); }
-  void prefetch(const TxId& id) const override { index_.prefetch(id.fingerprint()); }
+  void prefetch(const TxId& id) const override {
+    index_.prefetch(id.fingerprint());
+    if (owner_ != nullptr) owner_->prefetch_own(id);
+  }
   void prefetch_match(ShortId id) const override { index_.prefetch(id); }
+  void prefetch_match_further(ShortId id) const override { index_.prefetch_row(id); }
   void prefetch_body(Position position) const override { log_.prefetch(position); }
   void prefetch_conflicts(const Header& header) const override { index_.prefetch_spends(header); }
   void settle(Position position, Fate fate) override;

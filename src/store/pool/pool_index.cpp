@@ -115,6 +115,16 @@ Position PoolIndex::next_match(Position from, Position to, const PoolFilter& fil
   return to;
 }
 
+IdRun PoolIndex::plain_run(Position from) const {
+  const Chunk* chunk = from <= newest_ ? chunk_of(from) : nullptr;
+  const std::size_t slot = from % kChunkSize;
+  const std::size_t slots = std::min<Position>(kChunkSize, newest_ + 1 - (from - slot));
+  if (chunk == nullptr || chunk->rows.size() != kChunkSize || chunk->present != slots || chunk->has_backlog ||
+      chunk->earliest <= hidden_through_)
+    return {};
+  return {reinterpret_cast<const std::byte*>(&chunk->rows[slot].id), sizeof(Row), slots - slot};
+}
+
 Position PoolIndex::next_warm(Position from) const {
   for (; from <= newest_; from += kChunkSize - from % kChunkSize) {
     const Chunk* chunk = chunk_of(from);
@@ -191,6 +201,7 @@ void PoolIndex::put(Position position, const Row& row) {
     chunk.packed_slots.insert(chunk.packed_slots.begin() + place, position % kChunkSize);
   }
   ++chunk.present;
+  chunk.has_backlog |= row.backlog != 0;
   chunk.earliest = std::min<Minute>(chunk.earliest, row.expiry);
   add_spend(position, chunk.rows[place] = row);
 }

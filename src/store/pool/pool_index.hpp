@@ -105,6 +105,9 @@ class PoolIndex {
     for (; done < out.size(); ++done) fill(at(from + done), out[done]);
   }
 
+  // As `Pool::plain_run`. It reads no row.
+  IdRun plain_run(Position from) const;
+
   // Visits the position of every present entry with this short id, in no order.
   void each_with(ShortId id, const auto& visit) const {
     const auto check = [&](std::uint32_t low) {
@@ -118,6 +121,9 @@ class PoolIndex {
     if (!guesses_.empty()) prefetch_one(guesses_[id.low % kGuesses]);
   }
   void prefetch(ShortId id) const { by_id_.prefetch(hash(id)); }
+  void prefetch_row(ShortId id) const {
+    by_id_.candidates(hash(id), [this](std::uint32_t low) { prefetch(widen(low)); }, 32);
+  }
   void prefetch(Position position) const {
     const Chunk* chunk = chunk_of(position);
     if (chunk != nullptr && chunk->rows.size() == kChunkSize)
@@ -232,6 +238,7 @@ class PoolIndex {
     Minute earliest = kNoExpiry;  // none of `rows` expires sooner
     Minute earliest_cold = kNoExpiry;
     Minute latest_cold = 0;
+    bool has_backlog = false;
 
     void note_cold(Minute expiry) {
       earliest_cold = std::min(earliest_cold, expiry);

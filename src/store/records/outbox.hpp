@@ -85,6 +85,7 @@ class Outbox final : private PoolOwner {
   };
 
   bool is_own(const TxId& id) const override;
+  void prefetch_own(const TxId& id) const override { records_.prefetch_active(id.fingerprint()); }
   void dropping(const RawTx& raw) override { look_again(raw.id().fingerprint()); }
   void expiring(Minute now) override;
 

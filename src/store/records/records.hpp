@@ -55,6 +55,7 @@ class PaymentRecords {
 
   // Null unless memory holds it. Good until the next change.
   const PaymentRecord* active(Fingerprint id) const;
+  void prefetch_active(Fingerprint id) const { active_.prefetch(id); }
   // Nothing if it is over. It may read the disk. `expiry` is the payment's, if that is known.
   std::optional<PaymentRecord> find(Fingerprint id, Minute expiry = 0) const;
   // Those in memory for which `wanted` holds.

@@ -28,15 +28,36 @@ std::optional<Minute> TallyLayout::first_difference_after(Minute minute) const {
   return whole_ && row != rows_.end() ? std::optional(row->expiry) : std::nullopt;
 }
 
-// The first case is a public node's for each entry and each peer, so nothing in its loop depends on `this`.
+// A public node does this for each entry and each peer, so it hashes the ids where they lie if it can.
+[[gnu::flatten]] std::size_t TallyLayout::add_up_one_row(const Context& context, Position& cursor,
+                                                         Position end, std::uint64_t salt,
+                                                         std::span<std::uint64_t> buckets) {
+  constexpr std::size_t kAhead = 64;  // entries that are prefetched, or read before it asks for a run again
+  const auto add = [buckets, salt](Fingerprint id) {
+    buckets[spread(id, buckets.size())] ^= salted_hash(id, salt);
+  };
+  const Position from = cursor;
+  for (end = std::min(end, from + context.settings.scanned_at_once); cursor < end;) {
+    const IdRun run = context.pool.plain_run(cursor);
+    const std::size_t count = std::min<Position>(run.size, end - cursor);
+    for (std::size_t index = 0; index < count; ++index) {
+      __builtin_prefetch(&run[std::min(index + kAhead, count - 1)]);
+      add(run[index]);
+    }
+    cursor += count;
+    if (count > 0) continue;
+    cursor =
+        scan(context.pool, cursor, std::min(end, cursor + kAhead), [&](Position, const PoolEntry& entry) {
+          if (was_shown(entry)) add(entry.id);
+          return true;
+        });
+  }
+  return cursor - from;
+}
+
 std::size_t TallyLayout::add_up(const Context& context, const OpenEntries& open, Position& cursor,
                                 Position end, std::uint64_t salt, std::span<std::uint64_t> buckets) const {
-  if (!whole_ && rows_.size() == 1) {
-    return step(context, open, cursor, end, [buckets, salt](Position, const PoolEntry& entry) {
-      if (was_shown(entry)) buckets[spread(entry, buckets.size())] ^= salted_hash(entry.id, salt);
-      return true;
-    });
-  }
+  if (!whole_ && rows_.size() == 1) return add_up_one_row(context, cursor, end, salt, buckets);
   return step(context, open, cursor, end, [&](Position, const PoolEntry& entry) {
     if (const auto bucket = bucket_of(entry)) buckets[*bucket] ^= salted_hash(entry.id, salt);
     return true;

@@ -43,7 +43,7 @@ class TallyLayout {
   [[gnu::always_inline]] std::optional<std::size_t> bucket_of(const PoolEntry& entry) const {
     const Row* row = row_of(entry.expiry);
     if (row == nullptr || !covers(entry)) return std::nullopt;
-    return row->first + spread(entry, row->count);
+    return row->first + spread(entry.id, row->count);
   }
   // The first bucket of the rows that expire in this minute or later.
   std::size_t first_bucket_from(Minute minute) const;
@@ -86,9 +86,9 @@ class TallyLayout {
   };
 
   // By bits that short ids don't use.
-  static std::size_t spread(const PoolEntry& entry, std::size_t buckets) {
-    return (entry.id.high >> 32) * buckets >> 32;
-  }
+  static std::size_t spread(Fingerprint id, std::size_t buckets) { return (id.high >> 32) * buckets >> 32; }
+  static std::size_t add_up_one_row(const Context& context, Position& cursor, Position end,
+                                    std::uint64_t salt, std::span<std::uint64_t> buckets);
   static bool was_shown(const PoolEntry& entry) { return !(entry.backlog && entry.fate == Fate::kDeferred); }
   Minute row_minute(Minute expiry) const {
     return rows_.size() == wire::kMaxMinutes ? std::min(expiry, rows_.back().expiry) : expiry;
