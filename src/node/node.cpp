@@ -19,6 +19,7 @@
 #include "node/service/link_log.hpp"
 #include "node/service/stop_signals.hpp"
 #include "node/service/systemd.hpp"
+#include "program/huge_heap.hpp"
 #include "program/roomy_heap.hpp"
 #include "program/usable_memory.hpp"
 #include "program/version.hpp"
@@ -289,8 +290,10 @@ class Node {
             .prefetch = [this](std::span<const RawTx> transactions) { relay_.prefetch(transactions); },
             .after_input =
                 [this](Now now) {
-                  if (input_gauge_.take(now.time, tuning::kPulseInterval / 2, 1))
+                  if (input_gauge_.take(now.time, tuning::kPulseInterval / 2, 1)) {
                     relay_.input_waits(links_.waiting_input());
+                    if (workers_.is_loaded(now.time)) gather_heap();
+                  }
                   watch_.update(now);
                   carry_out_actions();
                 },
@@ -306,6 +309,10 @@ class Node {
                   if (advertiser_) advertiser_->look_for_port_proxy();
                 },
             .threw = [](const std::exception& error) { log_exception("a peer's link", error); }};
+  }
+
+  void gather_heap() {
+    if (auto work = heap_.poll_gathering()) std::ignore = workers_.run(chores_, std::move(work), [] {});
   }
 
   void ban() {
@@ -437,6 +444,8 @@ class Node {
   std::optional<Advertiser> advertiser_;
   LinkLog link_log_;
   WorkerPool workers_;
+  WorkerPool::ClientPtr chores_ = std::make_shared<WorkerPool::Client>(WorkerPool::Party::kInbound);
+  HugeHeap heap_;
   TokenBucket input_gauge_;
   PeerLinks links_;
   Submissions submissions_;
