@@ -46,12 +46,12 @@ void print_capacity(const CapacityOptions& options, const CapacityResult& result
                back->wrong);
   }
 
-  constexpr const char* kRow = "{:8}{:>22}{:>9}{:>9}{:>7}{:>9}{:>10}{:>11}{:>12}{:>10}\n";
-  fmt::print(kRow, "node", "to its pool", "late", "missing", "wrong", "main us", "other us", "written B",
-             "memory MiB", "disk MiB");
+  constexpr const char* kRow = "{:8}{:>22}{:>9}{:>9}{:>7}{:>10}{:>9}{:>10}{:>11}{:>12}{:>10}\n";
+  fmt::print(kRow, "node", "to its pool", "late", "missing", "wrong", "by block", "main us", "other us",
+             "written B", "memory MiB", "disk MiB");
   for (const CapacityResult::Node& node : result.nodes) {
     fmt::print(kRow, node.role, describe_spread(node.pool.seconds), node.pool.late, node.pool.missing,
-               node.pool.wrong, fmt::format("{:.1f}", node.main_thread_us),
+               node.pool.wrong, node.pool.by_block_only, fmt::format("{:.1f}", node.main_thread_us),
                fmt::format("{:.1f}", node.other_threads_us), std::lround(node.written_bytes),
                std::lround(node.most_private_mib), std::lround(node.disk_mib));
   }
