@@ -84,6 +84,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
 | [A public node reads its pool once for all peers](batches.md) | With 120 peers, feeds and tallies take 1.3 µs of the deciding thread for a payment, where they took 5.3. |
+| [The deciding thread's last microseconds](last-microseconds.md) | A node relays 100,000 payments a second to 120 peers, and blocks bring none of them. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |
 | [What a wallet's request costs](wallets-door.md) | A search at a gateway takes 90 µs and not 470. An own payment takes half to two thirds of the CPU. |
 | [HTTP has a thread of its own](http-thread.md) | A single post costs the deciding thread two fifths less. |

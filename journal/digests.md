@@ -67,6 +67,6 @@ The aim was at most twice the first row, and **this misses it**, at four times. 
 
 ## What is left
 
-- A minute is compared in full if anything in it differs, or is under 0.6 s old. Wallets that all choose one lifetime keep one or two minutes busy. Wallets that choose many, or one sender who wants to, can keep them all busy.
+- A minute is compared in full if anything in it differs, or is under 0.6 s old ([5 s on a chain](last-microseconds.md)). Wallets that all choose one lifetime keep one or two minutes busy. Wallets that choose many, or one sender who wants to, can keep them all busy.
   A catch-up then costs what it did before.
 - A stranger can still ask for a full pass by sending no digests. Its budget and its share of the thread limit that.
