@@ -47,8 +47,7 @@ struct Store::Parts final : store::PoolListener {
              wall_ms, this),
         ledger(tables, pool, alarm, options.wake,
                {options.most_strays, options.most_accounts, options.needs_ledger,
-                [this] { return events.makes_way(); },
-                options.named_account_bytes / store::AccountCache::kBytesForANamed}) {
+                [this] { return events.makes_way(); }, options.account_bytes / store::kBytesForAnAccount}) {
     ledger.restore_pool();
     if (options.pool_is_shown) pool.drop_own_too();
     if (options.makes_blocks) {
@@ -156,9 +155,6 @@ std::optional<std::string> Store::torn_tail() const { return parts_->records.own
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
-bool Store::has_confirmed(Fingerprint id) const {
-  return parts_->pool.has_confirmed(id) || parts_->ledger.height_of(id) != 0;
-}
 Recovered Store::recovered() {
   return {.outbox = parts_->outbox->payments(/*proxied=*/false),
           .routes = parts_->records.notes().routes,

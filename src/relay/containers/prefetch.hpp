@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <ranges>
 #include <span>
 #include <vector>
 
@@ -33,7 +34,7 @@ void in_passes(const std::vector<T>& all, const auto&... passes) {
 
 // The element that a loop over `all` should prefetch for, while it is at `one`.
 template <typename T>
-const T& some_way_after(const T& one, const std::vector<T>& all) {
+const T& some_way_after(const T& one, const std::ranges::contiguous_range auto& all) {
   constexpr std::ptrdiff_t kAhead = 8;  // about as many misses as a core can have under way
   return (&one)[std::min(kAhead, &all.back() - &one)];
 }

@@ -42,13 +42,12 @@ void check_signatures(const Chain& chain, std::span<const RawTx> transactions) {
   in_parallel(transactions.size(), kShare, work, /*is_long=*/true);
 }
 
-std::vector<AccountUpdate> differences(const AccountCache::Accounts& before,
-                                       const AccountCache::Accounts& after) {
+std::vector<AccountUpdate> differences(const AccountTable& before, const AccountTable& after) {
   std::vector<AccountUpdate> changes;
-  after.for_each([&](const Sender& key, const AccountCache::Known& known) {
-    if (before.get(key) != known) changes.push_back({key, known.account});
+  after.for_each([&](const Sender& key, const HeldAccount& held) {
+    if (before.get(key) != held) changes.push_back({key, held.account});
   });
-  before.for_each([&](const Sender& key, const AccountCache::Known&) {
+  before.for_each([&](const Sender& key, const HeldAccount&) {
     if (after.find(key) == nullptr) changes.push_back({key});
   });
   return changes;
@@ -103,7 +102,8 @@ struct DurableLedger::Taking {
   std::optional<std::uint64_t> awaited{};
   StepOutcome outcome{};
   std::shared_ptr<const LedgerState> after{};
-  std::optional<AccountCache::Accounts> all{};
+  std::optional<AccountTable> all{};
+  bool has_differences = false;
   bool is_shown = false;
   bool awaits_review = false;  // of its rollback
   bool is_played = false;
@@ -119,7 +119,7 @@ DurableLedger::DurableLedger(LedgerTables& tables, DurablePool& pool, Alarm& ala
       options_(std::move(options)),
       damage_(wake_),
       tables_(tables),
-      accounts_(tables_.state(), options_.most_accounts, options_.most_named, [this] { fail(); }),
+      accounts_(tables_.state(), options_.most_accounts, options_.most_held, [this] { fail(); }),
       version_(drawn_version()),
       writer_(alarm, {std::bind_front(&DurableLedger::perform, this), [](auto) { return Duration(); }}) {
   show(tables_.state());
@@ -194,7 +194,7 @@ void DurableLedger::restore(const KeptBlock& block, const BlockIds& ids) {
     if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) strays_.add(id, block.height);
   }
   for (const FateRecord& one : ids.replaced) {
-    if (pool_.restore(one)) note_replaced(one.id, block.height);
+    if (pool_.restore(one)) note_replaced(one, block.height);
   }
   limit_strays();
   while (sweep_strays()) continue;
@@ -214,8 +214,8 @@ void DurableLedger::restore_bodies() {
       if (header.expiry < range.earliest || header.expiry > range.latest || !pool_.takes_confirmed() ||
           pool_.find(header.id.fingerprint()) || pool_.may_have_dropped(header))
         return;
-      if (flags.is_checked ? !flags.is_genuine : ++checks > kChecksAtStart || !validate(chain_, raw, range))
-        return;
+      if (!flags.is_checked && !block.can_be_dropped && ++checks > kChecksAtStart) return;
+      if (flags.is_checked ? !flags.is_genuine : !validate(chain_, raw, range)) return;
       if (!flags.failed) strays_.add(header.id.fingerprint(), block.height);
       pool_.append(Transaction::checked_earlier(raw), /*backlog=*/true);
       pool_.settle(pool_.end() - 1, flags.failed ? Fate::kReplaced : Fate::kConfirmed);
@@ -236,7 +236,7 @@ void DurableLedger::restore_replaced() {
     const Fingerprint id = header.id.fingerprint();
     if (const auto spend = spend_of(header);
         spend && !spend->confirms(header.id) && pool_.restore({id, header.expiry, Fate::kReplaced}))
-      note_replaced(id, spend->height);
+      note_replaced({id, header.expiry, Fate::kReplaced}, spend->height);
   }
 }
 
@@ -255,9 +255,11 @@ LedgerVerdict DurableLedger::verdict(const Header& header, std::optional<LedgerV
                  : verdict_of(state, chain_, header, sender, trusts_accounts());
     };
     const LedgerVerdict found = read ? *read : by_rows();
-    if (found.is_settled() || (found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts()))
+    if (found.is_settled() ? !found.is_by_account
+                           : found.kind == LedgerVerdict::Kind::kUnspent && trusts_accounts())
       return found;
     const LedgerVerdict pooled = verdict(header.id);
+    if (found.is_settled()) return pooled.kind == found.kind ? pooled : found;
     return pooled.is_settled() ? pooled : found;
   } catch (const DiskError&) {
     fail();
@@ -393,14 +395,20 @@ bool DurableLedger::list_senders(Taking& taking) const {
 
 // On the writer's thread.
 void DurableLedger::commit(Taking& taking, const LedgerHorizon& horizon) {
-  check_signatures(chain_, std::exchange(taking.lacking, {}));
+  const auto check = [&] { check_signatures(chain_, std::exchange(taking.lacking, {})); };
+  // The write takes only one core, so many checks are worth a second sync.
+  const bool checks_meanwhile = taking.lacking.size() >= kSpendsWorthAThread;
+  std::future<void> checking = checks_meanwhile ? std::async(check) : (check(), std::future<void>());
   taking.outcome = taking.sink ? tables_.take(taking.sink->snapshot, horizon)
                                : tables_.take(taking.step, taking.keeps_body, horizon);
+  if (checks_meanwhile) checking.get();
+  if (checks_meanwhile && taking.outcome) tables_.note_checks(taking.step, taking.keeps_body);
   taking.after = tables_.state();
   if (!taking.outcome || !taking.sink) return;
-  taking.all = AccountCache::read_all(*taking.after, options_.most_accounts);
-  if (taking.all && accounts_.all() != nullptr)
-    taking.step.accounts = differences(*accounts_.all(), *taking.all);
+  taking.all = accounts_.read_beside(*taking.after);
+  taking.has_differences = taking.all && accounts_.all() != nullptr &&
+                           std::max(taking.all->size(), accounts_.size()) <= options_.most_accounts;
+  if (taking.has_differences) taking.step.accounts = differences(*accounts_.all(), *taking.all);
 }
 
 DurableLedger::News DurableLedger::poll(bool fates_are_right) {
@@ -412,7 +420,8 @@ DurableLedger::News DurableLedger::poll(bool fates_are_right) {
   if (!taking.awaited && !choose_bodies(taking)) return wake_(), News{};
   if (!taking.awaited) {
     if (!options_.may_commit()) return {};
-    const LedgerHorizon horizon{heard_through_, pool_.synced_final_minute(), pool_.minute()};
+    const LedgerHorizon horizon{heard_through_, pool_.synced_final_minute(), pool_.minute(),
+                                replaced_through_};
     taking.awaited = enqueue([this, &taking, horizon] { commit(taking, horizon); });
   }
   if (done_ < *taking.awaited) return {};
@@ -455,7 +464,7 @@ void DurableLedger::begin_playback(Taking& taking) {
   const Step& step = taking.step;
   const bool drops = step.keep.height < height();
   // A snapshot that brings skipped blocks may settle an entry whose sender's account stays as it was.
-  const bool lists_all = !taking.all || !accounts_.is_resident() || skipped_through_ != 0;
+  const bool lists_all = !taking.has_differences || skipped_through_ != 0;
   if (taking.sink && lists_all && !list_changes(taking)) return;
   version_ = drawn_version();
   if (!taking.sink && !drops && step.blocks.empty() && step.accounts.empty()) {
@@ -465,8 +474,9 @@ void DurableLedger::begin_playback(Taking& taking) {
     return wake_();
   }
   heard_through_ = std::min(heard_through_, step.keep.height);
-  // A snapshot may take back spends that no block of its own had made.
-  taking.awaits_review = drops || (taking.sink && height() > 0);
+  // A snapshot may take back spends that no block of its own had made. And a list of the pool's senders
+  // holds only if their accounts show before the pool takes more.
+  taking.awaits_review = drops || (taking.sink && (height() > 0 || !taking.has_differences));
   playback_.emplace(chain_, state_, taking.after, std::move(taking.step), taking.awaits_review);
   if (!taking.awaits_review) return;
   show(taking);
@@ -511,7 +521,7 @@ void DurableLedger::end_rollback(Rollback& last) {
     const auto raw = position ? pool_.body(*position) : std::nullopt;
     if (const auto spend = raw ? spend_of(raw->header()) : std::nullopt;
         spend && !spend->confirms(raw->id())) {
-      note_replaced(id, spend->height);
+      note_replaced({id, raw->header().expiry, Fate::kReplaced}, spend->height);
     } else {
       last.replaced.push_back(id);
       taking_->undone.push_back(id);
@@ -557,14 +567,15 @@ void DurableLedger::sweep_soon() {
 }
 
 void DurableLedger::note_fate(const FateRecord& settled) {
-  if (settled.fate == Fate::kReplaced) note_replaced(settled.id, piece_height_);
+  if (settled.fate == Fate::kReplaced) note_replaced(settled, piece_height_);
   const std::uint64_t height = settled.fate == Fate::kConfirmed ? strays_.erase(settled.id) : 0;
   if (height != 0) pool_.note_height(settled.id, height);
 }
 
-void DurableLedger::note_replaced(Fingerprint id, std::uint64_t height) {
-  replaced_.emplace(height, id);
-  pool_.note_replaced(id, height);
+void DurableLedger::note_replaced(const FateRecord& entry, std::uint64_t height) {
+  replaced_.emplace(height, entry.id);
+  replaced_through_ = std::max(replaced_through_, entry.expiry);
+  pool_.note_replaced(entry.id, height);
 }
 
 void DurableLedger::limit_strays() {

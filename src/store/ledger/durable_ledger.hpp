@@ -31,7 +31,7 @@ struct LedgerOptions {
   bool is_needed = false;                            // as `StoreOptions::needs_ledger`
   // Asked at each poll, until a step that has come may go to the writer.
   std::function<bool()> may_commit = [] { return true; };
-  std::size_t most_named = most_accounts;  // as in `AccountCache`
+  std::size_t most_held = most_accounts;  // as in `AccountCache`
 };
 
 class DurableLedger final : public Ledger, public StepTaker {
@@ -39,8 +39,8 @@ class DurableLedger final : public Ledger, public StepTaker {
   static constexpr Minute kKeptMinutes = LedgerTables::kKeptMinutes;
   // Lookups in the pool, before a step is written.
   static constexpr std::size_t kLookupsAtOnce = 16'384;
-  // A start gives the pool the bodies that a crash has kept from it. A plain step's were checked before its
-  // commit. A snapshot's were not, and may fill a disk, so the pool gets only some. All stay confirmed.
+  // A start gives the pool the bodies that a crash has kept from it. A plain step's are checked by the
+  // time it shows. A snapshot's are not, and may fill a disk, so the pool gets only some. All stay confirmed.
   static constexpr std::size_t kBodiesReadAtStart = std::size_t{1} << 19;
   static constexpr std::size_t kChecksAtStart = std::size_t{1} << 14;
 
@@ -156,7 +156,7 @@ class DurableLedger final : public Ledger, public StepTaker {
   void restore_bodies();
   void restore_replaced();
   void note_fate(const FateRecord& settled);
-  void note_replaced(Fingerprint id, std::uint64_t height);
+  void note_replaced(const FateRecord& entry, std::uint64_t height);
   void limit_strays();
   bool sweep_strays();
   // It is done once `done_` reaches what this returns.
@@ -180,6 +180,7 @@ class DurableLedger final : public Ledger, public StepTaker {
   Strays strays_;
   // The pool's entries that are replaced, by the height of a block at or above the one that did that.
   std::multimap<std::uint64_t, Fingerprint> replaced_;
+  Minute replaced_through_ = 0;  // as in `LedgerHorizon`
   std::uint64_t piece_height_ = 0;
   std::unique_ptr<Taking> taking_;
   std::optional<Playback> playback_;

@@ -94,9 +94,12 @@ class LedgerTables::Change {
         std::max(state.head.heard_through, horizon.heard_through);
     // One wrong date neither ages a block, nor keeps those after it.
     const auto is_old = [&](Minute minute) { return minute + kKeptMinutes < horizon.minute; };
+    // A block that came late may have replaced a live entry, which needs its height.
+    const bool may_hurry = horizon.replaced_through < horizon.minute;
     std::uint64_t old_through = 0;
     for (auto block = state.blocks.begin(); block != state.blocks.end() && block->height < keep; ++block) {
-      if (is_old(block->minute()) && (is_old(block->taken_at) || is_old(std::next(block)->minute())))
+      if (is_old(block->minute()) &&
+          (is_old(block->taken_at) || (may_hurry && is_old(std::next(block)->minute()))))
         old_through = block->height;
     }
     bool all_old = true;
@@ -233,6 +236,16 @@ StepOutcome LedgerTables::take(const Step& step, std::span<const std::vector<boo
   }
   commit_step(change, step);
   return {};
+}
+
+void LedgerTables::note_checks(const Step& step, std::span<const std::vector<bool>> keeps_body) {
+  Batch batch;
+  const auto kept = state_->above(step.keep.height);
+  for (std::size_t index = 0; index < step.blocks.size(); ++index) {
+    if (kept[index].has_bodies)
+      put_later_flags(batch, step.blocks[index], kept[index].serial, keeps_body[index]);
+  }
+  if (has_room_for(batch.size())) engine().commit(batch);
 }
 
 StepOutcome LedgerTables::take(Snapshot& snapshot, const LedgerHorizon& horizon) {
