@@ -578,6 +578,10 @@ void AccountPolicy::block_added(const Block& block) {
     payers_.erase(*payer);
   }
   if (!settings().chain_ledger) review_payers_of(block);
+  // A snapshot that confirms a dropped payment again need not name its payer, whom the rollback has enrolled.
+  for (const RawTx& raw : follows_rollback_ ? std::span(block.transactions) : std::span<const RawTx>())
+    review_later(raw.header().sender);
+  follows_rollback_ &= block.partial;
   confirmed_in_block_ += block.confirmed.size();
   block_is_whole_ = !block.partial;
   if (!block.partial) work();
@@ -593,6 +597,7 @@ void AccountPolicy::review_payers_of(const Block& block) {
 
 void AccountPolicy::rolled_back(const Rollback& rollback) {
   if (!started_) start();
+  follows_rollback_ |= !rollback.unconfirmed.empty();
   for (const AccountUpdate& update : rollback.accounts) {
     rolled_back_.insert(update.key, true);
     review_later(update.key);

@@ -214,6 +214,7 @@ class AccountPolicy final : public Policy {
   FeeMarket market_;
   std::size_t confirmed_in_block_ = 0;  // that the market has yet to hear the end of
   bool block_is_whole_ = false;
+  bool follows_rollback_ = false;                          // until the next block is whole
   Pass loading_;                                           // entries that `payers_` has yet to hear of
   Pass reopening_;                                         // entries that a dropped block may have replaced
   ShardedMap<PublicKey, bool, SaltedHasher> rolled_back_;  // the payers that such blocks named
