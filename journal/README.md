@@ -118,7 +118,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |
 | [tuning-constants](tuning-constants.md) | One header for all of them, and which follow from others |
 | [special-cases](special-cases.md) | Each rule switched off in turn: the test that holds it, or why it went |
-| [size](size.md) | Where the lines of src are, what could be deleted, and why the rest stays |
+| [size](size.md) | Where the lines of src and the words of the manual are, what could be deleted, and why the rest stays |
 | [budgets](budgets.md) | The earlier meters of what a stranger can make a node spend |
 
 ## More on the node
