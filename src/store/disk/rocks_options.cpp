@@ -39,15 +39,19 @@ rocksdb::ColumnFamilyOptions rocks_options_of_table(rocksdb::BlockBasedTableOpti
   return options;
 }
 
-// Random keys make each compaction rewrite a whole level. Filters make many files cheap to read.
+// Random keys make each compaction rewrite a whole level, so many flushes go down at once, and a level is
+// only four times the one above. Filters make many files cheap to read. journal/accounts-in-memory.md
 rocksdb::ColumnFamilyOptions compacted_seldom(rocksdb::ColumnFamilyOptions options) {
-  options.level0_file_num_compaction_trigger = 12;
-  options.level0_slowdown_writes_trigger = 28;
+  options.level0_file_num_compaction_trigger = 20;
+  options.level0_slowdown_writes_trigger = 36;
+  options.level0_stop_writes_trigger = 44;
+  options.max_bytes_for_level_base = kMostCompactedBytes / 2;
+  options.max_bytes_for_level_multiplier = 4;
   return options;
 }
 
 rocksdb::BlockBasedTableOptions rocks_files_with_filters() {
-  constexpr double kBitsPerKey = 10;
+  constexpr double kBitsPerKey = 12;
   rocksdb::BlockBasedTableOptions files;
   files.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBitsPerKey));
   return files;
@@ -91,6 +95,7 @@ rocksdb::ColumnFamilyOptions rocks_options_of_spends() {
   files.whole_key_filtering = false;
   rocksdb::ColumnFamilyOptions options = compacted_seldom(rocks_options_of_table(files));
   options.prefix_extractor.reset(rocksdb::NewFixedPrefixTransform(1 + kSpendHashSize));
+  options.compression = rocksdb::kLZ4Compression;  // a row's numbers are mostly zeros
   return options;
 }
 
@@ -98,7 +103,7 @@ rocksdb::ColumnFamilyOptions rocks_options_of_accounts() {
   rocksdb::BlockBasedTableOptions files = rocks_files_with_filters();
   files.max_auto_readahead_size = std::size_t{1} << 20;  // for the scan of a whole ledger
   rocksdb::ColumnFamilyOptions options = compacted_seldom(rocks_options_of_table(files));
-  options.optimize_filters_for_hits = true;  // filters for all 200 million would take 250 MB
+  options.optimize_filters_for_hits = true;  // filters for all 200 million would take 300 MB
   return options;
 }
 
