@@ -88,7 +88,12 @@ PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
 
 AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
   Payer* payer = payers_.find(key);
-  return payer != nullptr ? *payer : payers_.insert(key, nothing_pending(key));
+  if (payer != nullptr) return *payer;
+  if (const auto place = payers_.soon_taken()) {
+    payers_.prefetch(*place);
+    market_.prefetch(*place);
+  }
+  return payers_.insert(key, nothing_pending(key));
 }
 
 void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
@@ -106,8 +111,8 @@ SpendVerdict AccountPolicy::verdict_for_peers(const PendingSpends& pending, cons
 
 SpendVerdict AccountPolicy::affords(const Terms& terms) const {
   const Payer* payer = find(terms.payer);
-  if (payer != nullptr && payer->queued && terms.nonce < account(terms.payer).next_nonce)
-    return SpendVerdict::kSpent;
+  // The ledger shows all of a block's accounts before the last of its pieces has come.
+  if (payer != nullptr && terms.nonce < account(terms.payer).next_nonce) return SpendVerdict::kSpent;
   return payer != nullptr ? verdict_for_peers(payer->pending, terms)
                           : nothing_pending(terms.payer).verdict(terms);
 }
@@ -136,6 +141,13 @@ void AccountPolicy::prefetch(const Header& header) const {
   if (!started_) return;
   ledger().prefetch(header.sender);
   payers_.prefetch_place(header.sender);
+}
+
+void AccountPolicy::prefetch_payer(const PublicKey& key) const {
+  payers_.likely_places(key, [this](PayerTable::Place place) {
+    payers_.prefetch(place);
+    market_.prefetch(place);
+  });
 }
 
 SpendVerdict AccountPolicy::room_for_all(const Terms& terms, const InFlight& in_flight,
@@ -430,7 +442,11 @@ void AccountPolicy::appended(Position position, const Header& header) {
   heard_.remove(header);  // even if it is settled, since its block may be dropped
   // A step's accounts follow its blocks, and show each of those nonces as spent. Nobody has fetched this one.
   if (settings().chain_ledger && fate_of(position) == Fate::kConfirmed) return;
-  if (terms.nonce < account(terms.payer).next_nonce) return;
+  if (terms.nonce < account(terms.payer).next_nonce) {
+    if (terms.settled) return;
+    enrol(terms.payer).add_other(terms, position);
+    return loading_.done() ? review(terms.payer) : review_later(terms.payer);
+  }
   // A review now would miss the payer's spends that have yet to be loaded.
   if (settings().chain_ledger && !loading_.done()) {
     if (fate_of(position) == Fate::kOpen) change_fate(position, Fate::kDeferred);
@@ -548,7 +564,7 @@ void AccountPolicy::block_added(const Block& block) {
     const AccountUpdate& soon = some_way_after(update, block.accounts);
     const AccountUpdate& next = some_way_after(soon, block.accounts);
     payers_.prefetch_place(some_way_after(next, block.accounts).key);
-    payers_.prefetch(next.key);
+    prefetch_payer(next.key);
     if (const Payer* coming = find(soon.key);
         coming != nullptr && !coming->pending.spends().entries().empty())
       pool().prefetch(coming->pending.spends().entries().begin()->second.handle);
