@@ -12,6 +12,8 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | --- | --- |
 | [Each kind of wrong answer gets one rule](wrong-answers.md) | One table of every known loss and wrong answer, with its rule and its test. |
 | [The chain tells a node everything, in one step](steps.md) | The node no longer guesses what a post means, or asks strangers for what its chain has. |
+| [Many seeds of the store's model and the shops' swarm](many-seeds.md) | What a seed costs, how many ran, and the wrong answers that they found. |
+| [Why each limit stands](limits.md) | A proof or a reason for each line of the limits. |
 | [Only a block's time expires a payment](block-time.md) | Peers have no say in the clock, and a lookup no longer depends on it. |
 | [The clients feed a node for any chain](feeder.md) | A chain's software writes four functions that read it, where it had to follow 25 rules. |
 | [A fleet is drained, reloaded and kept from known spies](operating-a-fleet.md) | No wallet behind a load balancer notices a restart, and a ban list holds for every kind of link. |
@@ -84,6 +86,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
 | [Ciphers, codecs and sends leave the deciding thread](worker-pool.md) | With 120 peers that thread takes under half the time for a payment. |
 | [A public node reads its pool once for all peers](batches.md) | With 120 peers, feeds and tallies take 1.3 µs of the deciding thread for a payment, where they took 5.3. |
+| [The deciding thread's last microseconds](last-microseconds.md) | A node relays 100,000 payments a second to 120 peers, and blocks bring none of them. |
 | [Each link still encodes for itself](encoding-for-many-peers.md) | A body takes 0.12 µs, where it took 0.35. Encoding once would cost up to 16% more bytes. |
 | [What a wallet's request costs](wallets-door.md) | A search at a gateway takes 90 µs and not 470. An own payment takes half to two thirds of the CPU. |
 | [HTTP has a thread of its own](http-thread.md) | A single post costs the deciding thread two fifths less. |
