@@ -25,9 +25,9 @@ void prefetch_one(const auto& object) { prefetch_bytes(&object, sizeof object); 
 // Runs each pass over a few elements before the next, so that the misses of a pass of hints overlap.
 template <typename T>
 void in_passes(const std::vector<T>& all, const auto&... passes) {
-  constexpr std::size_t kAtOnce = 16;
-  for (std::size_t first = 0; first < all.size(); first += kAtOnce) {
-    const auto few = std::span(all).subspan(first, std::min(kAtOnce, all.size() - first));
+  constexpr std::size_t kAhead = 16;
+  for (std::size_t first = 0; first < all.size(); first += kAhead) {
+    const auto few = std::span(all).subspan(first, std::min(kAhead, all.size() - first));
     (std::ranges::for_each(few, passes), ...);
   }
 }
