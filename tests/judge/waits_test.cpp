@@ -112,6 +112,21 @@ TEST(UnpaidSale, ADroppedSpendIsAnExcuseIfTheLastDraftTurnedItDownToo) {
   }
 }
 
+TEST(UnpaidSale, ALastForkTakesNoExcuseFromADraftThatHadReplacedTheEarlierNonce) {
+  for (const auto& [drafted_at, unpaid] : {std::pair(29s, 0), {49s, 1}}) {
+    Purchase run(/*follows=*/true);
+    const TxIndex first = run.rival + 1;
+    run.block(10, {first});
+    run.tell(5, 12, run.payment, Purchase::kPledged);
+    run.drop(20, {first});
+    run.block(30, {run.rival}, {first});
+    run.drop(40, {run.rival, first});
+    run.block(50, {});
+    run.record.settlements.turned_down[run.payment] = drafted_at;
+    EXPECT_EQ(run.unpaid(), unpaid);
+  }
+}
+
 TEST(UnpaidSale, ADroppedSpendThatStillWaitsIsAnExcuseOnlyOnceItHasExpired) {
   for (const auto& [last_block, unpaid] : {std::pair(179.9, 1), {180.0, 0}}) {
     Purchase run(/*follows=*/true);

@@ -49,13 +49,25 @@ std::optional<std::string> why_unpaid(const Evidence& evidence, TxIndex tx, Dura
   return std::nullopt;
 }
 
-bool lost_an_earlier_nonce(const Evidence& evidence, const Spend& sale, Duration pledged_at) {
+// A later fork may have dropped that block too, just before the run's end.
+bool was_replaced_when_turned_down(const Settlements& settlements, TxIndex earlier, TxIndex sale) {
+  const auto draft = settlements.turned_down.find(sale);
+  return draft != settlements.turned_down.end() &&
+         std::ranges::any_of(settlements.history(earlier), [&](const Settling& each) {
+           const auto next = std::ranges::lower_bound(settlements.made, draft->second);
+           return !each.confirmed &&
+                  each.holds_at(static_cast<BlockNumber>(next - settlements.made.begin()) + 1);
+         });
+}
+
+bool lost_an_earlier_nonce(const Evidence& evidence, TxIndex sold, const Spend& sale, Duration pledged_at) {
   const Settlements& settlements = evidence.record.settlements;
   return std::ranges::any_of(settlements.undone, [&](const auto& each) {
     const auto& [tx, settling] = each;
     const Spend earlier = spend_of(evidence.plan, tx);
     return settling.confirmed && earlier.payer == sale.payer && earlier.nonce < sale.nonce &&
-           why_unpaid(evidence, tx, pledged_at) && is_news_after(evidence, settling.dropped_by, pledged_at);
+           (why_unpaid(evidence, tx, pledged_at) || was_replaced_when_turned_down(settlements, tx, sold)) &&
+           is_news_after(evidence, settling.dropped_by, pledged_at);
   });
 }
 
@@ -88,7 +100,7 @@ void judge_pledges(const Evidence& evidence, std::span<const ShopLog> logs, Shop
     figures.pledged_to_cheats += spend.payer.cheats_shops() ? 1 : 0;
     const auto why = why_unpaid(evidence, tx, at);
     if (!why) continue;
-    if (lost_an_earlier_nonce(evidence, spend, at)) {
+    if (lost_an_earlier_nonce(evidence, tx, spend, at)) {
       ++figures.unpaid_after_fork;
     } else if (lost_every_maker(evidence, tx, spend)) {
       ++figures.unpaid_after_wipe;

@@ -6,7 +6,8 @@
 //
 // There are two excuses, which are the promise's own assumptions, and both are counted.
 //
-//   - A fork dropped an earlier nonce of its payer after the pledge, and that spend is unpaid in this sense.
+//   - A fork dropped an earlier nonce of its payer after the pledge, and that spend is unpaid in this sense,
+//   or was on the branch whose draft could not take the sale.
 //   - Every maker has been wiped since the payment was made, and no block has confirmed a rival. None is then
 //     left that could know of it. One that builds with a rival is never excused.
 //
