@@ -19,7 +19,7 @@ void RosterKeeper::update(Duration now, std::uint64_t height, std::uint64_t fina
                           const std::function<bool(const RawTx&)>& is_over) {
   const std::vector<MakerKey> before = keys();
   if (handover_) std::erase_if(*handover_, is_over);
-  if (handover_ && handover_->empty()) {
+  if (handover_ && handover_->empty() && parent_of_handover_ <= final_height) {
     handover_.reset();
     for (Seat& seat : seats_) {
       if (std::exchange(seat.in_handover, false)) seat.role = Role::kBuilder;
@@ -82,8 +82,13 @@ bool RosterKeeper::awaits_handover() const {
   return !handover_ && std::ranges::count(seats_, Role::kNewcomer, &Seat::role) > 0;
 }
 
-void RosterKeeper::hand_over(std::vector<RawTx> draft) {
+void RosterKeeper::dropped_above(std::uint64_t height) {
+  if (height < parent_of_handover_) handover_.reset();
+}
+
+void RosterKeeper::hand_over(std::vector<RawTx> draft, std::uint64_t parent) {
   if (!awaits_handover()) return;
+  parent_of_handover_ = parent;
   handover_ = std::move(draft);
   for (Seat& seat : seats_) seat.in_handover = seat.role == Role::kNewcomer;
 }

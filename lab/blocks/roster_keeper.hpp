@@ -6,7 +6,8 @@
 //  1. A maker leaves only when no fork can let it build again. It stops building at once, and stays on the
 //     roster until the last block that it could have made is final.
 //  2. A newcomer signs at once, but builds only after a handover. An older maker that has heard of it gives a
-//     `complete` draft, and final blocks settle all of that.
+//     `complete` draft, and final blocks settle all of that. The draft lacks what its own branch has
+//     confirmed, so it counts only once its parent is final too.
 //
 // A maker that returns with another key is a newcomer. Nobody is dropped while no builder is present. If
 // every builder has lost its key, the chain waits until all that they can have pledged has expired.
@@ -45,8 +46,10 @@ class RosterKeeper {
   }
   // Whether a newcomer waits for a draft.
   bool awaits_handover() const;
-  // A builder gave a `complete` draft on a block with the present roster.
-  void hand_over(std::vector<RawTx> draft);
+  // A builder gave a `complete` draft on the block at this height, which has the present roster.
+  void hand_over(std::vector<RawTx> draft, std::uint64_t parent);
+  // A fork has dropped the blocks above this height.
+  void dropped_above(std::uint64_t height);
 
  private:
   enum class Role : std::uint8_t { kOut, kNewcomer, kBuilder, kLeaving };
@@ -71,6 +74,7 @@ class RosterKeeper {
   std::vector<Seat> seats_;
   std::uint64_t epoch_ = 0;
   std::optional<std::vector<RawTx>> handover_;  // what is left of it
+  std::uint64_t parent_of_handover_ = 0;
 };
 
 }  // namespace larkspur::lab

@@ -167,7 +167,7 @@ void StandInChain::drafted(NodeIndex maker, std::span<const TxIndex> draft, bool
     draft_->payments.insert(tx);
     if (roster_.awaits_handover()) handed_over_[bodies.emplace_back(bodies_(tx)).id()] = tx;
   }
-  if (complete) roster_.hand_over(std::move(bodies));
+  if (complete) roster_.hand_over(std::move(bodies), standing_.size());
 }
 
 MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start, bool with_bodies) {
@@ -231,6 +231,7 @@ void StandInChain::reorganise(Duration now, std::chrono::sys_time<Duration> date
   if (lets_a_pledge_expire(standing_[kept - 1], date + gap)) return;
   settlements_.reorganisations.push_back(now);
   draft_.reset();
+  roster_.dropped_above(kept);
   while (standing_.size() > kept) drop_block(now);
 }
 

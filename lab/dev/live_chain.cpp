@@ -69,7 +69,7 @@ void LiveChain::ask_for_block(std::span<const Node> nodes, Now now) {
   awaits_proposal_ = true;
   auto take = [this, parent = height()](const std::optional<Proposal>& proposal) {
     if (parent != height()) return;
-    if (proposal && proposal->complete) roster_.hand_over(proposal->payments);
+    if (proposal && proposal->complete) roster_.hand_over(proposal->payments, parent);
     make_block(proposal.value_or(Proposal{}).payments);
   };
   ApiClient& client = followers_[*index].client;

@@ -55,11 +55,27 @@ TEST_F(RosterKeeperTest, ANewcomerSignsAtOnceAndBuildsOnceADraftIsSettledForGood
   blocks(5);
   EXPECT_EQ(keys(), (std::vector{10, 21, 12}));
   EXPECT_TRUE(keeper.awaits_handover());
-  keeper.hand_over({payment});
+  keeper.hand_over({payment}, height);
   blocks(5);
   EXPECT_FALSE(keeper.may_build(1));
   settled = true;
   blocks(1);
+  EXPECT_TRUE(keeper.may_build(1));
+}
+
+// That block may have confirmed a pledge, which the draft then lacks.
+TEST_F(RosterKeeperTest, AHandoverCountsOnlyOnceTheBlockThatItWasDraftedOnIsFinal) {
+  blocks(5);
+  present[1] = 21;
+  blocks(5);
+  keeper.hand_over({}, height);
+  blocks(1);
+  EXPECT_FALSE(keeper.may_build(1));
+  keeper.dropped_above(height -= 2);
+  blocks(5);
+  EXPECT_FALSE(keeper.may_build(1));
+  keeper.hand_over({}, height);
+  blocks(3);
   EXPECT_TRUE(keeper.may_build(1));
 }
 
@@ -95,7 +111,7 @@ TEST_F(RosterKeeperTest, WhoeverMayBuildWasOnEveryRosterSinceBeforeItsHandover) 
       for (const std::vector<int>& roster : std::span(rosters).subspan(settled_before))
         ASSERT_EQ(std::ranges::count(roster, key), 1) << turn;
       if (!keeper.awaits_handover() || dice.chance(0.5)) continue;
-      keeper.hand_over({payment});
+      keeper.hand_over({payment}, height);
       handed_before = rosters.size() - 1;
     }
   }
