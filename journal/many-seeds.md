@@ -17,10 +17,13 @@ So neither can be made several times quicker cheaply, and the model never needed
 | --- | --- | --- | --- |
 | Model, 471002076 | **An acknowledged payment was lost** with one ruined file. | A power cut left it in one of the outbox's two files, unacknowledged. After the start a repeat got `202`. | A start gives each file what only its twin has. Marks and followed keys already did so. |
 | Model, 55002253, 652000770 and 171003946 | A replaced payment was never `final`. | [See below](#a-replaced-payment-that-was-never-final). | |
+| Model, 1000173000529 | **A funded payment was turned away.** | With a large ledger, a snapshot names only the senders of unconfirmed entries. One dropped a block and confirmed its payment again. The rollback had enrolled that payer, who then kept an old balance. | The blocks after a rollback have their payers reviewed. |
+| Swarm, 97301107 | **A rival of a pledged sale was confirmed.** | The handover's draft was made on the block that had just confirmed the sale, and so lacked it. A fork dropped that block, and the newcomer built with the rival. The guide's rule has the draft in a block, but the lab asked only that its payments be settled. | A handover counts once its parent is final. The guide now says so too. |
+| Swarm, 97301129 | An unpaid sale | As for the next, but a last fork had dropped the block with the rivals. | The judge looks at the draft's own branch. |
 | Swarm, 97000152 | An unpaid sale | A fork dropped the payer's earlier nonces, and the last draft had their rivals. That is the promise's assumption, but the judge knew it only once a block had confirmed those. | It judges the dropped spend as it does a sale. |
 | Swarm, 97101859 | An unpaid sale | The stand-in chain forked away the sale's block after its expiry. Its forks' first blocks have no draft, which breaks the makers' fifth rule. | It makes no fork that lets a payment expire which may be pledged. |
 
-Neither unpaid sale was a node's fault. The second shows that the promise needs the makers' rules kept, and a block every 90 s, on the branch that wins.
+No unpaid sale was a node's fault. Two were the judge's, and two show that the promise needs the makers' rules kept, and a block every 90 s, on the branch that wins.
 
 ## A replaced payment that was never final
 
@@ -40,3 +43,10 @@ The model showed that with a late block that was soon forgotten. It takes no fau
 Twenty real machines showed this one, as `settled_came_back`, and neither program here could have. The ledger shows a step's accounts at one moment, and the policy gets them in pieces.
 A payment that came between two pieces was judged by its payer's old account. If the block had passed its nonce over, the pool took it, and the policy then ignored it as spent. So it stayed open until it expired.
 The policy now asks the ledger for the nonce each time, and reviews any open entry that arrives with a spent one. The model's payers fit in one piece, and the simulator gives a block whole.
+
+## Left open
+
+- **Model, 1000374000752: a needless `late-key`.** It takes a clock that is 90 minutes slow, a power cut as a watch is made, and then a first step. The cause is not traced.
+  Two guesses were built, and neither changed the story: calling `meet_ledger` at the start, and capping the gap at the height at which the key came.
+- **Swarm, 97101757: two payments were not pledged within 30 s** at two makers' nodes. Their payer had six earlier ones that the lab's chain held back, and makers crashed throughout. Probably those nodes had restarted since the sheets with the earlier ones. That is not confirmed.
+- **Swarm, 97301385: 40 proxied payments missed the 30 s,** with pools of 130 kB. So they do at `af0fb78d`. It is not traced.

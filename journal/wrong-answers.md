@@ -72,6 +72,8 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W62 | A wiped node is `watching` with no step since it became `ready`. | `ready` has one meaning, for the status and for the watch. | `test_a_first_block_makes_no_node_ready…` | cured |
 | W63 | **Loss.** A repeat is acknowledged by a record that a power cut left in one file, and that file is then damaged. | What a start finds has two copies before it counts. | `WhatAPowerCutLeftInOneFile…`, the store's model | cured |
 | W64 | A payment with a spent nonce stays open, if it came in the middle of a large block. | [The ledger alone says what is spent](many-seeds.md#a-spent-nonce-that-stayed-open). | `ASpentNonceThatComesBetweenTwoPieces…` | cured |
+| W65 | A payer keeps an old balance after two snapshots of a large ledger, and is turned away. | Whoever a rollback enrols is reviewed when its payment is confirmed again. | A story of the store's model | cured |
+| W66 | A watch gets a needless `late-key`, after a restart with a wrong clock. | | `AFirstStepJustAfterAStart…` | [open](many-seeds.md#left-open) |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |
 | U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | `test_a_fork_with_no_block…` | cured |
 | U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |

@@ -19,3 +19,5 @@ add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughSnapshotsReplaceOldLedgers CO
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerThoughThePoolAndTheTablesAreRuined COMMAND store-model --seeds 600000000..600000200)
 add_test(NAME StoreModelSwarm.SoIsEveryAnswerOfALargeLedger COMMAND store-model --seeds 1000300000000..1000300000400)
 add_test(NAME StoreModel.TheStoriesThatOnceWentWrongAreRight COMMAND store-model --stories ${CMAKE_CURRENT_SOURCE_DIR}/stories.txt)
+add_test(NAME KnownIssue.AFirstStepJustAfterAStartGivesNoLateKey COMMAND store-model --stories ${CMAKE_CURRENT_SOURCE_DIR}/known_issues.txt)
+set_tests_properties(KnownIssue.AFirstStepJustAfterAStartGivesNoLateKey PROPERTIES WILL_FAIL ON)
