@@ -138,6 +138,7 @@ class PeerLinks final : private PeerSocket::Owner {
   static LinkInfo link_info(const Peer& peer);
 
   void turn();
+  void gauge_loop(Time now);
   void serve(LinkWork work, void (PeerLinks::*step)(Peer&, Now));
   void schedule_read(Peer& peer);
   void read_step(Peer& peer, Now now);
@@ -164,6 +165,8 @@ class PeerLinks final : private PeerSocket::Owner {
   std::size_t unanswered_ = 0;  // accepted, and waiting for their first step
 
   Time receipts_at_ = kNever;
+  Time gauged_at_ = monotonic_time();
+  Duration cpu_time_ = thread_cpu_time();  // the loop's, then
   LinkScheduler<PeerPtr> scheduler_;
   StallGuard stall_guard_;
   Alarm alarm_;

@@ -107,6 +107,15 @@ TEST(PeerSocket, CarriesASmallMessageThoughEveryWorkerIsBusy) {
   EXPECT_TRUE(link.run_until([&] { return link.arrived == link.sent; }));
 }
 
+TEST(PeerSocket, LeavesEvenASmallWriteToAWorkerWhileTheLoopIsFull) {
+  BusyPair link(1);
+  link.context.loop_is_full = true;
+  link.send({wire::Stem{{link.chain.make(1)}}});
+  EXPECT_FALSE(link.near->has_room());
+  link.chain.release();
+  EXPECT_TRUE(link.run_until([&] { return link.arrived == link.sent && link.near->has_room(); }));
+}
+
 TEST(PeerSocket, StillWritesWhatWaitedForAWorkerWhenItWasClosed) {
   BusyPair link(1);
   link.send(std::vector(8, link.large()));
