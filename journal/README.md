@@ -50,6 +50,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Peers that date a home node's questions](one-way-delays.md) | Not kept. Beside another program's upload it cut a minute to about 11 s, but it showed a proxied sender's bursts, and kept dead links too long. |
 | [The receiver decides what a full download brings](full-download.md) | A line that is five times too thin keeps its links, and its own payments are in time. |
 | [Serving a slow node oldest first](falling-behind.md) | At a public node that is short of processor, the slowest payment fell from 37 to 13 s. It begins only while the node's own input waits. |
+| [A node that returns under a national load](returning-node.md) | Its steps set the pace, and it read an account from the disk for each of their payments. It now takes 70,000 to 120,000 a second. |
 | [A node catches up newest first](newest-first.md) | After a return in a spike on long links, nothing is late and the catch-up takes half as long. |
 | [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
 | [A result has figures that nothing excuses](plain-figures.md) | The judge had passed a run in which 71% of the payments took over 10 s. |

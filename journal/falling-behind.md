@@ -152,7 +152,7 @@ That also slowed a node whose backlog comes from one peer of eight, by a quarter
 
 ## A return at 10,000 a second
 
-The aim is that a node which was away for 90 s has caught up 10 s after its return. **It is missed.** `larkspur-lab capacity wallets --rate 10000 --seconds 112 --away 90` measures it, with a million accounts.
+The aim is that a node which was away for 90 s has caught up 10 s after its return. [A later page](returning-node.md) has today's figures, and these are older. `larkspur-lab capacity wallets --rate 10000 --seconds 112 --away 90` measures it, with a million accounts.
 The node had every payment after 44 and 47 s in two runs, and no entry was wrong. Both were on nine cores of a machine with five times more work than cores.
 Alone on 32 cores, `31cfc84d` [took 17 to 23 s](results.md). The rest of this section is about the slower runs.
 
