@@ -33,15 +33,24 @@ void AbsentNode::block_made(const MadeBlock& block) {
   missed_.push_back(block);
 }
 
+std::vector<MadeBlock> AbsentNode::take_missed() {
+  std::vector<MadeBlock> blocks;
+  const std::scoped_lock lock(mutex_);
+  for (std::size_t payments = 0; !missed_.empty() && payments < kPaymentsInStep; missed_.pop_front())
+    payments += blocks.emplace_back(std::move(missed_.front())).transactions.size();
+  return blocks;
+}
+
 bool AbsentNode::post_step() {
   SomeBlocks step;
-  std::unique_lock lock(mutex_);
-  for (std::size_t payments = 0; !missed_.empty() && payments < kPaymentsInStep; missed_.pop_front())
-    payments += step.blocks.emplace_back(std::move(missed_.front())).transactions.size();
-  const bool newest = missed_.empty();
-  lock.unlock();
+  step.blocks = next_blocks_.empty() ? take_missed() : std::move(next_blocks_);
   if (step.blocks.empty()) return false;
-  while (!node_->feed(step, newest)) std::this_thread::sleep_for(kFeedEvery);
+  next_blocks_ = take_missed();
+  NextStep::Blocks next;
+  for (const MadeBlock& block : next_blocks_) next.push_back(&block);
+  const bool newest = next.empty();
+  NextStep written = std::exchange(next_step_, newest ? NextStep{} : NextStep::of(next));
+  while (!node_->feed(step, newest, std::exchange(written, {}))) std::this_thread::sleep_for(kFeedEvery);
   for (std::size_t count = step.blocks.size(); count > 0; --count) audit_.block_taken(wall_seconds());
   if (newest && !level_at_) level_at_ = wall_seconds();
   return true;

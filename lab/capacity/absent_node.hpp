@@ -31,6 +31,7 @@ class AbsentNode {
   Return finish();
 
  private:
+  std::vector<MadeBlock> take_missed();  // for one step
   // False if it has every block.
   bool post_step();
   Return judge();
@@ -40,6 +41,8 @@ class AbsentNode {
   PoolAudit audit_;
   std::mutex mutex_;
   std::deque<MadeBlock> missed_;  // guarded by the mutex
+  std::vector<MadeBlock> next_blocks_;
+  NextStep next_step_;  // of those
   double started_at_ = 0;
   std::optional<double> level_at_;
   std::future<Return> return_;

@@ -128,10 +128,11 @@ boost::json::value MeasuredNode::get(const std::string& target) const {
   return boost::json::parse(reply.body, boost::json::make_shared_resource<boost::json::monotonic_resource>());
 }
 
-bool MeasuredNode::feed(const ChainView& chain, bool newest) const {
+bool MeasuredNode::feed(const ChainView& chain, bool newest, NextStep written) const {
   asio::io_context loop(1);
   ApiClient client(loop);
   ChainFeeder feeder(client);
+  feeder.expect(std::move(written));
   std::optional<ChainFeeder::Failure> failure;
   feeder.feed({api_port_, folder_}, chain, newest, [&](const auto& taken) {
     if (!taken) failure = taken.error();

@@ -31,7 +31,7 @@ class MeasuredNode {
   // These wait for the answer, and any thread may call them.
   boost::json::value get(const std::string& target) const;
   // Brings it to the chain's newest block. False if the node asks to be told again later.
-  bool feed(const ChainView& chain, bool newest = true) const;
+  bool feed(const ChainView& chain, bool newest = true, NextStep written = {}) const;
 
  private:
   void start();

@@ -105,10 +105,10 @@ void BlockFeed::post_blocks() {
   };
   feeder_.feed({port_, node_.folder()}, view_, last == blocks_due(), done);
   if (last == taken_ + 1 || last >= blocks_due()) return;
-  ChainFeeder::Blocks next;
+  NextStep::Blocks next;
   for (BlockNumber block = last + 1, end = end_of_step(last); block <= end; ++block)
     next.push_back(&shared_.blocks[block].block);
-  feeder_.prepare(std::move(next));
+  feeder_.expect(NextStep::of(next));
 }
 
 void BlockFeed::tell_hearing(BlockNumber block) const {

@@ -40,7 +40,7 @@ void end_list(std::string& out) {
 }
 
 // An object that is still open, with room for the rest. Of `accounts`, the newest word on each comes first.
-std::string lists_of_step(const ChainFeeder::Blocks& blocks, std::vector<AccountUpdate> accounts) {
+std::string lists_of_step(const NextStep::Blocks& blocks, std::vector<AccountUpdate> accounts) {
   for (const MadeBlock* block : blocks | std::views::reverse)
     std::ranges::copy(block->accounts, std::back_inserter(accounts));
   std::ranges::stable_sort(accounts, {}, &AccountUpdate::key);
@@ -69,6 +69,10 @@ std::string lists_of_step(const ChainFeeder::Blocks& blocks, std::vector<Account
 
 }  // namespace
 
+NextStep NextStep::of(const Blocks& blocks) {
+  return {blocks, std::async(lists_of_step, blocks, std::vector<AccountUpdate>())};
+}
+
 std::string NodeDoor::token() const { return read_line(folder / kChainTokenFile).value_or(""); }
 
 void ChainFeeder::feed(const NodeDoor& node, const ChainView& chain, bool newest, Done done) {
@@ -86,13 +90,13 @@ void ChainFeeder::read() {
 }
 
 void ChainFeeder::send() {
-  Prepared prepared = std::exchange(prepared_, {});
+  NextStep next = std::exchange(next_, {});
   const BlockName keep = common_block();
   const ChainView& chain = *call_.chain;
   const bool has_the_rest = keep.height == chain.height() || chain.block_at(keep.height + 1) != nullptr;
   const bool is_plain =
       keep.height > 0 && has_the_rest && !state_.value().needs_snapshot && !call_.needs_snapshot;
-  is_plain ? send_step(keep, std::move(prepared)) : send_snapshot(keep);
+  is_plain ? send_step(keep, std::move(next)) : send_snapshot(keep);
 }
 
 ChainFeeder::BlockName ChainFeeder::common_block() const {
@@ -120,19 +124,15 @@ std::string ChainFeeder::head_of_step(const BlockName& keep) const {
       boost::json::serialize(makers));
 }
 
-void ChainFeeder::prepare(Blocks blocks) {
-  prepared_ = {blocks, std::async(lists_of_step, blocks, std::vector<AccountUpdate>())};
-}
-
-void ChainFeeder::send_step(const BlockName& keep, Prepared prepared) {
+void ChainFeeder::send_step(const BlockName& keep, NextStep next) {
   const ChainView& chain = *call_.chain;
-  Blocks blocks;
+  NextStep::Blocks blocks;
   for (std::uint64_t height = keep.height + 1; height <= chain.height(); ++height)
     blocks.push_back(chain.block_at(height));
   std::vector<AccountUpdate> missing;
   for (const PublicKey& key : call_.missing) missing.push_back({key, chain.account(key)});
-  const bool fits = prepared.lists.valid() && prepared.blocks == blocks && missing.empty();
-  std::string step = fits ? prepared.lists.get() : lists_of_step(blocks, std::move(missing));
+  const bool fits = next.lists.valid() && next.blocks == blocks && missing.empty();
+  std::string step = fits ? next.lists.get() : lists_of_step(blocks, std::move(missing));
   step.append(head_of_step(keep), 1) += '}';
   client_.post_json(call_.node.api_port, "/v1/chain", token_, std::move(step),
                     expecting_state([this](std::uint64_t height) { finish(height); }));

@@ -26,6 +26,16 @@ struct NodeDoor {
   std::string token() const;
 };
 
+// Another thread writes most of it, while the node takes the last. Its blocks must outlast it.
+struct NextStep {
+  using Blocks = std::vector<const MadeBlock*>;
+
+  static NextStep of(const Blocks& blocks);
+
+  Blocks blocks;
+  std::future<std::string> lists;
+};
+
 // For its loop's thread only.
 class ChainFeeder {
  public:
@@ -40,9 +50,8 @@ class ChainFeeder {
 
   // One at a time. The chain needs a block, and must outlive the call. It may grow meanwhile.
   void feed(const NodeDoor& node, const ChainView& chain, bool newest, Done done);
-  // The next step will probably have these, so another thread writes it meanwhile. They must last until then.
-  using Blocks = std::vector<const MadeBlock*>;
-  void prepare(Blocks blocks);
+  // The next step will probably be this one.
+  void expect(NextStep step) { next_ = std::move(step); }
 
   // If set, it is shown the node's height whenever that had to be asked for.
   std::function<void(std::uint64_t)> on_read;
@@ -56,10 +65,6 @@ class ChainFeeder {
     std::string version;  // as JSON
     bool needs_snapshot = false;
     std::vector<BlockName> recent{};
-  };
-  struct Prepared {
-    Blocks blocks;
-    std::future<std::string> lists;
   };
   struct Call {
     NodeDoor node;
@@ -75,7 +80,7 @@ class ChainFeeder {
   void send();
   BlockName common_block() const;
   std::string head_of_step(const BlockName& keep) const;
-  void send_step(const BlockName& keep, Prepared prepared);
+  void send_step(const BlockName& keep, NextStep next);
   void send_snapshot(const BlockName& keep);
   // Calls `then` with the node's height if the answer is its state. Otherwise it tries again, or gives up.
   ApiClient::Handler expecting_state(std::function<void(std::uint64_t)> then);
@@ -84,7 +89,7 @@ class ChainFeeder {
 
   ApiClient& client_;
   Call call_;
-  Prepared prepared_;
+  NextStep next_;
   std::string token_;
   std::optional<NodeState> state_;  // as of its last answer, unless that was a refusal
 };
