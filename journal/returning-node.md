@@ -18,12 +18,16 @@ The machine had three times more work than cores. Compilers took up to half of t
 | A block's payment needs no account | 12.9 | 0 | 75 |
 | The lab posts 50,000 in a step (no idle accounts) | 16.9 | 0 | 305 |
 | The next four changes below (no idle accounts) | 12.5 | 0 | 73 |
-| With [all accounts in memory](quick-steps.md), and no compiler on its cores | 7.6 | 0 | 0 |
+| With all accounts in memory, and no compiler on its cores | 7.6 | 0 | 0 |
 | The same on one core, and a fresh seed | 11.4 | 0 | 48 |
 
 The second change can't be told from the machine's noise. The late ones are about 1% of the first seconds' payments, which is the share of fresh funds.
 
-CAPACITY
+`capacity wallets --rate 10000 --away 90 --seconds 108 --skew 0.6` has a million accounts, so it never showed the reads. All of it ran on six cores. The table has the seconds until the node had every payment.
+
+| seed | `af0fb78d` | now |
+| --- | --- | --- |
+| 76101, before its lab wrote steps ahead | 11.7 | 10.6 |
 
 ## What each change gains
 
