@@ -134,6 +134,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [one-commit](one-commit.md) | The shops' sales and events join the ledger's commit |
 | [upgrades-and-resets](upgrades-and-resets.md) | Stray files, needless gaps, and a reset that keeps the events |
+| [accounts-in-memory](accounts-in-memory.md) | Twenty million accounts at the cost of one, half the compaction, and when the disk levels off |
 | [quick-steps](quick-steps.md) | A step in 6 µs a payment, and what the node writes, reads at a start, and spends on its readers |
 | [earned-cap](earned-cap.md) | A busy payer earns a larger cap |
 | [everyday-wallets](everyday-wallets.md) | Proxies, network disks, kept connections, and a request for payment |

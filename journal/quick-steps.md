@@ -93,7 +93,7 @@ On twenty machines with 20 million accounts, a public node made 1.7 reads for ea
 
 | option | outcome |
 | --- | --- |
-| Keep the whole ledger in memory if it fits | A start would take 9 s more for 20 million, and 200 million gain nothing. Not built. |
+| Keep the whole ledger in memory if it fits | A start would take 9 s more for 20 million, and 200 million gain nothing. [Built later](accounts-in-memory.md). |
 | One read for the copies of a fluffed payment | It saves 0.7 at most. Not built. |
 | **Skip the read for what steps have lately named** | Blocks are public, and only steps change that table. It may take an eighth of the memory. |
 

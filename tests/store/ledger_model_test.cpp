@@ -329,8 +329,8 @@ TEST_F(LargeLedger, IsLoadedAfterAStartWithTheStepsThatCameMeanwhileUntilItOutgr
   EXPECT_FALSE(cache.is_resident());
   scans->is_open = true;
   scans->is_open.notify_all();
-  std::size_t next = 0;
-  ASSERT_TRUE(eventually([&] { return step(cache, next++, 3), cache.is_resident(); }));
+  step(cache, 0, 50);
+  ASSERT_TRUE(eventually([&] { return cache.is_resident(); }));
   EXPECT_TRUE(is_right(cache));
   for (std::size_t first = 300'000; first < 600'000; first += 100'000) {
     step(cache, first, 100'000);
@@ -344,9 +344,11 @@ TEST_F(LargeLedger, IsResidentAtOnceAfterASnapshotUnlessTheOldOneTakesItsRoom) {
   AccountCache cache(tables.state(), 10, 1000, [] { FAIL(); });
   for (const bool has_room : {true, false}) {
     take_snapshot(600);
-    cache.show_all(tables.state(), cache.read_beside(*tables.state()));
-    EXPECT_EQ(cache.is_resident(), has_room);
-    EXPECT_TRUE(eventually([&] { return step(cache, 0, 5), cache.is_resident(); }));
+    std::optional<AccountTable> all = cache.read_beside(*tables.state());
+    EXPECT_EQ(all.has_value(), has_room);
+    cache.show_all(tables.state(), std::move(all));
+    EXPECT_TRUE(cache.is_resident() || !has_room);
+    EXPECT_TRUE(eventually([&] { return cache.is_resident(); }));
     EXPECT_TRUE(is_right(cache));
   }
 }
