@@ -23,4 +23,4 @@ Only the last was built. Like TCP's slow start, it grows by more than what is co
 
 A payer that has paid for 3,584 payments can make a pool hold 58 MB, where it could 7.2.
 Older nodes keep 512 KiB, and take the rest as blocks make room.
-The lab's judge still excuses a payer above 512 KiB, and `capacity`'s stand-in peers still push no more than that. So only the unit test and `capacity`'s wallets hold a node to the larger cap.
+The lab's judge holds a node to the larger cap. `capacity`'s stand-in peers still push no more than 512 KiB.

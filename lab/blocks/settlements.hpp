@@ -44,6 +44,7 @@ struct Settlements {
   std::optional<Settling> as_of(TxIndex tx, BlockNumber block) const;
   // Whether any block replaced it, even one that was dropped.
   bool replaced(TxIndex tx) const;
+  bool stands_confirmed(TxIndex tx) const { return tx < confirmed.size() && confirmed[tx]; }
 
   // These give kForever for what never happened, so also for block 0 and in a run without a chain.
   Duration made_at(BlockNumber block) const { return block == 0 ? kForever : made[block - 1]; }

@@ -26,6 +26,7 @@ PlainTimes::PlainTimes(const Evidence& evidence)
       is_short_(short_of_the_load(evidence.plan)),
       acknowledged_(evidence.catalogue.size(), kNeverTick),
       longest_(acknowledged_.size()),
+      slow_nodes_(acknowledged_.size()),
       last_arrival_(acknowledged_.size()) {
   for (TxIndex index = 0; index < acknowledged_.size(); ++index) {
     const Answer& answer = evidence.record.answers[index];
@@ -46,7 +47,9 @@ void PlainTimes::add(NodeIndex node, const Stream& stream) {
     delivered += arrival != kNeverTick ? 1 : 0;
     raise_to(last_arrival_[tx], arrival);
     const Tick until = std::min(arrival, end);
-    if (acknowledged_[tx] < until) raise_to(longest_[tx], running_time(cohort, acknowledged_[tx], until));
+    const Tick took = acknowledged_[tx] < until ? running_time(cohort, acknowledged_[tx], until) : 0;
+    raise_to(longest_[tx], took);
+    if (from_tick(took) > kReach99Limit) ++slow_nodes_[tx];
   }
   by_block_ += stream.by_block_only();
   if (is_short_[node] || !evidence_.plan.nodes[node].troubles.empty() || !cohort.away.empty() ||
@@ -59,8 +62,10 @@ void PlainTimes::add(NodeIndex node, const Stream& stream) {
 
 void PlainTimes::conclude(std::span<const Duration> reached, Result& result) const {
   std::vector<double> from_first_try;
+  const auto honest = std::ranges::count_if(evidence_.plan.nodes, &NodePlan::honest);
   for (TxIndex tx = 0; tx < acknowledged_.size(); ++tx) {
     result.unexcused.add(from_tick(longest_[tx]));
+    result.unexcused.short_of_99 += slow_nodes_[tx] > honest / 100 ? 1 : 0;
     const Submission& submission = evidence_.plan.submissions[tx];
     const Duration first_try = evidence_.record.answers[tx].first_sent();
     if (submission.tx != tx || !submission.valid() || first_try == kForever) continue;

@@ -29,6 +29,7 @@ class PlainTimes {
   // By transaction.
   std::vector<Tick> acknowledged_;
   std::vector<Tick> longest_;
+  std::vector<std::atomic<int>> slow_nodes_;  // that it took over 10 s to
   std::vector<Tick> last_arrival_;
   std::atomic<std::size_t> by_block_ = 0;
   std::atomic<std::size_t> healthy_deliveries_ = 0;

@@ -162,7 +162,9 @@ void add_version(json::object& out) {
 }
 
 void add_plain_counts(const Unexcused& unexcused, const ByBlockOnly& by_block, json::object& out) {
-  out["unexcused"] = {{"over_10s", unexcused.over_10s}, {"over_30s", unexcused.over_30s}};
+  out["unexcused"] = {{"over_10s", unexcused.over_10s},
+                      {"over_30s", unexcused.over_30s},
+                      {"short_of_99", unexcused.short_of_99}};
   out["by_block_only"] = by_block.deliveries;
   out["by_block_only_share"] = by_block.share();
 }

@@ -209,6 +209,10 @@ std::string plain_counts(const Unexcused& unexcused, const ByBlockOnly& by_block
   std::string text =
       fmt::format("With no excuses, {} payments took over 10 s to some running node, and {} over 30 s.\n",
                   unexcused.over_10s, unexcused.over_30s);
+  if (unexcused.short_of_99 < unexcused.over_10s) {
+    text += fmt::format("{} of them were in time at 99% of the nodes, as promised.\n",
+                        unexcused.over_10s - unexcused.short_of_99);
+  }
   if (by_block.deliveries > 0) {
     text += fmt::format(
         "Only a block made {} deliveries, and {:.2f}% of those to nodes with no fault or shortage.\n",

@@ -224,6 +224,35 @@ TEST(Settlement, AWalletMayBeRefusedOnlyOnceItsPayerIsAtTheCap) {
   }
 }
 
+// A block at 3 s confirms so many of node 2's payments. Its wallet then has one allowance out.
+ChainedRun with_a_full_allowance_after(TxIndex payments) {
+  ChainedRun run;
+  run.record.settlements.settled_in.resize(1000);
+  run.record.settlements.confirmed.resize(1000);
+  std::vector<TxIndex> confirmed;
+  while (confirmed.size() < payments)
+    run.deliver_to_all_but(confirmed.emplace_back(run.acknowledge(2, 1)), 2);
+  run.block(3, confirmed);
+  for (int count = 0; count < 10; ++count) run.deliver_to_all_but(run.acknowledge(2, 5, 1000), 6);
+  return run;
+}
+
+TEST(Settlement, APayerThatHasEarnedALargerCapIsNotRefusedAtTheFirst) {
+  for (const auto& [confirmed, broken] : {std::pair(511U, ""), {512U, "refused_needlessly"}}) {
+    ChainedRun run = with_a_full_allowance_after(confirmed);
+    run.submit(2, 7, 7, "queue-full", 1000);
+    EXPECT_EQ(run.broken(), broken);
+  }
+}
+
+TEST(Settlement, APayerThatHasEarnedALargerCapIsOwedWhatFitsIt) {
+  for (const auto& [confirmed, broken] : {std::pair(511U, ""), {512U, "lost late"}}) {
+    ChainedRun run = with_a_full_allowance_after(confirmed);
+    run.acknowledge(2, 7, 1000);
+    EXPECT_EQ(run.broken(), broken);
+  }
+}
+
 TEST(Settlement, ARepeatCountsTowardsTheCapOnlyWhereAndOnceItWasAcknowledged) {
   struct Case {
     NodeIndex node;

@@ -32,6 +32,19 @@ TEST(OverfilledLines, ExcuseAFewThinOnesAndWhatMayNotBeRefused) {
   }
 }
 
+TEST(Unexcused, SaysHowManyOfThoseMissedMoreThanAHundredthOfTheNodes) {
+  for (const auto& [slow, missed] : {std::pair(std::vector<NodeIndex>{7}, 0U), {{7, 8}, 1U}}) {
+    MadeUpRun run({"network.home=98"});
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.deliver_to_all_but(tx, 2, slow);
+    run.deliver(tx, 12, slow);
+    const Result result = run.result();
+    EXPECT_EQ(result.unexcused.over_10s, 1);
+    EXPECT_EQ(result.unexcused.short_of_99, missed);
+    EXPECT_EQ(result.violations.count(Broken::kLate), missed);
+  }
+}
+
 TEST(Unexcused, CountsAPartitionButNotTheTimeForWhichANodeWasDown) {
   struct Case {
     FaultKind kind;

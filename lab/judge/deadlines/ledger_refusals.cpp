@@ -21,8 +21,8 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   // A node that is behind the payer's own may have let a later payment in on this one's money.
   if (repeats_fresh_funds && holds_higher_nonce(tx, answer)) return true;
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
-  const std::size_t bytes =
-      unsettled_bytes(spend_of(plan, tx).payer, disk).most(answer.sent, answer.answered);
+  const auto& [unsettled, cap] = standing_of(spend_of(plan, tx).payer, disk);
+  const std::size_t bytes = unsettled.most(answer.sent, answer.answered);
   // A repeat of what the node holds adds nothing to its payer's bytes.
   const Span span = held(tx, disk);
   const bool counted = span.begin <= answer.sent && answer.answered < span.end;
@@ -30,7 +30,7 @@ bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   // A crash may take deliveries before its stream shows them, and then only the wallets' record is left.
   return std::max(bytes, stops_soon(answer) ? bytes_out(spend_of(plan, tx).payer, answer.answered) : 0) +
              more >
-         plan.settings.sender_cap;
+         cap.at(answer.sent);
 }
 
 // The promises allow that only while the chain catches the node up. One new block must then do, whatever the
@@ -133,12 +133,16 @@ std::span<const std::pair<Payer, TxIndex>> LedgerRefusals::sent_by(Payer payer) 
   return std::ranges::equal_range(by_payer_, payer, {}, &std::pair<Payer, TxIndex>::first);
 }
 
-const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
-  if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
+const LedgerRefusals::Standing& LedgerRefusals::standing_of(Payer payer, std::size_t disk) {
+  if (const auto known = standings_.find({payer, disk}); known != standings_.end()) return known->second;
   std::vector<std::pair<Span, std::size_t>> entries;
-  for (const auto& [same, tx] : sent_by(payer))
+  std::vector<Duration> confirmed;
+  for (const auto& [same, tx] : sent_by(payer)) {
     entries.emplace_back(held(tx, disk), evidence_.catalogue[tx].size);
-  return unsettled_.emplace(std::pair(payer, disk), Occupancy(entries)).first->second;
+    if (evidence_.record.settlements.stands_confirmed(tx)) confirmed.push_back(entries.back().first.end);
+  }
+  Standing standing{Occupancy(entries), EarnedCap(evidence_.plan.settings.sender_cap, std::move(confirmed))};
+  return standings_.emplace(std::pair(payer, disk), std::move(standing)).first->second;
 }
 
 }  // namespace larkspur::lab

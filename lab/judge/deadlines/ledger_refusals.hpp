@@ -2,6 +2,7 @@
 // ledger.
 #pragma once
 
+#include "lab/judge/deadlines/earned_cap.hpp"
 #include "lab/judge/deadlines/streams.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
@@ -17,6 +18,12 @@ class LedgerRefusals {
   bool excuses(TxIndex submission, const Answer& answer);
 
  private:
+  // A payer's, on one disk of the node's.
+  struct Standing {
+    Occupancy unsettled;
+    EarnedCap cap;
+  };
+
   bool conflicts(TxIndex tx, const Answer& answer) const;
   bool may_doubt_the_time(const Answer& answer) const;
   // Whether the node that gave this answer still lacked, `at` that time, a block that was `made_by` then.
@@ -30,7 +37,7 @@ class LedgerRefusals {
   std::span<const std::pair<Payer, TxIndex>> sent_by(Payer payer);
   // While it counts towards its payer's cap on this disk of the node's.
   Span held(TxIndex tx, std::size_t disk);
-  const Occupancy& unsettled_bytes(Payer payer, std::size_t disk);
+  const Standing& standing_of(Payer payer, std::size_t disk);
 
   const Evidence& evidence_;
   NodeIndex node_;
@@ -38,7 +45,7 @@ class LedgerRefusals {
   bool answers_read_ = false;
   std::map<std::pair<TxIndex, std::size_t>, Duration> taken_here_;  // by transaction and disk
   std::vector<std::pair<Payer, TxIndex>> by_payer_;                 // all that were sent, once it is needed
-  std::map<std::pair<Payer, std::size_t>, Occupancy> unsettled_;
+  std::map<std::pair<Payer, std::size_t>, Standing> standings_;
 };
 
 }  // namespace larkspur::lab

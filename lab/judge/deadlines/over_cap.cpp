@@ -21,14 +21,22 @@ OverCap::OverCap(const Evidence& evidence) : plan_(evidence.plan) {
     const TxFacts::Entry entry = evidence.catalogue[tx];
     const Spend spend = spend_of(plan_, tx);
     const Duration settled = evidence.record.settlements.finally_settled_at(tx);
-    payers[spend.payer].push_back(
-        {spend.nonce, settled, {taken[tx], std::min(settled, from_tick(entry.expires))}, entry.size});
+    payers[spend.payer].push_back({spend.nonce,
+                                   settled,
+                                   {taken[tx], std::min(settled, from_tick(entry.expires))},
+                                   entry.size,
+                                   evidence.record.settlements.stands_confirmed(tx)});
   }
   for (auto& [payer, nonces] : payers) {
     std::vector<std::pair<Span, std::size_t>> entries;
-    for (const Nonce& nonce : nonces) entries.emplace_back(nonce.out, nonce.bytes);
-    if (auto spans = Occupancy(entries).above(plan_.settings.sender_cap); !spans.empty())
-      cheats_[payer] = {std::move(nonces), std::move(spans)};
+    std::vector<Duration> confirmed;
+    for (const Nonce& nonce : nonces) {
+      entries.emplace_back(nonce.out, nonce.bytes);
+      if (nonce.confirmed) confirmed.push_back(nonce.settled);
+    }
+    EarnedCap cap(plan_.settings.sender_cap, std::move(confirmed));
+    if (auto spans = cap.exceeded_by(std::move(entries)); !spans.empty())
+      cheats_.emplace(payer, Cheat{std::move(nonces), std::move(cap), std::move(spans)});
   }
 }
 
@@ -38,12 +46,12 @@ bool OverCap::during(TxIndex tx, Duration first, Duration last) const {
   const auto cheat = cheats_.find(spend.payer);
   if (cheat == cheats_.end() || !any_touches(cheat->second.over_cap, first, last)) return false;
   std::vector<std::pair<Span, std::size_t>> entries;
-  for (const auto& [number, settled, out, bytes] : cheat->second.nonces) {
+  for (const auto& [number, settled, out, bytes, confirmed] : cheat->second.nonces) {
     if (number > spend.nonce || settled <= first) continue;
     entries.emplace_back(Span{first, settled}, layout::kMinSize);
     entries.emplace_back(out, std::max(bytes, layout::kMinSize) - layout::kMinSize);
   }
-  return std::ranges::any_of(Occupancy(entries).above(plan_.settings.sender_cap), [&](const Span& span) {
+  return std::ranges::any_of(cheat->second.cap.exceeded_by(std::move(entries)), [&](const Span& span) {
     return span.touches(first, last) && any_touches(cheat->second.over_cap, std::max(first, span.begin),
                                                     std::min(last, span.end - Duration{1}));
   });

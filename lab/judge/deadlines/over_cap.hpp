@@ -8,6 +8,7 @@
 // wiped node doesn't know what it took before.
 #pragma once
 
+#include "lab/judge/deadlines/earned_cap.hpp"
 #include "lab/judge/deadlines/streams.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
@@ -26,9 +27,11 @@ class OverCap {
     Duration settled{};
     Span out;  // its payment was taken, and is neither settled nor expired
     std::size_t bytes = 0;
+    bool confirmed = false;
   };
   struct Cheat {
     std::vector<Nonce> nonces;
+    EarnedCap cap;
     std::vector<Span> over_cap;
   };
 

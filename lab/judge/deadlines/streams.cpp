@@ -142,6 +142,16 @@ Occupancy Stream::occupancy() const {
                     evidence_.record.settlements.heard_settled(node_, disk, tx).end);
   };
   for (const auto& [tx, disk, at] : deliveries_) {
+    // What only a block had brought takes room once that block is dropped.
+    if (evidence_.plan.is_unrelayed(tx)) {
+      const Settlements& settlements = evidence_.record.settlements;
+      for (const Settling& settling : settlements.history(tx)) {
+        const Span open{std::max(at, settlements.heard_of(node_, disk, settling.dropped_by).begin),
+                        std::min(leaves(disk, tx),
+                                 settlements.made_at(settling.in) + std::chrono::minutes(kWalletExpiry))};
+        entries.emplace_back(open, layout::kMinSize);
+      }
+    }
     if (!evidence_.plan.is_spam(tx)) continue;
     const Submission& spam = evidence_.plan.submission(tx);
     entries.emplace_back(

@@ -16,6 +16,10 @@ inline constexpr double kSpare = 1.5;
 // Of the deliveries to nodes that have no planned fault or shortage.
 inline constexpr double kMostByBlockOnly = 0.01;
 
+// A payer's cap is one allowance, and one more for each so many of its payments that are confirmed.
+inline constexpr std::size_t kPaymentsPerAllowance = 512;
+inline constexpr std::size_t kMostAllowances = 8;
+
 // A covered spend expires within this stretch from now, and a rival counts for a while after its expiry.
 inline constexpr Span kCoveredExpiry{std::chrono::minutes(2), std::chrono::minutes(65)};
 inline constexpr Duration kRivalLingers = std::chrono::minutes(2);

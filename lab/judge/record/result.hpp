@@ -153,6 +153,8 @@ struct LightWalletFigures {
 struct Unexcused {
   std::size_t over_10s = 0;
   std::size_t over_30s = 0;
+  // Of the first, those that took so long to over 1% of the honest nodes. Only they can be `late`.
+  std::size_t short_of_99 = 0;
 
   void add(Duration slowest);
 };
