@@ -1,5 +1,7 @@
 # A lag that stands, and links that clog
 
+[A later page](refusing-for-nothing.md) traces what this one left open.
+
 ## The problem
 
 With [the slow start](slow-start.md), `uploads-2x` still had up to 6,425 late, and `longer-route` up to 57. We printed each node's lag and intake for every second, and read the timesheets of the slowest payments.

@@ -1,5 +1,7 @@
 # A swallowed burst was launched too slowly
 
+**Cured** by [the changes for thin uploads](../refusing-for-nothing.md#thin-uploads). The rest of this page is from before.
+
 **Found by.** The swarm found seed 124328, by `3fb37f5`. Who found the other case is not recorded.
 
 **How it showed.** Both first hops swallowed 2,000 payments while messages queued for a second on the sender's line. Most were launched over 10 s after their acknowledgement.

@@ -107,12 +107,8 @@ tl::expected<Transaction, Refusal> WalletIntake::vet(Now now, RawTx raw, const I
 bool WalletIntake::can_carry(Time now, const Transaction& payment) {
   std::size_t on_their_way =
       context_.settings.listens ? 0 : fluff_.feed().launches_waiting() * payment.size();
-  if (fluff_.download_queues()) {
-    // Those that have left are slow to return only because the download is full.
-    for (const PeerId peer : context_.links.dialled()) on_their_way += stems_.queues.own_bytes(peer);
-  } else {
-    on_their_way += stems_.own->in_flight().bytes();
-  }
+  // Those that have crossed the line may be slow to return only because the download is full.
+  on_their_way += fluff_.download_queues() ? stems_.queues.yet_to_cross() : stems_.own->in_flight().bytes();
   held_back_.offered(payment.size());
   const bool has_room = stems_.queues.carries_in_time(now, on_their_way) ||
                         held_back_.leaves_room(now, on_their_way, uplink_.line());
@@ -121,12 +117,19 @@ bool WalletIntake::can_carry(Time now, const Transaction& payment) {
 
 void WalletIntake::follow_load(Time now) {
   lag_.tick(now, fluff_.fresh_deliveries());
+  context_.links.set_overloaded(2 * lag_.network_rate() > tuning::kHeavyRate &&
+                                std::min(lag_.own(), lag_.of_network()) >= tuning::kStandingLag);
   const bool cut_off = 2 * context_.links.sources_heard_since(now - tuning::kUsualSpread / 2) <=
                            std::ssize(context_.links.sources()) ||
                        context_.links.most_sources_silent(now);
   const auto signs = [&](std::size_t in_flight) {
-    return Overload::Signs{lag_.network_rate(), lag_.of_network(), lag_.own(), cut_off,
-                           in_flight,           lag_.input_wait()};
+    return Overload::Signs{lag_.network_rate(),
+                           lag_.of_network(),
+                           lag_.own(),
+                           cut_off,
+                           in_flight,
+                           lag_.input_wait(),
+                           context_.links.usual_round_trip()};
   };
   overload_.review(now, signs(stems_.own->in_flight().count()));
   if (context_.settings.takes_guests) guests_overload_.review(now, signs(guests_.on_their_way()));

@@ -62,7 +62,6 @@ def test_twice_what_the_public_uploads_carry_makes_no_payment_late():
     simulate("overload-of-public-uploads", "--seed", "702")
 
 
-@fails_by("private")
 def test_spies_name_under_a_fifth_in_an_overload():
     simulate("../../../scenarios/overload/spies", "--seed", "901")
 
@@ -77,15 +76,14 @@ def test_a_longer_route_gets_nobody_refused():
     simulate("../../../scenarios/overload/longer-route", "--seed", "702")
 
 
-@pytest.mark.parametrize("seed", [pytest.param("812", marks=fails_by("refused_needlessly")),
-                                  pytest.param("9201", marks=fails_by("late"))])
+@pytest.mark.parametrize("seed", ["812", pytest.param("9201", marks=fails_by("late"))])
 def test_a_longer_route_makes_no_payment_late_or_refused(seed):
     simulate("../../../scenarios/overload/longer-route", "--seed", seed)
 
 
 @fails_by("late")
 def test_an_overload_by_quiet_wallets_makes_no_payment_late():
-    """The judge excuses these payments, so the count without excuses decides."""
+    """They are in time at 99% of the nodes, as promised. This asks that of every node."""
     command = [LAB, "sim", ROOT / "tests/known_issues/scenarios/overload-by-quiet-wallets.toml", "--json", "-"]
     result = json.loads(subprocess.run(command, capture_output=True, text=True, timeout=1800, check=False).stdout)
     kinds = {kind for kind, count in result["violations"].items() if count}

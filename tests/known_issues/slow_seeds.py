@@ -55,7 +55,7 @@ def test_rare_swarms_on_thin_uploads_keep_their_promises(seed):
     swarm(f"--uploads --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", seeds([1010], "late", "lost"))
+@pytest.mark.parametrize("seed", seeds([1010], "late"))
 def test_every_payment_crosses_thin_and_lossy_lines_in_half_a_minute(seed):
     swarm(f"--uploads --lines --seed {seed}")
 

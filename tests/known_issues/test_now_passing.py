@@ -67,13 +67,19 @@ def test_a_shop_gets_no_gap_for_a_held_payment_among_wrong_clocks_and_wiped_node
     swarm("--shops --seed 62004558")
 
 
-# Another seed still shows that bug.
-def test_on_another_seed_a_burst_on_a_thin_upload_is_in_time_after_a_heal():
-    simulate("burst-after-a-heal", "--seed", "138")
+# Fixed: the seeds 1 to 220 keep every promise.
+@pytest.mark.parametrize("seed", ["96", "138"])
+def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers(seed):
+    simulate("burst-after-a-heal", "--seed", seed)
 
 
 def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
     swarm("--shops --seed 14109502")
+
+
+# Fixed: the judge had left what dropped blocks brought out of the pool's bytes.
+def test_a_pool_that_dropped_blocks_have_half_filled_may_raise_its_fee():
+    swarm("--seed 96201047")
 
 
 # Fixed: a sale no longer needs its shop's peers to vouch for it.

@@ -5,9 +5,7 @@ import pytest
 from runs import fails_by, simulate, swarm
 
 
-@pytest.mark.parametrize("seed", [pytest.param(1036, marks=fails_by("late")),
-                                  pytest.param(1102, marks=fails_by("late", "refused_needlessly")),
-                                  pytest.param(1133, marks=fails_by("late", "lost"))])
+@pytest.mark.parametrize("seed", [1036, pytest.param(1102, marks=fails_by("late", "refused_needlessly")), 1133])
 def test_a_node_acknowledges_no_more_than_its_thin_upload_sends_in_time(seed):
     swarm(f"--uploads --lines --seed {seed}")
 

@@ -17,11 +17,6 @@ def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(
     simulate("return-beside-a-backlog", "--seed", str(seed))
 
 
-@fails_by("late")
-def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
-    simulate("burst-after-a-heal", "--seed", "96")
-
-
 @pytest.mark.parametrize("seed", [4108])
 @fails_by("late")
 def test_payments_are_in_time_on_the_worst_seeds_though_most_nodes_fail_on_slow_links(seed):

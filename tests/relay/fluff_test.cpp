@@ -51,6 +51,17 @@ TEST(Fluff, ADuplicateIsNeitherDeliveredNorForwardedAgain) {
   EXPECT_TRUE(watcher.out.all<wire::Offer>().empty());
 }
 
+TEST(Fluff, WhatANewSliceReachesBackForIsOfferedThoughPushesFillTheLink) {
+  Star star;
+  TestLink& watcher = star.network.script(*star.hubs[0], kInbound);
+  watcher.out.bytes_per_second = 200'000;
+  star.network.say(watcher, wire::Subscribe{.push = wire::kAllSlices & ~wire::Slices{1}});
+  star.load(1500ms, 1500);
+  star.network.say(watcher, wire::Subscribe{.push = wire::kAllSlices});
+  star.load(1s, 1500);
+  EXPECT_GT(ids_in<wire::Offer>(watcher.out), 0);
+}
+
 TEST(Fluff, AHomeNodeTakesNoBodyThatItDidNotInviteAndNoStem) {
   Star star;
   const auto all = payments(0, 200);

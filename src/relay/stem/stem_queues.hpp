@@ -32,7 +32,7 @@ class StemQueues {
   void review();
 
   // Whether an own stem that was queued for this peer by then has yet to leave.
-  bool still_waiting(PeerId peer, Time by) const;
+  bool still_waiting(PeerId peer, Time by) const { return oldest_own(peer) <= by; }
   // Whether one may have left only just now, after a long wait. It has had no time to come back.
   bool just_left(Time now, PeerId peer, Time by) const {
     const Time left_at = queues_[peer].left_late_at;
@@ -42,6 +42,10 @@ class StemQueues {
   // fair share of a full upload.
   bool waits_for_the_line(Time now, PeerId peer, Time by) const;
   std::size_t own_bytes(PeerId peer) const { return queues_[peer].own_bytes; }
+  // The bytes of all own stems that wait, and of what their sockets hold ahead of them.
+  std::size_t yet_to_cross() const;
+  // In seconds, for a new own stem on this link.
+  double time_to_cross(Time now, PeerId peer) const;
   bool clogged(Time now, PeerId peer) const;
   // Whether the upload is full, or messages queue on most links.
   bool backed_up(Time now) const { return context_.links.backed_up() || upload_is_full(now); }
@@ -64,7 +68,7 @@ class StemQueues {
     std::size_t relayed_bytes = 0;
     std::size_t own_bytes = 0;
     std::size_t brought_lately = 0;  // by the peer; older bytes fade over `tuning::kUsualSpread`
-    Time moved_at = kLongAgo;
+    Time moved_at = kLongAgo;        // an own stem last left, or the peer spoke while one waited
     Time left_late_at = kLongAgo;
     Time behind_since = kNever;  // every message since then has left own stems waiting
     Time came_back_at = kLongAgo;
@@ -73,8 +77,10 @@ class StemQueues {
   };
 
   static bool is_relayed(Whose whose) { return whose == kRelayed || whose == kBulk; }
-  // Whether the link keeps moving, and yet never clears its own stems.
+  Time oldest_own(PeerId peer) const;  // when it was queued, or never
+  // Whether the link is alive, and yet never clears its own stems.
   bool is_behind(Time now, PeerId peer) const;
+  std::ptrdiff_t links_behind(Time now) const;
   bool upload_is_full(Time now) const;
 
   Context context_;
