@@ -38,6 +38,9 @@ A load reads one commit's accounts, and then adds the steps that have come meanw
 With no other change than the table and the end of the rewrite, one pair of 40 s went from 15.3 and 75 µs to 8.9 and 22.
 In `network --homes 1 --rate 10000 --away 10` with 20 million, nothing was refused or late. The node that was away had everything 1.7 s after its start. Six cores can't run five nodes at 30,000.
 
+**A ledger that does not fit** gains too, mostly from the end of the rewrite. With 20 million, a limit of 4 GiB and `alone --rate 10000 --seconds 25`, the other threads went from 90, 83 and 79 µs to 50, 51 and 52. The bytes went from 5,330 to 725.
+That is still over twice a resident ledger's cost. 200 million were not run again.
+
 `store_accounts_bench` loads 20 million in 7.3 to 8.1 s of processor time, and 4.8 to 6.1 s by the clock. About half is RocksDB's iterator. A third is the table and its fresh pages, which one thread at a time fills.
 A table for each thread might save a second or two, and was not built.
 
@@ -50,6 +53,8 @@ The store's model had three payers, so it had never played a large ledger. It no
 
 9 of the first 2,005 seeds failed, in a way that `af0fb78d` could too. A large snapshot tells the policy only of the pool's senders. A node's *first* snapshot showed its accounts after its blocks, so a payer that those brought kept its account of zeros.
 Its next payment was refused as `unfunded`. Such a snapshot now shows its accounts first, as every later one did.
+A payer that a snapshot confirmed again kept its old account in the same way. After both cures 14,006 fresh seeds passed.
+Seeds 1000000070711 (`replaced` turns `unknown`) and 1000400072131 (a needless `late-key`) fail with a small ledger too, and were not traced here.
 
 ## Compaction
 
