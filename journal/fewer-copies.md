@@ -38,6 +38,7 @@ Those runs have 8 s of load and gave 2.5, since the first 800 payments go by bef
 
 Eight real public nodes and four home nodes, at 1,000 payments a second on overloaded cores, went from 3.72 to **2.44**, in one run each. That misses the aim of 2.3.
 A push probably beats its launch more often when nodes wait for a core.
+Two later runs of 40 s on full cores, on seeds 76301 and 76302, gave 2.33 and **2.81**. The second was not traced.
 
 ## What it brought to light
 

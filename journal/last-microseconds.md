@@ -13,7 +13,7 @@ A backlog also made it slower. From 262,144 open entries on, each entry was adde
 
 On 32 idle EPYC cores, in turns, on seeds 76200 to 76202. The figures are the relaying node's.
 
-| | `af0fb78d` | with the changes above the line below |
+| | `af0fb78d` | with the changes of the next table |
 | --- | --- | --- |
 | In time, a second | 94,516, 96,625, 74,268 | **100,000 in all three** |
 | Deliveries that only a block made, at all nodes | 15, 10 and 17% | **None** |
@@ -21,6 +21,9 @@ On 32 idle EPYC cores, in turns, on seeds 76200 to 76202. The figures are the re
 | The deciding thread, µs | 11.3, 11.7, and 9.3 with many left to blocks | 9.2, 9.9, 8.7 |
 | The median step, s | 2.1, 2.3, 2.2 | 1.4, 1.9, 1.0 |
 | Memory, MiB | 1,376, 1,435, 1,409 | 1,306, 1,377, 1,069 |
+
+Seeds 76210 to 76212 then compared that program with `9ff9dbc7`, which has [the later changes](#later-changes). **Each failed one run**, with 30,685 and 51,450 a second in time.
+In those two the host had kept the machine's processors waiting for 249 and 440 s, against 7 s at most in all other runs. The other four passed, with 8.0 and 8.5 µs before, and 8.4 and 8.8 after.
 
 ## What each change gains
 
@@ -38,6 +41,17 @@ These are µs for a payment on the deciding thread, from `perf` on a crowded Xeo
 
 The last is one pair of runs side by side at 100,000 a second, with no signatures checked. A pair at 40,000 showed no gain. It gathers only pages that are there, so it costs no memory, unlike glibc's own setting.
 
+## Later changes
+
+These were made for smaller machines with wallets and many launches. **At 100,000 a second they gain nothing that we could measure.**
+
+| change | gain |
+| --- | --- |
+| Prefetching the ids that peers name, own records, and a body's count for writing | Not measured alone. Looking up named ids had taken 6 to 14% of the thread on eight-core machines. |
+| A loop that works for over half of its time hands small writes to workers too | In `capacity network --rate 10000 --one-at-a-time --homes 4`, public nodes went from 22.1 and 22.6 µs to 17.8 and 20.1. |
+
+That last figure is from a first version, which did so whenever the workers were loaded. At 2,000 a second it cost 3% more in all, and made stems wait for a worker on a loop with time to spare. The final condition was not measured at such a node.
+
 ## Where the memory is
 
 `heaptrack` on `capacity alone --rate 20000 --peers 112 --block-every 1` found 264 MiB at the peak. The last column is calculated.
@@ -52,7 +66,7 @@ The last is one pair of runs side by side at 100,000 a second, with no signature
 | Links' tables of keys | 15 | 15 |
 | The pool's index and log | 14 | 100 |
 
-So memory follows the length of a step: a node whose steps took 1.0 s had 1,069 MiB, and one with 1.9 s had 1,377. The rest is probably what some twenty threads' heaps keep after their peaks. That was not measured.
+So memory follows the length of a step: a node whose steps took 0.8 s had 881 MiB, one with 1.0 s had 1,069, and one with 1.9 s had 1,377. The rest is probably what some twenty threads' heaps keep after their peaks. That was not measured.
 A body no longer has 56 bytes of padding, since pushes count no references. That saves 12% of the bodies' memory.
 
 ## What lost, and wrong guesses
@@ -63,4 +77,4 @@ A body no longer has 56 bytes of padding, since pushes count no references. That
 
 ## What is left
 
-**The aim of 7 µs is missed**, and a step still takes a second or more. No function has over 0.3. A payment is judged twice, before and after its signature's check, which with the prefetches takes 0.7. A step looks each id up four times.
+**The aim of 7 µs is missed**, and a step still takes 0.8 to 1.9 s. No function has over 0.3. A payment is judged twice, before and after its signature's check, which with the prefetches takes 0.7. A step looks each id up four times.
