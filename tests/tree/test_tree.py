@@ -173,7 +173,6 @@ NOT_TUNING = {
     "kMostMakers",  # a limit of the chain's interface
     "kCacheLine", "kChunk", "kLanes", "kUsualSize", "kPageSize",  # how memory is laid out
     "kAhead", "kShards", "kEmpty", "kLeastHomes", "kMostPercent", "kRebuiltPercent",  # and how hash tables are
-    "kAtOnce",  # like kAhead, a distance of prefetching, which changes no result
     "kLargestSize", "kMostLanes", "kMaxHeight", "kMostRivals", "kMinutesRivalsLinger",  # what the library promises a chain
 }
 WIRE = {"codec.hpp", "layout.hpp", "link_codec.hpp", "messages.hpp", "versions.hpp"}  # their limits are part of the format
