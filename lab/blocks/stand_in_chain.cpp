@@ -306,7 +306,9 @@ std::optional<TxIndex> StandInChain::next_in_turn(const Holder& holder, Duration
   if (holder.waiting.empty() || !ripe(holder.waiting.begin()->second, now)) return std::nullopt;
   for (std::size_t index = holder.settled; holder.spends[index] != *holder.waiting.begin(); ++index) {
     const Submission& missing = plan_.submissions[holder.spends[index].second];
-    if (std::max({missing.at, timetable_.in_touch_since(missing.node, now), watched_since}) > now - kPatience)
+    const Duration last_try =
+        missing.at + std::chrono::seconds(plan_.scenario.retry_for(to_seconds(missing.at)));
+    if (std::max({last_try, timetable_.in_touch_since(missing.node, now), watched_since}) > now - kPatience)
       return std::nullopt;
   }
   return holder.waiting.begin()->second;

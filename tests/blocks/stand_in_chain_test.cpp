@@ -80,6 +80,15 @@ TEST(StandInChain, ItPassesOverAPaymentOnlyAfterItsLastDeadline) {
   EXPECT_EQ(run.chain.settlements().settled_at(2), kForever);
 }
 
+TEST(StandInChain, ItsPatienceStartsAtAWalletsLastTry) {
+  Plan plan = three_payments();
+  plan.scenario.load[0].retry_for = 30;
+  ChainRun run(std::move(plan));
+  run.show(1, 2.5);
+  EXPECT_THAT(run.confirmed_by(65), IsEmpty());
+  EXPECT_THAT(run.confirmed_by(66), ElementsAre(1));
+}
+
 TEST(StandInChain, ItsPatienceStartsAgainWhenTheSenderReturns) {
   ChainRun run(three_payments({{FaultKind::kCrash, {20s, 100s}, {4}}}));
   run.show(1, 2.5);
