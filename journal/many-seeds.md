@@ -35,7 +35,7 @@ The model showed that with a late block that was soon forgotten. It takes no fau
 | It is final if no block above `final` has changed its sender's account | A payer who is paid in every block would never be final. Not built. |
 | Take the height of the newest forgotten block | It calls a nonce final that a new block has moved unlisted, which is the dangerous side. Not built. |
 | Keep every block for 80 minutes after it came | A node that catches up on a day would keep a day's spends. Not built. |
-| **Take the height at which the pool replaced it** | It is never too low. But after a step of many blocks, or a restart, it is a few blocks late. |
+| **Take the height at which the pool replaced it** | We thought it never too low, but a check from outside showed an early `final`: after a fork, an entry that stayed replaced kept its dropped block's height. It now gets the new tip's. After a step of many blocks, or a restart, it is a few blocks late. |
 | **Keep a late block while a replaced entry lives** | The spend is then there, and the height exact. It also lets a deep fork find the entry, which was our worry about the last option. |
 
 ## A spent nonce that stayed open

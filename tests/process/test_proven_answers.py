@@ -228,3 +228,18 @@ def test_a_nonce_that_only_an_account_shows_as_spent_is_final_with_that_block(ne
         node.take_block(final + 2, accounts=[wallet.account(10**5 + final, 1)], final=final)
         answer = node.get(path)
         assert (answer["state"], answer["final"]) == ("replaced", final == 2)
+
+
+def test_a_fork_that_spends_it_in_a_later_block_makes_it_final_no_sooner(network):
+    node, wallet = network.public(flags=CHAIN), Wallet()
+    node.take_block(1, accounts=[wallet.account(10**6)])
+    [payment] = plant(node, [wallet.pay()])
+    path = "/v1/transactions/" + tx_id(payment)
+    node.take_block(2, accounts=[wallet.account(10**5, 1)], final=1)
+    fork = node.step(2, hash="a" * 64, accounts=[wallet.account(10**5, 1)], final=2)
+    fork["blocks"].append(fork["blocks"][0] | {"height": 3, "hash": "b" * 64})
+    assert node.post_step(fork).status == 200
+    answer = node.get(path)
+    assert (answer["state"], answer["final"]) == ("replaced", False)
+    node.take_block(4, final=3)
+    assert node.get(path)["final"]

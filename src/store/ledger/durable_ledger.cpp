@@ -519,13 +519,14 @@ void DurableLedger::end_rollback(Rollback& last) {
   for (const auto& [height, id] : suspects) {
     const auto position = pool_.find(id);
     const auto raw = position ? pool_.body(*position) : std::nullopt;
-    if (const auto spend = raw ? spend_of(raw->header()) : std::nullopt;
-        spend && !spend->confirms(raw->id())) {
-      note_replaced({id, raw->header().expiry, Fate::kReplaced}, spend->height);
-    } else {
-      last.replaced.push_back(id);
-      taking_->undone.push_back(id);
-    }
+    const auto spend = raw ? spend_of(raw->header()) : std::nullopt;
+    const bool is_confirmed = spend && spend->confirms(raw->id());
+    // With no spend it may stay replaced by its account, and any of the new blocks may have done that.
+    if (raw && !is_confirmed)
+      note_replaced({id, raw->header().expiry, Fate::kReplaced}, spend ? spend->height : state_->height());
+    if (spend && !is_confirmed) continue;
+    last.replaced.push_back(id);
+    taking_->undone.push_back(id);
   }
   const KeptBlock* kept = state_->at(last.height);
   head_.height = last.height;
