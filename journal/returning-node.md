@@ -4,13 +4,13 @@
 
 [On twenty machines](across-machines.md#what-the-runs-found), two nodes that had missed 950,000 payments needed 35 and 64 s to catch up. With 20 million accounts they never did.
 
-A returning node gets what is still open from its peers, within two seconds, and all the rest from its chain. So its steps set the pace.
+A returning node gets what is still open from its peers, in about three seconds, and all the rest from its chain. So its steps set the pace.
 They also decide whether fresh payments are on time. One that spends money from a recent block is declined until the ledger has that block. So **the ledger must be level within 10 s**, though the backlog has 30.
 
 ## The model
 
 Six real nodes ran under `cluster --direct` on one machine, with the chain of `cluster-half-hour` and 1.2 million idle accounts. They took 5,000 payments a second. One public node was down for 90 s, and came back on two cores of its own.
-The machine had three times more work than cores. Compilers took up to half of those two cores, in all rows but the last two. Each row is one run, and includes those above it.
+The machine had three times more work than cores. Compilers took up to half of those two cores, in all rows but the last three. Each row is one run, and includes those above it.
 
 | | caught up in, s | lost | late |
 | --- | --- | --- | --- |
@@ -18,16 +18,23 @@ The machine had three times more work than cores. Compilers took up to half of t
 | A block's payment needs no account | 12.9 | 0 | 75 |
 | The lab posts 50,000 in a step (no idle accounts) | 16.9 | 0 | 305 |
 | The next four changes below (no idle accounts) | 12.5 | 0 | 73 |
-| With all accounts in memory, and no compiler on its cores | 7.6 | 0 | 0 |
+| With [all accounts in memory](accounts-in-memory.md), and no compiler on its cores | 7.6 | 0 | 0 |
 | The same on one core, and a fresh seed | 11.4 | 0 | 48 |
+| `9bb8c286` on two cores, and another fresh seed | 5.9 | 0 | 0 |
 
-The second change can't be told from the machine's noise. The late ones are about 1% of the first seconds' payments, which is the share of fresh funds.
+The larger steps were slower in their one run, when the machine was at its busiest, so they are not shown to gain. The late ones are about 1% of the first seconds' payments. That is the share of fresh funds, but we did not check them one by one.
 
 `capacity wallets --rate 10000 --away 90 --seconds 108 --skew 0.6` has a million accounts, so it never showed the reads. All of it ran on six cores. The table has the seconds until the node had every payment.
 
 | seed | `af0fb78d` | now |
 | --- | --- | --- |
 | 76101, before its lab wrote steps ahead | 11.7 | 10.6 |
+| 76102, the same | not run | 10.4 |
+| 76111 | 13.2 | 10.0 |
+| 76112 | 12.2 | 10.0 |
+| 76113 | 13.3 | 9.1 |
+
+In the last three, each commit ran with its own lab, so part of the gain is the lab's. The node had the newest block after 9.7 to 11.0 s, and fresh payments within 0.6 s. **So the aim of 10 s is only just met, with no margin.**
 
 ## What each change gains
 
@@ -54,7 +61,7 @@ These are µs by the clock for each payment, in steps of 60,000. The phases foll
 | Syncs | 0.5 | |
 | Playback | 2.0 | 4.1 |
 
-So a node takes 70,000 to 120,000 a second. That is level in 10 s after about 90 s at 10,000 a second, and not after an absence that includes a minute at 30,000.
+So a node takes 70,000 to 120,000 a second. That is level in 10 s after about 90 s at 10,000 a second, and not after an absence that includes a minute at 30,000. The latter is by calculation. The clients' feeders were not timed, and write no step ahead.
 
 ## Wrong guesses, and what was not built
 
