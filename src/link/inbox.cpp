@@ -18,12 +18,8 @@ Inbox::Inbox(Shared& shared, PeerId peer, Direction direction, std::function<voi
              direction == Direction::kOutbound ? kMostOutboundBytes : kMostInboundBytes,
              std::move(progress)) {}
 
-Inbox::~Inbox() {
-  queue_.for_each([this](const Letter& letter) { withdraw(letter); });
-}
-
 void Inbox::push(Now now, wire::Message message) {
-  Letter letter{std::move(message)};
+  Letter letter{std::move(message), FirstCopies(shared_)};
   const std::span<RawTx> transactions = transactions_in(letter.message);
   std::size_t bytes = transactions.empty() ? wire::encoded_size(letter.message) : 0;
   std::vector<Sender> accounts;
@@ -43,7 +39,7 @@ std::vector<RawTx> Inbox::choose(Now now, Letter& letter) {
   for (RawTx& raw : transactions) {
     if (!shared_.would_check(now, peer_, raw, stem)) continue;
     to_check.reserve(transactions.size());
-    letter.first_copies.reserve(stem ? 0 : transactions.size());
+    letter.first_copies.ids.reserve(stem ? 0 : transactions.size());
     if (!stem) share_check(raw, letter);
     to_check.push_back(raw);
   }
@@ -53,19 +49,14 @@ std::vector<RawTx> Inbox::choose(Now now, Letter& letter) {
 // On some chains a forgery can have a real transaction's id, so the bytes are compared.
 void Inbox::share_check(RawTx& raw, Letter& letter) {
   const auto [first, is_new] = shared_.first_copies.try_emplace(raw.id(), &raw);
-  if (is_new) return letter.first_copies.push_back(raw.id());
+  if (is_new) return letter.first_copies.ids.push_back(raw.id());
   if (std::ranges::equal(first->second->bytes(), raw.bytes())) raw = *first->second;
 }
 
 std::optional<wire::Message> Inbox::pop() {
   auto letter = queue_.pop();
   if (!letter) return std::nullopt;
-  withdraw(*letter);
   return std::move(letter->message);
-}
-
-void Inbox::withdraw(const Letter& letter) {
-  for (const TxId& id : letter.first_copies) shared_.first_copies.erase(id);
 }
 
 }  // namespace larkspur

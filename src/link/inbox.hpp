@@ -45,7 +45,6 @@ class Inbox {
 
   // `progress` is called from the event loop when it may have become `ready`.
   Inbox(Shared& shared, PeerId peer, Direction direction, std::function<void()> progress);
-  ~Inbox();
 
   bool empty() const { return queue_.empty(); }
   std::size_t bytes() const { return queue_.bytes(); }
@@ -57,16 +56,27 @@ class Inbox {
   std::optional<wire::Message> pop();
 
  private:
+  // Takes them out of `Shared` however a letter ends, as by an exception before it is queued.
+  struct FirstCopies {
+    explicit FirstCopies(Shared& all) : shared(&all) {}
+    FirstCopies(FirstCopies&&) noexcept = default;
+    FirstCopies& operator=(FirstCopies&& other) noexcept { return ids.swap(other.ids), *this; }
+    ~FirstCopies() {
+      for (const TxId& id : ids) shared->first_copies.erase(id);
+    }
+
+    Shared* shared;
+    std::vector<TxId> ids;
+  };
   struct Letter {
     wire::Message message;
-    std::vector<TxId> first_copies;  // those of `Shared` that came in it
+    FirstCopies first_copies;  // those of `Shared` that came in it
   };
   static_assert(std::is_nothrow_move_constructible_v<Letter>,
                 "or a queue that grows would copy the transactions");
 
   std::vector<RawTx> choose(Now now, Letter& letter);
   void share_check(RawTx& raw, Letter& letter);
-  void withdraw(const Letter& letter);
 
   Shared& shared_;
   PeerId peer_;

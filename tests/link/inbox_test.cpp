@@ -101,6 +101,17 @@ TEST(Inbox, CopiesOfABodyOnTwoLinksShareOneCheck) {
   EXPECT_EQ(first_body(node.inboxes.back()).verdict(), true);
 }
 
+// The node closes that link and goes on, so a later copy would be compared with memory that is freed.
+TEST(Inbox, AMessageOverWhichThePolicyThrowsLeavesNothingToShare) {
+  Checking node(1);
+  node.shared.would_check = [](Now, PeerId, const RawTx& raw, bool) {
+    return raw.bytes()[0] != 2 ? true : throw std::runtime_error("the policy's bug");
+  };
+  EXPECT_ANY_THROW(node.link().push({}, wire::Bodies{{node.chain.make(1), node.chain.make(2)}}));
+  node.inboxes.clear();
+  EXPECT_TRUE(node.shared.first_copies.empty());
+}
+
 TEST(Inbox, AForgeryWithARealBodysIdSharesNothingWithIt) {
   Checking node(1);
   node.occupy_a_thread();
