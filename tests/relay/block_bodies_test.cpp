@@ -54,7 +54,8 @@ TEST(BlockBodies, NeedNoAccountSinceTheirStepBringsThoseLast) {
 }
 
 // A node with no chain of its own, which has dialled one that the block has brought 3,000 payments.
-std::size_t bodies_passed_on(std::uint64_t height_of_peers) {
+// Returns how many it got, and whether a tally did not add up.
+std::pair<std::size_t, bool> bodies_passed_on(std::uint64_t height_of_peers) {
   TestNetwork network;
   TestNode& node = network.add(listening());
   TestNode& ahead = network.add(listening());
@@ -65,12 +66,12 @@ std::size_t bodies_passed_on(std::uint64_t height_of_peers) {
   network.settle(node, bringing(payments(0, 3000)));
   network.run(kReturn);
   EXPECT_TRUE(network.nobody_was_dropped());
-  return bodies_in(link.back);
+  return {bodies_in(link.back), !link.out.all<wire::Itemize>().empty()};
 }
 
 TEST(BlockBodies, AreInTalliesUnlessMostPeersHadALaterBlock) {
-  EXPECT_EQ(bodies_passed_on(1), 3000U);
-  EXPECT_EQ(bodies_passed_on(2), 0U);
+  EXPECT_EQ(bodies_passed_on(1), std::pair(std::size_t{3000}, true));
+  EXPECT_EQ(bodies_passed_on(2), std::pair(std::size_t{0}, false));
 }
 
 TEST(BlockBodies, AreRelayedIfTheirBlockIsDropped) {

@@ -29,8 +29,8 @@ std::optional<Minute> TallyLayout::first_difference_after(Minute minute) const {
 }
 
 // A public node does this for each entry and each peer, so it hashes the ids where they lie if it can.
-[[gnu::flatten]] std::size_t TallyLayout::add_up_one_row(const Context& context, Position& cursor,
-                                                         Position end, std::uint64_t salt,
+[[gnu::flatten]] std::size_t TallyLayout::add_up_one_row(const Context& context, const OpenEntries& open,
+                                                         Position& cursor, Position end, std::uint64_t salt,
                                                          std::span<std::uint64_t> buckets) {
   constexpr std::size_t kAhead = 64;  // entries that are prefetched, or read before it asks for a run again
   const auto add = [buckets, salt](Fingerprint id) {
@@ -46,18 +46,18 @@ std::optional<Minute> TallyLayout::first_difference_after(Minute minute) const {
     }
     cursor += count;
     if (count > 0) continue;
-    cursor =
-        scan(context.pool, cursor, std::min(end, cursor + kAhead), [&](Position, const PoolEntry& entry) {
-          if (was_shown(entry)) add(entry.id);
-          return true;
-        });
+    cursor = scan(context.pool, cursor, std::min(end, cursor + kAhead),
+                  [&](Position position, const PoolEntry& entry) {
+                    if (was_shown(entry) && !open.is_old_news(position, entry)) add(entry.id);
+                    return true;
+                  });
   }
   return cursor - from;
 }
 
 std::size_t TallyLayout::add_up(const Context& context, const OpenEntries& open, Position& cursor,
                                 Position end, std::uint64_t salt, std::span<std::uint64_t> buckets) const {
-  if (!whole_ && rows_.size() == 1) return add_up_one_row(context, cursor, end, salt, buckets);
+  if (!whole_ && rows_.size() == 1) return add_up_one_row(context, open, cursor, end, salt, buckets);
   return step(context, open, cursor, end, [&](Position, const PoolEntry& entry) {
     if (const auto bucket = bucket_of(entry)) buckets[*bucket] ^= salted_hash(entry.id, salt);
     return true;

@@ -91,8 +91,8 @@ class TallyLayout {
 
   // By bits that short ids don't use.
   static std::size_t spread(Fingerprint id, std::size_t buckets) { return (id.high >> 32) * buckets >> 32; }
-  static std::size_t add_up_one_row(const Context& context, Position& cursor, Position end,
-                                    std::uint64_t salt, std::span<std::uint64_t> buckets);
+  static std::size_t add_up_one_row(const Context& context, const OpenEntries& open, Position& cursor,
+                                    Position end, std::uint64_t salt, std::span<std::uint64_t> buckets);
   static bool was_shown(const PoolEntry& entry) { return !(entry.backlog && entry.fate == Fate::kDeferred); }
   Minute row_minute(Minute expiry) const {
     return rows_.size() == wire::kMaxMinutes ? std::min(expiry, rows_.back().expiry) : expiry;
