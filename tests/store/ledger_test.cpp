@@ -152,6 +152,28 @@ TEST(CheckingLedger, GivesTheCommittedVerdictsBeforeAStepsAccountsShow) {
   EXPECT_EQ(node.ledger.verdict(waiting).kind, LedgerVerdict::Kind::kUnspent);
 }
 
+// The older height may be final, while a fork can still drop the block that spent it.
+TEST(CheckingLedger, GivesASnapshotsHeightToWhatItsAccountsReplaceBetweenItsPieces) {
+  FragileFolder folder;
+  RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, 0, SIZE_MAX, {.is_needed = true});
+  const Transaction passed_over = make({.serial = 1, .nonce = 0, .payer = 1});
+  ASSERT_TRUE(node.take({1}));
+  node.pool.append(passed_over, false);
+  Step step{.version = node.ledger.chain_state().version, .keep = {1, node.ledger.chain_head().hash}};
+  step.blocks.push_back({.height = 2, .hash = {2}});
+  step.accounts = block_of(2, {}, 2 * Playback::kPieceSize).accounts;
+  step.accounts.push_back({passed_over.sender(), Account{.balance = 5, .next_nonce = 1}});
+  std::ranges::sort(step.accounts, {}, &AccountUpdate::key);
+  bool is_taken = false;
+  TestChain::send_snapshot(node.ledger, step,
+                           [&](const StepOutcome& found) { is_taken = found.has_value(); });
+  ASSERT_TRUE(eventually([&] { return node.ledger.poll(true).undone.has_value(); }));
+  node.pool.settle(0, Fate::kReplaced);
+  ASSERT_TRUE(eventually([&] { return node.ledger.poll(true), is_taken; }));
+  EXPECT_EQ(node.ledger.verdict(passed_over.header()).kind, LedgerVerdict::Kind::kReplaced);
+  EXPECT_EQ(node.ledger.verdict(passed_over.header()).height, 2);
+}
+
 TEST_F(SmallLedger, AReplacedEntryStaysSoAfterItsRivalHasExpiredAndTheRivalStaysConfirmed) {
   const Transaction winner = make({.serial = 1, .expiry = 10, .nonce = 0});
   const Transaction loser = make({.serial = 2, .expiry = 60, .nonce = 0});

@@ -480,6 +480,7 @@ void DurableLedger::begin_playback(Taking& taking) {
   playback_.emplace(chain_, state_, taking.after, std::move(taking.step), taking.awaits_review);
   if (!taking.awaits_review) return;
   show(taking);
+  piece_height_ = state_->height();  // the policy may act on these accounts between the rollback's pieces
   for (const Fingerprint id : strays_.forget_above(playback_->keep())) taking.undone.push_back(id);
 }
 
@@ -531,7 +532,6 @@ void DurableLedger::end_rollback(Rollback& last) {
   const KeptBlock* kept = state_->at(last.height);
   head_.height = last.height;
   head_.hash = kept != nullptr ? kept->hash : BlockHash{};
-  piece_height_ = state_->height();
 }
 
 void DurableLedger::note_ids(const Block& piece) {
