@@ -57,7 +57,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [The simulator can run TCP](simulated-tcp.md) | It shows the late payments of thin lines as real TCP does. Of 100 seeds with thin uploads 21 fail, where the ideal line failed one. |
 | [A sudden surplus is held for half a second](slow-start.md) | At ten times what home lines carry, over 10,000 payments were late. Now the slowest takes 2 s. |
 | [A lag that stands cuts every wallet](standing-lag.md) | On full uploads some nodes never began to refuse. The slowest payment fell from 10 to 15 s to about 7. A longer route is still not cured. |
-| [A sender waits out an overload, and a node that refuses eases off](refusing-for-nothing.md) | Spies' precision in an overload fell from 21.5% to under 15. Thin uploads make a third as many payments late. |
+| [A sender waits out an overload, and a node that refuses eases off](refusing-for-nothing.md) | Spies' precision in an overload fell from 21.5% to under 15. On thin uploads, 16 random runs of 200 fail, from 22. |
 | [Wallets are refused by a congestion window](admission-window.md) | At ten times what the processors carry, most of what was acknowledged was late. Now none is, and stalls get nobody refused. |
 | [Wallets are refused by measured lag](admission-by-lag.md) | A constant had held every network to 3,600 a second. Five nodes on three cores, offered 24,000, took 13,000 with none late. |
 | [One window and one scheduler for the upload](upload-window.md) | TCP's acknowledgements replace seven rules that guessed at a full line. Of 100 seeds with thin uploads 12 fail, where 21 did. |

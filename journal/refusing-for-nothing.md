@@ -14,7 +14,7 @@ A proven hop's payment now counts as queued while the node and most of its sourc
 | From a lag of 0.2 s, for the payment's first 5 s | about 330 | 12.3% |
 | **From 0.4 s, for 3.5 s** | 738 | 14.6% |
 
-The first rule put launches off to 7.9 s in `longer-route`, where the hop was slow and the network was not. **The second has a price too.** If a proven hop turns into a black hole during an overload, its payments move on after 5.5 s in place of 3.5, and can be late. That was not run.
+On the final code it is 14.4%, and 12.8% on the fresh seed 7401. The first rule put launches off to 7.9 s in `longer-route`, where the hop was slow and the network was not. **The second has a price too.** If a proven hop turns into a black hole during an overload, its payments move on after 5.5 s in place of 3.5, and can be late. That was not run.
 
 ## A node that had begun to refuse never stopped
 
@@ -55,10 +55,13 @@ These are 26 seeds that failed before, and all was tuned on them.
 | (A window of 2.5 s and not 3, on the fourth row) | 16 | 7,762, with a third more refused |
 | (No launch while the stem waits, on about the fourth row) | 19 | 9,729 |
 
-Seeds 1036 and 1133 now take 5 and 6 s. Of the fresh seeds 74001 to 74200, 16 fail, from 22. They have 2,414 late, from 6,640, and 2,353 refused needlessly, from 2,447.
+Seeds 1036 and 1133 now take 5 and 6 s. Of the fresh seeds 74001 to 74200, 16 fail, from 22. They have 3,776 late, from 6,640, and 2,277 refused needlessly, from 2,447. A nearly equal build had 2,414 late, so much of that figure is chance.
 The worst that remain have a line that falls to a quarter, so that the wallets' 3 s become 12.
 
-`burst-after-a-heal` passes on the seeds 1 to 220. Seeds 8 and 96 failed before.
+`burst-after-a-heal` passed on the seeds 1 to 220, with that build. Seeds 8 and 96 failed before, and fail again if a launch has all its copies.
+
+A burst of seven seconds' worth still gets in before the line shows that it is full. Its last payments are then launched, and take 3 s more if the peer that gets them has few subscribers. That showed on one seed of four, and on none before.
+We blamed the two copies, and then stems that waited ahead of them. Neither was the cause.
 
 ## A longer route
 
@@ -86,6 +89,32 @@ A cure must make such a node's pushers send the oldest first, or skip nothing.
 - **It had not excused `overload-by-quiet-wallets`.** All 211 slow payments were at 99% of the nodes within 7.9 s, which is the promise. A result now says so, in `unexcused.short_of_99`.
 - The other excuses for refusals and deadlines stay. Each is in a promise, or in the table of docs/interfaces.md that says why no node could do better.
 
+## Results
+
+These are the fresh seeds 7401 to 7403, at full size. Rows with a * ran shortly before the last changes, to the rules for a starved link and for offers.
+
+| scenario | thousands taken | refused | late | slowest, s |
+| --- | --- | --- | --- | --- |
+| `national` | all | 0 | 26, 2, 46; none by the judge | 3.5, 3.3, 2.9 |
+| `stalls` * | all | 0 | 0 | 0.6, 0.9, 0.6 |
+| `near` * | all | 0 | 0 | 2.8, 2.5, 2.7 |
+| `longer-route` | all | 0, **1.5%**, 0 | 0 | 6.3, 8.2, 7.7 |
+| `heal-at-the-peak` * | all | 0 | only across the cut | 6.3, 6.0, 6.2 |
+| `gateways-fail` * | all | 0.08 to 0.17%, at first | 0 | 7.0, 7.2, 7.1 |
+| `flood` * | 122, 122, 121 | | 0 | 4.9, 1.7, 1.7 |
+| `home-2x`, 20 s * | 121, 122, 121 | | 0 | 3.7, 4.4, 3.4 |
+| `home-10x`, 12 s * | 74, 75, 74 | | 0 | 1.9, 1.9, 2.0 |
+| `cpu-2x`, 20 s * | 145, 136, 130 | | 0 | 6.4, 6.5, 8.9 |
+| `cpu-10x`, 12 s * | 79, 77, 81 | | 0 | 6.8, 7.6, 7.6 |
+| `uploads-2x`, 20 s * | 195, 211, 201 | | 0 | 6.9, 8.1, 7.2 |
+| `uploads-10x`, 10 s | 107, 110, 103 | | 0 | 8.4, 7.3, 9.1 |
+
+The slowest is by the judge's clocks. In `gateways-fail`, the few that were refused took up to 17.6 s from their first try.
+
+- **`longer-route` misses its 0.1%** on one seed. That run is not traced. In the others that we traced, two connections together carried less than a busy wallet sent, and a third hop would cost it privacy.
+- `national`'s slow payments are not traced. The judge excuses them, and a tenth of the machines lose power for 10 s there.
+- Not run: quiet wallets' share in `flood`, the other heals, `overload-by-quiet-wallets`, and real nodes.
+
 ## Wrong guess
 
-**Ten times the capacity gets half as much acknowledged as twice does.** Those runs are half as long. Each second they take as much.
+**Ten times the capacity gets half as much acknowledged as twice does.** Those runs are about half as long. For each second of load, ten times takes 6,200 on home lines, 6,600 on processors and 10,700 on uploads. Twice takes 6,100, 6,900 and 10,100.
