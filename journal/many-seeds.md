@@ -11,6 +11,31 @@
 
 So neither can be made several times quicker cheaply, and the model never needed it: 200,000 seeds are four CPU-hours. The library stays out of the tree, since it changes no result.
 
+## How many ran
+
+**Both aims are missed.** The machine had three times as much work as cores, and these runs got three to eight of them. Every seed was fresh. The model's are spread evenly over its bands, with a tenth as many crowds, and half of the last three rows have a large ledger.
+
+| the model, at | seeds | with a wrong answer |
+| --- | --- | --- |
+| `af0fb78d` | 24,300 | 2 |
+| The first cures | 5,000 | 0 |
+| `a1c31f61` | 18,200 | 1 |
+| `175aa203` | 34,500 | 1 |
+| The last cure of `final` | 13,100 | 0 |
+
+| the swarm, at | seeds | pledged payments | unpaid | excused by a fork | other broken runs |
+| --- | --- | --- | --- | --- | --- |
+| `af0fb78d` | 2,750 | 780,779 | 2 | 102 | 1 |
+| The first cures of the lab | 2,250 | 619,370 | 2 | 64 | 2 |
+| All four | 1,250 | 354,076 | 0 | 37 | 1 |
+
+```sh
+build/tests/store-model --seeds 476000000..476000999 --threads 3    # and so on, for each band
+build/larkspur-lab swarm --shops --edges --seeds 97400000..97400249
+```
+
+**Fuzzing.** Under ASan and UBSan, `step` ran 2.8 million inputs, `snapshot` 1.3 million and `sheets` 12,576, in three CPU-minutes each. `marks` ran only 224 in 4.6. None found anything.
+
 ## What they found
 
 | seed | what showed | cause | cure |
@@ -46,7 +71,10 @@ The policy now asks the ledger for the nonce each time, and reviews any open ent
 
 ## Left open
 
-- **Model, 1000374000752: a needless `late-key`.** It takes a clock that is 90 minutes slow, a power cut as a watch is made, and then a first step. The cause is not traced.
+- **Model, 1000374000752: a needless `late-key`.** So has 1000400072131. Both cut the power as a watch is made on an empty disk, and then give a first step. The cause is not traced.
   Two guesses were built, and neither changed the story: calling `meet_ledger` at the start, and capping the gap at the height at which the key came.
-- **Swarm, 97101757: two payments were not pledged within 30 s** at two makers' nodes. Their payer had six earlier ones that the lab's chain held back, and makers crashed throughout. Probably those nodes had restarted since the sheets with the earlier ones. That is not confirmed.
+- **Model, 1000000070711: `replaced` turns `unknown`,** for an own payment that had expired seven hours before. The block that replaced it was dated 40 minutes early. It is not traced.
+- **Swarm, 97101757: two payments were not pledged within 30 s** at two makers' nodes. Their payer had six earlier ones that the lab's chain held back, and makers crashed throughout. Probably those nodes had restarted since the sheets with the earlier ones. That is not confirmed. 97400418 has one such payment.
 - **Swarm, 97301385: 40 proxied payments missed the 30 s,** with pools of 130 kB. So they do at `af0fb78d`. It is not traced.
+- **Swarm, 97200321: 34 payments were late,** in a batch that was cut short and is not counted above. It is not traced.
+- **Swarm, 97301908: the simulator's shops did not show two confirmed sales,** as at `af0fb78d`. One's rival had expired, on a chain of deep forks. It is not traced. A real node takes its sales from the step, in other code.

@@ -57,7 +57,7 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W47 | A repeat of a snapshot in another split passes for a correction, and drops later blocks. | A snapshot is one request, taken whole or not at all. | `test_a_wrong_snapshot_is_answered…`, `test_a_snapshot_that_hangs_or_breaks_off…` | cured: there are no parts |
 | W48 | **Loss.** A restored wallet file gives an order a new nonce a second time. | What was signed may be confirmed, and an unknown nonce may be the order's. | `test_an_order_gets_no_other_nonce_if_a_copy…` | cured |
 | W49 | While a fork is being taken, a lookup shows its parent. | Readers see one committed ledger. | The store's model reads during steps | cured |
-| W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | [A payment's state is computed](computed-states.md) from the ledger's spends and the time. | The store's model | those five are cured, as are [two more after damage](computed-states.md#after-damage), and [those that more seeds found](many-seeds.md) |
+| W50 | 10 of 15,100 stories of the store's model have a wrong answer, of five kinds. | [A payment's state is computed](computed-states.md) from the ledger's spends and the time. | The store's model | those five are cured, as are [two more after damage](computed-states.md#after-damage), and [more seeds](many-seeds.md) found W61, W63 and W65 to W67 |
 | W51 | **Loss.** A restored file takes a third nonce, if it has another order's expired payment with the second, or was backed up just before the second try was saved. | A later nonce counts as known only if the payment that has it is in the file. A try is given up only as the next is saved. | `…takes_no_third_nonce…`, twice | cured |
 | W52 | A file that is restored from before a confirmed bump refuses the payee's id, and giving up pays twice. | The payee's word may name a payment that the file lacks. | `TestAFileThatIsRestoredFromBefore…`, the wallets' model | cured |
 | W53 | **Loss.** An order is given up and paid with a lower nonce. A backup from before that pays it again. | A backup lacks what was made or given up after it. |  | a limit, as at `96436352`: [no rule makes a restore safe](limits.md#proofs), and [the two that would end this story](order-ids.md#a-restored-file-could-not-finish-an-order) cost too much |
@@ -68,12 +68,13 @@ W is from the known issues and a review of them, U from trying each job as a new
 | W58 | A busy maker forgets marks, and a snapshot then lowers `final`. | Only a final block's time ends a mark. | `Shelves.*` | cured |
 | W59 | **Loss.** A stray file makes an upgrade give up the shops' events and keys. | [A file is the node's by its checksums](upgrades-and-resets.md#a-stray-file). | `test_files_that_are_only_named_like_its_events…` | cured |
 | W60 | **Loss.** An operator's reset deletes the shops' events, and sends no `unsettled`. | [A reset is a snapshot of nothing](upgrades-and-resets.md#a-reset). | test_ledger_reset.py, the store's model | cured |
-| W61 | A replaced payment is never `final`, if only its account shows the spend. | [A verdict has the height at which it came](many-seeds.md#a-replaced-payment-that-was-never-final). | `test_a_nonce_that_only_an_account_shows…`, three stories of the store's model | cured |
+| W61 | A replaced payment is never `final`, if only its account shows the spend. | [A verdict has the height at which it came](many-seeds.md#a-replaced-payment-that-was-never-final). | `test_a_nonce_that_only_an_account_shows…`, `test_a_fork_that_spends_it_in_a_later_block…`, three stories of the store's model | cured |
 | W62 | A wiped node is `watching` with no step since it became `ready`. | `ready` has one meaning, for the status and for the watch. | `test_a_first_block_makes_no_node_ready…` | cured |
 | W63 | **Loss.** A repeat is acknowledged by a record that a power cut left in one file, and that file is then damaged. | What a start finds has two copies before it counts. | `WhatAPowerCutLeftInOneFile…`, the store's model | cured |
 | W64 | A payment with a spent nonce stays open, if it came in the middle of a large block. | [The ledger alone says what is spent](many-seeds.md#a-spent-nonce-that-stayed-open). | `ASpentNonceThatComesBetweenTwoPieces…` | cured |
 | W65 | A payer keeps an old balance after two snapshots of a large ledger, and is turned away. | Whoever a rollback enrols is reviewed when its payment is confirmed again. | A story of the store's model | cured |
-| W66 | A watch gets a needless `late-key`, after a restart with a wrong clock. | | `AFirstStepJustAfterAStart…` | [open](many-seeds.md#left-open) |
+| W66 | A watch gets a needless `late-key`, after a power cut as it was made. | | `AFirstStepJustAfterAStart…` | [open](many-seeds.md#left-open) |
+| W67 | An own payment that a back-dated block replaced, hours after its expiry, turns `unknown`. | | `AnOwnPaymentThatABackDatedBlock…` | [open](many-seeds.md#left-open) |
 | U1 | The chain lists a payment that failed, and the till ships. | The chain says what it means, in one step. | `test_a_failed_payment_is_replaced…` | cured |
 | U2 | The chain drops its newest block and has no way to say so. | The chain says what it means, in one step. | `test_a_fork_with_no_block…` | cured |
 | U3 | The chain lists payments by another hash, and a paid sale is `replaced`. | The chain says what it means, in one step. | `test_a_wrong_step_is_named…` | cured |
