@@ -58,7 +58,7 @@ void PlainTimes::add(NodeIndex node, const Stream& stream) {
 }
 
 void PlainTimes::conclude(std::span<const Duration> reached, Result& result) const {
-  std::vector<double> from_first_try;
+  std::vector<double> from_first_try, where_node_ran;
   for (TxIndex tx = 0; tx < acknowledged_.size(); ++tx) {
     result.unexcused.add(from_tick(longest_[tx]));
     const Submission& submission = evidence_.plan.submissions[tx];
@@ -68,7 +68,12 @@ void PlainTimes::conclude(std::span<const Duration> reached, Result& result) con
     // Only one half of a double spend can be served.
     if (served == kForever && submission.rival != kUnknownTx) continue;
     from_first_try.push_back(std::max(0.0, to_seconds(served) - to_seconds(first_try)));
+    const auto interrupts = [&](const Span& stop) { return stop.begin < served && stop.end > first_try; };
+    if (std::ranges::none_of(evidence_.cohorts.of(submission.node).stopped, interrupts))
+      where_node_ran.push_back(from_first_try.back());
   }
+  if (!where_node_ran.empty() && where_node_ran.size() < from_first_try.size())
+    result.reach99_where_node_ran = Percentiles::of(std::move(where_node_ran));
   if (!from_first_try.empty()) result.reach99_from_first_try = Percentiles::of(std::move(from_first_try));
   result.by_block_only = {
       .deliveries = by_block_, .at_healthy_nodes = healthy_by_block_, .of = healthy_deliveries_};

@@ -232,6 +232,7 @@ json::object to_json(const Result& result) {
   if (result.reach99_seconds) out["reach99_seconds"] = to_json(*result.reach99_seconds);
   if (result.reach100_seconds) out["reach100_seconds"] = to_json(*result.reach100_seconds);
   out["reach99_from_first_try"] = to_json(result.reach99_from_first_try);
+  if (result.reach99_where_node_ran) out["reach99_where_node_ran"] = to_json(*result.reach99_where_node_ran);
   out["refused_share"] = result.refused_share();
   out["skipped_share"] = result.skipped_share();
   add_plain_counts(result.unexcused, result.by_block_only, out);

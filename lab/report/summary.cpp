@@ -178,6 +178,7 @@ std::string summary(const Result& result) {
   text += "\n" + times_line("acknowledged in", result.ack_seconds) +
           times_line("at 99% of nodes", result.reach99_seconds) +
           times_line("  from first try", result.reach99_from_first_try) +
+          times_line("  if its node ran", result.reach99_where_node_ran) +
           times_line("at every node", result.reach100_seconds) +
           line("held back", fmt::format("{:.2f}% refused at least once; {:.2f}% of turns skipped",
                                         100 * result.refused_share(), 100 * result.skipped_share()));

@@ -68,6 +68,16 @@ TEST(FirstTry, IncludesTheAbsenceOfItsSender) {
   EXPECT_EQ(run.result().reach99_from_first_try.max, 41);
 }
 
+TEST(FirstTry, IsGivenApartForSendersThatRanUntilTheirPaymentWasServed) {
+  MadeUpRun run;
+  run.fault(FaultKind::kCrash, 5, 40, {2});
+  run.deliver_to_all_but(run.acknowledge(2, 1), 4);
+  EXPECT_FALSE(run.result().reach99_where_node_ran);
+  run.deliver_to_all_but(run.acknowledge(2, 4.9), 42);
+  EXPECT_EQ(run.result().reach99_where_node_ran.value().max, 3);
+  EXPECT_GT(run.result().reach99_from_first_try.max, 37);
+}
+
 TEST(FirstTry, LeavesOutSkippedTurnsWhichHaveAShareOfTheirOwn) {
   MadeUpRun run;
   run.deliver_to_all_but(run.acknowledge(2, 1), 2);

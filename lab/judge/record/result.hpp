@@ -185,6 +185,8 @@ struct Result {
   std::optional<Percentiles> reach99_seconds;
   std::optional<Percentiles> reach100_seconds;  // to the last of the same nodes
   Percentiles reach99_from_first_try;  // of every valid payment that was sent; infinite if never served
+  // The same, of those whose node ran until then. Nothing unless some other's did not.
+  std::optional<Percentiles> reach99_where_node_ran;
   Unexcused unexcused;
   ByBlockOnly by_block_only;
   // The p99 of reach99 for each second of acknowledgement, which shows drift. Nothing for an idle second.
