@@ -66,6 +66,14 @@ TEST(Strain, NeitherHeavyTrafficNorOneLatePeerBringsItAbout) {
   EXPECT_EQ(star.shares(), kUsualShares);
 }
 
+TEST(Strain, NorDoTwoPeersThatLosePower) {
+  FarStar star;
+  star.load(3s, kHeavy);
+  star.feeds[6]->back.frozen = star.feeds[7]->back.frozen = true;
+  star.load(3s, kHeavy);
+  EXPECT_EQ(star.shares(), kUsualShares);
+}
+
 TEST(Strain, NorDoLatePeersWhileTrafficIsLight) {
   FarStar star;
   star.feeds[6]->back.latency = star.feeds[7]->back.latency = 1s;
