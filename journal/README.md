@@ -28,7 +28,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Finding quiet links without showing them](quiet-discovery.md) | Two probes had found 61 of 65 such links. They now find 1 of 42, which is chance. |
 | [Further attacks on quiet links](attacks-on-quiet-links.md) | Evictions show which network groups hold a quiet link. Eight short partitions name 20 to 27% of the senders, and three knock-outs name most. |
 | [A table of quiet places that is blind to addresses](quiet-places.md) | Spies who count their lost links learn nothing of where senders live. They had found 89% of those network groups. |
-| [A payment moves on as soon as its hops are seen to fail](further-hops.md) | Peers launch what two hops swallow, and hops answer stems. The slowest among black holes falls from 3.4 s to about 1.4. One stopwatch in place of the excuses lost. |
+| [A payment moves on as soon as its hops are seen to fail](further-hops.md) | Peers launch what two hops swallow, and hops answer stems. The slowest among black holes falls from 3.4 s to about 1.3. One stopwatch in place of the excuses lost. |
 | [A spare stands in at once only for hops that fall silent](standing-in.md) | A power cut refuses no wallet. Restarts and partitions still do, since a stand-in there costs 1 to 6 points of privacy. |
 | [A hidden reserve serves when both hops fail](reserve-hop.md) | Knock-outs no longer push a sender onto known links. Eight short partitions name 18.5%, and not 21.3%. A silent peer names no new sender. |
 | [A relay passes on one copy of a stem](one-copy-of-a-stem.md) | No duplicate is forwarded. The second copy had hidden nothing. |

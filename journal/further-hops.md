@@ -52,6 +52,35 @@ Going on towards the floor costs privacy. A first wait of 0.30 s gains 0.06 s, a
 
 The power cut's times are from the acknowledgement. In each run one wallet's own node lost power before it answered, and that wallet waited for its return.
 
+## The last tenth
+
+On seed 96104 at full size, the seven slowest payments took 1.30 to 1.53 s. Their fluff took 0.33 s from Europe and up to 0.45 s from Oceania, as any payment's does.
+
+| slowest | what it waited for | cure |
+| --- | --- | --- |
+| 1.53, 1.38 s | A first wait of 0.75 to 0.8 s, most likely from this: one sender in 140 has most of its peers in Asia or Oceania, and takes the whole network for slow. | At home, an extra distance of up to 40 ms needs the word of the nearer peers too. |
+| 1.45, 1.42, 1.30 s | Two black holes and a remote sender: 0.6 s, then 0.3 s for the second's answer, a crossing and the fluff. | Remote senders wait up to 70 ms less. The answer is looked for when it is due. |
+| 1.32, 1.32 s | Three black holes, and then a peer on another continent. | The nearest further hop goes first, and the others follow 80 ms apart. |
+
+A full run has only 30 payments that meet two black holes. So we ran 5,000 nodes with 25% black holes, and weighted each payment back to 5%. *Slowest* is the median that those weights give for 11,900 payments. It is 0.03 s too high for the first row.
+
+| each adds to the last | seeds | p99 | slowest | needless second hops | exposure |
+| --- | --- | --- | --- | --- | --- |
+| `af0fb78d` | 1; 1 to 3 | 1.02 | 1.44; 1.41 | 1.7% | 10.95% |
+| far corners, 60 ms less for public senders, the look, and far peers last | 1 | 1.01 | 1.41 | 1.8% | 10.95% |
+| nearest first, 80 ms apart, and remote senders from 150 ms, by 130 at most | 1 to 3 | 0.99 | 1.35 | 2.7% | 11.07% |
+| remote senders from 130 ms, by 190 at most | 1 to 3 | 0.97 | 1.33 | 3.5% | 11.13% |
+
+We took the last row, with 160 ms at most, and without the 60 ms and the far corners at public nodes. The first four changes were not measured apart. **Remote senders pay for it.** By their return times, the farthest 4% of senders now give about a quarter of their first payments to both hops, and not 3%.
+
+- **Further hops from 0.76 s** saved 0.1 points of exposure, but three black holes then take 1.3 s by themselves. It also showed that a payment slept for 250 ms if the second hop's wait ended first. That is mended.
+- **The same changes on slow networks** made five pinned runs late, and gain nothing there. A smaller extra distance did that to three. Two of `most-nodes-fail` needed several changes together, and look like chance. So only the 80 ms and the looks apply there.
+- **Those two changes at public nodes** made `Teeth.RestartsOfRelays…` fail, which wants one estimator ahead of another. It was ahead by 0.3 points, and any change moves that by two. So this is probably chance, but we left them out.
+- **Skipping the second hop's answer** would gain remote senders 0.3 s, but two sources that withhold could then draw a further hop. Not built.
+- **The fluff** has [about 45 ms to give](price-of-a-tenth.md), for bytes or for seats that a liar can win. We took none.
+
+A busy wallet had a tail of its own. Once its second hop had proved itself, payments that still lay at the black hole got a proven hop's patience, and took 3 s. They no longer do.
+
 ## Timers that went, and that stay
 
 `wait_for_second_hop` and `line_was_clear_since` are gone. `respite` [stays](standing-in.md#wrong-guesses). So does the launch on the tallies' proof, after five hops.

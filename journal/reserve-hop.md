@@ -47,6 +47,21 @@ So only longer waits were really tried against such cuts, and they broke the sec
 
 The `refused_needlessly` of those runs were the judge's fault. It joined outages that were under 5 s apart. Seed 713 had 12, and has none.
 
+### A later last resort
+
+At `af0fb78d`, seed 75001 named 25.2%, and 31% of the keys had met three hops or more. Two thirds of those had paid early in a cut, and went to a spare after 5.5 s, just before their hops were back.
+A quick network needs no 2.5 s for a spare. So it now gets 1.3 s, and the deadline stands. This is that scenario with 700 nodes and no spies, on seed 1.
+
+| a spare is asked after | keys with three hops or more | exposure | slowest payment |
+| --- | --- | --- | --- |
+| 5.5 s | 31% | 20.9% | 8.1 s |
+| 6.7 s | 12% | 18.8% | 8.4 s |
+| 7.0 s | 10% | 18.6% | 8.7 s |
+| **6.7 s unless a hop has hung up**, with [the other changes](standing-in.md#the-tail-at-full-size) | 16% | 19.3% | 8.2 s |
+
+In waves of restarts it gained nothing and cost 1.1 s, so hops that hang up are left out. Longer cuts outlast this wait too.
+**It can't bring such a run under 20%.** Nine keys in ten use both hops, which is an exposure of 18%, and the sides of the cuts add 2.6 points.
+
 ## A peer that holds a first payment back
 
 A home node has two sources for each payment. If one keeps quiet, the second witness must come from a tally, and that can take longer than both attempts.

@@ -10,7 +10,7 @@ But [never refusing names 25%](study-slowest-payment.md) in waves of restarts. E
 The study proposed counting the peers that have gone too. That can't work alone. Of six peers, two or more are gone for 11% of the nodes when a tenth fail, and for only 34% when a fifth restart.
 A threshold that refuses under 0.01% in the power cut must be four of six, which a wave of restarts seldom reaches.
 
-How a hop goes says more. One that restarts closes its link, and one that loses power falls silent. A partition is silent too, but on its small side most peers go as well.
+How a hop goes says more. One that restarts closes its link, and one that loses power falls silent. A partition is silent too, but on its small side most peers go as well, and most of the traffic.
 
 ## The curve
 
@@ -36,6 +36,18 @@ Hops that hang up cost a point on this mild seed. Seed 9103 of the full scenario
 - **The reserve at once for every acknowledged payment**, as the study had it, costs 2.8 points in partitions. It gains nothing from the wallet's first try, since others are being refused. So one rule decides both.
 - **`respite` seemed needless.** Without it the partitions' exposure is 24.5%, so it stays.
 - **Refusing as soon as both hops have stopped**, and not after 2.8 s, refused 8.0% and gained nothing.
+
+## The tail at full size
+
+This is seed 96112 of `power-cut.toml`, with 14,000 nodes at 3,000 a second. A wallet whose own node is cut counts in the main number, and `reach99_where_node_ran` leaves it out.
+
+| took | why | now |
+| --- | --- | --- |
+| 9.0 to 9.6 s, five payments | Their node lost power within 0.1 s of the first try, before a live hop had them. The only copy was on its disk for 8 s. Two took 10.1 and 10.2 s to the last node. | The same. None took over 10 s, which may be chance. |
+| 4.88 s | Both hops and four of six peers were dead. The sender took that for a partition, and waited for the last resort. | 2.58 s is the slowest. If three quarters of the payments still come, it is no partition. |
+| up to 1 s more | Two dead peers passed for late ones. So 572 nodes thought that their line was strained, and stretched every timer. | A peer is late only if it speaks meanwhile. The p99 to every node fell from 2.75 to 2.40 s. |
+
+Spies who cut a node off can feign the traffic by paying on its side. That wins one stand-in in ten minutes, which a cut of 17 s wins anyway.
 
 ## Limits
 

@@ -54,6 +54,7 @@ What is left:
 - Three liars among a node's five sources can hide a queue, or feign one. That may be the 0.8 points on thin lines.
 - If a payment is slow anyway, so that its second hop launches it, two sources that withhold it can draw a further hop. An honest hop that says "launched" would be no cure, since a black hole can say that too. This was reasoned, and not measured.
 - Delaying spies make a node's pushers lag, and each further hop then waits for tallies. On seed 41 the p99 fell from 3.7 to 2.4 s, but **the slowest rose from 4.5 to 6.6 s**, with true watermarks as with forged ones.
+  Since `647a0495` one proof serves all further hops, and it is 4.6 s: 1.2 s for the first hop, 2.4 s for tallies and 0.9 s of fluff.
 
 The study's `swarm --lines --seed 7300040` had 47 needless refusals with the prototype. With the real changes it has none, so there was nothing to trace. `swarm` broke no promise on seeds 7500001 to 7501000, nor with `--lines` on 7600001 to 7600300, before or after.
 Nodes of `96436352` and new ones passed 3,000 payments among two public nodes and a home node of each kind, and lost no link.

@@ -8,16 +8,7 @@ namespace {
 constexpr int kAhead = 200;
 constexpr int kBehind = -20;
 
-// The network is busy, so that every source keeps talking.
-struct BusySender : HeardSender {
-  BusySender() { pass(4s); }
-
-  void pass(Duration time) {
-    for (; time > 0s; time -= 10ms, network.run(10ms)) {
-      for (const std::uint64_t payer : {2, 3}) spread({spend(payer, nonce)});
-      ++nonce;
-    }
-  }
+struct LiedToSender : BusySender {
   // They are the only two that should show the payment.
   void corrupt_its_sources(int step, bool withhold) {
     const ShortId id = secret.id().short_id();
@@ -36,7 +27,7 @@ struct BusySender : HeardSender {
 };
 
 TEST(FalseWatermarks, ThatHideASuddenQueueDrawNoSecondHop) {
-  BusySender world;
+  LiedToSender world;
   world.corrupt_its_sources(kAhead, /*withhold=*/false);
   for (int step = 0; step < 70; ++step, world.pass(10ms)) {
     for (TestLink* feed : world.feeds) feed->back.latency += 10ms;
@@ -51,7 +42,7 @@ TEST(FalseWatermarks, ThatHideASuddenQueueDrawNoSecondHop) {
 
 TEST(FalseWatermarks, OfBothSourcesThatWithholdThePaymentDrawNoFurtherHopAndNoLaunch) {
   for (const int step : {kAhead, 0, kBehind}) {
-    BusySender world;
+    LiedToSender world;
     world.corrupt_its_sources(step, /*withhold=*/true);
     ASSERT_TRUE(world.network.submit(world.leaf, world.secret));
     world.pass(400ms);
@@ -63,7 +54,7 @@ TEST(FalseWatermarks, OfBothSourcesThatWithholdThePaymentDrawNoFurtherHopAndNoLa
 }
 
 TEST(FalseWatermarks, ThatFeignAQueueNeitherHoldUpASwallowedPaymentNorMakeItsSenderLaunch) {
-  BusySender world;
+  LiedToSender world;
   world.corrupt_its_sources(kBehind, /*withhold=*/false);
   for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
   world.pass(2s);

@@ -8,9 +8,9 @@ namespace larkspur::testing {
 
 using Why = wire::Declined::Why;
 
-// A home sender with six real peers and two real quiet hops. The payers 1 to 3 are rich.
+// A sender with six real peers and two real quiet hops. The payers 1 to 3 are rich.
 struct HeardSender : Star {
-  HeardSender() : Star(chained(home()), 6) {
+  explicit HeardSender(const Settings& kind = home()) : Star(chained(kind), 6) {
     leaf.relay->expect_hops(2);
     while (hops.size() < 2) {
       TestNode& hop = network.add(chained());
@@ -78,6 +78,18 @@ struct HeardSender : Star {
   std::vector<TestNode*> others = hubs;
   std::vector<TestLink*> hops;
   std::vector<TxId> swallowed;
+};
+
+// The network is busy, so that every source keeps talking.
+struct BusySender : HeardSender {
+  explicit BusySender(const Settings& kind = home()) : HeardSender(kind) { pass(4s); }
+
+  void pass(Duration time) {
+    for (; time > 0s; time -= 10ms, network.run(10ms)) {
+      for (const std::uint64_t payer : {2, 3}) spread({spend(payer, nonce)});
+      ++nonce;
+    }
+  }
 };
 
 }  // namespace larkspur::testing

@@ -83,6 +83,49 @@ TEST(FurtherHops, APaymentThatTwoHopsSwallowIsSoonLaunchedByAPeerAndNeverByItsSe
   EXPECT_EQ(stemmed_to(world.feeds, spend(1, 0)).size(), 1);
 }
 
+TEST(FurtherHops, TheFirstIsAskedOnTimeThoughTheSecondHopsWaitEndsJustBefore) {
+  Settings hasty = home();
+  hasty.origin_embargo = 300ms;
+  BusySender world(hasty);
+  for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
+  ASSERT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  world.pass(tuning::kFurtherHopsAfter + 50ms);
+  EXPECT_TRUE(world.shown_to_a_peer(spend(1, 0)));
+}
+
+// How long the first of two black holes has a payment to itself.
+Duration first_wait(BusySender& world) {
+  for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
+  EXPECT_TRUE(world.network.submit(world.leaf, spend(1, 0)));
+  Duration waited{};
+  for (; world.swallowed.size() < 2 && waited < kPromised; waited += 10ms) world.pass(10ms);
+  return waited;
+}
+
+TEST(SecondHop, ThatProvesItselfEarnsTheBlackHoleBeforeItNoPatience) {
+  BusySender world;
+  for (TestLink* hop : world.hops) world.corrupt(*hop, std::nullopt);
+  for (std::uint64_t nonce = 0; nonce < 30; ++nonce) {
+    ASSERT_TRUE(world.network.submit(world.leaf, spend(1, nonce)));
+    world.pass(50ms);
+    for (TestLink* hop : world.hops) {
+      if (hop->out.all<wire::Stem>().empty()) hop->out.tamper = nullptr;
+    }
+  }
+  world.pass(500ms);
+  for (std::uint64_t nonce = 0; nonce < 30; ++nonce) EXPECT_TRUE(world.is_out(spend(1, nonce))) << nonce;
+}
+
+TEST(SecondHop, IsAskedLaterForPeersInAFarCornerOnlyIfNearlyAllAreThere) {
+  for (const std::size_t far : {4, 5}) {
+    BusySender world;
+    for (TestLink* feed : std::span(world.feeds).first(far))
+      world.network.say(*feed, wire::Status{false, 14});
+    world.pass(1s);
+    EXPECT_EQ(first_wait(world) < tuning::kOriginEmbargo + 100ms, far == 4);
+  }
+}
+
 // The second hop says that it holds the payment, but that word is late.
 TEST(FurtherHops, NeitherSourcesThatWithholdNorAHopsEarlierWordsDrawOne) {
   HeardSender world;

@@ -297,6 +297,54 @@ TEST(StandingIn, WalletsAreRefusedIfMostPeersHaveGoneToo) {
   }
 }
 
+TEST(StandingIn, TheyAreNotIfMostPaymentsStillCome) {
+  for (const std::size_t after : {6, 18}) {
+    QuietSender world(listening());
+    std::uint64_t nonce = 5000;
+    const auto load = [&](std::size_t at_once) {
+      for (int step = 0; step < 50; ++step, nonce += at_once, world.network.run(100ms))
+        world.network.inject(world.node, payments(nonce, at_once));
+    };
+    load(20);
+    for (TestLink* peer : world.outbound().first(5)) QuietSender::silence(*peer);
+    for (TestLink* hop : world.hops) QuietSender::silence(*hop);
+    load(after);
+    EXPECT_EQ(world.refuses(kSecret), after == 6);
+  }
+}
+
+TEST(StandingIn, HopsThatAreCutOffForSixSecondsCostNoThirdAndForLongerNoLaunch) {
+  for (const bool heals : {true, false}) {
+    QuietSender world;
+    world.deliver(payment(2));
+    for (TestLink* peer : world.outbound().first(5)) QuietSender::silence(*peer);
+    for (TestLink* hop : world.hops) QuietSender::silence(*hop);
+    const std::size_t usual = world.send(kSecret);
+    world.network.run(6300ms);
+    EXPECT_TRUE(world.given(kSecret).empty());
+    if (heals) world.dial_hop(usual);
+    world.network.run(700ms);
+    EXPECT_EQ(hops_after(*world.hops[usual], kSecret), 1);
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), heals ? 0 : 1);
+    EXPECT_FALSE(world.fluffed(kSecret));
+  }
+}
+
+TEST(QuietStems, FurtherHopsAreAskedFromTheNearestOn) {
+  for (const bool rising : {true, false}) {
+    QuietSender world;
+    for (TestLink* peer : world.peers)
+      peer->out.latency = 1ms * (rising ? 1 + world.index_of(peer) : 8 - world.index_of(peer));
+    world.network.run(2 * tuning::kTallyPeriod);
+    world.send(kSecret);
+    world.await_fluff(kSecret);
+    std::vector<TestLink*> asked = stemmed_to(world.peers, kSecret);
+    ASSERT_EQ(asked.size(), tuning::kFurtherHops);
+    std::ranges::sort(asked, {}, [](TestLink* peer) { return peer->out.carried<wire::Stem>(kSecret); });
+    EXPECT_TRUE(std::ranges::is_sorted(asked, {}, [](TestLink* peer) { return peer->out.latency; }));
+  }
+}
+
 TEST(QuietStems, ANodeThatHasAllItsNamedPeersAndNoQuietLinksSendsAtOnce) {
   for (const std::size_t named : {Watched::kOutbound, Watched::kOutbound + 1}) {
     Watched world(home({.named_peers = named}));

@@ -23,13 +23,17 @@ inline Duration relay_wait(const Context& context, PeerId from, StemHop next) {
          links.upload_queue() + next.hops * step + (links[from].quiet ? Duration{} : tuning::kKnownLinkSlack);
 }
 
+// Only on such a network are the last few hundredths of a second worth any privacy.
+inline bool is_quick(const Context& context) { return context.links.extra_distance() == Duration{}; }
+
 inline Duration sender_wait(const Context& context, StemHop first, bool quiet) {
   const Links& links = context.links;
   const Duration crossings =
       (links.round_trip_to(first.peer) + links.usual_round_trip() + links.queueing()) / 2;
   // A remote sender's hop and peers are mostly near each other, so the fluff between them is short.
-  const Duration remote = std::clamp(links.usual_round_trip() - 2 * tuning::kUsualDistance, Duration{},
-                                     quiet ? tuning::kUsualDistance : Duration{});
+  const Duration most = is_quick(context) ? tuning::kMostForRemote : tuning::kUsualDistance;
+  const Duration remote =
+      std::clamp(links.usual_round_trip() - tuning::kRemoteFrom, Duration{}, quiet ? most : Duration{});
   const int steps = quiet ? std::max(first.hops - 1, 0) : first.hops;
   return context.settings.origin_embargo + crossings - remote + steps * tuning::kEmbargoPerHop +
          tuning::kRoundTripsToReturn * links.extra_distance();
