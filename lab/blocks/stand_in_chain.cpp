@@ -167,7 +167,7 @@ void StandInChain::drafted(NodeIndex maker, std::span<const TxIndex> draft, bool
     draft_->payments.insert(tx);
     if (roster_.awaits_handover()) handed_over_[bodies.emplace_back(bodies_(tx)).id()] = tx;
   }
-  if (complete) roster_.hand_over(std::move(bodies));
+  if (complete) roster_.hand_over(std::move(bodies), standing_.size());
 }
 
 MadeBlock StandInChain::make_block(Duration now, Duration unix_time_at_start, bool with_bodies) {
@@ -231,6 +231,7 @@ void StandInChain::reorganise(Duration now, std::chrono::sys_time<Duration> date
   if (lets_a_pledge_expire(standing_[kept - 1], date + gap)) return;
   settlements_.reorganisations.push_back(now);
   draft_.reset();
+  roster_.dropped_above(kept);
   while (standing_.size() > kept) drop_block(now);
 }
 
@@ -306,7 +307,9 @@ std::optional<TxIndex> StandInChain::next_in_turn(const Holder& holder, Duration
   if (holder.waiting.empty() || !ripe(holder.waiting.begin()->second, now)) return std::nullopt;
   for (std::size_t index = holder.settled; holder.spends[index] != *holder.waiting.begin(); ++index) {
     const Submission& missing = plan_.submissions[holder.spends[index].second];
-    if (std::max({missing.at, timetable_.in_touch_since(missing.node, now), watched_since}) > now - kPatience)
+    const Duration last_try =
+        missing.at + std::chrono::seconds(plan_.scenario.retry_for(to_seconds(missing.at)));
+    if (std::max({last_try, timetable_.in_touch_since(missing.node, now), watched_since}) > now - kPatience)
       return std::nullopt;
   }
   return holder.waiting.begin()->second;
