@@ -73,6 +73,8 @@ A full run has only 30 payments that meet two black holes. So we ran 5,000 nodes
 
 We took the last row, with 160 ms at most, and without the 60 ms and the far corners at public nodes. The first four changes were not measured apart. **Remote senders pay for it.** By their return times, the farthest 4% of senders now give about a quarter of their first payments to both hops, and not 3%.
 
+At full size, seed 96104 went from 1.53 to 1.39 s, and its p99 from 1.04 to 1.00. Spies named 11.6%, and overhead did not move. That is one seed, and the one that we traced.
+
 - **Further hops from 0.76 s** saved 0.1 points of exposure, but three black holes then take 1.3 s by themselves. It also showed that a payment slept for 250 ms if the second hop's wait ended first. That is mended.
 - **The same changes on slow networks** made five pinned runs late, and gain nothing there. A smaller extra distance did that to three. Two of `most-nodes-fail` needed several changes together, and look like chance. So only the 80 ms and the looks apply there.
 - **Those two changes at public nodes** made `Teeth.RestartsOfRelays…` fail, which wants one estimator ahead of another. It was ahead by 0.3 points, and any change moves that by two. So this is probably chance, but we left them out.

@@ -60,7 +60,7 @@ A quick network needs no 2.5 s for a spare. So it now gets 1.3 s, and the deadli
 | **6.7 s unless a hop has hung up**, with [the other changes](standing-in.md#the-tail-at-full-size) | 16% | 19.3% | 8.2 s |
 
 In waves of restarts it gained nothing and cost 1.1 s, so hops that hang up are left out. Longer cuts outlast this wait too.
-**It can't bring such a run under 20%.** Nine keys in ten use both hops, which is an exposure of 18%, and the sides of the cuts add 2.6 points.
+**It is unlikely to bring that run under 20%**, which was not repeated. Nine keys in ten use both hops, which is an exposure of 18%, and the sides of the cuts add 2.6 points.
 
 ## A peer that holds a first payment back
 

@@ -70,4 +70,6 @@ Twenty public nodes, of which two were black holes, and thirty home nodes paid o
 | real to simulated, seed by seed | 0.98 to 1.03 | 0.87 to 1.50 | 0.91 to 1.43 |
 
 The means are within a fifth, and single seeds are not. A seed fixes the graph, but a real node draws its routes afresh, so other payments meet the black holes.
+A later try, on seeds 21 to 26 and three busy cores, had the p50 within 2% and the p99 within 17%. **But the slowest averaged 1.83 s, against 1.03.** Three real runs took 2.2 to 3.0 s, and were not traced.
+Other simulated seeds took 3 s for [a cause that is now cured](further-hops.md#the-last-tenth). The real runs were not repeated after that.
 With four black holes, on seeds 1 to 3, the slowest took 3.0 to 4.2 s in the simulator and 2.5 to 4.2 s on real nodes.
