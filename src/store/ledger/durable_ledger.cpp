@@ -480,6 +480,7 @@ void DurableLedger::begin_playback(Taking& taking) {
   playback_.emplace(chain_, state_, taking.after, std::move(taking.step), taking.awaits_review);
   if (!taking.awaits_review) return;
   show(taking);
+  piece_height_ = state_->height();  // a review may find a spend in these accounts from now on
   for (const Fingerprint id : strays_.forget_above(playback_->keep())) taking.undone.push_back(id);
 }
 
