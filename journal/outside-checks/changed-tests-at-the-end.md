@@ -25,14 +25,14 @@ None was restored, since each has a reason.
 | The stand-in chain's forks | It makes none that would let a cheat's last-minute payment expire. | Justified, since a fork's block has no draft, and makers must "keep their rules". **No run now tries such a fork**, and a real chain must avoid it. |
 | The stand-in chain's patience | It passes over a missing nonce only after the wallet's retries. | Allowed, since blocks only come later. But runs with retries now pass over fewer nonces, which is how a wrong answer was found. |
 | The judge's pool bytes | They count what a dropped block had brought, which can excuse a refusal. | Justified: the promise holds "with the pool under half full". A payment that is dropped twice counts twice, which is a little too kind. |
-| `ALagThatStands…` | Its limits stand, but own payments now take three times the lag to return. With prompt returns, a new test demands that no steady wallet is cut. | A changed rule, which the guide states. The promise forbids needless refusals. No unit test now has a leap with prompt returns. |
+| `ALagThatStands…` | Its limits stand, but own payments now take three times the lag to return. With prompt returns, a new test demands that no steady wallet is cut. | A changed rule, which the guide states. The promise forbids needless refusals. Its leap is no longer tried with prompt returns. |
 | The lab's feeder | Busy blocks that are due share a step. | Allowed by the interface. No block is posted before it is due. |
 | The store's model | Two new stories are expected to fail. | Both are **wrong answers that are not traced**, and known issues. |
 
 ## As strict, or stricter
 
 - The judge now holds nodes to a payer's earned cap. Its other changes are for speed, or add figures.
-- Six cases of expected failures became tests, and seed 1010 may no longer lose payments. One limit left `docs/limits.md`, and none came. No scenario, promise test or soak plan changed.
+- Five cases of expected failures became tests, and seed 1010 may no longer lose payments. One limit left `docs/limits.md`, and none came. No scenario, promise test or soak plan changed.
 - `tests/tree` lets the files that `relay.cpp` was split into see a stem, and bars their headers to all others. It lets `accounts.hpp` name payers, and only `src/chain` include it.
 - The test of a timing leak on a large ledger now sets a small memory, so that the ledger is not resident. It asserts the same.
 - `AFileThatIsCut…` went with `cut_at`, which nothing called. The handover's rule in the lab is stricter.
