@@ -77,4 +77,6 @@ The policy now asks the ledger for the nonce each time, and reviews any open ent
 - **Swarm, 97101757: two payments were not pledged within 30 s** at two makers' nodes. Their payer had six earlier ones that the lab's chain held back, and makers crashed throughout. Probably those nodes had restarted since the sheets with the earlier ones. That is not confirmed. 97400418 has one such payment.
 - **Swarm, 97301385: 40 proxied payments missed the 30 s,** with pools of 130 kB. So they do at `af0fb78d`. It is not traced.
 - **Swarm, 97200321: 34 payments were late,** in a batch that was cut short and is not counted above. It is not traced.
-- **Swarm, 97301908: the simulator's shops did not show two confirmed sales,** as at `af0fb78d`. One's rival had expired, on a chain of deep forks. It is not traced. A real node takes its sales from the step, in other code.
+- **Swarm, 97301908: the judge calls two sales missed that the shops did show,** as at `af0fb78d`. The makers take block 30 at 72.5 s, so its sales are due at 82.5 s. Block 34 drops it in that very microsecond, as a debugger showed, and the makers' shops rightly open the sales again.
+  `missed_deadline` lets a sale off only if its block is dropped *before* the deadline, but a shop's `confirmed` ends *at* the drop. So only makers fail: two, three and four makers give 4, 6 and 8 violations. With `chain.interval` a microsecond longer or shorter, there are none.
+  The cure should be to let a sale off when the two times are equal. It was not built.

@@ -22,6 +22,6 @@ Of 898 seeds with small pools, four had such repeats before and none after. No o
 
 **Left open.** In `--shops --edges` 86002314, a sender with a full pool is one of three public nodes. It sends one stem nine times on a link in 40 s, in five rounds.
 In the first and fourth, the stem has all its hops, and comes round to its sender twice, which passes it on. The waits had begun again in between, as they do when room comes and goes.
-A sender that dropped its own stem would show whose it is. One that did not begin again would be late once there is room. No cure was tried. `test_a_full_sender_among_three…` is expected to fail.
+A sender that dropped its own stem would show whose it is. One that did not begin again would be late once there is room. No cure was tried. That seed now passes, but its scenario fails with 5 of the seeds 1 to 60. `test_a_full_sender_among_three…` is expected to fail.
 
 **Test.** `OwnPayments.OneThatAFullPoolCannotTakeIsStemmedEverMoreSeldom…`, and `SwarmFinding.ASenderWithAFullPoolDoesNotRepeatAStemOverAndOver`.

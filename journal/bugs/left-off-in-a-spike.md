@@ -16,4 +16,4 @@
 **What is left.** On seeds 1 to 3, one, five and one payments are up to 0.53 s late. They are at nodes whose lines of 3 Mbit/s need most of the 10 s for that stretch alone.
 The peer also knows no rate from before its own start, and then goes by the present one.
 
-**Test.** `CatchUp.BeginsWithWhatWasOnItsWay…`. `test_a_crash_in_a_spike…` is still expected to fail.
+**Test.** `CatchUp.BeginsWithWhatWasOnItsWay…`. `test_a_crash_in_a_spike…` is still expected to fail with seed 5, where one payment is 1.3 s late. The other seeds from 1 to 6 now pass.

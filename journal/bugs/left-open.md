@@ -41,6 +41,31 @@ Nor is it one that a node never gets a payment which an incomplete snapshot skip
 Its recorder was run again at `5c9411d8`, and flagged 23 of 354,429. Each had been confirmed in a block that the node got only inside an incomplete snapshot, which did not list it. The first 106 were not traced.
 [The promises](../../docs/interfaces.md) say: "Promises 1 and 2 end for a transaction when it expires or the chain settles it". No open payment was missing at the end, and no sale without a gap.
 
+## The slow expected failures
+
+CI does not run `tests/known_issues/slow*.py`, so their marks had gone stale. At `c454b18d`, 64 of the 83 tests were run, and 12 of them failed.
+That took in every simulated one, and five on real nodes. **The other 19 were not run**, so their marks may be stale too. They are the tests on real nodes that use the switch of `tests/soak`.
+
+| run | now | at `af0fb78d` | what was done |
+| --- | --- | --- | --- |
+| `longer-route` 7402, a new pin | **1.5% are refused** | Passes | Expected to fail |
+| `--uploads` 4135 | **10 payments miss the 30 s**, and 160 are late | 146 are late | The mark names both. |
+| `--uploads` 64000121 | 99 are late, besides the refusals | 13 are late | The mark names both. |
+| `--shops` 62019440, an ordinary test | One needless refusal | Two | Expected to fail |
+| `--shops --edges` 61003582 | Only late | The same | 97301385 now shows the missed 30 s. |
+| `--uploads --lines` 71132 | Drops no peer | The same | Its scenario does with 3 seeds of 80, and did with 6 of 40. Seed 41 is pinned. |
+| `--shops --edges` 86002314 | Passes | Passes | Its scenario fails with 5 seeds of 60. Seed 20 is pinned. |
+| `--shops` 62015105, `--uploads` 4238 | Pass | Pass | 85010058 and 4215 still fail in the same ways. |
+| `crash-among-slow-links` | Passes | Not run again | One seed of six is late. Seed 5 is pinned. |
+| `longer-route` 9201 | Passes | Late | 9213 is late at both commits, and is pinned. |
+| 72000456, `--shops` 85002504 | Pass | Pass | Ordinary tests. The five other seeds that showed this bug pass too. |
+
+The first three rows are regressions on their seeds. None is traced, and any change shifts a seed's draws, so they may be chance.
+Of the `--uploads` seeds 4001 to 4150, only 4135 fails at either commit. With the seeds 1 to 12, its scenario is late once now, and never was before.
+`longer-route` fails with 2 seeds of 27 now, and did with 3 of 12 of those, but none of the three had refusals.
+
+Seed 97301908 has a new pin. Its `missed_sale` is [the judge's mistake](../many-seeds.md#left-open).
+
 ## Leads that nobody has confirmed
 
 None has a test. [Three were traced later](../order-ids.md#the-three-leads-of-w40).

@@ -20,5 +20,5 @@ Peers can now keep a doubt up, but still can't end one. A block can come late bu
 
 - **`at_ms` ignored the peers.** It has since been [cured](wrong-answers-by-the-peers-time.md).
 - **A node in doubt shows no count.** Seeds 72000456 and 85002504 have clocks that are minutes apart, and blocks 5 to 7 s apart, so the doubt outlasts a shop's wait.
-  A count could rest on the peers' time, but every peer must give one, and a peer in doubt gives none. In such runs about half of the nodes are in doubt. The time could also be three minutes off, where a cover has a margin of two. It was not built.
+  A count could rest on the peers' time, but every peer must give one, and a peer in doubt gives none. In such runs about half of the nodes are in doubt. The time could also be three minutes off, where a cover has a margin of two. It was not built. Both seeds [now pass](left-open.md#the-slow-expected-failures).
 - **If most peers give no time, one old block still bears a slow clock out**, and covers and counts go by that clock. That is [the limit](../../docs/limits.md) on a boot during a halt.

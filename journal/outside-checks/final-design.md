@@ -65,7 +65,7 @@ build/larkspur-lab testnet scenarios/rolling-restarts.toml --seed 992035 --set n
    It showed 26 times in five records at `c7654609`, and not at `af0fb78d`. `0f5c8ed9` cures it. Of 48 checks by steps and by small and large snapshots, with and without restarts, 7 failed before and none at `c454b18d`.
 2. **Wallets waited up to 21 s at 20,000 payments a second**, each in a request of its own, with a crash and a pause among five nodes. The nodes and the lab shared six cores, and the lab warned of overload. On eight it was 11 s, and `af0fb78d` took 17 s on six.
    None was lost or refused, and each then reached every node within 5 s. At 10,000 a second every promise held.
-   The lab opens 256 connections to a node and queues the rest, so the wait may be all its own. That was not traced, so it has no row among the known issues.
+   The lab opens 256 connections to a node and queues the rest, so the wait may be all its own. That was not traced.
 
 Smaller things:
 

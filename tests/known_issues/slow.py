@@ -76,7 +76,8 @@ def test_a_longer_route_gets_nobody_refused():
     simulate("../../../scenarios/overload/longer-route", "--seed", "702")
 
 
-@pytest.mark.parametrize("seed", ["812", pytest.param("9201", marks=fails_by("late"))])
+@pytest.mark.parametrize("seed", ["812", "9201", pytest.param("9213", marks=fails_by("late")),
+                                  pytest.param("7402", marks=fails_by("refused_needlessly"))])
 def test_a_longer_route_makes_no_payment_late_or_refused(seed):
     simulate("../../../scenarios/overload/longer-route", "--seed", seed)
 
@@ -103,9 +104,9 @@ def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
     script("proxied_sender_blocked_at_seeds")
 
 
-@fails_by("late")
-def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
-    simulate("crash-among-slow-links")
+@pytest.mark.parametrize("seed", ["1", pytest.param("5", marks=fails_by("late"))])
+def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late(seed):
+    simulate("crash-among-slow-links", "--seed", seed)
 
 
 @usually_fails("BUG")
