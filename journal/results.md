@@ -2,25 +2,28 @@
 
 | aim | measured | verdict |
 | --- | --- | --- |
-| **The main number:** with black holes, 1.3 s on the median seed and 1.5 s on the worst (A) | From the first try, 1.44, 1.31, 1.34, 1.53 and 1.38 s. Before: 3.39, 3.25, 3.33, 3.54 and 3.47. | **Missed,** by 0.08 and 0.03 s |
-| Its p99 is 1.05 s, 12% are named, and overhead rises a point at most (A) | p50 0.44 to 0.46, and p99 1.00 to 1.04 (before, 1.04 to 1.11). Named: 10.9 to 11.6% (10.7 to 11.3). Overhead at home rose by 0.1 point. | Met |
-| A power cut at 3,000 a second: 2.5 s from the first try, and under 0.01% refused (B) | None was refused. From the first try the slowest took **9.43, 9.64 and 9.05 s**; a wallet whose own node is cut waits for those 8 s. From the acknowledgement: 2.16, **4.88** and 2.35, with a p99 under 1.2. With no excuses, 2, 2 and 1 took over 10 s to some node. Not traced. | **Missed** in time; met in refusals |
-| dropping-spies has a p99 of 1.8 s (C) | 0.48 / 1.60 / 4.43, and 12.9% named. | Met, on one seed |
-| 10,000 seeds of the swarm fail no more often (D) | **1 of 2,000** fails, and none before. It is 96201047, and is not traced. | **Missed,** on a fifth of the seeds |
+| **The main number:** with black holes, 1.3 s on the median seed and 1.5 s on the worst (A) | From the first try, 1.32, **1.54**, 1.19, 1.36 and 1.37 s. Before, from the acknowledgement: 3.40, 4.13, 3.58, 3.49 and 3.42. | **Missed,** by 0.06 and 0.04 s |
+| Its p99 is 1.05 s, 12% are named, and overhead rises a point at most (A) | p50 0.45 to 0.46, and p99 0.99 to 1.00 (before, 1.09). Named: 10.9 to 11.5%. Overhead at home rose by 0.1 to 0.2 points. | Met |
+| A power cut at 3,000 a second: 2.5 s from the first try, and under 0.01% refused (B) | None was refused, or took over 10 s. From the first try the slowest took **9.43, 9.29 and 9.39 s**, since a wallet whose own node is cut waits for those 8 s. Where its node ran: **2.90**, 2.25 and 2.15. The p99 was 1.2. | **Missed** in time; met in refusals |
+| dropping-spies has a p99 of 1.8 s (C) | 0.48 / 1.65 / 3.90. Before: 0.48 / 3.13 / 5.88. | Met, on one seed |
+| Under 20% are named in short partitions, with no more refusals (I) | **All three seeds break the promise,** as before. The first names **22.7%**. 7.1 to 7.9% were refused, from 8.8 to 9.3%. The slowest took 8.6 to 8.7 s, from 7.3 to 7.8. | **Missed** in privacy |
+| The same in waves of restarts (J) | No violation on two seeds, whose named shares were not kept. 2.4 and 3.5% were refused at first, as before. The third was stopped after 200 s, on both commits. | Met in refusals; **no figure** for privacy |
+| 10,000 seeds of the swarm fail no more often | *Older.* 1 of 2,000 failed at `45cbe4e4`, and [that was the judge's fault](refusing-for-nothing.md#the-judge). | **Not run** at size, or on the final code |
 | Thirty real nodes have a p99 of 0.15 s | [0.11 s, from 0.32](further-hops.md#the-tail-of-small-networks). | Met |
-| A node relays 100,000 a second to 120 peers for 30 s, with 7 µs on its deciding thread (E) | At `66e55ff9`, on seeds 97301 to 97303: **92,007, 99,828** and 100,000 in time, with none missing. Before: 4,538, 8,449 and 3,858. Blocks made **9, 15 and 2.5%** of the deliveries, which fails each run. The deciding thread took **10.6, 11.4 and 10.4 µs** (12 to 14), and the node had 1.2 to 1.4 GiB (0.6). | **Missed** |
-| 30,000 a second are all in time (F) | 29,995 for 20 s, since 107 payments of one payer were refused. The slowest took 1.07 s. Before: all, and 0.22 s. Memory: 347 to 428 MiB (184 to 270). | **Missed** by one payer |
-| A home node then takes 65 µs (F) | 58 and 59, without AVX-512. Before: 131. | Met, in one run |
-| 1,000 bytes are written for a payment (F) | 988, 991, 993, **1,010 and 1,331** at the five nodes. [Only the first minutes are measured](quick-steps.md#bytes-written). | **Missed** at two nodes |
-| The same load with 20 million accounts (G) | **8,199 a second; 73% were refused.** None was late. A payment took 26 to 32 µs on the deciding thread and 204 to 252 on others, and about 8,000 bytes were written for each. The run began just after the snapshot. `relay` was not run so. | **Far short** |
+| A real testnet with black holes is within a fifth of the simulator | [The p50 was within 2% and the p99 within 17%](watermarks.md), on three busy cores. **The slowest averaged 1.83 s, against 1.03.** It was not repeated after the last cures. | **Missed** for the slowest |
+| A node relays 100,000 a second to 120 peers for 30 s, with 7 µs on its deciding thread (E) | All in time in both runs, and the slowest took 0.34 and 0.28 s. No delivery was left to a block. The deciding thread took **8.4 and 7.6 µs**, and the node had 1,073 and 911 MiB. [Earlier runs failed](last-microseconds.md#results) while their host was short of cores. | Met in rate; **missed** in µs |
+| 30,000 a second are all in time (F) | 29,997 for 40 s in both runs, since **121 and 108 payments of one payer were refused** at [its first cap](accounts-in-memory.md#the-busiest-payers-first-seconds). None was late, and the p99 was 0.38 and 0.36 s. Memory: 347 to 428 MiB. | **Missed** by one payer |
+| A home node then takes 65 µs (F) | 50 to 52. | Met |
+| 1,000 bytes are written for a payment (E, F) | 771 and 803 at the relaying node of E. Nodes with wallets, in F, wrote **1,009 to 1,033, and one 1,264**. [Longer runs write more](accounts-in-memory.md#compaction). | Met for a relayed payment, in 30 s; **missed** with wallets |
+| The same load with 20 million accounts (G) | All 30,000 a second for 20 s, and the slowest took 0.51 s. A home node took 50 µs. Nodes wrote 1,016 to 1,084 bytes for a payment, and had 1.7 to 1.8 GiB. `relay` was not run so. | Met, in one run |
 | One node's wallets: 40,000 in batches, and 30,000 singly | [All, in six runs of 8 s](wallets-door.md#results) at `31512a46`. On a busy Xeon, **32,200 and 19,900** in one run of three each. | Met on an idle machine |
-| A public node among eight downloads 2.3 times the payments | [2.22 simulated, and **2.44** on real nodes](fewer-copies.md#what-it-gains). | **Missed** on real nodes |
+| A public node among eight downloads 2.3 times the payments | [2.22 simulated, and **2.44, 2.33 and 2.81** on real nodes](fewer-copies.md#what-it-gains). | **Missed** on real nodes |
 | A national load across machines | [Twenty machines](across-machines.md) refused none of 10,000 a second through a power cut, but **the two that returned were late for up to 64 s**. At 30,000, **29% were refused and 35,016 were late**. The runs with 20 million accounts have no verdict, and half an hour was not run. | **Missed** |
-| **Overload.** None late at twice and ten times, with 85% taken | [None late on three fresh seeds each](standing-lag.md#results) of uploads and processors, at `bddd835d`. At ten times they took **about half** of what they took at twice. Home lines were not run again. | Met in lateness; **85% not shown** |
-| Under 0.1% refused and none late, and under 2% refused in `near` | [`near` refused none](standing-lag.md#results). `longer-route` had **236 late** on one fresh seed of three, and refused **0.54%** on a tuning seed. `national` and the full `stalls` were not run again. | **Missed** |
+| **Overload.** None late at twice and ten times, with 85% taken | [None late on three fresh seeds each](refusing-for-nothing.md#results) of home lines, processors and uploads. For each second of load, [ten times takes 96% or more of what twice does](refusing-for-nothing.md#wrong-guess). Real nodes were not run. | Met in lateness; the share **of capacity** is not measured |
+| Under 0.1% refused and none late, and under 2% refused in `near` | [`stalls`, `near` and `national` refused none](refusing-for-nothing.md#results). `longer-route` refused **1.5%** on one fresh seed of three, and seed 9201 is still late. In `national`, **26, 2 and 46** took over 10 s, which the judge excuses. | **Missed** |
 | A slow node shows no fault | [The slowest takes 12.9 to 14.9 s](falling-behind.md#how-it-came-back), from 25.6, but more take over 10 s. | **Missed** |
-| After 90 s away at 10,000 a second, a node catches up in 10 s (H) | At `66e55ff9`, on seed 97311: every payment after **11.3 s,** and every block after 12.5. It took 17 to 23 s at `31cfc84d`. | **Missed,** in one run |
-| Spies name under 20% in an overload | [A precision of 21.1%](standing-lag.md#spies). | **Missed** |
+| After 90 s away at 10,000 a second, a node catches up in 10 s (H) | Every payment after 8.8, 8.5 and 8.7 s, and every block after 9.5, 9.2 and 9.3. Nothing was refused or late. | Met, with little margin |
+| Spies name under 20% in an overload | [A precision of 14.4%, and 12.8% on a fresh seed](refusing-for-nothing.md#spies-in-an-overload). | Met |
 | Quiet wallets keep 99% in a flood | *Older.* [Nodes with up to 200 a second kept all](slow-start.md#what-each-change-gains), in a tuning run. None was late on three fresh seeds. | Met, on one seed |
 | A node that is offered double takes 85% of its best, and answers in 1 s | *Older.* [18.7 to 20.8 thousand, against 20.1](admission-window.md#the-door), within 0.7 s. | Met, with AVX-512 |
 | Failing gateways lose nothing | *Older.* [None lost or late](further-gateways.md), and the slowest took 7.2 to 8.4 s. | Met |
@@ -28,12 +31,17 @@
 | The engine through real power cuts | *Older.* [The testnet's disk lost power after every sync](engine-at-size.md#other-bounds), and RocksDB kept each commit. No machine's own power was cut. | Met on that disk |
 | The processor ships each paid order once | *Older.* [1,182 orders among 233 faults and forks](feeder.md#what-the-checks-found), and no other. | Met |
 | A small node has under 32 MiB, and starts as quickly | *Older.* [25 MiB, from 12](engine.md#what-it-carries). It restarts in 0.1 s, from 0.03. `make demo` was not timed. | Met in memory |
-| 200,000 seeds of the store's model pass | Far fewer ran, and [two still fail](quick-steps.md#what-the-model-found). | **Missed** |
-| src/store halves; the chain's page has 900 words | About 14,000 lines without migrations, from 12,231. The page has 888 words. | **Missed** in lines |
+| 200,000 seeds of the store's model pass | [95,100 ran](many-seeds.md#how-many-ran), at five commits, and **4 had a wrong answer**. None of the last 13,100 had. [Three seeds still fail](many-seeds.md#left-open). | **Missed** |
+| No known loss or wrong answer is left | Of [79 cases](wrong-answers.md), **W66 and W67 are open.** W14, W15, W53 and parts of W22, W26 and W27 stand as limits. W30 and W32 could not be reproduced. [One more](many-seeds.md#left-open) may be the simulator's own. | **Missed** |
+| 2,000 fresh cases for each wallet | *Older.* [0 of 6,000 fail](order-ids.md#the-model), with restored files among the faults. | Met |
+| src/store halves; the chain's page has 900 words | [**14,205** lines](size.md) without migrations, from 12,231. The page has 888 words. | **Missed** in lines |
+| src has 47,000 lines, docs 50,000 words, and the README 1,200 | [About **64,100** lines](size.md), from 56,178, and about **55,400** words. The README is within its bound. | **Missed** in src and docs |
 | The package, the tarball and an embedder build and run | [They do](operating-a-fleet.md#the-packages). The unit's drain and reload have not run under systemd. | Met |
+| Another chain gets the policy for accounts | [`AccountChain` is public](embedding.md#a-mempool-for-another-chain), and our own chain derives from it. | Met |
+| The tutorials run on the packages alone | [All four do](operating-a-fleet.md#what-a-newcomers-check-showed), on unpacked packages. The lab's and the Python client's were never installed. | Met |
 | **The till.** 99% pledged, in 1.5 s at p50 and 2.5 s at p99 | *Older.* 30 real nodes at 400 a second: 100%, in 0.49 / 0.74 / 4.07, 0.73 / 1.01 / 4.43 and 0.52 / 0.72 / 4.17. None was refused or skipped. Overhead at home was −0.12, or 0.02 with headers. The result does not tell a shop's bytes from the others'. | Met |
 | The same at 10,000 a second | *Older.* 100%, in 1.06 / **3.59** / 5.19, 1.25 / 2.28 / 3.25 and 0.75 / 1.28 / 4.79. None was refused, or took over 10 s. But wallets skipped 14.3, 12.3 and 7.1% of their turns, as they do while their node is 0.2 s behind the chain. The lab called the machine overloaded in the first two. | **Missed** once at p99, and only **8,500 to 9,300** a second |
-| No unpaid sale in 20,000 seeds | *Older.* [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`, which is cured. | **Not run** at size |
+| No unpaid sale in 20,000 seeds | [6,250 ran](many-seeds.md#how-many-ran). The first 5,000 had **4 unpaid sales**, none by a node's fault. The last 1,250 had none among 354,076 pledged payments, beside 37 that a fork excuses. | **Not run** at size |
 | Each weakening makes an unpaid sale | *Older.* [All 11 do](pledges-in-the-lab.md#can-the-judge-fail): seven in the simulator, and four in stories on real relays. | Met |
 | None on real nodes under faults | *Older.* [0 of 10,734](pledges.md#what-was-measured), with power cuts and wrong clocks too. | Met |
 | p99 under 2 s in `normal`, 99% pledged in `spike`, and under 20% named | *Older.* [1.08 s, 100% and 10.3%](pledges-in-the-lab.md#figures), each on one seed and at most 1,400 nodes. | Met, below full size |
@@ -42,9 +50,52 @@
 | A ban holds within a second | [57 ms, with 100,000 ranges](operating-a-fleet.md#the-ban-list). | Met |
 | Everyday set-ups show no fault | [Hosts](operating-a-fleet.md#ordinary-hosts) and [wallets](everyday-wallets.md) have cures. No real NFS or SMB share was tried. | Met, with stand-ins |
 
-Rows with a letter ran on 32 idle EPYC cores without AVX-512: A to D at `45cbe4e4`, and E to H at `51eab6e0`, where F and G ran once. *Before* is `96436352`, in turns, on the same seeds.
-The virtual cores waited for their host for at most 4 s in a round. *Older* rows are carried over from the next section, which names their commits.
-The table has no new figure for privacy in restarts and partitions, for a real testnet with black holes, or for the tutorials on the packages alone.
+Rows with a letter ran at `c454b18d`, on 32 EPYC cores that ran nothing else, and on fresh seeds. *Before* is `96436352`, in turns, on the same seeds. It was not run for B and E to H.
+E and F ran twice, and G once. The host took under 1 s of processor time from each run of real nodes. *Older* rows are carried over from the sections below, which name their commits.
+The other rows come from the pages that they link to, and ran at earlier commits.
+
+```sh
+build/larkspur-lab sim scenarios/black-holes.toml --seeds 97101..97105      # A
+build/larkspur-lab sim scenarios/power-cut.toml --seeds 97111..97113 --set network.public=2000 --set network.home=12000 \
+  --set load.1.rate=3000 --set load.1.seconds=3 --set fault.0.at=6 --set fault.0.seconds=8 # B
+build/larkspur-lab sim scenarios/dropping-spies.toml --seed 97121           # C
+build/larkspur-lab capacity relay --rate 100000 --peers 120 --cores 16 --block-every 1 --skew 0.6 \
+  --seconds 30 --drain 15 --seed 97161                                      # E, and 97162
+build/larkspur-lab capacity network --rate 30000 --seconds 40 --seed 97171  # F, and 97172
+build/larkspur-lab capacity network --rate 30000 --seconds 20 --seed 97182 --accounts 20000000 # G
+build/larkspur-lab capacity network --rate 10000 --away 90 --seconds 112 --skew 0.6 --drain 15 --seed 97151 # H, to 97153
+build/larkspur-lab sim tests/known_issues/scenarios/short-partitions.toml --seeds 97131..97133 # I
+build/larkspur-lab sim scenarios/rolling-restarts.toml --seeds 97141..97143 # J
+```
+
+Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
+The newest sections come first, and name their commits. The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
+
+## With accounts on the disk
+
+The first table replaced these rows. Those with a letter ran on 32 idle EPYC cores without AVX-512: A to D at `45cbe4e4`, and E to H at `51eab6e0`, where F and G ran once.
+*Before* is `96436352`, in turns, on the same seeds. The others are as they stood at `af0fb78d`.
+
+| aim | measured | verdict |
+| --- | --- | --- |
+| **The main number:** with black holes, 1.3 s on the median seed and 1.5 s on the worst (A) | From the first try, 1.44, 1.31, 1.34, 1.53 and 1.38 s. Before: 3.39, 3.25, 3.33, 3.54 and 3.47. | **Missed,** by 0.08 and 0.03 s |
+| Its p99 is 1.05 s, 12% are named, and overhead rises a point at most (A) | p50 0.44 to 0.46, and p99 1.00 to 1.04 (before, 1.04 to 1.11). Named: 10.9 to 11.6% (10.7 to 11.3). Overhead at home rose by 0.1 point. | Met |
+| A power cut at 3,000 a second: 2.5 s from the first try, and under 0.01% refused (B) | None was refused. From the first try the slowest took **9.43, 9.64 and 9.05 s**; a wallet whose own node is cut waits for those 8 s. From the acknowledgement: 2.16, **4.88** and 2.35, with a p99 under 1.2. With no excuses, 2, 2 and 1 took over 10 s to some node. Not traced. | **Missed** in time; met in refusals |
+| dropping-spies has a p99 of 1.8 s (C) | 0.48 / 1.60 / 4.43, and 12.9% named. | Met, on one seed |
+| 10,000 seeds of the swarm fail no more often (D) | **1 of 2,000** fails, and none before. It is 96201047, and is not traced. | **Missed,** on a fifth of the seeds |
+| A node relays 100,000 a second to 120 peers for 30 s, with 7 µs on its deciding thread (E) | At `66e55ff9`, on seeds 97301 to 97303: **92,007, 99,828** and 100,000 in time, with none missing. Before: 4,538, 8,449 and 3,858. Blocks made **9, 15 and 2.5%** of the deliveries, which fails each run. The deciding thread took **10.6, 11.4 and 10.4 µs** (12 to 14), and the node had 1.2 to 1.4 GiB (0.6). | **Missed** |
+| 30,000 a second are all in time (F) | 29,995 for 20 s, since 107 payments of one payer were refused. The slowest took 1.07 s. Before: all, and 0.22 s. Memory: 347 to 428 MiB (184 to 270). | **Missed** by one payer |
+| A home node then takes 65 µs (F) | 58 and 59, without AVX-512. Before: 131. | Met, in one run |
+| 1,000 bytes are written for a payment (F) | 988, 991, 993, **1,010 and 1,331** at the five nodes. [Only the first minutes are measured](quick-steps.md#bytes-written). | **Missed** at two nodes |
+| The same load with 20 million accounts (G) | **8,199 a second; 73% were refused.** None was late. A payment took 26 to 32 µs on the deciding thread and 204 to 252 on others, and about 8,000 bytes were written for each. The run began just after the snapshot. `relay` was not run so. | **Far short** |
+| A public node among eight downloads 2.3 times the payments | [2.22 simulated, and **2.44** on real nodes](fewer-copies.md#what-it-gains). | **Missed** on real nodes |
+| **Overload.** None late at twice and ten times, with 85% taken | [None late on three fresh seeds each](standing-lag.md#results) of uploads and processors, at `bddd835d`. At ten times they took **about half** of what they took at twice. Home lines were not run again. | Met in lateness; **85% not shown** |
+| Under 0.1% refused and none late, and under 2% refused in `near` | [`near` refused none](standing-lag.md#results). `longer-route` had **236 late** on one fresh seed of three, and refused **0.54%** on a tuning seed. `national` and the full `stalls` were not run again. | **Missed** |
+| After 90 s away at 10,000 a second, a node catches up in 10 s (H) | At `66e55ff9`, on seed 97311: every payment after **11.3 s,** and every block after 12.5. It took 17 to 23 s at `31cfc84d`. | **Missed,** in one run |
+| Spies name under 20% in an overload | [A precision of 21.1%](standing-lag.md#spies). | **Missed** |
+| 200,000 seeds of the store's model pass | Far fewer ran, and [two still fail](quick-steps.md#what-the-model-found). | **Missed** |
+| src/store halves; the chain's page has 900 words | About 14,000 lines without migrations, from 12,231. The page has 888 words. | **Missed** in lines |
+| No unpaid sale in 20,000 seeds | *Older.* [None in 1,260 seeds](pledges-in-the-lab.md#figures), but for the promise's two assumptions, which are counted. Seed 91441115 wipes its only maker, and has two. The first 1,140 ran under a wider excuse for forks, and before sheets were pushed. 91441017 and 92550037 had a `silent_rival`, which is cured. | **Not run** at size |
 
 ```sh
 build/larkspur-lab sim scenarios/black-holes.toml --seeds 96101..96105      # A
@@ -58,9 +109,6 @@ build/larkspur-lab capacity network --rate 30000 --seconds 20 --seed 96311  # F
 build/larkspur-lab capacity network --rate 30000 --seconds 20 --seed 96312 --accounts 20000000 # G
 build/larkspur-lab capacity network --rate 10000 --away 90 --seconds 112 --skew 0.6 --drain 15 --seed 96321 # H
 ```
-
-Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
-The newest sections come first, and name their commits. The section on the last round of fixes is from before `185ce3b3`, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
 
 ## With steps, RocksDB, pledges and the congestion window
 
