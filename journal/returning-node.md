@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On twenty machines](across-machines.md#what-the-runs-found), two nodes that had missed 950,000 payments needed 35 and 64 s to catch up. With 20 million accounts they never did.
+[On twenty machines](across-machines.md#what-the-runs-on-four-cores-found), two nodes that had missed 950,000 payments needed 35 and 64 s to catch up. With 20 million accounts they never did.
 
 A returning node gets what is still open from its peers, in about three seconds, and all the rest from its chain. So its steps set the pace.
 They also decide whether fresh payments are on time. One that spends money from a recent block is declined until the ledger has that block. So **the ledger must be level within 10 s**, though the backlog has 30.
