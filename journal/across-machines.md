@@ -63,8 +63,8 @@ These are `cluster-half-hour` with shorter phases, on machines of 8 cores and 32
 | --- | --- | --- | --- | --- |
 | `c957c763` | AVX-512; steal of up to 4 | **Refusals from the first second** | 38% refused in all. The four machines that lost power were not judged, since we failed to gather their records. | Steal rose and fell with the reads of accounts, which cost the host too. So [the whole ledger is now in memory](accounts-in-memory.md) if it fits. |
 | The same, with 500,000 accounts, no power cut, and a spike of 40 s | The same | None refused; 0.2 to 0.45 / 0.4 to 2.2 / 4.1 | 47% refused in all; 3,002 late | The makers' deciding threads were full at about 17,000 a second. **A replaced payment stayed open** in their pools ([W64](wrong-answers.md)). |
-| `4bc0d79f` | AVX2; steal mostly under 0.3 | 0.15 / 0.3 / 4.4 | 18% refused in all; 3,269 late, and 15 past the 30 s | 20 million accounts now cost no reads. The spike held for 10 s, and then a maker fell behind. W64 showed 1,400 times. |
-| `c7654609` | AVX-512; steal of up to 4.8 | None refused; the slowest took 4.9 | 39% refused in all; 64,628 late | W64 was gone. The busiest sender's host kept half of its cores. **One pledged sale was unpaid.** |
+| `500a9cf6` | AVX2; steal mostly under 0.3 | 0.15 / 0.3 / 4.4 | 18% refused in all; 3,269 late, and 15 past the 30 s | 20 million accounts now cost no reads. The spike held for 10 s, and then a maker fell behind. W64 showed 1,400 times. |
+| `51aac27c` | AVX-512; steal of up to 4.8 | None refused; the slowest took 4.9 | 39% refused in all; 64,628 late | W64 was gone. The busiest sender's host kept half of its cores. **One pledged sale was unpaid.** |
 
 That sale was the lab's fault, by reading. Its chain takes no draft for honest payers, and passed over a nonce 35 s after the wallet's first try, though wallets tried for 30 s more. It passed over 3,918 acknowledged payments so. It now counts from the last try, and the half hour had 7.
 
@@ -73,7 +73,7 @@ In the third run the lookups took 5%, on other processors. The gain alone was no
 
 ## The half hour
 
-`c454b18d` ran `scenarios/cluster-half-hour.toml` unchanged, once, with AVX2. [The result](../results/cluster/29-half-hour-on-20.json) has every second. **It missed its aims in the spike, and at the machines that returned.**
+`bb874170` ran `scenarios/cluster-half-hour.toml` unchanged, once, with AVX2. [The result](../results/cluster/29-half-hour-on-20.json) has every second. **It missed its aims in the spike, and at the machines that returned.**
 
 | aim | measured |
 | --- | --- |

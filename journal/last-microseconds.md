@@ -22,7 +22,7 @@ On 32 idle EPYC cores, in turns, on seeds 76200 to 76202. The figures are the re
 | The median step, s | 2.1, 2.3, 2.2 | 1.4, 1.9, 1.0 |
 | Memory, MiB | 1,376, 1,435, 1,409 | 1,306, 1,377, 1,069 |
 
-Seeds 76210 to 76212 then compared that program with `9ff9dbc7`, which has [the later changes](#later-changes). **Each failed one run**, with 30,685 and 51,450 a second in time.
+Seeds 76210 to 76212 then compared that program with `db9a1759`, which has [the later changes](#later-changes). **Each failed one run**, with 30,685 and 51,450 a second in time.
 In those two the host had kept the machine's processors waiting for 249 and 440 s, against 7 s at most in all other runs. The other four passed, with 8.0 and 8.5 µs before, and 8.4 and 8.8 after.
 
 ## What each change gains

@@ -19,8 +19,8 @@ So neither can be made several times quicker cheaply, and the model never needed
 | --- | --- | --- |
 | `af0fb78d` | 24,300 | 2 |
 | The first cures | 5,000 | 0 |
-| `a1c31f61` | 18,200 | 1 |
-| `175aa203` | 34,500 | 1 |
+| `14554039` | 18,200 | 1 |
+| `8ef4e045` | 34,500 | 1 |
 | The last cure of `final` | 13,100 | 0 |
 
 | the swarm, at | seeds | pledged payments | unpaid | excused by a fork | other broken runs |

@@ -81,7 +81,7 @@ BBR keeps its window for the old round trip, so each connection of a moved node 
 
 The fourth row looks like a cure. But on five other seeds it gave a mean of 8.3 s against 8.8, and one of them 11.1. It also got lagging pushers demoted in a unit test. So we took it for chance.
 A cure must make such a node's pushers send the oldest first, or skip nothing.
-At `c454b18d`, [9201 passes by chance and 9213 is late](bugs/left-open.md#the-slow-expected-failures).
+At `bb874170`, [9201 passes by chance and 9213 is late](bugs/left-open.md#the-slow-expected-failures).
 
 ## The judge
 

@@ -20,7 +20,7 @@
 | A public node among eight downloads 2.3 times the payments | [2.22 simulated, and **2.44, 2.33 and 2.81** on real nodes](fewer-copies.md#what-it-gains). | **Missed** on real nodes |
 | Half an hour at 10,000 a second across machines, with a spike and three power cuts | [Twenty machines of eight cores](across-machines.md#the-half-hour) acknowledged 18.8 million, with 20 million accounts, and none was wrong or went missing. Away from the spike and the cuts, none was refused and the slowest took 3.9 s. **38.6% were refused in the spike**, and 0.21% outside it. **27,467 were late, and 791,039 missed the 30 s** while a machine that had been cut in the spike caught up. The disk did not level off. | **Missed** in the spike and at each return |
 | CI takes under 25 minutes | 20 to 25 minutes on 32 cores with a warm compiler cache, and about 34 from cold, at `af0fb78d`. | **Missed** from cold |
-| The last outside check follows the last change to the node | [It found nothing at `c454b18d`](outside-checks/final-design.md). After it, one function was split for the linter. | Met but for that split |
+| The last outside check follows the last change to the node | [It found nothing at `bb874170`](outside-checks/final-design.md). After it, one function was split for the linter. | Met but for that split |
 | **Overload.** None late at twice and ten times, with 85% taken | [None late on three fresh seeds each](refusing-for-nothing.md#results) of home lines, processors and uploads. For each second of load, [ten times takes 96% or more of what twice does](refusing-for-nothing.md#wrong-guess). Real nodes were not run. | Met in lateness; the share **of capacity** is not measured |
 | Under 0.1% refused and none late, and under 2% refused in `near` | [`stalls`, `near` and `national` refused none](refusing-for-nothing.md#results). `longer-route` refused **1.5%** on one fresh seed of three, and seed 9201 is still late. In `national`, **26, 2 and 46** took over 10 s, which the judge excuses. | **Missed** |
 | A slow node shows no fault | [The slowest takes 12.9 to 14.9 s](falling-behind.md#how-it-came-back), from 25.6, but more take over 10 s. | **Missed** |
@@ -52,7 +52,7 @@
 | A ban holds within a second | [57 ms, with 100,000 ranges](operating-a-fleet.md#the-ban-list). | Met |
 | Everyday set-ups show no fault | [Hosts](operating-a-fleet.md#ordinary-hosts) and [wallets](everyday-wallets.md) have cures. No real NFS or SMB share was tried. | Met, with stand-ins |
 
-Rows with a letter ran at `c454b18d`, on 32 EPYC cores that ran nothing else, and on fresh seeds. *Before* is `96436352`, in turns, on the same seeds. It was not run for B and E to H.
+Rows with a letter ran at `bb874170`, on 32 EPYC cores that ran nothing else, and on fresh seeds. *Before* is `96436352`, in turns, on the same seeds. It was not run for B and E to H.
 E and F ran twice, and G once. The host took under 1 s of processor time from each run of real nodes. *Older* rows are carried over from the sections below, which name their commits.
 The other rows come from the pages that they link to, and ran at earlier commits.
 

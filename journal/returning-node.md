@@ -20,7 +20,7 @@ The machine had three times more work than cores. Compilers took up to half of t
 | The next four changes below (no idle accounts) | 12.5 | 0 | 73 |
 | With [all accounts in memory](accounts-in-memory.md), and no compiler on its cores | 7.6 | 0 | 0 |
 | The same on one core, and a fresh seed | 11.4 | 0 | 48 |
-| `9bb8c286` on two cores, and another fresh seed | 5.9 | 0 | 0 |
+| `f8e8fbe3` on two cores, and another fresh seed | 5.9 | 0 | 0 |
 
 The larger steps were slower in their one run, when the machine was at its busiest, so they are not shown to gain. The late ones are about 1% of the first seconds' payments. That is the share of fresh funds, but we did not check them one by one.
 

@@ -1,6 +1,6 @@
 # Where the lines are
 
-**Problem.** src was to shrink from 56,178 lines at `96436352` to about 47,000, and src/store was to halve. At `21033fcd` src has **64,043**, and src/store without its migrations
+**Problem.** src was to shrink from 56,178 lines at `96436352` to about 47,000, and src/store was to halve. At `f615bdb8` src has **64,043**, and src/store without its migrations
 has 14,205, from 12,231. Both aims are missed. `git grep -c '' COMMIT -- src` gives the counts, of which nearly a quarter are comments and blank lines.
 
 | folder | before | now | what came, and why it stays |

@@ -43,7 +43,7 @@ Its recorder was run again at `5c9411d8`, and flagged 23 of 354,429. Each had be
 
 ## The slow expected failures
 
-CI does not run `tests/known_issues/slow*.py`, so their marks had gone stale. At `c454b18d`, 64 of the 83 tests were run, and 12 of them failed.
+CI does not run `tests/known_issues/slow*.py`, so their marks had gone stale. At `bb874170`, 64 of the 83 tests were run, and 12 of them failed.
 That took in every simulated one, and five on real nodes. **The other 19 were not run**, so their marks may be stale too. They are the tests on real nodes that use the switch of `tests/soak`.
 
 | run | now | at `af0fb78d` | what was done |

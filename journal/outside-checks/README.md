@@ -56,5 +56,5 @@ Each check records what clients send and get back while real nodes fail under lo
 | [One commit](one-commit.md) | Twelve recorded networks with power cuts, damage, wrong clocks and the upgrade, and the soak plans, at `0a9ca414` |
 | [The tests that changed for speed](changed-tests-for-speed.md) | Tests, judges and promises that changed since `c800241b`, and the riskiest new code, by reading, at `637e1241` |
 | [Speed and fleets](speed-and-fleets.md) | Sixteen recorded networks with drains, bans, reloads, resets, AVX2 and three releases side by side, up to `45cbe4e4` |
-| [The tests that changed at the end](changed-tests-at-the-end.md) | Tests, judges and the node's code since `af0fb78d`, by reading, at `36373cb3` |
-| [The final design](final-design.md) | A model's check of large ledgers, makers, forks, the upgrade from `af0fb78d` and privacy on real nodes, at `c454b18d` |
+| [The tests that changed at the end](changed-tests-at-the-end.md) | Tests, judges and the node's code since `af0fb78d`, by reading, at `2849a93f` |
+| [The final design](final-design.md) | A model's check of large ledgers, makers, forks, the upgrade from `af0fb78d` and privacy on real nodes, at `bb874170` |

@@ -1,6 +1,6 @@
 # The tests that changed at the end
 
-This is a model's reading of `af0fb78d` to `36373cb3`, by one that wrote none of it. It ran only the tests near its own cures, so *no fault* means that reasoning found none.
+This is a model's reading of `af0fb78d` to `2849a93f`, by one that wrote none of it. It ran only the tests near its own cures, so *no fault* means that reasoning found none.
 
 ## Faults in the new code
 

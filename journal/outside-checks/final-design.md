@@ -1,8 +1,8 @@
-# The final design, at `c454b18d`
+# The final design, at `bb874170`
 
 This is a model's check, by one that wrote none of the code. The promises are from the brief, [the list](../../tests/promises/LIST.md), the contract and the manual. It aimed at what had changed since `af0fb78d`.
 
-**It found one new wrong answer at `c7654609`, which is cured.** At `c454b18d` it saw no loss, no wrong answer and no late payment. Answers to wallets were slow in one overload, which is not settled.
+**It found one new wrong answer at `51aac27c`, which is cured.** At `bb874170` it saw no loss, no wrong answer and no late payment. Answers to wallets were slow in one overload, which is not settled.
 
 ## Method
 
@@ -62,14 +62,14 @@ build/larkspur-lab testnet scenarios/rolling-restarts.toml --seed 992035 --set n
 ## Finds
 
 1. **`replaced` was called `final`, and a fork then undid it.** A block passes over a pooled payment's nonce. One step then forks to a branch that does so at a greater height, and the node kept the dropped block's.
-   It showed 26 times in five records at `c7654609`, and not at `af0fb78d`. `0f5c8ed9` cures it. Of 48 checks by steps and by small and large snapshots, with and without restarts, 7 failed before and none at `c454b18d`.
+   It showed 26 times in five records at `51aac27c`, and not at `af0fb78d`. `2e9d597f` cures it. Of 48 checks by steps and by small and large snapshots, with and without restarts, 7 failed before and none at `bb874170`.
 2. **Wallets waited up to 21 s at 20,000 payments a second**, each in a request of its own, with a crash and a pause among five nodes. The nodes and the lab shared six cores, and the lab warned of overload. On eight it was 11 s, and `af0fb78d` took 17 s on six.
    None was lost or refused, and each then reached every node within 5 s. At 10,000 a second every promise held.
    The lab opens 256 connections to a node and queues the rest, so the wait may be all its own. That was not traced.
 
 Smaller things:
 
-- 630 nodes on three busy cores were late and missed 48 deadlines of 30 s, at `c7654609`. Spies then named 18.6%. The same seed on twelve cores kept every promise, with 9.3%.
+- 630 nodes on three busy cores were late and missed 48 deadlines of 30 s, at `51aac27c`. Spies then named 18.6%. The same seed on twelve cores kept every promise, with 9.3%.
 - `verdicts forks 991011 --doctor` missed the damage `no-gap`, as in [the last check](speed-and-fleets.md). That record had no violation.
 
 ## Not checked
