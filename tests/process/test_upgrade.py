@@ -183,13 +183,26 @@ def test_what_was_waiting_gets_out_and_only_by_the_way_that_was_promised(old, pr
     wait_for(lambda: states(node, old.ids(*WAITING)) == {"seen"}, "them to be seen")
 
 
+def pledges_and_rest(owed, pledged_bytes):
+    """The old pledges come first, in their order. A sheet may pledge the rest at any moment, and reorder its payers."""
+    pledges, rest = [], list(owed["draft"]["entries"])
+    while pledged_bytes > 0:
+        pledges.append(rest.pop(0))
+        pledged_bytes -= len(pledges[-1]["hex"]) // 2
+    assert pledged_bytes == 0
+    return owed["key"], owed["draft"] | {"entries": pledges}, sorted(rest, key=lambda entry: entry["payer"])
+
+
 @FROM_STEPS
 def test_it_takes_a_plain_step_and_has_its_watch_and_what_it_pledged_as_a_maker(old):
     old.flags += MAKER
     node = old.start()
     assert not node.chain()["needs_snapshot"] and node.chain()["hash"] == name_of("last")
     assert events_of_watch(node)[: len(old.said["watch"])] == old.said["watch"]
-    assert what_a_maker_owes(node) == old.said["maker"]
+    pledged_bytes = node.status()["pledged_bytes"]
+    assert pledged_bytes > 0
+    owed = what_a_maker_owes(node)
+    assert pledges_and_rest(owed, pledged_bytes) == pledges_and_rest(old.said["maker"], pledged_bytes)
     node.take_block(112, hash=name_of("another"), parent=name_of("unheard of"), accounts=old.accounts_before_the_last())
     undone = set(old.ids("confirmed last", "own confirmed last", "replaced last"))
     wait_for(lambda: {each for kind, each in old.news(node) if kind == "unsettled"} == undone, "the shop to hear")
